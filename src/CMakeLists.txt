@@ -1,0 +1,2 @@
+# One target per layer, lowest first.
+add_subdirectory(wire)

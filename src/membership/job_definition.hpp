@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+
+#include "wire/types.hpp"
+
+namespace lifeline::detail {
+
+enum class LifelineGraph : std::uint8_t { hypercube, hashed_rings, none };
+
+/// Protocol parameters. The founder's values hold for every node of the run.
+struct JobSettings {
+  std::uint32_t replica_count = 3;
+  Duration lease = std::chrono::milliseconds(2000);
+  Duration recovery_timeout = std::chrono::seconds(30);
+  Duration snapshot_interval = std::chrono::seconds(60);
+  Duration checkpoint_interval = std::chrono::milliseconds(500);
+  std::uint32_t random_steal_count = 2;
+  LifelineGraph lifeline_graph = LifelineGraph::hypercube;
+
+  [[nodiscard]] Duration get_heartbeat_interval() const { return lease / 8; }
+  [[nodiscard]] Duration get_takeover_timeout() const { return lease * 3 / 8; }
+};
+
+/// What a process must have in common with a job to join it.
+struct Fingerprints {
+  std::string program;
+  std::string problem;  ///< Empty for a joiner that was given no problem.
+};
+
+/// The constant part of a job. A joiner receives it with its first view.
+struct JobDefinition {
+  Fingerprints fingerprints;
+  SharedBytes problem;
+  JobSettings settings;
+  std::uint64_t start_unix_time_ns = 0;
+  std::uint32_t run_number = 1;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lifeline/detail/application.hpp"
+#include "membership/work_statistics.hpp"
+#include "wire/types.hpp"
+
+namespace lifeline::detail {
+
+/// What a process states about itself when it joins.
+struct ProcessInfo {
+  ProcessNonce nonce = ProcessNonce::none;
+  Address address;
+  std::uint32_t pid = 0;
+  std::uint32_t worker_count = 0;
+  std::string host;
+  std::string failure_domain;  ///< The rack; empty if unknown.
+  bool has_shared_directory = true;
+
+  friend bool operator==(const ProcessInfo&, const ProcessInfo&) = default;
+};
+
+struct Member {
+  NodeId id = NodeId::none;
+  ProcessInfo process;
+  bool is_leaving = false;
+  ShardId task_shard = ShardId::none;  ///< The active task shard; `none` unless is_working().
+
+  [[nodiscard]] bool is_working() const { return process.worker_count > 0 && !is_leaving; }
+  friend bool operator==(const Member&, const Member&) = default;
+};
+
+enum class ShardKind : std::uint8_t { tasks, objects };
+
+struct ShardConfig {
+  ShardId id = ShardId::none;
+  ShardKind kind = ShardKind::tasks;
+  Epoch version = 0;  ///< The epoch of the last change.
+  Epoch term = 0;     ///< The epoch in which the primary last changed.
+  /// The member that is to be primary as soon as it is in sync. A task shard without an owner is spare.
+  NodeId owner = NodeId::none;
+  /// The in-sync replicas, primary first. Empty while the shard is unavailable.
+  std::vector<NodeId> replicas;
+  std::vector<NodeId> learners;
+  /// While the shard is unavailable: the processes of its last in-sync set that may still be alive (R12).
+  std::vector<ProcessNonce> frozen_holders;
+
+  [[nodiscard]] NodeId get_primary() const { return replicas.empty() ? NodeId::none : replicas.front(); }
+  friend bool operator==(const ShardConfig&, const ShardConfig&) = default;
+};
+
+enum class RunState : std::uint8_t {
+  running,
+  finished,
+  failed,
+  cancelled,
+  suspended,
+  lost,  ///< A shard has no replica left. The job can continue only in a new run.
+};
+
+struct RunOutcome {
+  RunState state = RunState::running;
+  SharedBytes text;  ///< The result as JSON if `finished`; otherwise the cause.
+  WorkStatistics statistics;
+};
+
+/// The difference between two consecutive views: the value that one Paxos instance decides.
+struct ViewDelta {
+  Epoch epoch = 0;
+  std::vector<NodeId> removed_members;
+  std::vector<Member> changed_members;      ///< Includes joiners, in order of id.
+  std::vector<ShardConfig> changed_shards;  ///< Includes new shards, in order of id.
+  std::vector<NodeId> voters;
+  std::optional<Phase> phase;
+  std::optional<RunOutcome> outcome;
+};
+
+struct View {
+  RunId run_id = RunId::none;
+  Epoch epoch = 0;
+  NodeId last_node_id = NodeId::none;
+  std::vector<Member> members;  ///< In order of id.
+  /// The working members. Each keeps its index, except that the last one fills the index of one that departs.
+  std::vector<NodeId> slots;
+  std::vector<NodeId> voters;  ///< In order of rank. The first that is reachable coordinates.
+  std::vector<ShardConfig> shards;
+  Phase phase;
+  RunOutcome outcome;
+
+  [[nodiscard]] const Member* find_member(NodeId id) const;
+  [[nodiscard]] const ShardConfig* find_shard(ShardId id) const;
+  [[nodiscard]] bool is_voter(NodeId id) const;
+  [[nodiscard]] bool has_ended() const { return outcome.state != RunState::running; }
+};
+
+using ViewPointer = std::shared_ptr<const View>;
+
+/// Returns the view that follows `view`. Requires `delta.epoch == view.epoch + 1`.
+View apply_delta(const View& view, const ViewDelta& delta);
+
+/// Creates the immutable views of a node. The simulator overrides it to share one copy among its nodes.
+class ViewFactory {
+ public:
+  virtual ~ViewFactory() = default;
+  virtual ViewPointer make_successor(const View& view, const ViewDelta& delta) {
+    return std::make_shared<const View>(apply_delta(view, delta));
+  }
+  virtual ViewPointer adopt_view(View view) { return std::make_shared<const View>(std::move(view)); }
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lifeline/detail/application.hpp"
+#include "membership/job_definition.hpp"
+#include "membership/view.hpp"
+#include "tasks/workers.hpp"
+#include "wire/environment.hpp"
+
+namespace lifeline::detail {
+
+class Replication;
+
+struct NodeOptions {
+  ProcessInfo process;
+  Fingerprints fingerprints;
+  std::uint64_t random_seed = 0;  ///< Must differ between processes.
+  Duration leave_timeout = std::chrono::milliseconds(10000);
+  Duration join_timeout = std::chrono::seconds(60);
+};
+
+/// The objects that a node calls. They must outlive it.
+struct NodeDependencies {
+  Environment* environment = nullptr;
+  Workers* workers = nullptr;
+  Application* application = nullptr;
+  ViewFactory* view_factory = nullptr;
+};
+
+enum class ExitReason : std::uint8_t {
+  run_ended,      ///< The view's `outcome` says how.
+  left,           ///< The node handed over all that it held.
+  leave_timeout,  ///< The handover was incomplete at the deadline. For the run, this is a crash.
+  join_refused,
+  join_timeout,
+  quorum_lost,  ///< No majority of the voters was reachable for the recovery timeout.
+};
+
+struct NodeExit {
+  ExitReason reason = ExitReason::run_ended;
+  std::string message;
+};
+
+struct NodeStatus {
+  NodeId id = NodeId::none;  ///< `none` while the node joins.
+  bool is_coordinator = false;
+  std::uint64_t task_count = 0;  ///< Tasks that this node's workers completed under this id.
+  /// The committed statistics of each task shard of which this node is primary.
+  std::vector<std::pair<ShardId, WorkStatistics>> shard_statistics;
+  std::uint64_t rejected_message_count = 0;
+  std::uint64_t object_count = 0;
+  std::uint64_t steal_request_count = 0;  ///< Requests received.
+  std::uint64_t sent_transfer_count = 0;
+  std::uint64_t received_transfer_count = 0;
+  WorkerLoad load;
+};
+
+/// The protocol layers of one process in one run: a single-threaded state machine with no sockets, threads or
+/// clocks. The owner calls found() or join(), passes in events, and calls poll() after each batch of events
+/// and at the time that poll() last returned. Once get_exit() has a value, the owner flushes the queued
+/// messages and destroys the node. A fenced node joins again under a new id by itself.
+///
+/// Logs the events "joined", "leaving", "left", "fenced", "evicted" (on the coordinator) and "view_changed".
+class Node {
+ public:
+  Node(NodeOptions options, NodeDependencies dependencies);
+  ~Node();
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+
+  /// Starts a run with this node as its only member.
+  void found(RunId run_id, JobDefinition job);
+
+  /// Joins the run of any of `contacts`. A repeated call replaces the contacts.
+  void join(std::vector<Address> contacts);
+
+  /// Announces a leave. Repeated calls change nothing.
+  void leave();
+
+  /// Asks the coordinator to end the run as `failed`, `cancelled` or `suspended`.
+  void request_end(RunState state, std::string cause);
+
+  /// Asks member `id`, which may be this node, to leave.
+  void request_leave(NodeId id);
+
+  /// Counts a malformed message as rejected.
+  void on_message(const Address& source, BytesView message);
+
+  /// An established connection to `address` was closed or reset by the peer.
+  void on_connection_lost(const Address& address);
+
+  /// No process listens at `address`.
+  void on_connection_refused(const Address& address);
+
+  /// Does all work that is due, and returns the time of the next call.
+  Time poll();
+
+  [[nodiscard]] const std::optional<NodeExit>& get_exit() const;
+  [[nodiscard]] NodeId get_id() const;
+  [[nodiscard]] NodeStatus get_status() const;
+
+  /// Null until the node has founded or joined a run.
+  [[nodiscard]] ViewPointer get_view() const;
+  [[nodiscard]] const JobDefinition* get_job() const;
+
+  /// The node's replicas, for checkers.
+  [[nodiscard]] const Replication& get_replication() const;
+
+ private:
+  class Layers;
+  std::unique_ptr<Layers> layers_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,98 @@
+// The boundary between a node's task shard and its workers.
+//
+// The shard sees the node's pending tasks as a set of immutable chunks. A chunk is either available in the
+// pool, or held by a worker as the last published state of its private bag. A worker publishes atomically: it
+// replaces the chunks that it holds by new ones that describe its bag now, and adds the result of the tasks
+// that it completed in between. Therefore, after every publication,
+//
+//   published results + the results of all tasks that descend from the chunks = a constant,
+//
+// and a checkpoint can commit the publications at any moment without waiting for a running task (R8).
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <vector>
+
+#include "lifeline/detail/application.hpp"
+#include "membership/work_statistics.hpp"
+
+namespace lifeline::detail {
+
+/// Unique in a job. A chunk keeps its id when it moves between shards.
+struct ChunkId {
+  std::uint64_t origin = 0;
+  std::uint64_t sequence = 0;
+
+  friend auto operator<=>(const ChunkId&, const ChunkId&) = default;
+};
+
+struct Chunk {
+  ChunkId id;
+  SharedBytes bytes;  ///< An encoded bag. Empty for the root chunk of a phase.
+  /// Defined by the workers, to order chunks. The protocol only carries it.
+  std::uint64_t priority = 0;
+};
+
+/// The net effect of all publications since the previous Workers::collect_progress. A chunk that was created
+/// and consumed in between appears in neither list.
+struct Progress {
+  std::vector<ChunkId> removed_chunks;
+  std::vector<Chunk> added_chunks;
+  std::vector<Bytes> result_deltas;  ///< Inputs of ResultAccumulator::merge.
+  WorkStatistics statistics;
+};
+
+struct WorkerLoad {
+  std::uint32_t busy_worker_count = 0;      ///< Workers that hold a chunk.
+  std::uint32_t available_chunk_count = 0;  ///< Chunks that no worker holds.
+  /// The workers are short of tasks or about to be, and sharing inside the node will not supply them.
+  bool needs_work = true;
+  /// No request of request_publication() or stop() is still unanswered.
+  bool has_published = true;
+
+  [[nodiscard]] bool is_idle() const { return busy_worker_count == 0 && available_chunk_count == 0; }
+};
+
+/// Called on the network thread only. No function waits for a task. The implementation must cause a call of
+/// Node::poll soon after `needs_work` or `is_idle()` changes, after `has_published` becomes true, and after a
+/// chunk becomes available while request_chunks() is in force.
+class Workers {
+ public:
+  virtual ~Workers() = default;
+
+  /// Discards all chunks and uncollected progress. Tasks that are still running never publish. New chunks get
+  /// ids with `chunk_origin`. Precedes every other call, and cancels stop() and request_chunks().
+  virtual void reset(std::uint64_t chunk_origin) = 0;
+
+  /// Sets the phase of the chunks that follow. Called after reset(), or while the workers are idle.
+  virtual void begin_phase(const Phase& phase) = 0;
+
+  /// Makes chunks available that the shard already contains.
+  virtual void add_chunks(std::vector<Chunk> chunks) = 0;
+
+  /// Asks every busy worker to publish after its current task.
+  virtual void request_publication() = 0;
+
+  /// States that remote thieves with `thief_worker_count` workers in all are waiting, so busy workers should
+  /// split their bags. Stays in force until the next call; 0 cancels it.
+  virtual void request_chunks(std::uint32_t thief_worker_count) = 0;
+
+  /// Withdraws available chunks for a thief with `thief_worker_count` workers: its share of the available
+  /// tasks, given that all waiting thieves, this one included, have `waiting_worker_count` workers. Returns
+  /// at least one chunk unless the local workers need all of them. For collect_progress() a withdrawn chunk
+  /// still exists: it appears in `added_chunks` if it is new, and never in `removed_chunks`. The caller
+  /// collects the progress next, before any add_chunks().
+  virtual std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count,
+                                               std::uint32_t waiting_worker_count) = 0;
+
+  virtual Progress collect_progress() = 0;
+
+  /// Asks every worker to publish after its current task and to start no other.
+  virtual void stop() = 0;
+
+  /// If the result is idle, the next collect_progress() removes every chunk that the workers were given.
+  [[nodiscard]] virtual WorkerLoad get_load() const = 0;
+};
+
+}  // namespace lifeline::detail

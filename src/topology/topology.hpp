@@ -1,0 +1,29 @@
+// The graphs between the members. Each is a pure function of a view.
+#pragma once
+
+#include <vector>
+
+#include "membership/job_definition.hpp"
+#include "membership/view.hpp"
+
+namespace lifeline::detail {
+
+/// A node's edges in the binomial tree that spans all members. It spreads views and aggregates waves.
+struct TreePosition {
+  NodeId parent = NodeId::none;
+  std::vector<NodeId> children;
+};
+
+NodeId get_tree_root(const View& view);
+TreePosition get_tree_position(const View& view, NodeId node);
+
+/// Returns the nodes at which `node` registers when it is idle. The relation is symmetric.
+std::vector<NodeId> get_lifelines(const View& view, NodeId node, LifelineGraph graph);
+
+/// Returns the nodes that share a replica set with `node`, in order of id. The voters count as one set.
+std::vector<NodeId> get_backup_neighbors(const View& view, NodeId node);
+
+/// Returns the largest number of simultaneous crashes that the run survives, whichever nodes they hit.
+std::uint32_t get_tolerated_crash_count(const View& view);
+
+}  // namespace lifeline::detail

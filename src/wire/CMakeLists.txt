@@ -1,0 +1,1 @@
+lifeline_add_layer(wire SOURCES invariant.cpp DEPENDS fmt::fmt-header-only)

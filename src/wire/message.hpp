@@ -1,0 +1,52 @@
+// The layout of a message: a MessageHeader, then the encoded struct that declares the header's `type`.
+#pragma once
+
+#include "wire/types.hpp"
+
+namespace lifeline::detail {
+
+/// The first byte of every message.
+enum class MessageType : std::uint8_t {
+  // membership
+  join_request = 1,
+  join_refusal,
+  welcome,
+  rejection,
+  view_request,
+  view_update,
+  ping,
+  pong,
+  report,
+  prepare,
+  promise,
+  accept,
+  accepted,
+  // replication
+  sync_request = 32,
+  sync_reply,
+  append,
+  append_reply,
+  copy_piece,
+  copy_reply,
+  channel_data,
+  channel_reply,
+  // balancer
+  steal_request = 64,
+  steal_refusal,
+  wave_request,
+  wave_reply,
+  // Object shards use 96 to 127.
+  // Types from here on belong to the runtime and its tools. They have no MessageHeader, and the protocol node
+  // never sees them.
+  first_runtime_type = 128,
+};
+
+struct MessageHeader {
+  MessageType type{};
+  RunId run_id = RunId::none;
+  NodeId sender = NodeId::none;     ///< `none` from a process that is not a member.
+  NodeId recipient = NodeId::none;  ///< `none` for whichever process listens at the address.
+  Epoch epoch = 0;
+};
+
+}  // namespace lifeline::detail
