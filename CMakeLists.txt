@@ -1,10 +1,22 @@
 cmake_minimum_required(VERSION 3.25)
-project(lifeline VERSION 0.1.0 LANGUAGES CXX)
+project(lifeline VERSION 0.1.0 LANGUAGES CXX
+        DESCRIPTION "A runtime for irregular searches on clusters whose nodes join, leave and crash")
 
 option(LIFELINE_BUILD_PROGRAMS "Build the apps and examples" ${PROJECT_IS_TOP_LEVEL})
-option(LIFELINE_BUILD_TESTS "Build the simulator and the tests" ${PROJECT_IS_TOP_LEVEL})
+option(LIFELINE_BUILD_TESTS "Build the simulator, the tests and the benchmarks" ${PROJECT_IS_TOP_LEVEL})
 
+include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(src)
+
+if(LIFELINE_BUILD_PROGRAMS)
+  lifeline_add_subdirectories(apps/* examples)
+endif()
+
+if(LIFELINE_BUILD_TESTS)
+  enable_testing()
+  include(cmake/testing.cmake)
+  lifeline_add_subdirectories(simulator tests/unit/* tests/simulation tests/cluster tests/fuzz benchmarks/*)
+endif()

@@ -1,4 +1,28 @@
+# Third-party libraries. All but OpenSSL are used header-only, so programs do not need them at run time.
+# Targets: Threads::Threads, fmt::fmt-header-only, nlohmann_json::nlohmann_json, CLI11::CLI11 and external_*.
 find_package(Threads REQUIRED)
-find_package(Boost 1.81 REQUIRED)
+find_package(Boost 1.81 CONFIG REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
+find_package(CLI11 REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+
+# Defines the target external_NAME for the header-only library that contains `header`.
+function(lifeline_find_header_library name header)
+  find_path(LIFELINE_${name}_INCLUDE_DIRECTORY ${header} REQUIRED)
+  add_library(external_${name} INTERFACE IMPORTED)
+  target_include_directories(external_${name} INTERFACE ${LIFELINE_${name}_INCLUDE_DIRECTORY})
+endfunction()
+
+lifeline_find_header_library(asio asio.hpp)
+target_link_libraries(external_asio INTERFACE Threads::Threads)
+
+lifeline_find_header_library(spdlog spdlog/spdlog.h)
+target_compile_definitions(external_spdlog INTERFACE SPDLOG_FMT_EXTERNAL)
+target_link_libraries(external_spdlog INTERFACE fmt::fmt-header-only Threads::Threads)
+
+lifeline_find_header_library(xxhash xxhash.h)
+target_compile_definitions(external_xxhash INTERFACE XXH_INLINE_ALL)
+
+add_library(external_openssl INTERFACE IMPORTED)
+target_link_libraries(external_openssl INTERFACE OpenSSL::SSL OpenSSL::Crypto)

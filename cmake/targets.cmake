@@ -1,11 +1,5 @@
 # Helper functions that give every target of the project the same options.
 
-if(PROJECT_IS_TOP_LEVEL)
-  set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
-  set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
-  set(CMAKE_CXX_EXTENSIONS OFF)
-endif()
-
 function(lifeline_set_warnings target)
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 endfunction()
@@ -23,4 +17,27 @@ function(lifeline_add_layer name)
   target_include_directories(lifeline_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_link_libraries(lifeline_${name} PUBLIC lifeline_headers ${LAYER_DEPENDS})
   lifeline_set_warnings(lifeline_${name})
+endfunction()
+
+# lifeline_add_program(NAME SOURCES files... DEPENDS targets...) defines an executable that users run. It is
+# built into bin/ and installed. Examples, test programs and benchmarks pass NO_INSTALL.
+function(lifeline_add_program name)
+  cmake_parse_arguments(PROGRAM "NO_INSTALL" "" "SOURCES;DEPENDS" ${ARGN})
+  add_executable(${name} ${PROGRAM_SOURCES})
+  target_link_libraries(${name} PRIVATE ${PROGRAM_DEPENDS})
+  lifeline_set_warnings(${name})
+  if(NOT PROGRAM_NO_INSTALL AND PROJECT_IS_TOP_LEVEL)
+    install(TARGETS ${name})
+  endif()
+endfunction()
+
+# Adds, in argument order, each directory that matches one of the glob patterns and has a CMakeLists.txt.
+function(lifeline_add_subdirectories)
+  foreach(pattern IN LISTS ARGN)
+    file(GLOB list_files CONFIGURE_DEPENDS ${pattern}/CMakeLists.txt)
+    foreach(list_file IN LISTS list_files)
+      cmake_path(GET list_file PARENT_PATH directory)
+      add_subdirectory(${directory})
+    endforeach()
+  endforeach()
 endfunction()

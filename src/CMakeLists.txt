@@ -1,2 +1,3 @@
 # One target per layer, lowest first.
 add_subdirectory(wire)
+add_subdirectory(transport)

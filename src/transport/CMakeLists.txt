@@ -1,0 +1,1 @@
+lifeline_add_layer(transport SOURCES address.cpp DEPENDS lifeline_wire external_asio external_openssl)

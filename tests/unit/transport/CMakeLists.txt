@@ -1,0 +1,1 @@
+lifeline_add_test(transport_test SOURCES address_test.cpp DEPENDS lifeline_transport)
