@@ -10,6 +10,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(src)
+include(cmake/package.cmake)
 
 if(LIFELINE_BUILD_PROGRAMS)
   lifeline_add_subdirectories(apps/* examples)
