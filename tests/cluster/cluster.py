@@ -1,0 +1,181 @@
+"""A job on real node processes of this machine."""
+
+import json
+import signal
+import subprocess
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from processes import BIN_DIRECTORY, DEFAULT_TIMEOUT_S, Document, Process, wait_until
+
+DONE_LATENCY_LIMIT_S = 5.0
+SANITIZER_REPORT_MARKERS = ("Sanitizer:", "runtime error:")
+
+
+class Cluster:
+    """Owns the job directory, the logs and every process of one test."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.job_directory = directory / "job"
+        self.program = "lifeline-uts"
+        self.processes: list[Process] = []
+        self.nodes: list[Process] = []
+        self.killed_nodes: list[Process] = []
+        self.last_status: Document | None = None
+
+    def _get_log_prefix(self, program: str) -> Path:
+        return self.directory / f"{len(self.processes):03}-{Path(program).name}"
+
+    def start_process(self, program: str, *arguments: object) -> Process:
+        """Start `program`, which is a name in LIFELINE_BIN_DIR or an absolute path."""
+        self.processes.append(Process([BIN_DIRECTORY / program, *arguments], self._get_log_prefix(program)))
+        return self.processes[-1]
+
+    def run_process(self, program: str, *arguments: object, timeout_s: float = DEFAULT_TIMEOUT_S) -> Process:
+        """Like start_process, but return after the exit."""
+        process = self.start_process(program, *arguments)
+        process.wait_for_exit(timeout_s)
+        return process
+
+    def run_tool(self, command: str, *arguments: object) -> Process:
+        return self.run_process("lifeline", command, "--job-dir", self.job_directory, *arguments)
+
+    def start_node(self, *arguments: object, worker_count: int = 2, program: str | None = None) -> Process:
+        """Start `APP node` with an event log. It uses the job directory unless `arguments` has --job-dir."""
+        program = program or self.program
+        options: list[object] = ["--workers", worker_count]
+        options += ["--event-log", self._get_log_prefix(program).with_suffix(".events")]
+        if "--job-dir" not in arguments:
+            options += ["--job-dir", self.job_directory]
+        self.nodes.append(self.start_process(program, "node", *options, *arguments))
+        return self.nodes[-1]
+
+    def start_nodes(self, node_count: int, *arguments: object, worker_count: int = 2) -> list[Process]:
+        return [self.start_node(*arguments, worker_count=worker_count) for _ in range(node_count)]
+
+    def start_busy_nodes(self, node_count: int, *arguments: object, worker_count: int = 2) -> list[Process]:
+        """Like start_nodes, but return after every new node has completed tasks."""
+        nodes = self.start_nodes(node_count, *arguments, worker_count=worker_count)
+        self.wait_for_tasks(nodes)
+        return nodes
+
+    def get_status(self) -> Document | None:
+        """Return the output of `lifeline status --json`, or None if the command fails."""
+        command = [str(BIN_DIRECTORY / "lifeline"), "status", "--json", "--job-dir", str(self.job_directory)]
+        completed = subprocess.run(command, capture_output=True, text=True, timeout=DEFAULT_TIMEOUT_S)
+        assert completed.returncode in (0, 1, 2, 75), f"status exited with {completed}"
+        if completed.returncode != 0:
+            return None
+        self.last_status = json.loads(completed.stdout)
+        return self.last_status
+
+    def wait_for_status(
+        self, predicate: Callable[[Document], object], description: str, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> Document:
+        """Return the first status that satisfies `predicate`. Fail at once if the job ends first."""
+
+        def find_status() -> Document | None:
+            assert not self.has_ended(), f"the job ended before {description}: {self.read_result()}"
+            status = self.get_status()
+            return status if status and status["state"] == "running" and predicate(status) else None
+
+        return wait_until(find_status, description, timeout_s)
+
+    def wait_for_members(self, nodes: Iterable[Process], timeout_s: float = DEFAULT_TIMEOUT_S) -> Document:
+        """Wait until the job is running and its members are exactly `nodes`."""
+        expected_pids = sorted(node.pid for node in nodes)
+        return self.wait_for_status(
+            lambda status: sorted(member["pid"] for member in status["nodes"]) == expected_pids,
+            f"the member pids {expected_pids}",
+            timeout_s,
+        )
+
+    def wait_for_tasks(self, nodes: Iterable[Process]) -> Document:
+        """Wait until the job is running and each of `nodes` has a task count above zero."""
+        expected_pids = {node.pid for node in nodes}
+        return self.wait_for_status(
+            lambda status: expected_pids <= {node["pid"] for node in status["nodes"] if node["task_count"]},
+            f"a task count above zero on the pids {sorted(expected_pids)}",
+        )
+
+    def get_node(self, member: Document) -> Process:
+        """Return the process of an element of the status field `nodes`."""
+        return next(node for node in reversed(self.nodes) if node.pid == member["pid"])
+
+    def get_coordinator(self) -> Process:
+        status = self.wait_for_status(
+            lambda status: any(member["is_coordinator"] for member in status["nodes"]), "a coordinator"
+        )
+        return self.get_node(next(member for member in status["nodes"] if member["is_coordinator"]))
+
+    def signal_nodes(self, nodes: Iterable[Process], signal_number: int) -> None:
+        """Signal all `nodes` without delay, and assert that the job had not ended by then."""
+        for node in nodes:
+            assert node.is_running(), f"{node} exited before signal {signal_number}: {node.read_stderr()}"
+            node.send_signal(signal_number)
+            if signal_number == signal.SIGKILL:
+                self.killed_nodes.append(node)
+        assert not self.has_ended(), f"the job ended before signal {signal_number}"
+
+    def has_ended(self) -> bool:
+        return (self.job_directory / "result.json").exists()
+
+    def read_result(self) -> Document:
+        document: Document = json.loads((self.job_directory / "result.json").read_text())
+        return document
+
+    def wait_for_result(self, timeout_s: float = 2 * DEFAULT_TIMEOUT_S) -> Document:
+        """Return the result document. Fail at once if all nodes exit without one."""
+        wait_until(
+            lambda: self.has_ended() or not any(node.is_running() for node in self.nodes),
+            "result.json",
+            timeout_s,
+        )
+        assert self.has_ended(), "all nodes exited without writing result.json"
+        return self.read_result()
+
+    def assert_finished(self, expected_result: Document, failed_nodes: Iterable[Process] = ()) -> Document:
+        """Assert the exact result in one run, done within 5 s of the last task, and the exit of all nodes.
+
+        Every node must exit with code 0, except `failed_nodes` and those killed by signal_nodes.
+        """
+        document = self.wait_for_result()
+        assert document["state"] == "finished", document
+        assert document["result"] == expected_result
+        statistics = document["statistics"]
+        assert statistics["run_count"] == 1
+        assert statistics["task_count"] == expected_result.get("task_count", statistics["task_count"])
+        done_unix_time_ns = (self.job_directory / "result.json").stat().st_mtime_ns
+        assert (done_unix_time_ns - statistics["last_task_unix_time_ns"]) / 1e9 <= DONE_LATENCY_LIMIT_S
+        for node in set(self.nodes) - set(self.killed_nodes) - set(failed_nodes):
+            node.assert_exit_code(0, timeout_s=15)
+        return document
+
+    def assert_no_process_left(self, timeout_s: float = 10) -> None:
+        wait_until(
+            lambda: not any(process.list_session_pids() for process in self.processes),
+            "the exit of all processes that the test started, and of their descendants",
+            timeout_s,
+        )
+
+    def assert_no_sanitizer_report(self) -> None:
+        for process in self.processes:
+            stderr = process.read_stderr()
+            assert not any(marker in stderr for marker in SANITIZER_REPORT_MARKERS), f"{process}: {stderr}"
+
+    def kill_processes(self) -> None:
+        """Kill every process that the test started. A test that does not finish its job ends with this."""
+        for process in self.processes:
+            process.send_signal(signal.SIGKILL)
+        for process in self.processes:
+            process.kill_session()
+
+    def format_diagnostics(self) -> str:
+        lines = [f"logs: {self.directory}", f"last status: {json.dumps(self.last_status)[:4000]}"]
+        for process in self.processes[:24]:
+            names = [event["event"] for event in process.read_events()]
+            events = " ".join(name for name in names if name != "view_changed")
+            lines.append(f"{process}: exit code {process.get_exit_code()}; events: {events}")
+            lines.extend(f"    {line}" for line in process.read_stderr().splitlines()[-8:])
+        return "\n".join(lines)

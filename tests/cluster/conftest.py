@@ -1,0 +1,44 @@
+"""The `cluster` fixture. LIFELINE_BIN_DIR names the programs' directory (default: build/release/bin)."""
+
+import shutil
+import tempfile
+from collections.abc import Generator, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+pytest.register_assert_rewrite("cluster", "processes")
+
+from cluster import Cluster  # noqa: E402
+
+HAS_FAILED = pytest.StashKey[bool]()
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "sanitizer: also runs with the programs of the ASan and TSan builds")
+
+
+@pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]
+def pytest_runtest_makereport(item: pytest.Function) -> Generator[None, Any, None]:
+    report = (yield).get_result()
+    if report.when == "call" and report.failed and isinstance(item.funcargs.get("cluster"), Cluster):
+        item.stash[HAS_FAILED] = True
+        cluster: Any = item.funcargs["cluster"]
+        report.sections.append(("cluster", cluster.format_diagnostics()))
+
+
+@pytest.fixture(name="cluster")
+def create_cluster(request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    """Fail the test if a process remains or a sanitizer reported an error. Keep the logs of a failed test."""
+    cluster = Cluster(Path(tempfile.mkdtemp(prefix="lifeline-test-")))
+    yield cluster
+    try:
+        cluster.assert_no_sanitizer_report()
+        if not request.node.stash.get(HAS_FAILED, False):
+            cluster.assert_no_process_left()
+            shutil.rmtree(cluster.directory)
+    except AssertionError as error:
+        raise AssertionError(f"{error}\n{cluster.format_diagnostics()}") from None
+    finally:
+        cluster.kill_processes()

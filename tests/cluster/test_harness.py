@@ -1,0 +1,59 @@
+"""Shows that the checks of the harness can fail."""
+
+import json
+import time
+
+import pytest
+
+from processes import wait_until
+from trees import T1, T3
+
+
+def write_result_document(cluster, result, last_task_age_s=0):
+    statistics = {
+        "run_count": 1,
+        "task_count": result["task_count"],
+        "last_task_unix_time_ns": time.time_ns() - last_task_age_s * 10**9,
+    }
+    cluster.job_directory.mkdir()
+    document = {"state": "finished", "result": result, "statistics": statistics}
+    (cluster.job_directory / "result.json").write_text(json.dumps(document))
+
+
+def test_wait_until_names_the_condition_on_timeout():
+    with pytest.raises(AssertionError, match="waiting for a false condition"):
+        wait_until(lambda: False, "a false condition", timeout_s=0.05)
+
+
+def test_orphaned_descendant_is_detected_and_killed(cluster):
+    shell = cluster.run_process("/bin/sh", "-c", "sleep 600 &")
+    with pytest.raises(AssertionError, match="exit of all processes"):
+        cluster.assert_no_process_left(timeout_s=0.05)
+    shell.kill_session()
+    cluster.assert_no_process_left()
+
+
+def test_wrong_result_is_detected(cluster):
+    write_result_document(cluster, T1.get_result())
+    cluster.assert_finished(T1.get_result())
+    with pytest.raises(AssertionError):
+        cluster.assert_finished(T3.get_result())
+
+
+def test_late_done_is_detected(cluster):
+    write_result_document(cluster, T1.get_result(), last_task_age_s=6)
+    with pytest.raises(AssertionError):
+        cluster.assert_finished(T1.get_result())
+
+
+def test_signal_after_the_end_of_the_job_is_detected(cluster):
+    write_result_document(cluster, T1.get_result())
+    with pytest.raises(AssertionError, match="ended before signal"):
+        cluster.signal_nodes([], 0)
+
+
+def test_sanitizer_report_is_detected(cluster):
+    process = cluster.run_process("/bin/sh", "-c", "echo 'WARNING: ThreadSanitizer: data race' >&2")
+    with pytest.raises(AssertionError, match="data race"):
+        cluster.assert_no_sanitizer_report()
+    process.stderr_path.write_text("")
