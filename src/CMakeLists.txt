@@ -2,3 +2,4 @@
 add_subdirectory(wire)
 add_subdirectory(transport)
 add_subdirectory(schedule)
+add_subdirectory(workers)

@@ -9,14 +9,28 @@ namespace lifeline::detail {
 struct WorkStatistics {
   std::uint64_t task_count = 0;
   std::uint64_t granted_worker_ns = 0;  ///< Worker count times the time since the process started.
-  std::uint64_t busy_worker_ns = 0;
+  std::uint64_t busy_worker_ns = 0;     ///< Time in tasks that were published, without waits for objects.
   std::uint64_t last_task_unix_time_ns = 0;
+
+  // Where the rest of the granted time went. The remainder is work that is unpublished or was rolled back.
+  std::uint64_t joining_worker_ns = 0;      ///< Before a worker's first task under the node's current id.
+  std::uint64_t waiting_worker_ns = 0;      ///< Waiting for work.
+  std::uint64_t object_wait_worker_ns = 0;  ///< Waiting for operations on global references.
+  std::uint64_t publishing_worker_ns = 0;   ///< Splitting, encoding, publishing and decoding bags.
+  std::uint64_t leaving_worker_ns = 0;      ///< Idle after Workers::stop.
+  std::uint64_t publication_count = 0;
 
   void merge(const WorkStatistics& other) {
     task_count += other.task_count;
     granted_worker_ns += other.granted_worker_ns;
     busy_worker_ns += other.busy_worker_ns;
     last_task_unix_time_ns = std::max(last_task_unix_time_ns, other.last_task_unix_time_ns);
+    joining_worker_ns += other.joining_worker_ns;
+    waiting_worker_ns += other.waiting_worker_ns;
+    object_wait_worker_ns += other.object_wait_worker_ns;
+    publishing_worker_ns += other.publishing_worker_ns;
+    leaving_worker_ns += other.leaving_worker_ns;
+    publication_count += other.publication_count;
   }
 };
 

@@ -39,7 +39,8 @@ struct Chunk {
 struct Progress {
   std::vector<ChunkId> removed_chunks;
   std::vector<Chunk> added_chunks;
-  std::vector<Bytes> result_deltas;  ///< Inputs of ResultAccumulator::merge.
+  std::vector<Bytes> result_deltas;     ///< Inputs of ResultAccumulator::merge.
+  std::vector<Bytes> deferred_updates;  ///< Outputs of WorkerService::take_deferred_updates.
   WorkStatistics statistics;
 };
 

@@ -2,20 +2,13 @@
 // are LEB128. Decoding is bounds-checked and allocates memory in proportion to the input size.
 #pragma once
 
-#include <array>
 #include <bit>
-#include <boost/pfr/core.hpp>
-#include <chrono>
 #include <cstdint>
 #include <cstring>
-#include <optional>
-#include <ranges>
 #include <stdexcept>
-#include <tuple>
-#include <type_traits>
-#include <variant>
 
 #include "lifeline/detail/bytes.hpp"
+#include "lifeline/detail/encoding.hpp"
 
 namespace lifeline::detail {
 
@@ -26,21 +19,7 @@ class DecodeError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-template <typename T, template <typename...> typename Template>
-inline constexpr bool is_specialization = false;
-template <template <typename...> typename Template, typename... Arguments>
-inline constexpr bool is_specialization<Template<Arguments...>, Template> = true;
-
-/// A type for which every bit pattern is a value.
-template <typename T>
-concept RawScalar = (std::is_arithmetic_v<T> && !std::is_same_v<T, bool>) || std::is_enum_v<T> ||
-                    is_specialization<T, std::chrono::duration>;
-
-template <typename T>
-concept RawSequence = std::ranges::contiguous_range<T> && RawScalar<std::ranges::range_value_t<T>>;
-
-template <typename T>
-concept TupleLike = requires { std::tuple_size<T>::value; };
+inline constexpr std::size_t extended_float_size = 10;
 
 /// Appends encoded values to a byte string.
 class Encoder {
@@ -58,32 +37,74 @@ class Encoder {
     output_->push_back(static_cast<char>(length));
   }
 
+  /// Writes `count` values without their count.
   template <typename T>
-  void write(const T& value) {
-    if constexpr (RawScalar<T> || std::is_same_v<T, bool>) {
+  void write_array(const T* values, std::size_t count) {
+    if constexpr (is_raw<T>()) {
+      write_raw(values, count * sizeof(T));
+    } else {
+      for (std::size_t index = 0; index < count; ++index) {
+        write(values[index]);
+      }
+    }
+  }
+
+  template <typename T>
+  void write(const T& value) {  // NOLINT(readability-function-cognitive-complexity): one case per Encoding.
+    constexpr Encoding encoding = get_encoding<T>();
+    if constexpr (is_raw<T>() || encoding == Encoding::boolean) {
       write_raw(&value, sizeof(T));
-    } else if constexpr (std::is_same_v<T, SharedBytes>) {
+    } else if constexpr (encoding == Encoding::serializer) {
+      Serializer<T>::encode(*this, value);
+    } else if constexpr (encoding == Encoding::member) {
+      value.encode(*this);
+    } else if constexpr (encoding == Encoding::extended) {
+      write_raw(&value, extended_float_size);
+    } else if constexpr (encoding == Encoding::shared_bytes) {
       write(value.get_view());
-    } else if constexpr (is_specialization<T, std::optional>) {
+    } else if constexpr (encoding == Encoding::optional) {
       write(value.has_value());
       if (value) {
         write(*value);
       }
-    } else if constexpr (is_specialization<T, std::variant>) {
+    } else if constexpr (encoding == Encoding::variant) {
       write_length(value.index());
       std::visit([this](const auto& alternative) { this->write(alternative); }, value);
-    } else if constexpr (TupleLike<T>) {
-      std::apply([this](const auto&... elements) { (this->write(elements), ...); }, value);
-    } else if constexpr (RawSequence<T>) {
-      write_length(value.size());
-      write_raw(value.data(), value.size() * sizeof(*value.data()));
-    } else if constexpr (std::ranges::sized_range<T>) {
-      write_length(value.size());
-      for (const auto& element : value) {
-        write(element);
-      }
+    } else if constexpr (encoding == Encoding::fixed_array) {
+      write_array(std::data(value), std::size(value));
+    } else if constexpr (encoding == Encoding::tuple) {
+      std::apply([&](const auto&... elements) { (this->write(elements), ...); }, value);
+    } else if constexpr (encoding == Encoding::container || encoding == Encoding::bytes_view) {
+      write_elements(value);
+    } else if constexpr (encoding == Encoding::aggregate) {
+      write(tie_fields(value));
     } else {
-      boost::pfr::for_each_field(value, [this](const auto& field) { this->write(field); });
+      static_assert(encoding == Encoding::opaque,
+                    "lifeline: this type needs the members `void encode(lifeline::Encoder&) const` and "
+                    "`void decode(lifeline::Decoder&)`");
+      T copy = value;
+#if __has_builtin(__builtin_clear_padding)
+      __builtin_clear_padding(&copy);
+#endif
+      write_raw(&copy, sizeof(T));
+    }
+  }
+
+  /// Writes the length and the elements of `range`, as the encoding of a container does.
+  template <std::ranges::sized_range Range>
+  void write_elements(const Range& range) {
+    using Element = std::ranges::range_value_t<Range>;
+    write_length(range.size());
+    if constexpr (std::ranges::contiguous_range<Range> && is_raw<Element>()) {
+      write_array(range.data(), range.size());
+    } else {
+      for (const Element& element : range) {
+        const std::size_t offset = output_->size();
+        write(element);
+        if (output_->size() == offset) {
+          output_->push_back(0);  // One byte or more per element lets the decoder bound the length.
+        }
+      }
     }
   }
 
@@ -126,36 +147,62 @@ class Decoder {
     return value;
   }
 
+  /// Reads `count` values that Encoder::write_array wrote.
   template <typename T>
-  void read_into(T& value) {
-    if constexpr (RawScalar<T>) {
-      std::memcpy(static_cast<void*>(&value), read_raw(sizeof(T)).data(), sizeof(T));
-    } else if constexpr (std::is_same_v<T, bool>) {
-      value = read<std::uint8_t>() != 0;
-    } else if constexpr (std::is_same_v<T, BytesView>) {
-      value = read_raw(read_length());
-    } else if constexpr (std::is_same_v<T, SharedBytes>) {
-      value = SharedBytes(read<Bytes>());
-    } else if constexpr (is_specialization<T, std::optional>) {
-      value = read<bool>() ? T(read<typename T::value_type>()) : std::nullopt;
-    } else if constexpr (is_specialization<T, std::variant>) {
-      read_alternative(value, read_length());
-    } else if constexpr (TupleLike<T>) {
-      std::apply([this](auto&... elements) { (this->read_into(elements), ...); }, value);
-    } else if constexpr (RawSequence<T>) {
-      value.resize(read_element_count(sizeof(*value.data())));
-      const BytesView bytes = read_raw(value.size() * sizeof(*value.data()));
-      if (!bytes.empty()) {
-        std::memcpy(static_cast<void*>(value.data()), bytes.data(), bytes.size());
+  void read_array(T* values, std::size_t count) {
+    if constexpr (is_raw<T>()) {
+      read_bytes(values, count * sizeof(T));
+    } else {
+      for (std::size_t index = 0; index < count; ++index) {
+        read_into(values[index]);
       }
-    } else if constexpr (std::ranges::sized_range<T>) {
+    }
+  }
+
+  template <typename T>
+  void read_into(T& value) {  // NOLINT(readability-function-cognitive-complexity): one case per Encoding.
+    constexpr Encoding encoding = get_encoding<T>();
+    if constexpr (is_raw<T>() || encoding == Encoding::opaque) {
+      read_bytes(&value, sizeof(T));
+    } else if constexpr (encoding == Encoding::serializer) {
+      Serializer<T>::decode(*this, value);
+    } else if constexpr (encoding == Encoding::member) {
+      value.decode(*this);
+    } else if constexpr (encoding == Encoding::boolean) {
+      value = read<std::uint8_t>() != 0;
+    } else if constexpr (encoding == Encoding::extended) {
+      read_bytes(&value, extended_float_size);
+    } else if constexpr (encoding == Encoding::bytes_view) {
+      value = read_raw(read_length());
+    } else if constexpr (encoding == Encoding::shared_bytes) {
+      value = SharedBytes(read<Bytes>());
+    } else if constexpr (encoding == Encoding::optional) {
+      value.reset();
+      if (read<bool>()) {
+        value.emplace(read<typename T::value_type>());
+      }
+    } else if constexpr (encoding == Encoding::variant) {
+      read_alternative(value, read_length());
+    } else if constexpr (encoding == Encoding::fixed_array) {
+      read_array(std::data(value), std::size(value));
+    } else if constexpr (encoding == Encoding::tuple) {
+      std::apply([&](auto&... elements) { (this->read_into(elements), ...); }, value);
+    } else if constexpr (encoding == Encoding::container) {
       read_elements(value);
     } else {
-      boost::pfr::for_each_field(value, [this](auto& field) { this->read_into(field); });
+      static_assert(encoding == Encoding::aggregate, "lifeline: this type cannot be decoded");
+      auto fields = tie_fields(value);
+      read_into(fields);
     }
   }
 
  private:
+  void read_bytes(void* destination, std::size_t size) {
+    if (size > 0) {
+      std::memcpy(destination, read_raw(size).data(), size);
+    }
+  }
+
   std::size_t read_element_count(std::size_t minimum_element_size) {
     const std::uint64_t count = read_length();
     if (count > input_.size() / minimum_element_size) {
@@ -164,15 +211,31 @@ class Decoder {
     return count;
   }
 
+  template <typename Element>
+  Element read_element() {
+    const std::size_t remaining_size = input_.size();
+    auto element = read<Element>();
+    if (input_.size() == remaining_size) {
+      read_raw(1);
+    }
+    return element;
+  }
+
   template <typename Container>
   void read_elements(Container& container) {
-    container.clear();
-    for (std::size_t remaining = read_element_count(1); remaining > 0; --remaining) {
-      if constexpr (requires { typename Container::mapped_type; }) {
-        container.insert(container.end(),
-                         read<std::pair<typename Container::key_type, typename Container::mapped_type>>());
-      } else {
-        container.insert(container.end(), read<typename Container::value_type>());
+    using Element = std::ranges::range_value_t<Container>;
+    if constexpr (std::ranges::contiguous_range<Container> && is_raw<Element>()) {
+      container.resize(read_element_count(sizeof(Element)));
+      read_array(container.data(), container.size());
+    } else {
+      container.clear();
+      for (std::size_t remaining = read_element_count(1); remaining > 0; --remaining) {
+        if constexpr (MapLike<Container>) {
+          using Entry = std::pair<typename Container::key_type, typename Container::mapped_type>;
+          container.insert(container.end(), read_element<Entry>());
+        } else {
+          container.insert(container.end(), read_element<Element>());
+        }
       }
     }
   }

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <charconv>
+#include <functional>
+#include <limits>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+namespace lifeline {
+
+/// A bad argument or input file. The program prints the message and exits with code 2.
+class InputError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+namespace detail {
+
+struct ArgumentDescription {
+  std::string
+      name;  ///< "size" for a required positional argument; "-d", "--depth" or "-d,--depth" for an option.
+  std::string help;
+  bool is_flag = false;  ///< The option takes no value.
+
+  [[nodiscard]] bool is_positional() const { return !name.starts_with('-'); }
+};
+
+/// The text given for each declared argument, in declaration order. A flag that is present has any text.
+using ArgumentValues = std::vector<std::optional<std::string>>;
+
+template <typename T>
+concept Number = std::is_arithmetic_v<T> && !std::is_same_v<T, bool>;
+
+template <Number T>
+std::string format_number(T value) {
+  std::string text(64, '\0');
+  text.resize(static_cast<std::size_t>(std::to_chars(text.data(), text.data() + text.size(), value).ptr -
+                                       text.data()));
+  return text;
+}
+
+}  // namespace detail
+
+/// Returns the decimal number that spans all of `text`. Throws InputError unless it is in [minimum, maximum].
+template <detail::Number T>
+T parse_number(std::string_view text, T minimum = std::numeric_limits<T>::lowest(),
+               T maximum = std::numeric_limits<T>::max()) {
+  const std::string_view digits = text.substr(text.starts_with('+') && !text.starts_with("+-") ? 1 : 0);
+  T value{};
+  const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), value);
+  const bool is_in_range = value >= minimum && value <= maximum;  // False for NaN.
+  if (error != std::errc() || end != digits.data() + digits.size() || !is_in_range) {
+    throw InputError(std::string("expected ") + (std::is_integral_v<T> ? "an integer" : "a number") +
+                     " from " + detail::format_number(minimum) + " to " + detail::format_number(maximum) +
+                     ", got '" + std::string(text) + "'");
+  }
+  return value;
+}
+
+/// The command-line arguments of a problem. A `name` such as "size" declares a required positional argument;
+/// "-d", "--depth" or "-d,--depth" declares an option, whose target keeps its value if the option is absent.
+///
+/// Arguments are parsed in declaration order, and only by a process that is given a problem. The message of
+/// an InputError that a parser throws is prefixed with the argument's name.
+class Arguments {
+ public:
+  using Parser = std::function<void(std::string_view)>;
+
+  template <detail::Number T>
+  void add(std::string name, std::string help, T& target,
+           std::type_identity_t<T> minimum = std::numeric_limits<T>::lowest(),
+           std::type_identity_t<T> maximum = std::numeric_limits<T>::max()) {
+    add_parser(std::move(name), std::move(help),
+               [=, &target](std::string_view text) { target = parse_number(text, minimum, maximum); });
+  }
+
+  template <detail::Number T>
+  void add(std::string name, std::string help, std::optional<T>& target,
+           std::type_identity_t<T> minimum = std::numeric_limits<T>::lowest(),
+           std::type_identity_t<T> maximum = std::numeric_limits<T>::max()) {
+    add_parser(std::move(name), std::move(help),
+               [=, &target](std::string_view text) { target = parse_number(text, minimum, maximum); });
+  }
+
+  void add(std::string name, std::string help, std::string& target);
+
+  /// Declares an option without a value that sets `target` to true.
+  void add_flag(std::string name, std::string help, bool& target);
+
+  /// Declares an argument whose text is passed to `parse_text`.
+  void add_parser(std::string name, std::string help, Parser parse_text);
+
+  /// Declares an argument that is the path of a file, whose contents are passed to `parse_contents`.
+  void add_file(std::string name, std::string help, Parser parse_contents);
+
+  [[nodiscard]] const std::vector<detail::ArgumentDescription>& get_descriptions() const {
+    return descriptions_;
+  }
+
+  /// Calls the parser of each argument that has a value. Throws InputError.
+  void parse_values(const detail::ArgumentValues& values) const;
+
+ private:
+  std::vector<detail::ArgumentDescription> descriptions_;
+  std::vector<Parser> parsers_;
+};
+
+}  // namespace lifeline

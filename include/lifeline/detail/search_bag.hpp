@@ -1,0 +1,152 @@
+#pragma once
+
+#include <algorithm>
+#include <limits>
+#include <memory>
+#include <vector>
+
+#include "lifeline/detail/search_traits.hpp"
+
+namespace lifeline::detail {
+
+/// The first byte of an encoded partial result.
+enum class ResultKind : std::uint8_t { search, set_up };
+
+/// A private bag is cut into chunks of about this size once it is twice as large (journal/worker_pool.md).
+inline constexpr std::size_t target_chunk_size = 8192;
+
+/// The WorkerBag of a search phase.
+template <typename Search>
+class SearchBag final : public WorkerBag {
+ public:
+  using Bag = BagOf<Search>;
+  using Result = typename Search::Result;
+  using Round = RoundOf<Search>;
+
+  SearchBag(const Search& search, std::shared_ptr<const Round> round, WorkerService* service)
+      : search_(&search), round_(std::move(round)), service_(service) {}
+
+  void load_chunk(BytesView chunk) override {
+    if (chunk.empty()) {
+      bag_.merge(make_root_bag(*search_, *round_));
+    } else {
+      bag_.merge(decode<Bag>(chunk.substr(1)));
+    }
+  }
+
+  std::uint64_t process_tasks(const YieldCondition& condition) override {
+    BagContext<Search> context(condition, *result_, *round_, service_);
+    return bag_.process(*search_, context);
+  }
+
+  [[nodiscard]] bool is_empty() const override { return bag_.size() == 0; }
+
+  void split_shares(std::uint32_t share_count, std::vector<EncodedBag>& output) override {
+    divide_bag(bag_, share_count, output);
+  }
+
+  void isolate_next_task(std::vector<EncodedBag>& output) override {
+    spill_bag(bag_, output);
+    if constexpr (can_split_top) {
+      if (bag_.size() > 1) {
+        // Chunks that double in size keep the depth-first order, and each task is encoded O(log size) times.
+        keep_top(bag_, 1, 2, output);
+      }
+    }
+    for (Bag share = bag_.split(); share.size() > 0; share = bag_.split()) {
+      output.push_back(encode_bag(share));
+    }
+  }
+
+  EncodedBag spill_and_encode(std::vector<EncodedBag>& output) override {
+    spill_bag(bag_, output);
+    return encode_bag(bag_);
+  }
+
+  Bytes take_result() override {
+    Bytes bytes = encode(ResultKind::search, *result_);
+    if (bytes == encoded_identity_) {
+      return {};
+    }
+    std::destroy_at(result_.get());  // Unlike an assignment, this needs no Result on the call stack.
+    std::construct_at(result_.get());
+    return bytes;
+  }
+
+ private:
+  static constexpr bool can_split_top = requires(Bag bag) { bag.split_top(std::size_t{1}); };
+
+  EncodedBag encode_bag(const Bag& bag) {
+    EncodedBag encoded;
+    encoded.bytes.reserve((bag.size() * entry_size_) + 16);
+    encoded.bytes.push_back(0);  // Empty bytes would denote the root.
+    Encoder(encoded.bytes).write(bag);
+    entry_size_ = std::max<std::size_t>(1, encoded.bytes.size() / bag.size());
+    if constexpr (requires { bag.get_priority(); }) {
+      encoded.priority =
+          std::min<std::uint64_t>(bag.get_priority(), std::numeric_limits<std::uint64_t>::max() - 1) + 1;
+    }
+    return encoded;
+  }
+
+  /// Removes up to `share_count` shares from `bag` by repeated halving.
+  void divide_bag(Bag& bag, std::uint32_t share_count, std::vector<EncodedBag>& output) {
+    while (share_count > 0) {
+      Bag share = bag.split();
+      if (share.size() == 0) {
+        return;
+      }
+      const std::uint32_t nested_count = (share_count - 1) / 2;
+      divide_bag(share, nested_count, output);
+      spill_bag(share, output);
+      output.push_back(encode_bag(share));
+      share_count -= nested_count + 1;
+    }
+  }
+
+  [[nodiscard]] std::size_t get_chunk_entry_count() const {
+    return std::max<std::size_t>(4, target_chunk_size / entry_size_);
+  }
+
+  void spill_bag(Bag& bag, std::vector<EncodedBag>& output) {
+    const std::size_t entry_count = get_chunk_entry_count();
+    while (bag.size() > 2 * entry_count) {
+      if constexpr (can_split_top) {
+        keep_top(bag, entry_count, 1, output);
+      } else {
+        const std::size_t size = bag.size();
+        Bag share = bag.split();
+        if (share.size() == 0) {
+          return;
+        }
+        if (share.size() < size) {
+          spill_bag(share, output);
+        }
+        output.push_back(encode_bag(share));
+      }
+    }
+  }
+
+  /// Keeps the top `count` entries. The chunk below them has `count` entries too, and each further chunk is
+  /// `growth_factor` times as large as the one above it.
+  void keep_top(Bag& bag, std::size_t count, std::size_t growth_factor, std::vector<EncodedBag>& output) {
+    Bag top = bag.split_top(count);
+    const auto first_index = static_cast<std::ptrdiff_t>(output.size());
+    for (; bag.size() > count; count *= growth_factor) {
+      output.push_back(encode_bag(bag.split_top(count)));
+    }
+    output.push_back(encode_bag(bag));
+    std::reverse(output.begin() + first_index, output.end());
+    bag = std::move(top);
+  }
+
+  const Search* search_;
+  std::shared_ptr<const Round> round_;
+  WorkerService* service_;
+  Bag bag_{};
+  std::unique_ptr<Result> result_ = std::make_unique<Result>();
+  Bytes encoded_identity_ = encode(ResultKind::search, *result_);
+  std::size_t entry_size_ = 32;  ///< Encoded bytes per entry in the last encoded bag.
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,214 @@
+// Implements Program for a user's problem type.
+//
+// A search without set-up code has one phase. Otherwise set-up phases and search phases alternate. The root
+// of a set-up phase runs the set-up code, and its result is the PhaseOutcome, so the network thread runs none
+// of it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "lifeline/detail/json.hpp"
+#include "lifeline/detail/search_bag.hpp"
+
+namespace lifeline::detail {
+
+/// Returns a bag whose only entry calls `set_up`, and whose result is the outcome that `set_up` returns.
+std::unique_ptr<WorkerBag> make_set_up_bag(std::function<PhaseOutcome()> set_up);
+
+template <typename Result>
+class SearchAccumulator final : public ResultAccumulator {
+ public:
+  void merge(BytesView partial_result) override {
+    if (partial_result.empty()) {
+      return;
+    }
+    if (Decoder(partial_result).read<ResultKind>() == ResultKind::set_up) {
+      set_up_result_ = partial_result;
+    } else if (result_) {
+      lifeline::combine(*result_, decode<Result>(partial_result.substr(1)));
+    } else {
+      result_.emplace(decode<Result>(partial_result.substr(1)));
+    }
+  }
+
+  [[nodiscard]] Bytes encode_result() const override {
+    return result_ ? encode(ResultKind::search, *result_) : set_up_result_;
+  }
+
+ private:
+  std::optional<Result> result_;
+  Bytes set_up_result_;
+};
+
+/// The phases of one search.
+template <typename Search>
+struct SearchPhases {
+  using Result = typename Search::Result;
+  using Round = RoundOf<Search>;
+
+  /// The input of a set-up phase after a search phase.
+  struct CompletedRound {
+    BytesView round;
+    BytesView result;
+  };
+
+  static bool is_set_up(const Phase& phase) { return (phase.index % 2 == 0) == HasSetUp<Search>; }
+
+  static Round decode_round(BytesView input) { return input.empty() ? Round{} : decode<Round>(input); }
+
+  static Result decode_result(BytesView result) {
+    return result.empty() ? Result{} : decode<Result>(result.substr(1));
+  }
+
+  static PhaseOutcome report_result(const Search& search, const Round& round, const Result& result) {
+    if constexpr (requires { search.report(round, result); }) {
+      return {.output = format_json(search.report(round, result))};
+    } else if constexpr (requires { search.report(result); }) {
+      return {.output = format_json(search.report(result))};
+    } else {
+      return {.output = format_json(result)};
+    }
+  }
+
+  static PhaseOutcome run_set_up(const Search& search, const Phase& phase, WorkerService* service) {
+    SetupContext context(service);
+    if constexpr (HasSetUp<Search>) {
+      if (phase.index == 0) {
+        return {.is_final = false, .output = encode(search.set_up(context))};
+      }
+    }
+    const auto completed = decode<CompletedRound>(phase.input.get_view());
+    const Round round = decode_round(completed.round);
+    const Result result = decode_result(completed.result);
+    if constexpr (HasNextRound<Search>) {
+      if (const std::optional<Round> next_round = search.set_up_next_round(round, result, context)) {
+        return {.is_final = false, .output = encode(*next_round)};
+      }
+    }
+    return report_result(search, round, result);
+  }
+
+  static PhaseOutcome finish_phase(const Search& search, const Phase& phase, BytesView result) {
+    if (is_set_up(phase)) {
+      return decode<std::pair<ResultKind, PhaseOutcome>>(result).second;
+    }
+    if constexpr (HasNextRound<Search>) {
+      return {.is_final = false, .output = encode(CompletedRound{phase.input.get_view(), result})};
+    } else {
+      return report_result(search, decode_round(phase.input.get_view()), decode_result(result));
+    }
+  }
+};
+
+template <typename Problem>
+class SearchProgram final : public Program {
+ public:
+  [[nodiscard]] std::vector<ArgumentDescription> describe_arguments() const override {
+    Problem problem{};
+    return declare_arguments(problem).get_descriptions();
+  }
+
+  [[nodiscard]] Bytes parse_problem(const ArgumentValues& values) const override {
+    Problem problem{};
+    declare_arguments(problem).parse_values(values);
+    if constexpr (requires { &Problem::validate; }) {
+      problem.validate();
+    }
+    return encode(problem);
+  }
+
+  void load_problem(BytesView problem) override {
+    if (!encoded_problem_) {
+      encoded_problem_ = problem;
+    }
+  }
+
+  [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override {
+    return std::make_unique<SearchAccumulator<typename std::variant_alternative_t<0, Searches>::Result>>();
+  }
+
+  [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override {
+    return std::visit(
+        [&]<typename Search>(const Search& search) {
+          return SearchPhases<Search>::finish_phase(search, phase, result);
+        },
+        get_searches());
+  }
+
+  [[nodiscard]] std::unique_ptr<WorkerBag> make_bag(const Phase& phase,
+                                                    WorkerService* service) const override {
+    return std::visit(
+        [&]<typename Search>(const Search& search) -> std::unique_ptr<WorkerBag> {
+          if (SearchPhases<Search>::is_set_up(phase)) {
+            return make_set_up_bag([&search, phase, service] {
+              return SearchPhases<Search>::run_set_up(search, phase, service);
+            });
+          }
+          return std::make_unique<SearchBag<Search>>(search, this->template get_round<Search>(phase),
+                                                     service);
+        },
+        get_searches());
+  }
+
+ private:
+  using Searches = SearchesOf<Problem>;
+
+  static Arguments declare_arguments(Problem& problem) {
+    Arguments arguments;
+    if constexpr (
+        requires { &Problem::declare_arguments; } || requires { problem.declare_arguments(arguments); }) {
+      problem.declare_arguments(arguments);
+    }
+    return arguments;
+  }
+
+  /// The first caller, normally a worker, constructs the search.
+  const Searches& get_searches() const {
+    const std::scoped_lock lock(search_mutex_);
+    if (!searches_) {
+      auto problem = decode<Problem>(encoded_problem_.value());
+      if constexpr (HasMakeSearch<Problem>) {
+        searches_.emplace(make_searches(problem_.emplace(std::move(problem))));
+      } else {
+        searches_.emplace(std::move(problem));
+      }
+    }
+    return *searches_;
+  }
+
+  /// The workers share one decoded copy, because a round may hold large tables.
+  template <typename Search>
+  std::shared_ptr<const RoundOf<Search>> get_round(const Phase& phase) const {
+    const std::scoped_lock lock(round_mutex_);
+    if (!round_ || round_input_ != phase.input) {
+      round_ =
+          std::make_shared<const RoundOf<Search>>(SearchPhases<Search>::decode_round(phase.input.get_view()));
+      round_input_ = phase.input;
+    }
+    return std::static_pointer_cast<const RoundOf<Search>>(round_);
+  }
+
+  std::optional<Bytes> encoded_problem_;
+  mutable std::mutex search_mutex_;
+  mutable std::optional<Problem> problem_;  ///< The search may point into it.
+  mutable std::optional<Searches> searches_;
+  mutable std::mutex round_mutex_;
+  mutable SharedBytes round_input_;
+  mutable std::shared_ptr<const void> round_;
+};
+
+/// Returns the type-erased program of `Problem`.
+template <typename Problem>
+std::shared_ptr<Program> make_program() {
+  if constexpr (check_problem<Problem>()) {
+    return std::make_shared<SearchProgram<Problem>>();
+  } else {
+    return nullptr;
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,109 @@
+// The low-level interface, for searches that process tasks in batches or keep them in a compact form:
+//
+//   struct Search {
+//     using Result = ...;
+//     using Bag = ...;             // Satisfies TaskBag<Bag, Search>.
+//     Bag make_root_bag() const;   // Or make_root_bag(const Round&).
+//   };
+#pragma once
+
+#include <concepts>
+#include <cstddef>
+#include <cstdint>
+
+#include "lifeline/detail/program.hpp"
+#include "lifeline/results.hpp"
+#include "lifeline/serialization.hpp"
+
+namespace lifeline {
+
+namespace detail {
+
+struct NoRound {};
+
+template <typename Search>
+struct RoundSelector {
+  using Type = NoRound;
+};
+
+template <typename Search>
+  requires requires { typename Search::Round; }
+struct RoundSelector<Search> {
+  using Type = typename Search::Round;
+};
+
+template <typename Search>
+using RoundOf = typename RoundSelector<Search>::Type;
+
+}  // namespace detail
+
+/// The environment of `set_up` and `set_up_next_round`.
+class SetupContext {
+ public:
+  explicit SetupContext(detail::WorkerService* service) : service_(service) {}
+
+  /// For the implementation of global references.
+  [[nodiscard]] detail::WorkerService* get_service() const { return service_; }
+
+ private:
+  detail::WorkerService* service_;
+};
+
+/// The environment of one call of a bag's `process`.
+template <typename Search>
+class BagContext {
+ public:
+  using Result = typename Search::Result;
+  using Round = detail::RoundOf<Search>;
+
+  BagContext(const detail::YieldCondition& condition, Result& result, const Round& round,
+             detail::WorkerService* service)
+      : condition_(condition), result_(&result), round_(&round), service_(service) {}
+
+  /// True if `process` should return, given that this call has completed `task_count` tasks. Costs one
+  /// relaxed load, which suffices because the signal carries no data.
+  [[nodiscard]] bool should_yield(std::uint64_t task_count) const {
+    return task_count >= condition_.task_limit ||
+           condition_.signal->load(std::memory_order_relaxed) != condition_.expected_signal;
+  }
+
+  /// This worker's partial result. It restarts from `Result{}` between calls of `process` at any time.
+  [[nodiscard]] Result& get_result() const { return *result_; }
+
+  [[nodiscard]] const Round& get_round() const { return *round_; }
+
+  /// For the implementation of global references.
+  [[nodiscard]] detail::WorkerService* get_service() const { return service_; }
+
+ private:
+  detail::YieldCondition condition_;
+  Result* result_;
+  const Round* round_;
+  detail::WorkerService* service_;
+};
+
+/// A serializable, movable set of pending tasks. A default-constructed bag is empty, and should be cheap.
+///
+/// - `size()` is the number of entries, such as stack frames. It is 0 only if no task is pending.
+/// - `process(search, context)` is called on a bag that is not empty. It completes one task or batch, and
+///   continues until the bag is empty or `context.should_yield(task_count)`. It returns `task_count`.
+/// - `split()` removes and returns about half of the work, or returns an empty bag if it cannot. It must not
+///   remove all of the work.
+/// - `merge(other)` adds the tasks of `other`.
+///
+/// Optional members:
+///
+/// - `Bag split_top(std::size_t count)` removes and returns the `count` entries that would run first, for
+///   0 < count < size(), in O(count) time. With it, a deep stack is cut into chunks in depth-first order.
+/// - `std::uint64_t get_priority() const` orders the bags that wait for a worker: the lowest value runs
+/// first.
+template <typename Bag, typename Search>
+concept TaskBag = Serializable<Bag> && std::movable<Bag> &&
+                  requires(Bag bag, Bag other, const Search& search, BagContext<Search>& context) {
+                    { std::as_const(bag).size() } -> std::convertible_to<std::size_t>;
+                    { bag.process(search, context) } -> std::convertible_to<std::uint64_t>;
+                    { bag.split() } -> std::same_as<Bag>;
+                    bag.merge(std::move(other));
+                  };
+
+}  // namespace lifeline

@@ -1,0 +1,67 @@
+#include "lifeline/arguments.hpp"
+
+#include <fmt/format.h>
+
+#include <cerrno>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <system_error>
+
+namespace lifeline {
+namespace {
+
+std::string read_file(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) {
+    throw InputError("cannot open the file: " + std::generic_category().message(errno));
+  }
+  if (std::filesystem::is_directory(path)) {
+    throw InputError("expected a file, got a directory");
+  }
+  std::ostringstream contents;
+  contents << file.rdbuf();
+  return std::move(contents).str();
+}
+
+}  // namespace
+
+void Arguments::add(std::string name, std::string help, std::string& target) {
+  add_parser(std::move(name), std::move(help), [&target](std::string_view text) { target = text; });
+}
+
+void Arguments::add_flag(std::string name, std::string help, bool& target) {
+  add_parser(std::move(name), std::move(help), [&target](std::string_view /*text*/) { target = true; });
+  descriptions_.back().is_flag = true;
+}
+
+void Arguments::add_parser(std::string name, std::string help, Parser parse_text) {
+  descriptions_.push_back({.name = std::move(name), .help = std::move(help)});
+  parsers_.push_back(std::move(parse_text));
+}
+
+void Arguments::add_file(std::string name, std::string help, Parser parse_contents) {
+  add_parser(std::move(name), std::move(help), [parse = std::move(parse_contents)](std::string_view path) {
+    try {
+      parse(read_file(path));
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{}: {}", path, error.what()));
+    }
+  });
+}
+
+void Arguments::parse_values(const detail::ArgumentValues& values) const {
+  for (std::size_t index = 0; index < descriptions_.size(); ++index) {
+    try {
+      if (const std::optional<std::string>& value = values.at(index)) {
+        parsers_[index](*value);
+      } else if (descriptions_[index].is_positional()) {
+        throw InputError("this argument is required");
+      }
+    } catch (const std::exception& error) {  // Includes the exceptions of std::stoi and the like.
+      throw InputError(fmt::format("{}: {}", descriptions_[index].name, error.what()));
+    }
+  }
+}
+
+}  // namespace lifeline

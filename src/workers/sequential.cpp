@@ -1,0 +1,28 @@
+#include <limits>
+
+#include "lifeline/detail/program.hpp"
+
+namespace lifeline::detail {
+
+SequentialOutcome run_sequential(const Program& program, WorkerService* service) {
+  const std::atomic<std::uint32_t> signal = 0;
+  const YieldCondition never{.signal = &signal, .task_limit = std::numeric_limits<std::uint64_t>::max()};
+  std::uint64_t task_count = 0;
+  for (Phase phase;; ++phase.index) {
+    if (service != nullptr) {
+      service->begin_phase(phase);
+    }
+    const std::unique_ptr<WorkerBag> bag = program.make_bag(phase, service);
+    bag->load_chunk({});
+    while (!bag->is_empty()) {
+      task_count += bag->process_tasks(never);
+    }
+    PhaseOutcome outcome = program.finish_phase(phase, bag->take_result());
+    if (outcome.is_final) {
+      return {.result_json = std::move(outcome.output), .task_count = task_count};
+    }
+    phase.input = SharedBytes(std::move(outcome.output));
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,39 @@
+#include <utility>
+
+#include "lifeline/detail/search_program.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+class SetUpBag final : public WorkerBag {
+ public:
+  explicit SetUpBag(std::function<PhaseOutcome()> set_up) : set_up_(std::move(set_up)) {}
+
+  void load_chunk(BytesView /*chunk*/) override { is_pending_ = true; }
+
+  /// Set-up code does not count as a task.
+  std::uint64_t process_tasks(const YieldCondition& /*condition*/) override {
+    result_ = encode(ResultKind::set_up, set_up_());
+    is_pending_ = false;
+    return 0;
+  }
+
+  [[nodiscard]] bool is_empty() const override { return !is_pending_; }
+  void split_shares(std::uint32_t /*share_count*/, std::vector<EncodedBag>& /*output*/) override {}
+  void isolate_next_task(std::vector<EncodedBag>& /*output*/) override {}
+  EncodedBag spill_and_encode(std::vector<EncodedBag>& /*output*/) override { return {.bytes = Bytes(1, 0)}; }
+  Bytes take_result() override { return std::exchange(result_, {}); }
+
+ private:
+  std::function<PhaseOutcome()> set_up_;
+  bool is_pending_ = false;
+  Bytes result_;
+};
+
+}  // namespace
+
+std::unique_ptr<WorkerBag> make_set_up_bag(std::function<PhaseOutcome()> set_up) {
+  return std::make_unique<SetUpBag>(std::move(set_up));
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "lifeline/detail/program.hpp"
+#include "tasks/workers.hpp"
+
+namespace lifeline::detail {
+
+/// Called on worker threads, concurrently, and never after ~WorkerPool has returned. They must not block or
+/// call the pool. Any of them may be empty.
+struct WorkerPoolCallbacks {
+  std::function<void()> wake_network_thread;  ///< Node::poll is due.
+  std::function<void()> on_first_task;        ///< Called once after each reset().
+  std::function<void()> on_all_workers_busy;  ///< Every worker has had work. Called once after each reset().
+  /// User code threw an exception with this message. The pool starts no further task until reset().
+  std::function<void(std::string)> on_task_exception;
+};
+
+struct WorkerPoolOptions {
+  std::uint32_t worker_count = 1;  ///< May be 0.
+  /// The start of the granted time in WorkStatistics.
+  std::chrono::steady_clock::time_point process_start_time = std::chrono::steady_clock::now();
+  WorkerPoolCallbacks callbacks;
+  /// Called once per worker by the constructor, if set.
+  std::function<std::unique_ptr<WorkerService>(std::uint32_t worker_index)> make_service;
+};
+
+class WorkerCoordinator;
+
+/// The worker threads of a node. They inherit the signal mask of the constructing thread.
+class WorkerPool final : public Workers {
+ public:
+  /// `program` must have loaded its problem before the first add_chunks().
+  WorkerPool(std::shared_ptr<const Program> program, WorkerPoolOptions options);
+
+  /// Does not wait for a long task: its thread is detached, and keeps the program alive. A process should
+  /// therefore end with std::_Exit, which destroys no static object that the task may use.
+  ~WorkerPool() override;
+
+  WorkerPool(const WorkerPool&) = delete;
+  WorkerPool& operator=(const WorkerPool&) = delete;
+
+  void reset(std::uint64_t chunk_origin) override;
+  void begin_phase(const Phase& phase) override;
+  void add_chunks(std::vector<Chunk> chunks) override;
+  void request_publication() override;
+  void request_chunks(std::uint32_t thief_worker_count) override;
+  std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count,
+                                       std::uint32_t waiting_worker_count) override;
+  Progress collect_progress() override;
+  void stop() override;
+  [[nodiscard]] WorkerLoad get_load() const override;
+
+ private:
+  std::shared_ptr<WorkerCoordinator> coordinator_;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace lifeline::detail
