@@ -19,6 +19,7 @@ struct JobSettings {
   LifelineGraph lifeline_graph = LifelineGraph::hypercube;
 
   [[nodiscard]] Duration get_heartbeat_interval() const { return lease / 8; }
+  [[nodiscard]] Duration get_retry_interval() const { return lease / 16; }
   [[nodiscard]] Duration get_takeover_timeout() const { return lease * 3 / 8; }
 };
 

@@ -36,6 +36,16 @@ struct Member {
 
 enum class ShardKind : std::uint8_t { tasks, objects };
 
+struct Learner {
+  NodeId node = NodeId::none;
+  Epoch since = 0;  ///< The epoch that added it. Distinguishes a node that was removed and added again.
+
+  friend bool operator==(const Learner&, const Learner&) = default;
+};
+
+/// The task shard that receives the root chunk of every phase.
+inline constexpr ShardId root_shard{0};
+
 struct ShardConfig {
   ShardId id = ShardId::none;
   ShardKind kind = ShardKind::tasks;
@@ -45,11 +55,13 @@ struct ShardConfig {
   NodeId owner = NodeId::none;
   /// The in-sync replicas, primary first. Empty while the shard is unavailable.
   std::vector<NodeId> replicas;
-  std::vector<NodeId> learners;
+  std::vector<Learner> learners;
   /// While the shard is unavailable: the processes of its last in-sync set that may still be alive (R12).
   std::vector<ProcessNonce> frozen_holders;
 
   [[nodiscard]] NodeId get_primary() const { return replicas.empty() ? NodeId::none : replicas.front(); }
+  [[nodiscard]] bool has_replica(NodeId node) const;
+  [[nodiscard]] const Learner* find_learner(NodeId node) const;
   friend bool operator==(const ShardConfig&, const ShardConfig&) = default;
 };
 
@@ -92,6 +104,7 @@ struct View {
   RunOutcome outcome;
 
   [[nodiscard]] const Member* find_member(NodeId id) const;
+  [[nodiscard]] const Member* find_process(ProcessNonce nonce) const;
   [[nodiscard]] const ShardConfig* find_shard(ShardId id) const;
   [[nodiscard]] bool is_voter(NodeId id) const;
   [[nodiscard]] bool has_ended() const { return outcome.state != RunState::running; }
@@ -110,6 +123,8 @@ class ViewFactory {
     return std::make_shared<const View>(apply_delta(view, delta));
   }
   virtual ViewPointer adopt_view(View view) { return std::make_shared<const View>(std::move(view)); }
+  /// Returns the copy of an encoded, decided delta that the node keeps for lagging neighbors.
+  virtual SharedBytes adopt_delta(RunId /*run_id*/, Epoch /*epoch*/, SharedBytes delta) { return delta; }
 };
 
 }  // namespace lifeline::detail

@@ -8,12 +8,11 @@
 #include "lifeline/detail/application.hpp"
 #include "membership/job_definition.hpp"
 #include "membership/view.hpp"
+#include "replication/replica.hpp"
 #include "tasks/workers.hpp"
 #include "wire/environment.hpp"
 
 namespace lifeline::detail {
-
-class Replication;
 
 struct NodeOptions {
   ProcessInfo process;
@@ -64,7 +63,8 @@ struct NodeStatus {
 /// and at the time that poll() last returned. Once get_exit() has a value, the owner flushes the queued
 /// messages and destroys the node. A fenced node joins again under a new id by itself.
 ///
-/// Logs the events "joined", "leaving", "left", "fenced", "evicted" (on the coordinator) and "view_changed".
+/// Logs the events "joined", "leaving", "left" and "fenced"; on the coordinator also "evicted" and
+/// "view_changed".
 class Node {
  public:
   Node(NodeOptions options, NodeDependencies dependencies);
@@ -107,12 +107,12 @@ class Node {
   [[nodiscard]] ViewPointer get_view() const;
   [[nodiscard]] const JobDefinition* get_job() const;
 
-  /// The node's replicas, for checkers.
-  [[nodiscard]] const Replication& get_replication() const;
+  /// The node's replicas, frozen ones included, for checkers.
+  [[nodiscard]] const ReplicaStore& get_replicas() const;
 
  private:
-  class Layers;
-  std::unique_ptr<Layers> layers_;
+  class Lifecycle;
+  std::unique_ptr<Lifecycle> lifecycle_;
 };
 
 }  // namespace lifeline::detail

@@ -21,6 +21,7 @@ enum class MessageType : std::uint8_t {
   promise,
   accept,
   accepted,
+  leave_command,
   // replication
   sync_request = 32,
   sync_reply,

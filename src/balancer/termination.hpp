@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "membership/coordinator.hpp"
+#include "tasks/task_service.hpp"
+#include "topology/tree_wave.hpp"
+
+namespace lifeline::detail {
+
+/// Detects the end of a phase. Two consecutive waves in one epoch must find every task shard idle, with equal
+/// transfer counters. The coordinator then proposes the next phase or the result as the very next view (R9).
+class TerminationDetector {
+ public:
+  struct Query {
+    bool collects_results = false;
+  };
+  using Summary = IdleSummary;
+  static constexpr MessageType request_type = MessageType::wave_request;
+  static constexpr MessageType reply_type = MessageType::wave_reply;
+
+  TerminationDetector(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                      Coordinator& coordinator, TaskService& tasks, const Application& application);
+
+  void on_view(const TreePosition& position);
+  void poll();
+
+  // The policy of the wave.
+  std::optional<Summary> summarize_node(const Query& query);
+  [[nodiscard]] Summary combine_summaries(std::vector<Summary> summaries) const;
+  void on_wave_complete(const Query& query, const Summary& summary);
+
+ private:
+  void finish_phase(const Summary& summary);
+
+  MemberContext& context_;
+  FailureDetector& detector_;
+  Coordinator& coordinator_;
+  TaskService& tasks_;
+  const Application& application_;
+  TreeWave<TerminationDetector> wave_;
+  std::optional<TransferCounters> previous_counters_;
+  bool is_complete_ = false;  ///< No further wave can succeed or is needed in this epoch.
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,242 @@
+#include "membership/coordinator.hpp"
+
+#include <fmt/format.h>
+
+namespace lifeline::detail {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+constexpr std::uint8_t max_forward_count = 2;
+
+/// Every member processes every view, so a large cluster collects requests for longer.
+constexpr Duration batch_time_per_member = microseconds(20);
+
+bool is_empty(const ViewDelta& delta, const View& view) {
+  return delta.removed_members.empty() && delta.changed_members.empty() && delta.changed_shards.empty() &&
+         delta.voters == view.voters && !delta.phase && !delta.outcome;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                         Consensus& consensus, const ViewPlanner& planner)
+    : context_(context),
+      messenger_(messenger),
+      detector_(detector),
+      consensus_(consensus),
+      planner_(planner),
+      eviction_policy_(context, detector),
+      sampled_last_node_id_(context.get_self()) {
+  messenger.subscribe(this, &Coordinator::on_report);
+}
+
+bool Coordinator::is_active() const {
+  const View& view = context_.get_view();
+  return !view.has_ended() && view.is_voter(context_.get_self()) &&
+         detector_.get_coordinator() == context_.get_self();
+}
+
+void Coordinator::on_view() {
+  const View& view = context_.get_view();
+  if (!requests_.joins.empty()) {
+    for (const Member& member : view.members) {
+      requests_.joins.erase(member.process.nonce);
+    }
+  }
+  std::erase_if(requests_.leaves, [&](NodeId id) {
+    const Member* member = view.find_member(id);
+    return member == nullptr || member->is_leaving;
+  });
+  std::erase_if(requests_.promotions, [&](const Promotion& promotion) {
+    const ShardConfig* shard = view.find_shard(promotion.shard);
+    return shard == nullptr || shard->version != promotion.version;
+  });
+  next_phase_.reset();
+  if (outcome_ && (outcome_->state == RunState::finished || outcome_->state == RunState::lost)) {
+    outcome_.reset();
+  }
+  needs_plan_ = true;
+
+  const Time now = context_.get_time();
+  if (now - std::exchange(last_view_time_, now) >= get_wave_allowance()) {
+    churn_start_time_ = now;
+  }
+  resume_views();
+  if (now - churn_start_time_ >= context_.get_settings().lease) {
+    defer_views();
+  }
+}
+
+void Coordinator::on_report(const Sender& /*sender*/, Report report) {
+  if (!is_active()) {
+    const NodeId coordinator = detector_.get_coordinator();
+    if (report.forward_count++ < max_forward_count && coordinator != context_.get_self()) {
+      messenger_.send(coordinator, report);
+    }
+    return;
+  }
+  for (ProcessInfo& process : report.joins) {
+    needs_plan_ |= requests_.joins.emplace(process.nonce, std::move(process)).second;
+  }
+  for (const NodeId id : report.leaves) {
+    needs_plan_ |= requests_.leaves.insert(id).second;
+  }
+  for (const Promotion& promotion : report.promotions) {
+    needs_plan_ |= requests_.promotions.insert(promotion).second;
+  }
+  for (const Suspicion& suspicion : report.suspicions) {
+    eviction_policy_.record_suspicion(suspicion);
+  }
+  if (report.end && !outcome_) {
+    propose_outcome({.state = report.end->state, .text = SharedBytes(report.end->cause)});
+  }
+}
+
+Duration Coordinator::get_wave_allowance() const {
+  return milliseconds(20) +
+         microseconds(200) * std::min<std::size_t>(context_.get_view().members.size(), 2000);
+}
+
+void Coordinator::defer_views() {
+  deferral_end_time_ = context_.get_time() + get_wave_allowance();
+}
+
+void Coordinator::propose_phase(Phase phase) {
+  next_phase_ = std::move(phase);
+  needs_plan_ = true;
+  context_.wake_at(context_.get_time());
+}
+
+void Coordinator::propose_outcome(RunOutcome outcome) {
+  outcome_ = std::move(outcome);
+  needs_plan_ = true;
+  context_.wake_at(context_.get_time());
+}
+
+void Coordinator::poll() {
+  const Time now = context_.get_time();
+  if (now >= next_sample_time_) {
+    requests_.last_established_id = std::exchange(sampled_last_node_id_, context_.get_view().last_node_id);
+    next_sample_time_ = now + context_.get_settings().lease * 3 / 2;
+  }
+  if (!is_active()) {
+    step_down();
+    return;
+  }
+  if (!std::exchange(was_active_, true) && context_.get_view().voters.front() != context_.get_self()) {
+    context_.trace_branch("coordinator_takeover");
+  }
+  check_unavailable_shards();
+  if (consensus_.is_proposing()) {
+    consensus_.poll();
+    return;
+  }
+  requests_.evictions = eviction_policy_.find_evictions();
+  if (!needs_plan_ && voter_candidates_ != context_.get_view().voters && !voter_candidates_.empty()) {
+    needs_plan_ =
+        are_voter_candidates_confirmed() || std::ranges::any_of(voter_candidates_, [this](NodeId id) {
+          return detector_.get_silence(id) >= context_.get_settings().get_takeover_timeout();
+        });
+  }
+  const bool is_urgent = !requests_.evictions.empty() || outcome_ || next_phase_;
+  const Time batch_end_time = last_view_time_ + batch_time_per_member * context_.get_view().members.size();
+  if (outcome_ || next_phase_ ||
+      ((is_urgent || (needs_plan_ && context_.is_due(deferral_end_time_))) &&
+       context_.is_due(batch_end_time))) {
+    propose_next_view();
+  }
+}
+
+/// Passes the joins on, because only the joiners themselves would repeat them.
+void Coordinator::step_down() {
+  if (!std::exchange(was_active_, false)) {
+    return;
+  }
+  consensus_.abandon_proposal();
+  Report report;
+  for (auto& [nonce, process] : std::exchange(requests_.joins, {})) {
+    report.joins.push_back(std::move(process));
+  }
+  if (!report.joins.empty()) {
+    messenger_.send(detector_.get_coordinator(), report);
+  }
+  unavailable_since_.clear();
+  outcome_.reset();
+  needs_plan_ = true;
+}
+
+void Coordinator::check_unavailable_shards() {
+  const View& view = context_.get_view();
+  if (needs_plan_) {
+    std::erase_if(unavailable_since_,
+                  [&](const auto& entry) { return !view.find_shard(entry.first)->replicas.empty(); });
+    for (const ShardConfig& shard : view.shards) {
+      if (shard.replicas.empty()) {
+        unavailable_since_.try_emplace(shard.id, context_.get_time());
+      }
+    }
+  }
+  for (const auto& [id, since] : unavailable_since_) {
+    const bool can_return = !view.find_shard(id)->frozen_holders.empty();
+    if (!outcome_ && (!can_return || context_.is_due(since + context_.get_settings().recovery_timeout))) {
+      propose_outcome({.state = RunState::lost,
+                       .text = SharedBytes(fmt::format(
+                           "shard_lost: every replica of shard {} {}", to_number(id),
+                           can_return ? "was unreachable for the recovery timeout" : "has crashed"))});
+    }
+  }
+}
+
+void Coordinator::update_voter_candidates() {
+  const View& view = context_.get_view();
+  voter_candidates_ = planner_.choose_voters(view, [&](NodeId id) {
+    const bool is_evicted = std::ranges::count(requests_.evictions, id, &Eviction::node) > 0;
+    const bool is_silent = detector_.get_silence(id) >= context_.get_settings().get_takeover_timeout();
+    return !is_evicted && !requests_.leaves.contains(id) && (view.is_voter(id) || !is_silent);
+  });
+}
+
+// R2: a new voter answers a ping before it is proposed.
+bool Coordinator::are_voter_candidates_confirmed() {
+  bool are_confirmed = !voter_candidates_.empty();
+  for (const NodeId id : voter_candidates_) {
+    if (!context_.get_view().is_voter(id)) {
+      detector_.watch_node(id);
+      are_confirmed &= detector_.is_responsive(id);
+    }
+  }
+  return are_confirmed;
+}
+
+std::vector<NodeId> Coordinator::select_voters() {
+  update_voter_candidates();
+  if (are_voter_candidates_confirmed()) {
+    return voter_candidates_;
+  }
+  std::vector<NodeId> voters = context_.get_view().voters;
+  for (const Eviction& eviction : requests_.evictions) {
+    std::erase(voters, eviction.node);
+  }
+  return voters;
+}
+
+void Coordinator::propose_next_view() {
+  const View& view = context_.get_view();
+  ViewDelta delta{.epoch = view.epoch + 1, .voters = view.voters, .outcome = outcome_};
+  if (!outcome_) {
+    requests_.voters = select_voters();
+    delta = planner_.plan_delta(view, requests_);
+    delta.phase = next_phase_;
+  }
+  needs_plan_ = false;
+  if (!is_empty(delta, view)) {
+    consensus_.propose_delta(SharedBytes(encode(delta)));
+  } else if (!consensus_.get_accepted_delta().empty()) {
+    // An earlier coordinator may have decided this value without telling anyone.
+    consensus_.propose_delta(consensus_.get_accepted_delta());
+  }
+}
+
+}  // namespace lifeline::detail

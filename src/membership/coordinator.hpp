@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "membership/consensus.hpp"
+#include "membership/eviction_policy.hpp"
+#include "membership/failure_detector.hpp"
+#include "membership/view_planner.hpp"
+
+namespace lifeline::detail {
+
+/// Batches the members' reports into proposals while this node coordinates, and forwards them otherwise.
+class Coordinator {
+ public:
+  Coordinator(MemberContext& context, Messenger& messenger, FailureDetector& detector, Consensus& consensus,
+              const ViewPlanner& planner);
+
+  void on_view();
+  void poll();
+
+  [[nodiscard]] bool is_active() const;
+
+  /// Whether a view is being decided or is about to be proposed.
+  [[nodiscard]] bool is_changing_view() const { return consensus_.is_proposing() || needs_plan_; }
+
+  /// Defers all views but evictions for about the duration of two waves, or until resume_views() (R9).
+  void defer_views();
+  void resume_views() { deferral_end_time_ = {}; }
+
+  /// These are proposed only as the view that follows the current one (R9).
+  void propose_phase(Phase phase);
+  void propose_outcome(RunOutcome outcome);
+
+ private:
+  void on_report(const Sender& sender, Report report);
+  void step_down();
+  void check_unavailable_shards();
+  void update_voter_candidates();
+  [[nodiscard]] bool are_voter_candidates_confirmed();
+  [[nodiscard]] std::vector<NodeId> select_voters();
+  void propose_next_view();
+  [[nodiscard]] Duration get_wave_allowance() const;
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  FailureDetector& detector_;
+  Consensus& consensus_;
+  const ViewPlanner& planner_;
+  EvictionPolicy eviction_policy_;
+
+  ViewRequests requests_;
+  std::optional<Phase> next_phase_;
+  std::optional<RunOutcome> outcome_;
+  std::vector<NodeId> voter_candidates_;
+  std::map<ShardId, Time> unavailable_since_;
+  bool was_active_ = false;
+  bool needs_plan_ = true;
+
+  Time last_view_time_{};
+  Time churn_start_time_{};  ///< Since then, no epoch has lasted long enough for termination detection.
+  Time deferral_end_time_{};
+  NodeId sampled_last_node_id_;
+  Time next_sample_time_{};
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,101 @@
+#include "membership/eviction_policy.hpp"
+
+#include <tuple>
+
+namespace lifeline::detail {
+
+void EvictionPolicy::record_suspicion(const Suspicion& suspicion) {
+  detector_.watch_node(suspicion.suspect);
+  const Link link(suspicion.observer, suspicion.suspect);
+  if (!suspicion.is_accusation) {
+    return;
+  }
+  Accusation& accusation = accusations_[link];
+  accusation.last_report_time = context_.get_time();
+  if (!detector_.is_responsive(suspicion.suspect)) {
+    accusation.confirmed_since = never;
+    return;
+  }
+  context_.trace_branch("accused_node_answered_probe");
+  detector_.watch_node(suspicion.observer);
+  accusation.confirmed_since = detector_.is_responsive(suspicion.observer)
+                                   ? std::min(accusation.confirmed_since, context_.get_time())
+                                   : never;
+}
+
+std::vector<Eviction> EvictionPolicy::find_evictions() {
+  remove_obsolete_entries();
+  std::set<NodeId> silent_nodes;
+  for (const auto& [link, accusation] : accusations_) {
+    if (detector_.get_silence(link.second) >= context_.get_settings().lease / 4) {
+      silent_nodes.insert(link.second);
+    }
+  }
+  std::vector<Eviction> evictions;
+  evictions.reserve(silent_nodes.size());
+  for (const NodeId node : silent_nodes) {
+    evictions.push_back({.node = node, .is_dead = detector_.is_dead(node)});
+  }
+  if (const std::vector<Link> broken_links = find_broken_links();
+      evictions.empty() && !broken_links.empty()) {
+    context_.trace_branch("link_endpoint_evicted");
+    evictions.push_back({.node = choose_endpoint(broken_links)});
+  }
+  return evictions;
+}
+
+void EvictionPolicy::remove_obsolete_entries() {
+  const View& view = context_.get_view();
+  const Time oldest_time = context_.get_time() - context_.get_settings().lease / 2;
+  std::erase_if(accusations_, [&](const auto& entry) {
+    const auto& [link, accusation] = entry;
+    return accusation.last_report_time < oldest_time || view.find_member(link.first) == nullptr ||
+           view.find_member(link.second) == nullptr;
+  });
+  std::erase_if(evicted_peers_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
+}
+
+/// Returns all links between responsive nodes that are reported, once one has been for a quarter of a lease.
+std::vector<EvictionPolicy::Link> EvictionPolicy::find_broken_links() const {
+  std::set<Link> links;
+  bool is_persistent = false;
+  for (const auto& [link, accusation] : accusations_) {
+    if (accusation.confirmed_since != never) {
+      links.insert(std::minmax(link.first, link.second));
+      is_persistent |=
+          accusation.last_report_time - accusation.confirmed_since >= context_.get_settings().lease / 4;
+    }
+  }
+  return is_persistent ? std::vector<Link>(links.begin(), links.end()) : std::vector<Link>();
+}
+
+/// Chooses the node with the most broken links, past and present, so that one faulty node cannot get its
+/// peers evicted one by one and remain as the only replica.
+NodeId EvictionPolicy::choose_endpoint(const std::vector<Link>& broken_links) {
+  std::map<NodeId, std::set<NodeId>> broken_peers;
+  for (const auto& [first, second] : broken_links) {
+    broken_peers[first].insert(second);
+    broken_peers[second].insert(first);
+  }
+  const View& view = context_.get_view();
+  const auto get_rank = [&](const auto& entry) {
+    const NodeId node = entry.first;
+    const auto past_count = std::ranges::count_if(
+        evicted_peers_[node], [&](NodeId peer) { return view.find_member(peer) == nullptr; });
+    return std::tuple(node != context_.get_self(), std::ssize(entry.second) + past_count,
+                      !leaves_single_replica(node), !view.is_voter(node), node);
+  };
+  const auto& [node, peers] = *std::ranges::max_element(broken_peers, {}, get_rank);
+  for (const NodeId peer : peers) {
+    evicted_peers_[peer].insert(node);
+  }
+  return node;
+}
+
+bool EvictionPolicy::leaves_single_replica(NodeId node) const {
+  return std::ranges::any_of(context_.get_view().shards, [node](const ShardConfig& shard) {
+    return shard.replicas.size() <= 2 && shard.has_replica(node);
+  });
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,247 @@
+#include "membership/failure_detector.hpp"
+
+namespace lifeline::detail {
+
+FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
+    : context_(context),
+      messenger_(messenger),
+      next_check_time_(context.get_time()),
+      last_poll_time_(context.get_time()),
+      last_quorum_time_(context.get_time()) {
+  messenger.subscribe(this, &FailureDetector::on_ping);
+  messenger.subscribe(this, &FailureDetector::on_pong);
+}
+
+void FailureDetector::set_neighbors(const std::vector<NodeId>& neighbors) {
+  const Time now = context_.get_time();
+  std::erase_if(peers_,
+                [&](const auto& entry) { return context_.get_view().find_member(entry.first) == nullptr; });
+  for (auto& [node, peer] : peers_) {
+    if (peer.watch_end_time == never) {
+      peer.watch_end_time = now;
+    }
+  }
+  for (const NodeId node : neighbors) {
+    if (node != context_.get_self() && node != NodeId::none) {
+      peers_[node].watch_end_time = never;
+    }
+  }
+  schedule_check(now);
+}
+
+void FailureDetector::watch_node(NodeId node) {
+  if (node == context_.get_self() || context_.get_view().find_member(node) == nullptr) {
+    return;
+  }
+  const auto [entry, is_new] = peers_.try_emplace(node);
+  Time& watch_end_time = entry->second.watch_end_time;
+  watch_end_time = std::max(watch_end_time, context_.get_time() + context_.get_settings().lease / 2);
+  if (is_new) {
+    schedule_check(context_.get_time());
+    context_.wake_at(context_.get_time());
+  }
+}
+
+void FailureDetector::ping_all_nodes() {
+  for (auto& [node, peer] : peers_) {
+    peer.next_ping_time = {};
+  }
+  schedule_check(context_.get_time());
+}
+
+template <typename Function>
+void FailureDetector::update_peers_at(const Address& address, Function update) {
+  for (auto& [node, peer] : peers_) {
+    const Member* member = context_.get_view().find_member(node);
+    if (member != nullptr && member->process.address == address) {
+      update(peer);
+      schedule_check(context_.get_time());
+    }
+  }
+}
+
+void FailureDetector::on_connection_lost(const Address& address) {
+  // The ping opens a new connection, which is refused if the process has crashed.
+  update_peers_at(address, [](Peer& peer) { peer.next_ping_time = {}; });
+}
+
+void FailureDetector::on_connection_refused(const Address& address) {
+  update_peers_at(address, [](Peer& peer) { peer.is_dead = true; });
+}
+
+void FailureDetector::on_wrong_recipient(NodeId node, ProcessNonce nonce) {
+  const Member* member = context_.get_view().find_member(node);
+  if (member != nullptr && member->process.nonce != nonce && peers_.contains(node)) {
+    peers_[node].is_dead = true;
+    schedule_check(context_.get_time());
+  }
+}
+
+void FailureDetector::record_epoch(NodeId node, Epoch epoch) {
+  if (const auto entry = peers_.find(node); entry != peers_.end()) {
+    entry->second.epoch = std::max(entry->second.epoch, epoch);
+  }
+}
+
+void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
+  const bool is_voter = context_.get_view().is_voter(context_.get_self());
+  messenger_.reply(sender, Pong{.ping_send_time = ping.send_time,
+                                .quorum_age = get_quorum_age(),
+                                .lacks_quorum = is_voter && !has_quorum()});
+}
+
+void FailureDetector::on_pong(const Sender& sender, const Pong& pong) {
+  // Counting from the ping's send time keeps a cycle of pongs from renewing its own evidence.
+  last_quorum_time_ = std::max(last_quorum_time_, pong.ping_send_time - pong.quorum_age);
+  const auto entry = peers_.find(sender.id);
+  if (entry == peers_.end()) {
+    return;
+  }
+  Peer& peer = entry->second;
+  peer.first_unanswered_time = never;
+  peer.has_answered = true;
+  peer.is_dead = false;
+  peer.lacks_quorum = pong.lacks_quorum;
+  if (!suspicions_.empty()) {
+    schedule_check(context_.get_time());
+  }
+}
+
+void FailureDetector::poll() {
+  discount_own_stall();
+  if (!context_.is_due(next_check_time_)) {
+    return;
+  }
+  const Time now = context_.get_time();
+  if (has_quorum()) {
+    last_quorum_time_ = now;
+  } else if (get_quorum_age() >= get_voter_probe_age()) {
+    for (const NodeId voter : context_.get_view().voters) {
+      watch_node(voter);
+    }
+  }
+  std::erase_if(peers_, [now](const auto& entry) { return entry.second.watch_end_time <= now; });
+  next_check_time_ = now + context_.get_settings().get_heartbeat_interval();
+  suspicions_.clear();
+  for (auto& [node, peer] : peers_) {
+    poll_peer(node, peer);
+  }
+  context_.wake_at(next_check_time_);
+}
+
+// R3: the silence that a stalled node observes says nothing about its peers.
+void FailureDetector::discount_own_stall() {
+  const Time now = context_.get_time();
+  const Duration poll_gap = now - std::exchange(last_poll_time_, now);
+  if (poll_gap < context_.get_settings().get_takeover_timeout()) {
+    return;
+  }
+  context_.trace_branch("own_stall_discounted");
+  last_quorum_time_ = std::min(now, last_quorum_time_ + poll_gap);
+  for (auto& [node, peer] : peers_) {
+    peer.first_unanswered_time = never;
+  }
+}
+
+void FailureDetector::poll_peer(NodeId node, Peer& peer) {
+  const Time now = context_.get_time();
+  const JobSettings& settings = context_.get_settings();
+  if (now >= peer.next_ping_time) {
+    messenger_.send(node, Ping{.send_time = now});
+    peer.first_unanswered_time = std::min(peer.first_unanswered_time, now);
+    // All pings of this node share one tick, so that its network thread wakes less often.
+    const Duration interval = settings.get_heartbeat_interval();
+    peer.next_ping_time = now - now % interval + interval;
+  }
+  schedule_check(peer.next_ping_time);
+  const Duration silence = get_silence(node);
+  if (silence >= settings.lease / 2) {
+    suspicions_.push_back(
+        {.observer = context_.get_self(), .suspect = node, .is_accusation = silence >= settings.lease});
+    if (silence < settings.lease) {
+      schedule_check(now + (settings.lease - silence));
+    }
+  }
+}
+
+Duration FailureDetector::get_silence(NodeId node) const {
+  const auto entry = peers_.find(node);
+  if (entry == peers_.end()) {
+    return {};
+  }
+  const Peer& peer = entry->second;
+  if (peer.is_dead) {
+    return Duration::max();
+  }
+  return peer.first_unanswered_time == never ? Duration{} : context_.get_time() - peer.first_unanswered_time;
+}
+
+bool FailureDetector::is_responsive(NodeId node) const {
+  const auto entry = peers_.find(node);
+  return node == context_.get_self() ||
+         (entry != peers_.end() && entry->second.has_answered &&
+          get_silence(node) < context_.get_settings().get_heartbeat_interval());
+}
+
+bool FailureDetector::is_reachable(NodeId node) const {
+  return get_silence(node) < context_.get_settings().get_takeover_timeout();
+}
+
+bool FailureDetector::has_quorum() const {
+  const View& view = context_.get_view();
+  if (!view.is_voter(context_.get_self())) {
+    return false;
+  }
+  const auto reachable_count =
+      std::ranges::count_if(view.voters, [this](NodeId id) { return is_reachable(id); });
+  return reachable_count * 2 > std::ssize(view.voters);
+}
+
+NodeId FailureDetector::get_coordinator() const {
+  for (const NodeId voter : context_.get_view().voters) {
+    const auto entry = peers_.find(voter);
+    const bool is_eligible =
+        voter == context_.get_self()
+            ? has_quorum()
+            : entry == peers_.end() || (is_reachable(voter) && !entry->second.lacks_quorum);
+    if (is_eligible) {
+      return voter;
+    }
+  }
+  return NodeId::none;
+}
+
+Duration FailureDetector::get_quorum_age() const {
+  return has_quorum() ? Duration{} : context_.get_time() - last_quorum_time_;
+}
+
+/// The quorum age from which a node asks the voters directly.
+Duration FailureDetector::get_voter_probe_age() const {
+  return context_.get_settings().lease * 2;
+}
+
+bool FailureDetector::is_quorum_lost() const {
+  const Duration age = context_.get_time() - last_quorum_time_;
+  if (age < get_voter_probe_age() || has_quorum()) {
+    return false;
+  }
+  const std::vector<NodeId>& voters = context_.get_view().voters;
+  const auto dead_count = std::ranges::count_if(voters, [this](NodeId id) { return is_dead(id); });
+  const JobSettings& settings = context_.get_settings();
+  return dead_count * 2 >= std::ssize(voters) ||
+         age >= std::max(settings.recovery_timeout, get_voter_probe_age() + settings.lease);
+}
+
+bool FailureDetector::have_neighbors_reached(Epoch epoch) const {
+  return std::ranges::all_of(peers_, [epoch](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.epoch >= epoch || peer.is_dead || peer.watch_end_time != never;
+  });
+}
+
+std::vector<NodeId> FailureDetector::get_watched_nodes() const {
+  const auto nodes = std::views::keys(peers_);
+  return {nodes.begin(), nodes.end()};
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "membership/messages.hpp"
+#include "membership/messenger.hpp"
+
+namespace lifeline::detail {
+
+/// Pings the watched members and measures how long each has left a ping unanswered. A round trip is the only
+/// evidence of life, so both endpoints of a link notice one-way loss. The pongs also spread the time at which
+/// a voter last reached a majority.
+class FailureDetector {
+ public:
+  FailureDetector(MemberContext& context, Messenger& messenger);
+
+  /// Replaces the permanently watched members, and forgets those that the view no longer contains.
+  void set_neighbors(const std::vector<NodeId>& neighbors);
+
+  /// Watches `node` for half a lease from now.
+  void watch_node(NodeId node);
+
+  void ping_all_nodes();
+  void on_connection_lost(const Address& address);
+  void on_connection_refused(const Address& address);
+  void on_wrong_recipient(NodeId node, ProcessNonce nonce);
+  void record_epoch(NodeId node, Epoch epoch);
+  void poll();
+
+  /// Zero for a node that is not watched. `Duration::max()` for one whose process is gone.
+  [[nodiscard]] Duration get_silence(NodeId node) const;
+  [[nodiscard]] bool is_dead(NodeId node) const { return get_silence(node) == Duration::max(); }
+
+  /// Whether `node` is this node, or is watched and has answered a recent ping.
+  [[nodiscard]] bool is_responsive(NodeId node) const;
+
+  /// The first voter that this voter reaches and that reaches a majority; `none` if there is no such voter.
+  [[nodiscard]] NodeId get_coordinator() const;
+
+  /// Whether no majority of the voters has been reachable for the recovery timeout, or a majority is dead.
+  [[nodiscard]] bool is_quorum_lost() const;
+
+  [[nodiscard]] bool have_neighbors_reached(Epoch epoch) const;
+  [[nodiscard]] std::vector<NodeId> get_watched_nodes() const;
+  [[nodiscard]] const std::vector<Suspicion>& get_suspicions() const { return suspicions_; }
+
+ private:
+  struct Peer {
+    Time watch_end_time{};  ///< `never` for a neighbor.
+    Time next_ping_time{};
+    Time first_unanswered_time = never;
+    Epoch epoch = 0;
+    bool has_answered = false;
+    bool is_dead = false;
+    bool lacks_quorum = false;
+  };
+
+  void on_ping(const Sender& sender, const Ping& ping);
+  void on_pong(const Sender& sender, const Pong& pong);
+  void discount_own_stall();
+  void poll_peer(NodeId node, Peer& peer);
+  void schedule_check(Time time) { next_check_time_ = std::min(next_check_time_, time); }
+  template <typename Function>
+  void update_peers_at(const Address& address, Function update);
+  [[nodiscard]] bool is_reachable(NodeId node) const;
+  [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] Duration get_quorum_age() const;
+  [[nodiscard]] Duration get_voter_probe_age() const;
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  std::map<NodeId, Peer> peers_;
+  std::vector<Suspicion> suspicions_;
+  Time next_check_time_;
+  Time last_poll_time_;
+  Time last_quorum_time_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,89 @@
+#include "membership/joiner.hpp"
+
+#include "membership/messenger.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr Duration retry_interval = std::chrono::milliseconds(250);
+
+}  // namespace
+
+Joiner::Joiner(Environment& environment, JoinRequest request, RunId run_id, NodeId previous_id,
+               std::uint64_t random_seed, Time first_request_time)
+    : environment_(environment),
+      request_(std::move(request)),
+      run_id_(run_id),
+      previous_id_(previous_id),
+      random_(random_seed),
+      next_request_time_(first_request_time) {}
+
+void Joiner::set_contacts(std::vector<Address> contacts) {
+  contacts_ = std::move(contacts);
+  std::erase(contacts_, request_.process.address);
+  std::ranges::shuffle(contacts_, random_);
+}
+
+Time Joiner::poll() {
+  if (contacts_.empty()) {
+    return never;
+  }
+  const Time now = environment_.get_time();
+  if (now >= next_request_time_) {
+    current_contact_ = contacts_[request_count_++ % contacts_.size()];
+    send_request(current_contact_);
+    next_request_time_ = now + retry_interval;
+  }
+  return next_request_time_;
+}
+
+void Joiner::send_request(const Address& address) {
+  send_message(environment_, address, {.run_id = run_id_}, request_);
+}
+
+void Joiner::on_connection_refused(const Address& address) {
+  if (address != current_contact_ || contacts_.empty()) {
+    return;
+  }
+  current_contact_.clear();
+  // The next contact is tried at once, except after a whole pass over the contacts.
+  if (++refused_connection_count_ % contacts_.size() != 0) {
+    next_request_time_ = {};
+  }
+}
+
+void Joiner::on_message(const Address& source, BytesView message) {
+  const auto parts = split_message(message);
+  if (!parts) {
+    return;
+  }
+  const auto& [header, body] = *parts;
+  if (header.type == MessageType::welcome) {
+    if (auto welcome = try_decode<Welcome>(body)) {
+      on_welcome(std::move(*welcome));
+    }
+  } else if (header.type == MessageType::join_refusal) {
+    if (const auto refusal = try_decode<JoinRefusal>(body);
+        refusal && refusal->nonce == request_.process.nonce) {
+      refusal_ = refusal->cause;
+    }
+  } else if (header.recipient > previous_id_ && (run_id_ == RunId::none || run_id_ == header.run_id)) {
+    early_messages_.push_message(source, message);
+    const Time now = environment_.get_time();
+    if (now >= next_neighbor_request_time_) {
+      send_request(source);
+      next_neighbor_request_time_ = next_request_time_ = now + retry_interval;
+    }
+  }
+}
+
+void Joiner::on_welcome(Welcome welcome) {
+  const View& view = welcome.view;
+  const Member* member = view.find_process(request_.process.nonce);
+  if ((run_id_ == RunId::none || run_id_ == view.run_id) &&
+      (view.has_ended() || (member != nullptr && member->id > previous_id_))) {
+    welcome_ = std::move(welcome);
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "membership/message_buffer.hpp"
+#include "membership/messages.hpp"
+#include "wire/environment.hpp"
+
+namespace lifeline::detail {
+
+/// The protocol of a process that is not a member yet. It asks a contact for admission. The first member that
+/// writes to it afterwards is one of its new neighbors, and is asked for the view.
+class Joiner {
+ public:
+  /// A fenced process passes the run and the id that it had, and accepts only a later id in that run.
+  Joiner(Environment& environment, JoinRequest request, RunId run_id, NodeId previous_id,
+         std::uint64_t random_seed, Time first_request_time);
+
+  void set_contacts(std::vector<Address> contacts);
+  void on_message(const Address& source, BytesView message);
+  void on_connection_refused(const Address& address);
+
+  /// Returns the time of the next call.
+  Time poll();
+
+  std::optional<Welcome> take_welcome() { return std::exchange(welcome_, std::nullopt); }
+  [[nodiscard]] const std::optional<std::string>& get_refusal() const { return refusal_; }
+  [[nodiscard]] const std::vector<Address>& get_contacts() const { return contacts_; }
+
+  /// Whether a request may have reached a member.
+  [[nodiscard]] bool may_be_admitted() const { return request_count_ > refused_connection_count_; }
+
+  /// Returns the messages that arrived before the welcome.
+  std::vector<MessageBuffer::Entry> take_early_messages() { return early_messages_.take_messages(); }
+
+ private:
+  void on_welcome(Welcome welcome);
+  void send_request(const Address& address);
+
+  Environment& environment_;
+  JoinRequest request_;
+  RunId run_id_;
+  NodeId previous_id_;
+  std::mt19937_64 random_;
+  std::vector<Address> contacts_;
+  Address current_contact_;
+  std::size_t request_count_ = 0;
+  std::size_t refused_connection_count_ = 0;
+  Time next_request_time_;
+  Time next_neighbor_request_time_{};
+  MessageBuffer early_messages_;
+  std::optional<Welcome> welcome_;
+  std::optional<std::string> refusal_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <algorithm>
+#include <random>
+#include <utility>
+
+#include "membership/job_definition.hpp"
+#include "membership/view.hpp"
+#include "wire/environment.hpp"
+
+namespace lifeline::detail {
+
+/// The identity, view, clock and random generator that the protocol layers of one member share.
+class MemberContext {
+ public:
+  MemberContext(Environment& environment, const JobDefinition& job, NodeId self, ViewPointer view,
+                std::uint64_t random_seed)
+      : environment_(environment),
+        job_(job),
+        self_(self),
+        view_(std::move(view)),
+        now_(environment.get_time()),
+        random_(random_seed) {}
+
+  [[nodiscard]] Environment& get_environment() const { return environment_; }
+  [[nodiscard]] const JobDefinition& get_job() const { return job_; }
+  [[nodiscard]] const JobSettings& get_settings() const { return job_.settings; }
+  [[nodiscard]] NodeId get_self() const { return self_; }
+  [[nodiscard]] const View& get_view() const { return *view_; }
+  [[nodiscard]] const ViewPointer& get_view_pointer() const { return view_; }
+  void set_view(ViewPointer view) { view_ = std::move(view); }
+
+  /// The time of the event that is being handled.
+  [[nodiscard]] Time get_time() const { return now_; }
+  void update_time() { now_ = environment_.get_time(); }
+
+  /// Requests a poll no later than `time`. Every poll must repeat the requests that still apply.
+  void wake_at(Time time) { wake_time_ = std::min(wake_time_, time); }
+  Time take_wake_time() { return std::exchange(wake_time_, never); }
+
+  /// Returns whether `deadline` has passed, and requests a poll at `deadline` if it has not.
+  bool is_due(Time deadline) {
+    if (now_ < deadline) {
+      wake_at(deadline);
+    }
+    return now_ >= deadline;
+  }
+
+  /// Returns the time that is `delay` ahead, and requests a poll then.
+  Time schedule_after(Duration delay) {
+    wake_at(now_ + delay);
+    return now_ + delay;
+  }
+
+  std::uint64_t draw_number() { return random_(); }
+  std::size_t draw_index(std::size_t size) { return random_() % size; }
+
+  void trace_branch(std::string_view branch) const { environment_.trace_branch(branch); }
+
+ private:
+  Environment& environment_;
+  const JobDefinition& job_;
+  NodeId self_;
+  ViewPointer view_;
+  Time now_;
+  Time wake_time_ = never;
+  std::mt19937_64 random_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,218 @@
+#include "membership/membership.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+namespace lifeline::detail {
+namespace {
+
+/// Whether a message can be handled by a node whose view is older than the sender's.
+bool is_independent_of_view(MessageType type) {
+  return type == MessageType::ping || type == MessageType::pong || type == MessageType::rejection ||
+         type == MessageType::view_request || type == MessageType::view_update;
+}
+
+std::optional<std::string> describe_mismatch(const Fingerprints& job, const Fingerprints& joiner) {
+  if (joiner.program != job.program) {
+    return fmt::format("the program differs: the job runs build {}, and this node has build {}", job.program,
+                       joiner.program);
+  }
+  if (!joiner.problem.empty() && joiner.problem != job.problem) {
+    return fmt::format("the problem differs: the job solves {}, and this node was given {}", job.problem,
+                       joiner.problem);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Membership::Membership(MemberContext& context, Messenger& messenger, ViewFactory& view_factory,
+                       const ViewPlanner& planner, ViewHandler on_view)
+    : context_(context),
+      messenger_(messenger),
+      on_view_(std::move(on_view)),
+      process_(context.get_view().find_member(context.get_self())->process),
+      view_log_(context, messenger, view_factory,
+                [this](const View& previous, NodeId source) { on_install(previous, source); }),
+      detector_(context, messenger),
+      consensus_(context, messenger, [this](const SharedBytes& delta) { on_decision(delta); }),
+      coordinator_(context, messenger, detector_, consensus_, planner),
+      reporter_(context, messenger, detector_) {
+  messenger.subscribe(this, &Membership::on_join_request);
+  messenger.subscribe(this, &Membership::on_rejection);
+}
+
+void Membership::start() {
+  update_layers();
+}
+
+void Membership::on_message(const Address& source, BytesView message) {
+  const auto parts = split_message(message);
+  if (!parts) {
+    messenger_.count_rejection();
+    return;
+  }
+  const auto& [header, body] = *parts;
+  const Sender sender{.id = header.sender, .epoch = header.epoch, .address = source};
+  if (is_removed_ || header.type == MessageType::welcome || !check_identities(header, sender)) {
+    return;
+  }
+  if (header.type != MessageType::rejection) {
+    detector_.record_epoch(sender.id, sender.epoch);
+  }
+  if (header.epoch <= context_.get_view().epoch || is_independent_of_view(header.type)) {
+    messenger_.dispatch(header.type, sender, body);
+  } else {
+    future_messages_.push_message(source, message);
+  }
+  if (header.epoch > context_.get_view().epoch && !is_removed_) {
+    view_log_.request_views(sender);
+  }
+}
+
+/// Returns whether the message is meant for this node and its sender is not evicted. Rejects it otherwise.
+bool Membership::check_identities(const MessageHeader& header, const Sender& sender) {
+  const View& view = context_.get_view();
+  if (header.sender == NodeId::none) {
+    const bool is_valid = header.type == MessageType::join_request &&
+                          (header.run_id == RunId::none || header.run_id == view.run_id);
+    if (!is_valid) {
+      messenger_.count_rejection();
+    }
+    return is_valid;
+  }
+  Rejection rejection{.nonce = process_.nonce};
+  if (header.run_id == view.run_id && header.sender <= view.last_node_id &&
+      view.find_member(header.sender) == nullptr) {
+    context_.trace_branch("evicted_sender_rejected");
+    rejection.cause = Rejection::Cause::not_member;
+  } else if (header.run_id != view.run_id || header.recipient != context_.get_self()) {
+    context_.trace_branch("wrong_recipient_rejected");
+    rejection.cause = Rejection::Cause::wrong_recipient;
+  } else {
+    return true;
+  }
+  messenger_.count_rejection();
+  if (header.type != MessageType::rejection) {
+    // The reply mirrors the identities of the message, so that its sender accepts it.
+    const NodeId replier =
+        rejection.cause == Rejection::Cause::not_member ? context_.get_self() : header.recipient;
+    send_message(context_.get_environment(), sender.address,
+                 {.run_id = header.run_id, .sender = replier, .recipient = header.sender}, rejection);
+  }
+  return false;
+}
+
+void Membership::on_connection_refused(const Address& address) {
+  detector_.on_connection_refused(address);
+  reporter_.on_connection_refused(address);
+}
+
+void Membership::deliver_queued_messages() {
+  while (!is_removed_) {
+    if (std::exchange(has_new_view_, false)) {
+      for (const MessageBuffer::Entry& entry : future_messages_.take_messages()) {
+        on_message(entry.source, entry.message);
+      }
+    } else if (const std::optional<Bytes> message = messenger_.take_local_message()) {
+      on_message(process_.address, *message);
+    } else {
+      return;
+    }
+  }
+}
+
+void Membership::poll(Report report) {
+  detector_.poll();
+  if (context_.get_view().has_ended()) {
+    return;
+  }
+  report.suspicions = detector_.get_suspicions();
+  reporter_.submit_report(std::move(report));
+  coordinator_.poll();
+}
+
+void Membership::on_join_request(const Sender& sender, JoinRequest request) {
+  const View& view = context_.get_view();
+  if (auto cause = describe_mismatch(context_.get_job().fingerprints, request.fingerprints)) {
+    messenger_.reply(sender, JoinRefusal{.nonce = request.process.nonce, .cause = std::move(*cause)});
+  } else if (view.has_ended() || view.find_process(request.process.nonce) != nullptr) {
+    messenger_.reply(sender, Welcome{.job = context_.get_job(), .view = view});
+  } else {
+    reporter_.send_report({.joins = {std::move(request.process)}});
+  }
+}
+
+void Membership::on_rejection(const Sender& sender, const Rejection& rejection) {
+  if (rejection.cause == Rejection::Cause::not_member) {
+    is_removed_ = true;
+    removal_source_ = sender.address;
+  } else if (rejection.cause == Rejection::Cause::wrong_recipient) {
+    detector_.on_wrong_recipient(sender.id, rejection.nonce);
+  }
+}
+
+void Membership::on_decision(const SharedBytes& delta) {
+  const ViewPointer previous = context_.get_view_pointer();
+  view_log_.install_decision(delta);
+  const View& view = context_.get_view();
+  Environment& environment = context_.get_environment();
+  for (const Member& member : previous->members) {
+    if (!member.is_leaving && view.find_member(member.id) == nullptr) {
+      environment.log_event("evicted",
+                            fmt::format("node {} at {}", to_number(member.id), member.process.address));
+    }
+  }
+  environment.log_event("view_changed", fmt::format("{} members", view.members.size()));
+}
+
+void Membership::on_install(const View& previous, NodeId source) {
+  const View& view = context_.get_view();
+  const NodeId self = context_.get_self();
+  notify_removed_nodes(previous);
+  is_removed_ = view.find_member(self) == nullptr;
+  if (is_removed_) {
+    // The other voters finish the instance, if this node was the only one to learn its decision.
+    return;
+  }
+  has_new_view_ = true;
+  const Neighborhood neighborhood = update_layers();
+  std::set<NodeId> recipients(neighborhood.tree_children.begin(), neighborhood.tree_children.end());
+  if (source == self) {
+    recipients.insert(neighborhood.tree_root);
+    recipients.insert(previous.voters.begin(), previous.voters.end());
+    recipients.insert(view.voters.begin(), view.voters.end());
+  }
+  for (const NodeId recipient : recipients) {
+    // A joiner asks for the whole view when its neighbors ping it.
+    if (recipient != self && recipient != source && recipient <= previous.last_node_id) {
+      view_log_.push_views(recipient, previous.epoch);
+    }
+  }
+}
+
+Neighborhood Membership::update_layers() {
+  consensus_.on_view();
+  coordinator_.on_view();
+  reporter_.on_view();
+  Neighborhood neighborhood = on_view_();
+  detector_.set_neighbors(neighborhood.watched_nodes);
+  if (context_.get_view().has_ended()) {
+    detector_.ping_all_nodes();
+  }
+  return neighborhood;
+}
+
+/// Tells removed neighbors, which are no longer in the tree, so that a leaver can exit at once.
+void Membership::notify_removed_nodes(const View& previous) {
+  for (const NodeId node : detector_.get_watched_nodes()) {
+    const Member* member = previous.find_member(node);
+    if (member != nullptr && context_.get_view().find_member(node) == nullptr && !detector_.is_dead(node)) {
+      messenger_.reply(Sender{.id = node, .address = member->process.address},
+                       Rejection{.cause = Rejection::Cause::not_member});
+    }
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,159 @@
+// The messages of the membership layer.
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "membership/job_definition.hpp"
+#include "membership/view.hpp"
+#include "wire/message.hpp"
+
+namespace lifeline::detail {
+
+struct JoinRequest {
+  static constexpr MessageType type = MessageType::join_request;
+  static constexpr Lane lane = Lane::control;
+  Fingerprints fingerprints;
+  ProcessInfo process;
+};
+
+struct JoinRefusal {
+  static constexpr MessageType type = MessageType::join_refusal;
+  static constexpr Lane lane = Lane::control;
+  ProcessNonce nonce = ProcessNonce::none;
+  std::string cause;
+};
+
+/// Answers the JoinRequest of a process that `view` contains, or of any process once the run has ended.
+struct Welcome {
+  static constexpr MessageType type = MessageType::welcome;
+  static constexpr Lane lane = Lane::data;
+  JobDefinition job;
+  View view;
+};
+
+struct Rejection {
+  static constexpr MessageType type = MessageType::rejection;
+  static constexpr Lane lane = Lane::control;
+  enum class Cause : std::uint8_t {
+    outdated_view,    ///< The header of the rejection carries the newer epoch.
+    not_member,       ///< A decided view has removed the recipient of the rejection.
+    wrong_recipient,  ///< Process `nonce` listens at the address, and does not hold the addressed id.
+  };
+  Cause cause = Cause::outdated_view;
+  ProcessNonce nonce = ProcessNonce::none;
+};
+
+/// Asks for the views that follow the header's epoch.
+struct ViewRequest {
+  static constexpr MessageType type = MessageType::view_request;
+  static constexpr Lane lane = Lane::control;
+};
+
+/// Carries consecutive encoded deltas, or an encoded view.
+struct ViewUpdate {
+  static constexpr MessageType type = MessageType::view_update;
+  static constexpr Lane lane = Lane::data;
+  Epoch first_epoch = 0;
+  std::vector<SharedBytes> deltas;
+  SharedBytes view;
+};
+
+struct Ping {
+  static constexpr MessageType type = MessageType::ping;
+  static constexpr Lane lane = Lane::control;
+  Time send_time{};
+};
+
+struct Pong {
+  static constexpr MessageType type = MessageType::pong;
+  static constexpr Lane lane = Lane::control;
+  Time ping_send_time{};
+  Duration quorum_age{};      ///< Time since a voter is known to have reached a majority.
+  bool lacks_quorum = false;  ///< The sender is a voter that does not reach a majority.
+};
+
+struct Suspicion {
+  NodeId observer = NodeId::none;
+  NodeId suspect = NodeId::none;
+  /// The suspect was silent for a lease, or refused a connection. Otherwise this only starts the probe.
+  bool is_accusation = false;
+
+  friend bool operator==(const Suspicion&, const Suspicion&) = default;
+};
+
+struct Promotion {
+  ShardId shard = ShardId::none;
+  Epoch version = 0;
+  NodeId learner = NodeId::none;
+
+  friend auto operator<=>(const Promotion&, const Promotion&) = default;
+};
+
+struct EndRequest {
+  RunState state = RunState::failed;
+  std::string cause;
+
+  friend bool operator==(const EndRequest&, const EndRequest&) = default;
+};
+
+/// What a member needs from the coordinator. It is repeated until a view satisfies it.
+struct Report {
+  static constexpr MessageType type = MessageType::report;
+  static constexpr Lane lane = Lane::control;
+  std::vector<ProcessInfo> joins;
+  std::vector<NodeId> leaves;
+  std::vector<Suspicion> suspicions;
+  std::vector<Promotion> promotions;
+  std::optional<EndRequest> end;
+  std::uint8_t forward_count = 0;
+
+  friend bool operator==(const Report&, const Report&) = default;
+};
+
+struct LeaveCommand {
+  static constexpr MessageType type = MessageType::leave_command;
+  static constexpr Lane lane = Lane::control;
+};
+
+/// Round 0 belongs to the first voter, which therefore needs no Prepare.
+struct Ballot {
+  std::uint32_t round = 0;
+  NodeId proposer = NodeId::none;
+
+  friend auto operator<=>(const Ballot&, const Ballot&) = default;
+};
+
+// The Paxos messages concern the view that follows the header's epoch.
+
+struct Prepare {
+  static constexpr MessageType type = MessageType::prepare;
+  static constexpr Lane lane = Lane::control;
+  Ballot ballot;
+};
+
+struct Promise {
+  static constexpr MessageType type = MessageType::promise;
+  static constexpr Lane lane = Lane::control;
+  Ballot promised;  ///< Higher than the prepared ballot if that was refused.
+  Ballot accepted;
+  SharedBytes accepted_delta;  ///< Empty if none was accepted.
+};
+
+struct Accept {
+  static constexpr MessageType type = MessageType::accept;
+  static constexpr Lane lane = Lane::control;
+  Ballot ballot;
+  SharedBytes delta;
+};
+
+struct Accepted {
+  static constexpr MessageType type = MessageType::accepted;
+  static constexpr Lane lane = Lane::control;
+  Ballot promised;  ///< Higher than the proposed ballot if that was refused.
+  Ballot proposed;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <unordered_map>
+
+#include "lifeline/detail/codec.hpp"
+#include "membership/member_context.hpp"
+#include "wire/message.hpp"
+
+namespace lifeline::detail {
+
+/// The origin of a received message.
+struct Sender {
+  NodeId id = NodeId::none;
+  Epoch epoch = 0;
+  const Address& address;
+};
+
+/// Sends `message` with the type and lane that it declares.
+template <typename Message>
+void send_message(Environment& environment, const Address& address, MessageHeader header,
+                  const Message& message) {
+  header.type = Message::type;
+  environment.send(address, encode(header, message), Message::lane);
+}
+
+/// Returns the decoded value, or nothing if `bytes` is malformed.
+template <typename T>
+std::optional<T> try_decode(BytesView bytes) {
+  try {
+    return decode<T>(bytes);
+  } catch (const DecodeError&) {
+    return std::nullopt;
+  }
+}
+
+/// Splits `message` into its header and its body. Returns nothing if it is truncated.
+std::optional<std::pair<MessageHeader, BytesView>> split_message(BytesView message);
+
+/// Sends typed messages to members, and passes received ones to their handlers.
+class Messenger {
+ public:
+  explicit Messenger(MemberContext& context) : context_(context) {}
+
+  /// Sends to a member, which may be this node. Does nothing if the view does not contain `recipient`.
+  template <typename Message>
+  void send(NodeId recipient, const Message& message) {
+    if (recipient == context_.get_self()) {
+      local_messages_.push_back(encode(make_header(Message::type, recipient), message));
+    } else if (const Member* member = context_.get_view().find_member(recipient)) {
+      reply(Sender{.id = recipient, .address = member->process.address}, message);
+    }
+  }
+
+  /// Sends to another process, whether or not the view contains it.
+  template <typename Message>
+  void reply(const Sender& sender, const Message& message) {
+    send_message(context_.get_environment(), sender.address, make_header(Message::type, sender.id), message);
+  }
+
+  /// Calls `(target->*handler)(sender, message)` for each received message of that type.
+  template <typename Target, typename Message>
+  void subscribe(Target* target, void (Target::*handler)(const Sender&, Message)) {
+    using Value = std::remove_cvref_t<Message>;
+    handlers_[Value::type] = [target, handler](const Sender& sender, BytesView body) {
+      std::optional<Value> message = try_decode<Value>(body);
+      if (message) {
+        (target->*handler)(sender, std::move(*message));
+      }
+      return message.has_value();
+    };
+  }
+
+  void dispatch(MessageType type, const Sender& sender, BytesView body);
+
+  /// Counts a message that relied on an outdated view, and makes its sender catch up.
+  void reject_outdated(const Sender& sender);
+
+  void count_rejection() { ++rejected_message_count_; }
+  [[nodiscard]] std::uint64_t get_rejected_message_count() const { return rejected_message_count_; }
+
+  /// Returns the oldest message that this node sent to itself.
+  std::optional<Bytes> take_local_message();
+  [[nodiscard]] bool has_local_messages() const { return !local_messages_.empty(); }
+
+ private:
+  [[nodiscard]] MessageHeader make_header(MessageType type, NodeId recipient) const;
+
+  MemberContext& context_;
+  std::unordered_map<MessageType, std::function<bool(const Sender&, BytesView)>> handlers_;
+  std::deque<Bytes> local_messages_;
+  std::uint64_t rejected_message_count_ = 0;
+};
+
+}  // namespace lifeline::detail

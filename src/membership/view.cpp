@@ -1,0 +1,91 @@
+#include "membership/view.hpp"
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "wire/invariant.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// Gives the vacated slots to joiners first, and then to the last members, so that few lifelines change.
+void update_slots(View& view, const std::vector<Member>& changed_members, NodeId previous_last_node_id) {
+  std::vector<NodeId>& slots = view.slots;
+  for (const Member& member : changed_members) {
+    if (member.id > previous_last_node_id && member.is_working()) {
+      slots.push_back(member.id);
+    }
+  }
+  const auto is_vacant = [&](NodeId id) {
+    const Member* member = view.find_member(id);
+    return member == nullptr || !member->is_working();
+  };
+  for (std::size_t index = 0; index < slots.size();) {
+    if (is_vacant(slots[index])) {
+      slots[index] = slots.back();
+      slots.pop_back();
+    } else {
+      ++index;
+    }
+  }
+}
+
+}  // namespace
+
+bool ShardConfig::has_replica(NodeId node) const {
+  return std::ranges::find(replicas, node) != replicas.end();
+}
+
+const Learner* ShardConfig::find_learner(NodeId node) const {
+  const auto learner = std::ranges::find(learners, node, &Learner::node);
+  return learner == learners.end() ? nullptr : &*learner;
+}
+
+const Member* View::find_member(NodeId id) const {
+  const auto member = std::ranges::lower_bound(members, id, {}, &Member::id);
+  return member != members.end() && member->id == id ? &*member : nullptr;
+}
+
+const Member* View::find_process(ProcessNonce nonce) const {
+  const auto member =
+      std::ranges::find_if(members, [nonce](const Member& other) { return other.process.nonce == nonce; });
+  return member == members.end() ? nullptr : &*member;
+}
+
+const ShardConfig* View::find_shard(ShardId id) const {
+  return to_number(id) < shards.size() ? &shards[to_number(id)] : nullptr;
+}
+
+bool View::is_voter(NodeId id) const {
+  return std::ranges::find(voters, id) != voters.end();
+}
+
+View apply_delta(const View& view, const ViewDelta& delta) {
+  check_invariant(delta.epoch == view.epoch + 1, "a delta applies to the view that precedes it");
+  View next = view;
+  next.epoch = delta.epoch;
+  const std::unordered_set<NodeId> removed(delta.removed_members.begin(), delta.removed_members.end());
+  std::erase_if(next.members, [&](const Member& member) { return removed.contains(member.id); });
+  for (const Member& member : delta.changed_members) {
+    const auto position = std::ranges::lower_bound(next.members, member.id, {}, &Member::id);
+    if (position == next.members.end()) {
+      next.members.push_back(member);
+      next.last_node_id = member.id;
+    } else {
+      *position = member;
+    }
+  }
+  update_slots(next, delta.changed_members, view.last_node_id);
+  for (const ShardConfig& shard : delta.changed_shards) {
+    if (to_number(shard.id) == next.shards.size()) {
+      next.shards.emplace_back();
+    }
+    next.shards.at(to_number(shard.id)) = shard;
+  }
+  next.voters = delta.voters;
+  next.phase = delta.phase.value_or(view.phase);
+  next.outcome = delta.outcome.value_or(view.outcome);
+  return next;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "membership/messages.hpp"
+
+namespace lifeline::detail {
+
+struct Eviction {
+  NodeId node = NodeId::none;
+  bool is_dead = false;  ///< The process is gone, so its replicas cannot return.
+};
+
+/// The changes that the next view must contain. Entries that do not apply to the current view are ignored.
+struct ViewRequests {
+  std::vector<Eviction> evictions;
+  std::map<ProcessNonce, ProcessInfo> joins;
+  std::set<NodeId> leaves;
+  std::set<Promotion> promotions;
+  std::vector<NodeId> voters;
+  /// Members up to this id joined long enough ago that an unreachable one would have been evicted.
+  NodeId last_established_id = NodeId::none;
+};
+
+/// The placement policy, which the topology layer implements.
+class ViewPlanner {
+ public:
+  virtual ~ViewPlanner() = default;
+
+  /// Returns the best voters among the members that are not leaving and satisfy `is_eligible`.
+  [[nodiscard]] virtual std::vector<NodeId> choose_voters(
+      const View& view, const std::function<bool(NodeId)>& is_eligible) const = 0;
+
+  /// Returns the delta that applies `requests` and moves every shard one step toward its target placement.
+  [[nodiscard]] virtual ViewDelta plan_delta(const View& view, const ViewRequests& requests) const = 0;
+};
+
+}  // namespace lifeline::detail

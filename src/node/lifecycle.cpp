@@ -1,0 +1,174 @@
+#include "node/lifecycle.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t rejoin_contact_count = 16;
+
+/// How long a process that is told to leave still waits for its admission, so that it can leave in order.
+constexpr Duration admission_timeout = std::chrono::seconds(1);
+
+}  // namespace
+
+Node::Lifecycle::Lifecycle(NodeOptions options, NodeDependencies dependencies)
+    : options_(std::move(options)),
+      dependencies_(dependencies),
+      environment_(*dependencies.environment),
+      random_(options_.random_seed) {}
+
+void Node::Lifecycle::start_joiner(std::vector<Address> contacts, Duration delay) {
+  const JoinRequest request{.fingerprints = options_.fingerprints, .process = options_.process};
+  const RunId run_id = last_view_ ? last_view_->run_id : RunId::none;
+  joiner_ = std::make_unique<Joiner>(environment_, request, run_id, last_id_, random_(), get_time() + delay);
+  joiner_->set_contacts(std::move(contacts));
+  join_deadline_ = get_time() + delay + options_.join_timeout;
+}
+
+void Node::Lifecycle::start_member(JobDefinition job, ViewPointer view) {
+  if (!job_) {
+    job_ = std::move(job);
+    dependencies_.application->load_problem(job_->problem.get_view());
+  }
+  last_view_ = std::move(view);
+  if (last_view_->has_ended()) {
+    finish_run(ExitReason::run_ended, {});
+    return;
+  }
+  last_id_ = last_view_->find_process(options_.process.nonce)->id;
+  member_ = std::make_unique<MemberStack>(dependencies_, *job_, replicas_, last_id_, std::move(last_view_),
+                                          random_());
+  environment_.log_event("joined", {});
+  if (leave_start_time_ != never) {
+    member_->begin_leave();
+  }
+}
+
+void Node::Lifecycle::begin_leave() {
+  if (leave_start_time_ != never || exit_) {
+    return;
+  }
+  leave_start_time_ = get_time();
+  environment_.log_event("leaving", {});
+  if (member_) {
+    member_->begin_leave();
+  }
+}
+
+Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
+  if (std::optional<Welcome> welcome = joiner.take_welcome()) {
+    const std::vector<MessageBuffer::Entry> early_messages = joiner.take_early_messages();
+    joiner_.reset();
+    start_member(std::move(welcome->job), dependencies_.view_factory->adopt_view(std::move(welcome->view)));
+    for (const MessageBuffer::Entry& entry : early_messages) {
+      if (member_) {
+        member_->on_message(entry.source, entry.message);
+      }
+    }
+    return get_time();
+  }
+  const Time now = get_time();
+  const Time leave_deadline = leave_start_time_ == never
+                                  ? never
+                                  : leave_start_time_ + std::min(admission_timeout, options_.leave_timeout);
+  if (const std::optional<std::string>& refusal = joiner.get_refusal()) {
+    finish_run(ExitReason::join_refused, *refusal);
+  } else if (leave_start_time_ != never && (!joiner.may_be_admitted() || now >= leave_deadline)) {
+    finish_run(ExitReason::left, {});
+  } else if (now >= join_deadline_) {
+    finish_run(ExitReason::join_timeout,
+               fmt::format("no member admitted this node within the join timeout; contacts: {}",
+                           fmt::join(joiner.get_contacts(), ", ")));
+  } else {
+    return std::min({joiner.poll(), join_deadline_, leave_deadline});
+  }
+  return never;
+}
+
+Time Node::Lifecycle::poll_member(MemberStack& member) {
+  const Time wake_time = member.poll(end_request_);
+  Membership& membership = member.get_membership();
+  const View& view = member.get_context().get_view();
+  const Time now = get_time();
+  if (view.has_ended()) {
+    // The node stays until its neighbors know the outcome, since they may have no other source.
+    linger_deadline_ = std::min(linger_deadline_, now + member.get_context().get_settings().lease);
+    if (membership.is_removed() || membership.get_detector().have_neighbors_reached(view.epoch) ||
+        now >= linger_deadline_) {
+      finish_run(ExitReason::run_ended, {});
+    }
+    return std::min(wake_time, linger_deadline_);
+  }
+  if (membership.is_removed()) {
+    on_removed(member);
+    return now;
+  }
+  if (membership.get_detector().is_quorum_lost()) {
+    finish_run(ExitReason::quorum_lost, "quorum_lost: no majority of the voters is reachable");
+    return never;
+  }
+  if (member.has_leave_command() && leave_start_time_ == never) {
+    begin_leave();
+    return now;
+  }
+  return leave_start_time_ == never ? wake_time : std::min(wake_time, poll_leave());
+}
+
+Time Node::Lifecycle::poll_leave() {
+  const Time now = get_time();
+  const Time suspension_time = leave_start_time_ + options_.leave_timeout * 3 / 4;
+  const Time deadline = leave_start_time_ + options_.leave_timeout;
+  if (now >= deadline) {
+    finish_run(ExitReason::leave_timeout, "the handover was incomplete at the leave timeout");
+    return never;
+  }
+  if (now < suspension_time) {
+    return suspension_time;
+  }
+  if (!end_request_ && std::ranges::all_of(member_->get_context().get_view().members, &Member::is_leaving)) {
+    end_request_ = EndRequest{.state = RunState::suspended, .cause = "every node has left"};
+    return now;
+  }
+  return deadline;
+}
+
+// R5: only a decided view fences a node. Its replicas stay frozen until it knows that they are not needed
+// (R12).
+void Node::Lifecycle::on_removed(MemberStack& member) {
+  if (leave_start_time_ != never) {
+    finish_run(ExitReason::left, {});
+    return;
+  }
+  environment_.log_event("fenced", {});
+  last_view_ = member.get_context().get_view_pointer();
+  std::vector<Address> contacts;
+  if (const Address& source = member.get_membership().get_removal_source(); !source.empty()) {
+    contacts.push_back(source);
+  }
+  const auto addresses =
+      last_view_->members |
+      std::views::transform([](const Member& other) -> const Address& { return other.process.address; });
+  std::ranges::sample(addresses, std::back_inserter(contacts), rejoin_contact_count, random_);
+
+  // A node that is fenced again and again, as behind a broken link, returns less and less often.
+  const Duration lease = member.get_context().get_settings().lease;
+  const bool is_repeated =
+      last_fence_time_ != never && get_time() - last_fence_time_ < rejoin_delay_ + lease * 4;
+  rejoin_delay_ = is_repeated ? std::clamp(rejoin_delay_ * 2, lease / 2, lease * 4) : Duration{};
+  last_fence_time_ = get_time();
+
+  earlier_rejected_message_count_ += member.get_status().rejected_message_count;
+  member_.reset();
+  start_joiner(std::move(contacts), rejoin_delay_);
+}
+
+void Node::Lifecycle::finish_run(ExitReason reason, std::string message) {
+  exit_ = NodeExit{.reason = reason, .message = std::move(message)};
+  if (reason == ExitReason::left) {
+    environment_.log_event("left", {});
+  }
+}
+
+}  // namespace lifeline::detail

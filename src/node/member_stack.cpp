@@ -1,0 +1,138 @@
+#include "node/member_stack.hpp"
+
+#include "topology/topology.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// How long a leaver waits for its final checkpoint, which a failed backup can block.
+constexpr Duration final_checkpoint_timeout = std::chrono::milliseconds(100);
+
+/// Bounds the work of one poll, so that the owner reads its sockets in between.
+constexpr int max_pass_count = 16;
+
+}  // namespace
+
+MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefinition& job,
+                         ReplicaStore& replicas, NodeId self, ViewPointer view, std::uint64_t random_seed)
+    : workers_(*dependencies.workers),
+      context_(*dependencies.environment, job, self, std::move(view), random_seed),
+      messenger_(context_),
+      planner_(job.settings.replica_count),
+      membership_(context_, messenger_, *dependencies.view_factory, planner_, [this] { return on_view(); }),
+      replication_(context_, messenger_, membership_.get_detector(), replicas,
+                   [application = dependencies.application](ShardKind /*kind*/) {
+                     return std::make_unique<TaskMachine>(*application);
+                   }),
+      tasks_(context_, replication_, replicas, workers_),
+      thief_(context_, messenger_, tasks_, workers_),
+      victim_(context_, messenger_, tasks_, workers_),
+      termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(), tasks_,
+                   *dependencies.application) {
+  messenger_.subscribe(this, &MemberStack::on_leave_command);
+  membership_.start();
+}
+
+Neighborhood MemberStack::on_view() {
+  const View& view = context_.get_view();
+  const TreePosition tree = get_tree_position(view, context_.get_self());
+  replication_.on_view();
+  tasks_.on_view();
+  thief_.on_view();
+  victim_.on_view();
+  termination_.on_view(tree);
+  return {.tree_root = get_tree_root(view),
+          .tree_children = tree.children,
+          .watched_nodes = get_watched_nodes(view, context_.get_self(), tree)};
+}
+
+void MemberStack::on_message(const Address& source, BytesView message) {
+  context_.update_time();
+  membership_.on_message(source, message);
+  membership_.deliver_queued_messages();
+}
+
+void MemberStack::on_connection_lost(const Address& address) {
+  context_.update_time();
+  membership_.on_connection_lost(address);
+}
+
+void MemberStack::on_connection_refused(const Address& address) {
+  context_.update_time();
+  membership_.on_connection_refused(address);
+}
+
+void MemberStack::begin_leave() {
+  context_.update_time();
+  tasks_.stop_workers();
+  leave_report_time_ = context_.get_time() + final_checkpoint_timeout;
+}
+
+void MemberStack::command_leave(NodeId id) {
+  messenger_.send(id, LeaveCommand{});
+}
+
+void MemberStack::on_leave_command(const Sender& /*sender*/, const LeaveCommand& /*command*/) {
+  has_leave_command_ = true;
+}
+
+Time MemberStack::poll(const std::optional<EndRequest>& end) {
+  context_.update_time();
+  const Time now = context_.get_time();
+  for (int pass = 0; pass < max_pass_count; ++pass) {
+    membership_.deliver_queued_messages();
+    if (membership_.is_removed()) {
+      break;
+    }
+    context_.take_wake_time();
+    poll_layers(end);
+    const Time wake_time = context_.take_wake_time();
+    if (wake_time > now && !messenger_.has_local_messages()) {
+      return wake_time;
+    }
+  }
+  return now;
+}
+
+void MemberStack::poll_layers(const std::optional<EndRequest>& end) {
+  if (context_.get_view().has_ended()) {
+    membership_.poll({});
+    return;
+  }
+  replication_.process_commits();
+  const std::vector<ShardId> sources = tasks_.poll();
+  received_transfer_count_ += std::ranges::count_if(sources, [](ShardId id) { return id != ShardId::none; });
+  victim_.poll();
+  thief_.poll(sources);
+  replication_.poll();
+  Report report{.promotions = replication_.get_promotions(), .end = end};
+  if (should_report_leave()) {
+    report.leaves.push_back(context_.get_self());
+  }
+  membership_.poll(std::move(report));
+  termination_.poll();
+}
+
+bool MemberStack::should_report_leave() {
+  if (leave_report_time_ == never || context_.get_view().find_member(context_.get_self())->is_leaving) {
+    return false;
+  }
+  if (tasks_.is_final_checkpoint_committed()) {
+    leave_report_time_ = {};
+  }
+  return context_.is_due(leave_report_time_);
+}
+
+NodeStatus MemberStack::get_status() const {
+  return {.id = context_.get_self(),
+          .is_coordinator = membership_.get_coordinator().is_active(),
+          .task_count = tasks_.get_task_count(),
+          .shard_statistics = tasks_.get_committed_statistics(),
+          .rejected_message_count = messenger_.get_rejected_message_count(),
+          .steal_request_count = victim_.get_request_count(),
+          .sent_transfer_count = victim_.get_transfer_count(),
+          .received_transfer_count = received_transfer_count_,
+          .load = workers_.get_load()};
+}
+
+}  // namespace lifeline::detail

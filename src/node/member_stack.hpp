@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+
+#include "balancer/termination.hpp"
+#include "balancer/thief.hpp"
+#include "balancer/victim.hpp"
+#include "membership/membership.hpp"
+#include "node/node.hpp"
+#include "replication/replication.hpp"
+#include "tasks/task_service.hpp"
+#include "topology/planner.hpp"
+
+namespace lifeline::detail {
+
+/// The protocol layers of a process while it holds one node id. Fencing destroys them, except the replicas.
+class MemberStack {
+ public:
+  MemberStack(const NodeDependencies& dependencies, const JobDefinition& job, ReplicaStore& replicas,
+              NodeId self, ViewPointer view, std::uint64_t random_seed);
+
+  void on_message(const Address& source, BytesView message);
+  void on_connection_lost(const Address& address);
+  void on_connection_refused(const Address& address);
+
+  /// Stops the workers, commits their progress, and then asks the coordinator to move everything away.
+  void begin_leave();
+
+  /// Tells another member to leave.
+  void command_leave(NodeId id);
+  [[nodiscard]] bool has_leave_command() const { return has_leave_command_; }
+
+  /// `end` is repeated to the coordinator. Returns the time of the next call.
+  Time poll(const std::optional<EndRequest>& end);
+
+  [[nodiscard]] const MemberContext& get_context() const { return context_; }
+  [[nodiscard]] Membership& get_membership() { return membership_; }
+  [[nodiscard]] NodeStatus get_status() const;
+
+ private:
+  Neighborhood on_view();
+  void on_leave_command(const Sender& sender, const LeaveCommand& command);
+  void poll_layers(const std::optional<EndRequest>& end);
+  [[nodiscard]] bool should_report_leave();
+
+  Workers& workers_;
+  MemberContext context_;
+  Messenger messenger_;
+  Planner planner_;
+  Membership membership_;
+  Replication replication_;
+  TaskService tasks_;
+  Thief thief_;
+  Victim victim_;
+  TerminationDetector termination_;
+  Time leave_report_time_ = never;
+  bool has_leave_command_ = false;
+  std::uint64_t received_transfer_count_ = 0;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,111 @@
+#include "node/node.hpp"
+
+#include "node/lifecycle.hpp"
+
+namespace lifeline::detail {
+
+Node::Node(NodeOptions options, NodeDependencies dependencies)
+    : lifecycle_(std::make_unique<Lifecycle>(std::move(options), dependencies)) {}
+
+Node::~Node() = default;
+
+void Node::found(RunId run_id, JobDefinition job) {
+  View view = Planner(job.settings.replica_count).make_first_view(run_id, lifecycle_->options_.process);
+  lifecycle_->joiner_.reset();
+  lifecycle_->start_member(std::move(job),
+                           lifecycle_->dependencies_.view_factory->adopt_view(std::move(view)));
+}
+
+void Node::join(std::vector<Address> contacts) {
+  if (lifecycle_->joiner_) {
+    lifecycle_->joiner_->set_contacts(std::move(contacts));
+  } else if (!lifecycle_->member_ && !lifecycle_->exit_) {
+    lifecycle_->start_joiner(std::move(contacts), {});
+  }
+}
+
+void Node::leave() {
+  lifecycle_->begin_leave();
+}
+
+void Node::request_end(RunState state, std::string cause) {
+  if (!lifecycle_->end_request_) {
+    lifecycle_->end_request_ = EndRequest{.state = state, .cause = std::move(cause)};
+  }
+}
+
+void Node::request_leave(NodeId id) {
+  if (lifecycle_->member_) {
+    lifecycle_->member_->command_leave(id);
+  }
+}
+
+void Node::on_message(const Address& source, BytesView message) {
+  if (lifecycle_->exit_) {
+    return;
+  }
+  if (lifecycle_->member_) {
+    lifecycle_->member_->on_message(source, message);
+  } else if (lifecycle_->joiner_) {
+    lifecycle_->joiner_->on_message(source, message);
+  }
+}
+
+void Node::on_connection_lost(const Address& address) {
+  if (lifecycle_->member_) {
+    lifecycle_->member_->on_connection_lost(address);
+  }
+}
+
+void Node::on_connection_refused(const Address& address) {
+  if (lifecycle_->member_) {
+    lifecycle_->member_->on_connection_refused(address);
+  } else if (lifecycle_->joiner_) {
+    lifecycle_->joiner_->on_connection_refused(address);
+  }
+}
+
+Time Node::poll() {
+  Lifecycle& lifecycle = *lifecycle_;
+  if (lifecycle.exit_) {
+    return never;
+  }
+  if (lifecycle.member_) {
+    return lifecycle.poll_member(*lifecycle.member_);
+  }
+  if (lifecycle.joiner_) {
+    return lifecycle.poll_joiner(*lifecycle.joiner_);
+  }
+  if (lifecycle.leave_start_time_ != never) {
+    lifecycle.finish_run(ExitReason::left, {});
+  }
+  return never;
+}
+
+const std::optional<NodeExit>& Node::get_exit() const {
+  return lifecycle_->exit_;
+}
+
+NodeId Node::get_id() const {
+  return lifecycle_->member_ ? lifecycle_->last_id_ : NodeId::none;
+}
+
+NodeStatus Node::get_status() const {
+  NodeStatus status = lifecycle_->member_ ? lifecycle_->member_->get_status() : NodeStatus{};
+  status.rejected_message_count += lifecycle_->earlier_rejected_message_count_;
+  return status;
+}
+
+ViewPointer Node::get_view() const {
+  return lifecycle_->member_ ? lifecycle_->member_->get_context().get_view_pointer() : lifecycle_->last_view_;
+}
+
+const JobDefinition* Node::get_job() const {
+  return lifecycle_->job_ ? &*lifecycle_->job_ : nullptr;
+}
+
+const ReplicaStore& Node::get_replicas() const {
+  return lifecycle_->replicas_;
+}
+
+}  // namespace lifeline::detail

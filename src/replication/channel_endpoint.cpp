@@ -1,0 +1,107 @@
+#include "replication/channel_endpoint.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t max_early_message_count = 256;
+constexpr std::uint64_t window_item_count = 64;
+
+}  // namespace
+
+void ChannelEndpoint::on_data(NodeId sender, ChannelData data) {
+  if (!primary_.is_serving()) {
+    if (early_data_.size() < max_early_message_count) {
+      early_data_.emplace_back(sender, std::move(data));
+    }
+    return;
+  }
+  std::uint64_t sequence = primary_.get_replica().get_channels().get_received_count(data.source);
+  if (data.position.previous < sequence && !data.payloads.empty()) {
+    context_.trace_branch("duplicate_payload_ignored");
+  }
+  const StreamReceipt receipt =
+      receive_items(data.position, data.payloads, sequence, [&](SharedBytes payload) {
+        primary_.append_entry({.kind = LogEntry::Kind::delivery,
+                               .peer = data.source,
+                               .sequence = ++sequence,
+                               .bytes = std::move(payload)},
+                              Urgency::deferred);
+      });
+  const ChannelReply reply{.source = data.source, .target = data.target, .receipt = receipt};
+  primary_.call_after_commit([this, sender, reply] { messenger_.send(sender, reply); });
+}
+
+void ChannelEndpoint::deliver_early_data() {
+  if (!early_data_.empty() && primary_.is_serving()) {
+    for (auto& [sender, data] : std::exchange(early_data_, {})) {
+      on_data(sender, std::move(data));
+    }
+  }
+}
+
+void ChannelEndpoint::on_reply(const ChannelReply& reply) {
+  const auto route = routes_.find(reply.target);
+  if (route == routes_.end()) {
+    return;
+  }
+  SendWindow& window = route->second.window;
+  const std::uint64_t previous = window.get_acknowledged();
+  window.record_receipt(context_, reply.receipt);
+  if (window.get_acknowledged() > previous) {
+    primary_.append_entry({.kind = LogEntry::Kind::acknowledgement,
+                           .peer = reply.target,
+                           .sequence = window.get_acknowledged()},
+                          Urgency::deferred);
+    if (!primary_.get_replica().get_channels().outboxes.contains(reply.target)) {
+      routes_.erase(route);
+    }
+  }
+}
+
+void ChannelEndpoint::poll() {
+  if (!primary_.is_serving()) {
+    return;
+  }
+  for (const auto& [target, outbox] : primary_.get_replica().get_channels().outboxes) {
+    const ShardConfig* config = context_.get_view().find_shard(target);
+    if (config->get_primary() != NodeId::none) {
+      poll_outbox(*config, outbox);
+    }
+  }
+}
+
+void ChannelEndpoint::poll_outbox(const ShardConfig& target, const std::deque<OutboxItem>& outbox) {
+  Route& route = routes_[target.id];
+  if (route.target_term != target.term) {
+    route = {.target_term = target.term, .window = SendWindow(outbox.front().sequence - 1)};
+  }
+  SendWindow& window = route.window;
+  const LogIndex commit_index = primary_.get_replica().get_commit_index();
+  const std::size_t end = std::min<std::size_t>(outbox.size(), window_item_count);
+  for (std::size_t index = window.get_sent() - window.get_acknowledged();
+       index < end && outbox[index].log_index <= commit_index;) {
+    std::vector<SharedBytes> payloads;
+    for (std::size_t byte_count = 0;
+         index < end && outbox[index].log_index <= commit_index && byte_count < piece_bytes; ++index) {
+      payloads.push_back(outbox[index].payload);
+      byte_count += payloads.back().size();
+    }
+    send_payloads(target, window, std::move(payloads));
+  }
+  if (window.is_probe_due(context_)) {
+    // R4: a link with pending traffic is watched, so that it is reported if it stays broken.
+    detector_.watch_node(target.get_primary());
+    send_payloads(target, window, {});
+  }
+}
+
+void ChannelEndpoint::send_payloads(const ShardConfig& target, SendWindow& window,
+                                    std::vector<SharedBytes> payloads) {
+  const StreamPosition position = window.record_send(context_, payloads.size());
+  messenger_.send(target.get_primary(), ChannelData{.source = primary_.get_config().id,
+                                                    .target = target.id,
+                                                    .position = position,
+                                                    .payloads = std::move(payloads)});
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "membership/failure_detector.hpp"
+#include "replication/primary.hpp"
+
+namespace lifeline::detail {
+
+/// The network side of one shard's channels, on its primary. It sends committed outbox items to the target's
+/// current primary, and acknowledges received payloads once they are committed.
+class ChannelEndpoint {
+ public:
+  ChannelEndpoint(MemberContext& context, Messenger& messenger, FailureDetector& detector, Primary& primary)
+      : context_(context), messenger_(messenger), detector_(detector), primary_(primary) {}
+
+  void on_data(NodeId sender, ChannelData data);
+  void on_reply(const ChannelReply& reply);
+
+  /// Handles the data that arrived before the primary was serving.
+  void deliver_early_data();
+  void poll();
+
+ private:
+  struct Route {
+    Epoch target_term = 0;
+    SendWindow window;
+  };
+
+  void poll_outbox(const ShardConfig& target, const std::deque<OutboxItem>& outbox);
+  void send_payloads(const ShardConfig& target, SendWindow& window, std::vector<SharedBytes> payloads);
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  FailureDetector& detector_;
+  Primary& primary_;
+  std::map<ShardId, Route> routes_;  ///< For the targets whose outbox is not empty.
+  std::vector<std::pair<NodeId, ChannelData>> early_data_;
+};
+
+}  // namespace lifeline::detail

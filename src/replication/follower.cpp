@@ -1,0 +1,96 @@
+#include "replication/follower.hpp"
+
+namespace lifeline::detail {
+
+FollowerService::FollowerService(MemberContext& context, Messenger& messenger, ReplicaStore& replicas,
+                                 const MachineFactory& make_machine)
+    : context_(context), messenger_(messenger), replicas_(replicas), make_machine_(make_machine) {
+  messenger.subscribe(this, &FollowerService::on_sync_request);
+  messenger.subscribe(this, &FollowerService::on_append);
+  messenger.subscribe(this, &FollowerService::on_copy_piece);
+}
+
+void FollowerService::on_view() {
+  const View& view = context_.get_view();
+  const NodeId self = context_.get_self();
+  std::erase_if(copies_, [&](const auto& entry) {
+    const ShardConfig& config = *view.find_shard(entry.first);
+    const Learner* learner = config.find_learner(self);
+    return learner == nullptr || learner->since != entry.second.learner_since ||
+           config.term != entry.second.term;
+  });
+  std::erase_if(replicas_, [&](const auto& entry) {
+    return !view.find_shard(entry.first)->has_replica(self) && !copies_.contains(entry.first);
+  });
+  for (const ShardConfig& config : view.shards) {
+    // A node is in sync without a replica only if it has been since the shard was empty.
+    if (config.has_replica(self) && !replicas_.contains(config.id)) {
+      replicas_[config.id] = std::make_unique<Replica>(make_machine_(config.kind));
+    }
+  }
+}
+
+const ShardConfig* FollowerService::check_term(const Sender& sender, ShardTerm target) {
+  const NodeId self = context_.get_self();
+  const ShardConfig* config = context_.get_view().find_shard(target.shard);
+  if (config == nullptr || config->term != target.term || config->get_primary() != sender.id ||
+      (!config->has_replica(self) && config->find_learner(self) == nullptr)) {
+    messenger_.reject_outdated(sender);
+    return nullptr;
+  }
+  return config;
+}
+
+void FollowerService::on_sync_request(const Sender& sender, const SyncRequest& request) {
+  const ShardConfig* config = check_term(sender, request.target);
+  if (config == nullptr || !config->has_replica(context_.get_self())) {
+    return;
+  }
+  const Replica& replica = *replicas_.at(config->id);
+  // An index below the discarded entries marks a delayed duplicate: the primary is serving by now.
+  if (request.last_index >= replica.get_discarded_index()) {
+    messenger_.send(sender.id, SyncReply{.target = request.target,
+                                         .last_index = replica.get_last_index(),
+                                         .entries = replica.get_entries_after(request.last_index, SIZE_MAX)});
+  }
+}
+
+void FollowerService::on_append(const Sender& sender, Append append) {
+  const auto entry = replicas_.find(append.target.shard);
+  if (check_term(sender, append.target) == nullptr || entry == replicas_.end()) {
+    return;
+  }
+  Replica& replica = *entry->second;
+  const StreamReceipt receipt = receive_items(append.position, append.entries, replica.get_last_index(),
+                                              [&](LogEntry next) { replica.append_entry(std::move(next)); });
+  replica.advance_commit_index(append.commit_index);
+  replica.discard_entries_up_to(append.commit_index);
+  messenger_.send(sender.id, AppendReply{.target = append.target, .receipt = receipt});
+}
+
+void FollowerService::on_copy_piece(const Sender& sender, CopyPiece message) {
+  const ShardConfig* config = check_term(sender, message.target);
+  const Learner* learner = config == nullptr ? nullptr : config->find_learner(context_.get_self());
+  if (learner == nullptr || learner->since != message.learner_since) {
+    return;
+  }
+  const auto [entry, is_new] = copies_.try_emplace(config->id);
+  Copy& copy = entry->second;
+  if (is_new) {
+    copy = {.term = config->term,
+            .learner_since = learner->since,
+            .partial_replica = std::make_unique<Replica>(make_machine_(config->kind))};
+  }
+  const StreamReceipt receipt =
+      receive_items(message.position, message.pieces, copy.piece_count, [&](const CapturePiece& piece) {
+        copy.partial_replica->restore_piece(piece.bytes.get_view());
+        if (piece.is_last) {
+          replicas_[config->id] = std::move(copy.partial_replica);
+        }
+      });
+  copy.piece_count = receipt.received;
+  messenger_.send(sender.id,
+                  CopyReply{.target = message.target, .learner_since = learner->since, .receipt = receipt});
+}
+
+}  // namespace lifeline::detail

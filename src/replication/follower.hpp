@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "membership/messenger.hpp"
+#include "replication/messages.hpp"
+#include "replication/replica.hpp"
+
+namespace lifeline::detail {
+
+/// Answers the primaries of the shards for which this node is a backup or a learner.
+class FollowerService {
+ public:
+  FollowerService(MemberContext& context, Messenger& messenger, ReplicaStore& replicas,
+                  const MachineFactory& make_machine);
+
+  void on_view();
+
+ private:
+  /// The copy that this node receives, or has received, as a learner.
+  struct Copy {
+    Epoch term = 0;
+    Epoch learner_since = 0;
+    std::uint64_t piece_count = 0;
+    std::unique_ptr<Replica> partial_replica;  ///< Null once it is complete and in the store.
+  };
+
+  void on_sync_request(const Sender& sender, const SyncRequest& request);
+  void on_append(const Sender& sender, Append append);
+  void on_copy_piece(const Sender& sender, CopyPiece message);
+
+  /// Returns the configuration if `target` is current and includes this node. Otherwise rejects the message.
+  const ShardConfig* check_term(const Sender& sender, ShardTerm target);
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  ReplicaStore& replicas_;
+  const MachineFactory& make_machine_;
+  std::map<ShardId, Copy> copies_;
+};
+
+}  // namespace lifeline::detail

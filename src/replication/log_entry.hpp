@@ -1,0 +1,27 @@
+#pragma once
+
+#include "wire/types.hpp"
+
+namespace lifeline::detail {
+
+/// The position of an entry in a shard's log, from 1.
+using LogIndex = std::uint64_t;
+
+struct LogEntry {
+  enum class Kind : std::uint8_t {
+    command,          ///< `bytes` is an input of the shard's machine.
+    delivery,         ///< `bytes` is payload number `sequence` of the channel from `peer`.
+    acknowledgement,  ///< `peer` has committed the payloads up to `sequence`.
+    barrier,          ///< Changes nothing. Its commit proves that the primary was not deposed.
+  };
+
+  Kind kind = Kind::barrier;
+  ShardId peer = ShardId::none;
+  std::uint64_t sequence = 0;
+  SharedBytes bytes;
+
+  [[nodiscard]] std::size_t get_size() const { return sizeof(LogEntry) + bytes.size(); }
+  friend bool operator==(const LogEntry&, const LogEntry&) = default;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,215 @@
+#include "replication/primary.hpp"
+
+#include "wire/invariant.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t window_bytes = 8 * piece_bytes;
+constexpr Duration deferral_time = std::chrono::milliseconds(1);
+
+}  // namespace
+
+Primary::Primary(MemberContext& context, Messenger& messenger, Replica& replica, const ShardConfig& config)
+    : context_(context), messenger_(messenger), replica_(replica) {
+  reconfigure(config);
+}
+
+void Primary::reconfigure(const ShardConfig& config) {
+  config_ = config;
+  std::erase_if(followers_, [&](const auto& entry) {
+    const Learner* learner = config.find_learner(entry.first);
+    return learner != nullptr ? learner->since != entry.second.learner_since
+                              : !config.has_replica(entry.first);
+  });
+  for (const NodeId node : config.replicas) {
+    if (node != context_.get_self()) {
+      Follower& backup = followers_[node];
+      check_invariant(!is_serving_ || backup.is_counted, "only a counted learner is promoted");
+      backup.learner_since = 0;
+      backup.is_counted = true;
+    }
+  }
+  for (const Learner& learner : config.learners) {
+    followers_[learner.node].learner_since = learner.since;
+  }
+  update_serving();
+}
+
+void Primary::update_serving() {
+  if (!is_serving_ && std::ranges::all_of(followers_, [](const auto& entry) {
+        return entry.second.is_started || !entry.second.is_counted;
+      })) {
+    is_serving_ = true;
+    released_index_ = replica_.get_last_index();
+  }
+}
+
+void Primary::append_entry(LogEntry entry, Urgency urgency) {
+  check_invariant(is_serving_, "a primary appends only after it has adopted the longest log");
+  replica_.append_entry(std::move(entry));
+  const bool is_immediate = urgency == Urgency::immediate || followers_.empty();
+  release_time_ = std::min(release_time_, context_.get_time() + (is_immediate ? Duration{} : deferral_time));
+  context_.wake_at(release_time_);
+}
+
+void Primary::submit_command(Bytes command, Urgency urgency) {
+  append_entry({.kind = LogEntry::Kind::command, .bytes = SharedBytes(std::move(command))}, urgency);
+}
+
+void Primary::call_after_commit(std::function<void()> callback) {
+  callbacks_.push_back({.index = replica_.get_last_index(), .callback = std::move(callback)});
+  if (is_fully_committed()) {
+    context_.wake_at(context_.get_time());
+  }
+}
+
+bool Primary::is_fully_committed() const {
+  return is_serving_ && replica_.get_commit_index() == replica_.get_last_index();
+}
+
+bool Primary::is_copying() const {
+  return std::ranges::any_of(followers_, [](const auto& entry) { return entry.second.copy.has_value(); });
+}
+
+void Primary::on_sync_reply(NodeId sender, SyncReply reply) {
+  const auto entry = followers_.find(sender);
+  if (is_serving_ || entry == followers_.end() || entry->second.is_started ||
+      reply.entries.size() > reply.last_index) {
+    return;
+  }
+  receive_items({.previous = reply.last_index - reply.entries.size()}, reply.entries,
+                replica_.get_last_index(), [this](LogEntry adopted) {
+                  context_.trace_branch("longer_log_adopted");
+                  replica_.append_entry(std::move(adopted));
+                });
+  check_invariant(reply.last_index <= replica_.get_last_index(), "a sync reply holds all missing entries");
+  entry->second.is_started = true;
+  entry->second.window = SendWindow(reply.last_index);
+  update_serving();
+}
+
+void Primary::on_append_reply(NodeId sender, const AppendReply& reply) {
+  const auto entry = followers_.find(sender);
+  if (entry != followers_.end() && entry->second.is_started && !entry->second.copy) {
+    entry->second.window.record_receipt(context_, reply.receipt);
+  }
+}
+
+void Primary::on_copy_reply(NodeId sender, const CopyReply& reply) {
+  const auto entry = followers_.find(sender);
+  if (entry == followers_.end() || entry->second.learner_since != reply.learner_since) {
+    return;
+  }
+  if (std::optional<CopySender>& copy = entry->second.copy) {
+    copy->on_receipt(context_, reply.receipt);
+    if (copy->is_complete()) {
+      copy.reset();
+    }
+  }
+}
+
+void Primary::update_commit_index() {
+  if (!is_serving_) {
+    return;
+  }
+  LogIndex commit_index = replica_.get_last_index();
+  LogIndex retained_index = commit_index;
+  for (const auto& [node, follower] : followers_) {
+    if (follower.is_counted) {
+      commit_index = std::min(commit_index, follower.window.get_acknowledged());
+    }
+    if (follower.is_started) {
+      retained_index = std::min(retained_index, follower.window.get_acknowledged());
+    }
+  }
+  replica_.advance_commit_index(commit_index);
+  replica_.discard_entries_up_to(retained_index);
+  while (!callbacks_.empty() && callbacks_.front().index <= replica_.get_commit_index()) {
+    const std::function<void()> callback = std::move(callbacks_.front().callback);
+    callbacks_.pop_front();
+    callback();
+  }
+}
+
+void Primary::poll(std::size_t copy_window_piece_count) {
+  if (!is_serving_) {
+    request_logs();
+    return;
+  }
+  if (context_.is_due(release_time_)) {
+    released_index_ = replica_.get_last_index();
+    release_time_ = never;
+  }
+  for (auto& [node, follower] : followers_) {
+    if (follower.is_counted) {
+      send_entries(node, follower);
+    } else {
+      poll_learner(node, follower, copy_window_piece_count);
+    }
+  }
+}
+
+void Primary::request_logs() {
+  if (!context_.is_due(sync_time_)) {
+    return;
+  }
+  for (const auto& [node, follower] : followers_) {
+    if (follower.is_counted && !follower.is_started) {
+      messenger_.send(node, SyncRequest{.target = get_term(), .last_index = replica_.get_last_index()});
+    }
+  }
+  sync_time_ = context_.schedule_after(context_.get_settings().get_retry_interval());
+}
+
+void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_window_piece_count) {
+  if (!std::exchange(learner.is_started, true)) {
+    learner.copy_index = replica_.get_last_index();
+    learner.window = SendWindow(learner.copy_index);
+    learner.copy.emplace(get_term(), Learner{.node = node, .since = learner.learner_since},
+                         replica_.capture_state());
+  }
+  if (learner.copy) {
+    learner.copy->poll(context_, messenger_, copy_window_piece_count);
+    return;
+  }
+  send_entries(node, learner);
+  // R6: commits wait for the learner from the moment that it lags by less than one window.
+  if (learner.window.get_sent() >= released_index_) {
+    context_.trace_branch("learner_counted");
+    learner.is_counted = true;
+  }
+}
+
+void Primary::send_entries(NodeId node, Follower& follower) {
+  const SendWindow& window = follower.window;
+  while (window.get_sent() < released_index_ &&
+         replica_.count_bytes_between(window.get_acknowledged(), window.get_sent()) < window_bytes) {
+    send_append(node, follower, replica_.get_entries_after(window.get_sent(), piece_bytes));
+  }
+  if (window.is_probe_due(context_)) {
+    send_append(node, follower, {});
+  }
+}
+
+void Primary::send_append(NodeId node, Follower& follower, std::vector<LogEntry> entries) {
+  const StreamPosition position = follower.window.record_send(context_, entries.size());
+  messenger_.send(node, Append{.target = get_term(),
+                               .commit_index = replica_.get_commit_index(),
+                               .position = position,
+                               .entries = std::move(entries)});
+}
+
+void Primary::add_promotions(std::vector<Promotion>& promotions) const {
+  const LogIndex commit_index = replica_.get_commit_index();
+  for (const Learner& learner : config_.learners) {
+    // The learner has no entry before its copy, so it can replace this primary only when no backup lacks one.
+    const Follower& follower = followers_.at(learner.node);
+    if (follower.is_counted && follower.window.get_acknowledged() >= commit_index &&
+        commit_index >= follower.copy_index) {
+      promotions.push_back({.shard = config_.id, .version = config_.version, .learner = learner.node});
+    }
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "membership/messages.hpp"
+#include "membership/messenger.hpp"
+#include "replication/copy_sender.hpp"
+#include "replication/messages.hpp"
+#include "replication/replica.hpp"
+
+namespace lifeline::detail {
+
+enum class Urgency : std::uint8_t {
+  immediate,  ///< Replicated in this poll.
+  deferred,   ///< Replicated with the next immediate entry, or after a short delay.
+};
+
+/// The primary of one shard for one term. An entry commits when every backup and counted learner has it.
+class Primary {
+ public:
+  Primary(MemberContext& context, Messenger& messenger, Replica& replica, const ShardConfig& config);
+
+  /// Applies a later configuration of the same term.
+  void reconfigure(const ShardConfig& config);
+
+  /// Whether every backup has reported its log and this primary has adopted the longest.
+  [[nodiscard]] bool is_serving() const { return is_serving_; }
+
+  /// Applies `entry` to the local replica and starts its replication. Requires is_serving().
+  void append_entry(LogEntry entry, Urgency urgency);
+  void submit_command(Bytes command, Urgency urgency);
+
+  /// Calls `callback` from a later poll, once all entries so far are committed. Drops it if the term ends
+  /// first.
+  void call_after_commit(std::function<void()> callback);
+
+  [[nodiscard]] bool is_fully_committed() const;
+  [[nodiscard]] const ShardConfig& get_config() const { return config_; }
+  [[nodiscard]] Replica& get_replica() const { return replica_; }
+  [[nodiscard]] bool is_copying() const;
+
+  void on_sync_reply(NodeId sender, SyncReply reply);
+  void on_append_reply(NodeId sender, const AppendReply& reply);
+  void on_copy_reply(NodeId sender, const CopyReply& reply);
+
+  /// Advances the commit index and runs the callbacks that it releases.
+  void update_commit_index();
+
+  /// Sends what is due. Each copy keeps up to `copy_window_piece_count` pieces in transit.
+  void poll(std::size_t copy_window_piece_count);
+
+  void add_promotions(std::vector<Promotion>& promotions) const;
+
+ private:
+  struct Follower {
+    Epoch learner_since = 0;  ///< 0 for a backup.
+    /// A backup has reported its log, or a learner's copy has begun. `window` has no meaning before.
+    bool is_started = false;
+    bool is_counted = false;
+    LogIndex copy_index = 0;
+    std::optional<CopySender> copy;
+    SendWindow window;
+  };
+
+  struct CommitCallback {
+    LogIndex index = 0;
+    std::function<void()> callback;
+  };
+
+  [[nodiscard]] ShardTerm get_term() const { return {.shard = config_.id, .term = config_.term}; }
+  void update_serving();
+  void request_logs();
+  void poll_learner(NodeId node, Follower& learner, std::size_t copy_window_piece_count);
+  void send_entries(NodeId node, Follower& follower);
+  void send_append(NodeId node, Follower& follower, std::vector<LogEntry> entries);
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  Replica& replica_;
+  ShardConfig config_;
+  std::map<NodeId, Follower> followers_;
+  std::deque<CommitCallback> callbacks_;
+  bool is_serving_ = false;
+  Time sync_time_{};
+  LogIndex released_index_ = 0;  ///< Entries up to here are sent as soon as a follower's window allows.
+  Time release_time_ = never;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "replication/log_entry.hpp"
+#include "replication/shard_machine.hpp"
+
+namespace lifeline::detail {
+
+struct OutboxItem {
+  std::uint64_t sequence = 0;
+  LogIndex log_index = 0;  ///< The item may be sent once this index is committed.
+  SharedBytes payload;
+};
+
+/// The replicated state of a shard's channels. The counts are never cleared (R7).
+struct ChannelState {
+  std::map<ShardId, std::uint64_t> sent_counts;
+  std::map<ShardId, std::uint64_t> received_counts;
+  std::map<ShardId, std::deque<OutboxItem>> outboxes;  ///< Unacknowledged items. No outbox is empty.
+
+  [[nodiscard]] std::uint64_t get_received_count(ShardId source) const;
+};
+
+/// One copy of a shard: its state after the last entry, and the entries that another replica may still lack.
+///
+/// The logs of a shard's in-sync replicas are always prefixes of one another, because a new primary adopts
+/// the longest before it appends. So no entry is ever undone, and a replica applies each one on arrival.
+class Replica final : private ChannelWriter {
+ public:
+  explicit Replica(std::unique_ptr<ShardMachine> machine) : machine_(std::move(machine)) {}
+
+  void append_entry(LogEntry entry);
+
+  /// Records that every in-sync replica has the entries up to `index`.
+  void advance_commit_index(LogIndex index);
+  void discard_entries_up_to(LogIndex index);
+
+  [[nodiscard]] LogIndex get_last_index() const { return discarded_index_ + log_.size(); }
+  [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
+  [[nodiscard]] LogIndex get_discarded_index() const { return discarded_index_; }
+
+  /// Returns the entries after `index`, up to the one that reaches `byte_limit`. None may be discarded.
+  [[nodiscard]] std::vector<LogEntry> get_entries_after(LogIndex index, std::size_t byte_limit) const;
+
+  /// Returns the size of the retained entries after `first_index` up to `last_index`.
+  [[nodiscard]] std::uint64_t count_bytes_between(LogIndex first_index, LogIndex last_index) const;
+
+  [[nodiscard]] const ChannelState& get_channels() const { return channels_; }
+  [[nodiscard]] ShardMachine& get_machine() { return *machine_; }
+  [[nodiscard]] const ShardMachine& get_machine() const { return *machine_; }
+
+  /// Captures the last index, the channels and the machine. There is at least one piece.
+  [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const;
+  void restore_piece(BytesView piece);
+
+ private:
+  struct RetainedEntry {
+    LogEntry entry;
+    std::uint64_t end_offset = 0;  ///< The size of all entries up to this one.
+  };
+
+  void send_payload(ShardId target, SharedBytes payload) override;
+  void apply_acknowledgement(ShardId target, std::uint64_t sequence);
+  [[nodiscard]] std::uint64_t get_end_offset(LogIndex index) const;
+
+  std::unique_ptr<ShardMachine> machine_;
+  ChannelState channels_;
+  std::deque<RetainedEntry> log_;
+  LogIndex discarded_index_ = 0;
+  std::uint64_t discarded_offset_ = 0;
+  LogIndex commit_index_ = 0;
+  bool has_restored_header_ = false;
+};
+
+/// The replicas of one process. They outlive its node id: a fenced node keeps them frozen (R12).
+using ReplicaStore = std::map<ShardId, std::unique_ptr<Replica>>;
+
+}  // namespace lifeline::detail

@@ -1,0 +1,126 @@
+#include "replication/replication.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t copy_window_piece_count = 16;
+
+}  // namespace
+
+Replication::HostedShard::HostedShard(Replication& layer, const ShardConfig& config)
+    : primary(layer.context_, layer.messenger_, *layer.replicas_.at(config.id), config),
+      channels(layer.context_, layer.messenger_, layer.detector_, primary) {}
+
+Replication::Replication(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                         ReplicaStore& replicas, MachineFactory make_machine)
+    : context_(context),
+      messenger_(messenger),
+      detector_(detector),
+      replicas_(replicas),
+      make_machine_(std::move(make_machine)),
+      followers_(context, messenger, replicas, make_machine_) {
+  messenger.subscribe(this, &Replication::on_sync_reply);
+  messenger.subscribe(this, &Replication::on_append_reply);
+  messenger.subscribe(this, &Replication::on_copy_reply);
+  messenger.subscribe(this, &Replication::on_channel_data);
+  messenger.subscribe(this, &Replication::on_channel_reply);
+}
+
+void Replication::on_view() {
+  const View& view = context_.get_view();
+  std::erase_if(hosted_shards_, [&](const auto& entry) {
+    return view.find_shard(entry.first)->term != entry.second.primary.get_config().term;
+  });
+  followers_.on_view();
+  primaries_by_kind_ = {};
+  for (const ShardConfig& config : view.shards) {
+    if (config.get_primary() != context_.get_self()) {
+      continue;
+    }
+    HostedShard& shard = hosted_shards_.try_emplace(config.id, *this, config).first->second;
+    if (shard.primary.get_config().version != config.version) {
+      shard.primary.reconfigure(config);
+    }
+    shard.staying_replica_count = static_cast<std::size_t>(
+        std::ranges::count_if(config.replicas, [&](NodeId id) { return !view.find_member(id)->is_leaving; }));
+    primaries_by_kind_.at(to_number(config.kind)).push_back(&shard.primary);
+  }
+}
+
+void Replication::process_commits() {
+  for (auto& [id, shard] : hosted_shards_) {
+    shard.channels.deliver_early_data();
+    shard.primary.update_commit_index();
+  }
+}
+
+void Replication::poll() {
+  // The sets with the fewest staying members get most of the bandwidth.
+  std::size_t fewest_staying_count = SIZE_MAX;
+  for (const auto& [id, shard] : hosted_shards_) {
+    if (!shard.primary.get_config().learners.empty() && shard.primary.is_copying()) {
+      fewest_staying_count = std::min(fewest_staying_count, shard.staying_replica_count);
+    }
+  }
+  for (auto& [id, shard] : hosted_shards_) {
+    shard.primary.poll(shard.staying_replica_count <= fewest_staying_count ? copy_window_piece_count : 1);
+    shard.channels.poll();
+  }
+}
+
+std::vector<Promotion> Replication::get_promotions() const {
+  std::vector<Promotion> promotions;
+  for (const auto& [id, shard] : hosted_shards_) {
+    shard.primary.add_promotions(promotions);
+  }
+  return promotions;
+}
+
+Primary* Replication::find_serving_primary(ShardId shard) {
+  const auto entry = hosted_shards_.find(shard);
+  return entry != hosted_shards_.end() && entry->second.primary.is_serving() ? &entry->second.primary
+                                                                             : nullptr;
+}
+
+Primary* Replication::find_primary(ShardTerm target) {
+  const auto entry = hosted_shards_.find(target.shard);
+  if (entry == hosted_shards_.end() || entry->second.primary.get_config().term != target.term) {
+    messenger_.count_rejection();
+    return nullptr;
+  }
+  return &entry->second.primary;
+}
+
+void Replication::on_sync_reply(const Sender& sender, SyncReply reply) {
+  if (Primary* primary = find_primary(reply.target)) {
+    primary->on_sync_reply(sender.id, std::move(reply));
+  }
+}
+
+void Replication::on_append_reply(const Sender& sender, const AppendReply& reply) {
+  if (Primary* primary = find_primary(reply.target)) {
+    primary->on_append_reply(sender.id, reply);
+  }
+}
+
+void Replication::on_copy_reply(const Sender& sender, const CopyReply& reply) {
+  if (Primary* primary = find_primary(reply.target)) {
+    primary->on_copy_reply(sender.id, reply);
+  }
+}
+
+void Replication::on_channel_data(const Sender& sender, ChannelData data) {
+  if (const auto entry = hosted_shards_.find(data.target); entry != hosted_shards_.end()) {
+    entry->second.channels.on_data(sender.id, std::move(data));
+  } else {
+    messenger_.reject_outdated(sender);
+  }
+}
+
+void Replication::on_channel_reply(const Sender& /*sender*/, const ChannelReply& reply) {
+  if (const auto entry = hosted_shards_.find(reply.source); entry != hosted_shards_.end()) {
+    entry->second.channels.on_reply(reply);
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "membership/failure_detector.hpp"
+#include "replication/channel_endpoint.hpp"
+#include "replication/follower.hpp"
+#include "replication/primary.hpp"
+
+namespace lifeline::detail {
+
+/// The replication layer of one member: it takes the role that the view assigns for each shard.
+class Replication {
+ public:
+  Replication(MemberContext& context, Messenger& messenger, FailureDetector& detector, ReplicaStore& replicas,
+              MachineFactory make_machine);
+
+  void on_view();
+
+  /// Advances the commit indexes. Call it before the higher layers poll.
+  void process_commits();
+
+  /// Sends what is due. Call it after the higher layers poll, so that their entries share one batch.
+  void poll();
+
+  [[nodiscard]] std::vector<Promotion> get_promotions() const;
+
+  /// Returns null unless this node is the primary of `shard` and is serving. Valid until the next view.
+  [[nodiscard]] Primary* find_serving_primary(ShardId shard);
+
+  /// The shards of `kind` of which this node is primary, serving or not. Valid until the next view.
+  [[nodiscard]] const std::vector<Primary*>& get_primaries(ShardKind kind) const {
+    return primaries_by_kind_.at(to_number(kind));
+  }
+
+ private:
+  struct HostedShard {
+    HostedShard(Replication& layer, const ShardConfig& config);
+
+    Primary primary;
+    ChannelEndpoint channels;
+    std::size_t staying_replica_count = 0;
+  };
+
+  Primary* find_primary(ShardTerm target);
+  void on_sync_reply(const Sender& sender, SyncReply reply);
+  void on_append_reply(const Sender& sender, const AppendReply& reply);
+  void on_copy_reply(const Sender& sender, const CopyReply& reply);
+  void on_channel_data(const Sender& sender, ChannelData data);
+  void on_channel_reply(const Sender& sender, const ChannelReply& reply);
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  FailureDetector& detector_;
+  ReplicaStore& replicas_;
+  MachineFactory make_machine_;
+  FollowerService followers_;
+  std::map<ShardId, HostedShard> hosted_shards_;
+  std::array<std::vector<Primary*>, 2> primaries_by_kind_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,1 @@
+lifeline_add_layer(tasks SOURCES task_machine.cpp task_service.cpp DEPENDS lifeline_replication)

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "replication/shard_machine.hpp"
+#include "tasks/workers.hpp"
+
+namespace lifeline::detail {
+
+struct Transfer {
+  ShardId target = ShardId::none;
+  std::vector<ChunkId> chunks;
+};
+
+/// The only command of a task shard. Its parts commit together and apply in the order of declaration.
+struct Checkpoint {
+  std::uint64_t phase_index = 0;
+  bool adds_root_chunk = false;
+  Progress progress;
+  std::vector<Transfer> transfers;
+};
+
+/// Counts the payloads of chunks between task shards, and sums the hashes of the chunks' ids.
+struct TransferCounters {
+  std::uint64_t sent_count = 0;
+  std::uint64_t received_count = 0;
+  std::uint64_t sent_hash = 0;
+  std::uint64_t received_hash = 0;
+
+  void merge(const TransferCounters& other);
+  friend bool operator==(const TransferCounters&, const TransferCounters&) = default;
+};
+
+/// Chunks that another shard has transferred to this one.
+struct Arrival {
+  ShardId source = ShardId::none;
+  std::vector<Chunk> chunks;
+};
+
+/// The state of a task shard: pending chunks, and the partial result of the tasks that were completed for it.
+/// A channel payload between task shards is an encoded std::vector<Chunk>.
+class TaskMachine final : public ShardMachine {
+ public:
+  /// The part of the state whose size is constant.
+  struct Summary {
+    std::uint64_t result_phase_index = 0;   ///< The phase to which the partial result belongs.
+    std::uint64_t started_phase_count = 0;  ///< Root chunks added so far. 0 except in the root shard.
+    WorkStatistics statistics;
+    TransferCounters counters;
+  };
+
+  explicit TaskMachine(const Application& application)
+      : application_(application), result_(application.make_accumulator()) {}
+
+  void apply_command(BytesView command, ChannelWriter& channels) override;
+  void apply_delivery(ShardId source, BytesView payload, ChannelWriter& channels) override;
+  [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const override;
+  void restore_piece(BytesView piece) override;
+
+  [[nodiscard]] const std::map<ChunkId, Chunk>& get_chunks() const { return chunks_; }
+  [[nodiscard]] const Summary& get_summary() const { return summary_; }
+
+  /// Returns the partial result of phase `phase_index`.
+  [[nodiscard]] Bytes encode_result(std::uint64_t phase_index) const;
+
+  /// Starts or stops the recording of arrivals for take_arrivals(). This is not replicated state.
+  void set_arrival_recording(bool is_enabled);
+  std::vector<Arrival> take_arrivals();
+
+ private:
+  void add_chunk(Chunk chunk);
+  Chunk remove_chunk(ChunkId id);
+  void receive_chunks(ShardId source, std::vector<Chunk> chunks);
+  void send_transfer(const Transfer& transfer, ChannelWriter& channels);
+
+  const Application& application_;
+  std::map<ChunkId, Chunk> chunks_;
+  std::unique_ptr<ResultAccumulator> result_;
+  Summary summary_;
+  bool has_restored_summary_ = false;
+  std::optional<std::vector<Arrival>> arrivals_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,207 @@
+#include "tasks/task_service.hpp"
+
+#include "lifeline/detail/codec.hpp"
+#include "wire/invariant.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// How long a checkpoint waits for the workers' running tasks (R8).
+constexpr Duration publication_timeout = std::chrono::milliseconds(20);
+
+TaskMachine& get_machine(Replica& replica) {
+  return static_cast<TaskMachine&>(replica.get_machine());
+}
+
+TaskMachine& get_machine(const Primary& primary) {
+  return get_machine(primary.get_replica());
+}
+
+}  // namespace
+
+TaskService::TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas,
+                         Workers& workers)
+    : context_(context), replication_(replication), replicas_(replicas), workers_(workers) {
+  workers_.reset(context_.draw_number());
+}
+
+TaskService::~TaskService() {
+  deactivate_shard();
+}
+
+void TaskService::on_view() {
+  const View& view = context_.get_view();
+  const ShardId own_shard = view.find_member(context_.get_self())->task_shard;
+  if (active_ != nullptr &&
+      (own_shard != own_shard_ || view.find_shard(own_shard)->term != active_term_ || view.has_ended())) {
+    deactivate_shard();
+  }
+  own_shard_ = view.has_ended() ? ShardId::none : own_shard;
+  if (active_ != nullptr && phase_index_ != view.phase.index) {
+    workers_.begin_phase(view.phase);
+  }
+  phase_index_ = view.phase.index;
+}
+
+void TaskService::activate_shard(Primary& primary) {
+  active_ = &primary;
+  active_term_ = primary.get_config().term;
+  TaskMachine& machine = get_machine(primary);
+  machine.set_arrival_recording(true);
+  committed_statistics_ = machine.get_summary().statistics;
+  workers_.begin_phase(context_.get_view().phase);
+  if (const auto chunks = std::views::values(machine.get_chunks()); !chunks.empty()) {
+    workers_.add_chunks({chunks.begin(), chunks.end()});
+  }
+}
+
+void TaskService::deactivate_shard() {
+  if (std::exchange(active_, nullptr) == nullptr) {
+    return;
+  }
+  if (const auto entry = replicas_.find(own_shard_); entry != replicas_.end()) {
+    get_machine(*entry->second).set_arrival_recording(false);
+  }
+  workers_.reset(context_.draw_number());
+}
+
+std::vector<ShardId> TaskService::poll() {
+  if (active_ == nullptr && !is_stopping_) {
+    if (Primary* primary = replication_.find_serving_primary(own_shard_)) {
+      activate_shard(*primary);
+    }
+  }
+  start_phase();
+  for (Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
+    if (primary->get_config().owner == NodeId::none && primary->is_serving()) {
+      drain_spare_shard(*primary);
+    }
+  }
+  std::vector<ShardId> sources;
+  if (active_ != nullptr) {
+    for (Arrival& arrival : get_machine(*active_).take_arrivals()) {
+      sources.push_back(arrival.source);
+      workers_.add_chunks(std::move(arrival.chunks));
+    }
+    poll_checkpoint();
+  }
+  return sources;
+}
+
+void TaskService::start_phase() {
+  Primary* root = replication_.find_serving_primary(root_shard);
+  if (root != nullptr && get_machine(*root).get_summary().started_phase_count <= phase_index_) {
+    submit_command(*root, {.adds_root_chunk = true}, Urgency::deferred);
+  }
+}
+
+// R7: a spare shard has no workers, so its primary passes its chunks on.
+void TaskService::drain_spare_shard(Primary& primary) {
+  const auto ids = std::views::keys(get_machine(primary).get_chunks());
+  const View& view = context_.get_view();
+  if (ids.empty() || view.slots.empty()) {
+    return;
+  }
+  context_.trace_branch("spare_shard_drained");
+  const ShardId target =
+      is_working() ? own_shard_
+                   : view.find_member(view.slots[context_.draw_index(view.slots.size())])->task_shard;
+  submit_command(primary, {.transfers = {{.target = target, .chunks = {ids.begin(), ids.end()}}}},
+                 Urgency::immediate);
+}
+
+void TaskService::poll_checkpoint() {
+  if (get_machine(*active_).get_chunks().empty()) {
+    publication_time_ = checkpoint_deadline_ = never;
+    has_final_checkpoint_ = is_stopping_;
+    return;
+  }
+  const WorkerLoad load = workers_.get_load();
+  if (load.is_idle()) {
+    submit_checkpoint({}, Urgency::deferred);
+    context_.wake_at(context_.get_time());
+  } else if (checkpoint_deadline_ != never) {
+    if (load.has_published || context_.is_due(checkpoint_deadline_)) {
+      if (!load.has_published) {
+        context_.trace_branch("checkpoint_without_running_task");
+      }
+      submit_checkpoint({}, Urgency::immediate);
+      checkpoint_deadline_ = never;
+      has_final_checkpoint_ = is_stopping_;
+    }
+  } else if (publication_time_ == never) {
+    publication_time_ = context_.schedule_after(context_.get_settings().checkpoint_interval);
+  } else if (context_.is_due(publication_time_)) {
+    workers_.request_publication();
+    publication_time_ = context_.schedule_after(context_.get_settings().checkpoint_interval);
+    checkpoint_deadline_ = context_.schedule_after(publication_timeout);
+  }
+}
+
+void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urgency) {
+  Checkpoint checkpoint{.progress = workers_.collect_progress(), .transfers = std::move(transfers)};
+  checkpoint.progress.statistics.merge(std::exchange(idle_statistics_, {}));
+  task_count_ += checkpoint.progress.statistics.task_count;
+  submit_command(*active_, std::move(checkpoint), urgency);
+  active_->call_after_commit([this, statistics = get_machine(*active_).get_summary().statistics] {
+    committed_statistics_ = statistics;
+  });
+}
+
+void TaskService::submit_command(Primary& primary, Checkpoint checkpoint, Urgency urgency) {
+  checkpoint.phase_index = phase_index_;
+  primary.submit_command(encode(checkpoint), urgency);
+}
+
+void TaskService::stop_workers() {
+  is_stopping_ = true;
+  workers_.stop();
+  checkpoint_deadline_ = context_.schedule_after(publication_timeout);
+}
+
+bool TaskService::is_final_checkpoint_committed() const {
+  return active_ == nullptr || (has_final_checkpoint_ && active_->is_fully_committed());
+}
+
+std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results) {
+  const std::vector<Primary*>& primaries = replication_.get_primaries(ShardKind::tasks);
+  const auto is_idle = [this](const Primary* primary) {
+    const TaskMachine& machine = get_machine(*primary);
+    // R9: before its root chunk is added, a phase only looks complete.
+    const bool awaits_root =
+        primary->get_config().id == root_shard && machine.get_summary().started_phase_count <= phase_index_;
+    return machine.get_chunks().empty() && primary->is_fully_committed() &&
+           primary->get_replica().get_channels().outboxes.empty() && !awaits_root;
+  };
+  if (!std::ranges::all_of(primaries, is_idle)) {
+    return std::nullopt;
+  }
+  if (active_ != nullptr) {
+    const Progress progress = workers_.collect_progress();
+    check_invariant(progress.added_chunks.empty() && progress.statistics.task_count == 0,
+                    "workers make no progress while their shard has no chunk");
+    idle_statistics_.merge(progress.statistics);
+  }
+  IdleSummary summary{.shard_count = primaries.size(), .statistics = idle_statistics_};
+  for (const Primary* primary : primaries) {
+    const TaskMachine& machine = get_machine(*primary);
+    summary.counters.merge(machine.get_summary().counters);
+    summary.statistics.merge(machine.get_summary().statistics);
+    if (includes_results) {
+      summary.results.push_back(machine.encode_result(phase_index_));
+    }
+  }
+  return summary;
+}
+
+std::vector<std::pair<ShardId, WorkStatistics>> TaskService::get_committed_statistics() const {
+  std::vector<std::pair<ShardId, WorkStatistics>> statistics;
+  for (const Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
+    statistics.emplace_back(primary->get_config().id, primary == active_
+                                                          ? committed_statistics_
+                                                          : get_machine(*primary).get_summary().statistics);
+  }
+  return statistics;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "replication/replication.hpp"
+#include "tasks/task_machine.hpp"
+#include "tasks/workers.hpp"
+
+namespace lifeline::detail {
+
+/// The committed state of idle task shards, as a termination wave sums it.
+struct IdleSummary {
+  std::uint64_t shard_count = 0;
+  TransferCounters counters;
+  WorkStatistics statistics;
+  std::vector<Bytes> results;
+};
+
+/// Connects this node's workers to its active task shard, and drains the spare shards of which it is primary.
+class TaskService {
+ public:
+  TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas, Workers& workers);
+  ~TaskService();
+  TaskService(const TaskService&) = delete;
+  TaskService& operator=(const TaskService&) = delete;
+
+  void on_view();
+
+  /// Returns the shards from which the workers have received chunks since the last call.
+  std::vector<ShardId> poll();
+
+  /// Whether the workers run and can exchange chunks with other nodes.
+  [[nodiscard]] bool is_working() const { return active_ != nullptr && !is_stopping_; }
+
+  /// Commits the workers' progress together with `transfers` of chunks that were just withdrawn from them.
+  void submit_checkpoint(std::vector<Transfer> transfers, Urgency urgency);
+
+  /// Stops the workers and commits what they publish from now on.
+  void stop_workers();
+  [[nodiscard]] bool is_final_checkpoint_committed() const;
+
+  /// Returns nothing unless every task shard of which this node is primary is idle and fully committed.
+  std::optional<IdleSummary> summarize_if_idle(bool includes_results);
+
+  [[nodiscard]] std::uint64_t get_task_count() const { return task_count_; }
+  [[nodiscard]] std::vector<std::pair<ShardId, WorkStatistics>> get_committed_statistics() const;
+
+ private:
+  void activate_shard(Primary& primary);
+  void deactivate_shard();
+  void start_phase();
+  void drain_spare_shard(Primary& primary);
+  void poll_checkpoint();
+  void submit_command(Primary& primary, Checkpoint checkpoint, Urgency urgency);
+
+  MemberContext& context_;
+  Replication& replication_;
+  ReplicaStore& replicas_;
+  Workers& workers_;
+  ShardId own_shard_ = ShardId::none;
+  Primary* active_ = nullptr;  ///< The primary of `own_shard_`, once it serves on this node.
+  Epoch active_term_ = 0;
+  std::uint64_t phase_index_ = 0;
+  bool is_stopping_ = false;
+  bool has_final_checkpoint_ = false;
+  Time publication_time_ = never;
+  Time checkpoint_deadline_ = never;     ///< While a publication is requested, the time to commit without it.
+  WorkStatistics idle_statistics_;       ///< Collected from idle workers and not committed.
+  WorkStatistics committed_statistics_;  ///< Of the active shard.
+  std::uint64_t task_count_ = 0;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "membership/view_planner.hpp"
+
+namespace lifeline::detail {
+
+class Planner final : public ViewPlanner {
+ public:
+  explicit Planner(std::uint32_t replica_count) : replica_count_(replica_count) {}
+
+  [[nodiscard]] std::vector<NodeId> choose_voters(
+      const View& view, const std::function<bool(NodeId)>& is_eligible) const override;
+  [[nodiscard]] ViewDelta plan_delta(const View& view, const ViewRequests& requests) const override;
+
+  /// Returns view 1 of a run, whose only member is `founder`.
+  [[nodiscard]] View make_first_view(RunId run_id, const ProcessInfo& founder) const;
+
+ private:
+  std::uint32_t replica_count_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,207 @@
+#include "topology/replica_placement.hpp"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "topology/failure_domains.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using Candidate = FailureDomains::Candidate;
+using Selection = FailureDomains::Selection;
+
+bool contains(const Selection& selection, const Candidate* candidate) {
+  return std::ranges::find(selection, candidate) != selection.end();
+}
+
+/// Chooses the target set of every shard, and counts the replicas per member.
+class TargetSelector {
+ public:
+  TargetSelector(const View& view, const FailureDomains& domains, std::uint32_t replica_count)
+      : view_(view),
+        domains_(domains),
+        set_size_(std::min<std::size_t>(replica_count, domains.get_candidates().size())),
+        load_limit_(2 * set_size_ * view.shards.size() / domains.get_candidates().size() + 3),
+        loads_(domains.get_candidates().size()) {
+    for (const Candidate& candidate : domains.get_candidates()) {
+      by_load_.insert(make_key(&candidate));
+    }
+  }
+
+  /// Returns the current holders that can stay. Learners precede replicas, so that a move completes.
+  Selection retain_holders(const ShardConfig& shard) {
+    Selection target;
+    const auto consider = [&](NodeId id) {
+      const Candidate* candidate = domains_.find_candidate(id);
+      if (candidate != nullptr && target.size() < set_size_ && can_add(*candidate, target)) {
+        add_candidate(target, candidate);
+      }
+    };
+    consider(shard.owner);
+    for (const Learner& learner : shard.learners) {
+      consider(learner.node);
+    }
+    for (const NodeId replica : shard.replicas) {
+      consider(replica);
+    }
+    return target;
+  }
+
+  /// Replaces one overloaded member other than the owner, if a much less loaded one fits.
+  void shed_load(const ShardConfig& shard, Selection& target) {
+    for (const Candidate* holder : target) {
+      if (get_load(holder) <= load_limit_ || holder->id == shard.owner || !shard.learners.empty()) {
+        continue;
+      }
+      Selection others = target;
+      std::erase(others, holder);
+      const Candidate* replacement = find_least_loaded(others, NodeId{UINT32_MAX});
+      if (replacement != nullptr && get_load(replacement) * 2 <= get_load(holder)) {
+        change_load(holder, -1);
+        add_candidate(others, replacement);
+        target = std::move(others);
+        return;
+      }
+    }
+  }
+
+  void complete_target(const ShardConfig& shard, Selection& target) {
+    while (target.size() < set_size_) {
+      const Candidate* candidate = find_preferred(shard.replicas, target);
+      if (candidate == nullptr && !target.empty()) {
+        // The shards of one node share its backups, which keeps the number of replica sets small.
+        const ShardConfig* active_shard = view_.find_shard(target.front()->member->task_shard);
+        candidate = active_shard == nullptr ? nullptr : find_preferred(active_shard->replicas, target);
+      }
+      add_candidate(target, candidate != nullptr ? candidate : find_least_loaded(target, NodeId{UINT32_MAX}));
+    }
+  }
+
+  void add_established_member(Selection& target, NodeId last_established_id) {
+    const std::vector<Candidate>& candidates = domains_.get_candidates();
+    const auto established_count =
+        std::ranges::upper_bound(candidates, last_established_id, {}, &Candidate::id) - candidates.begin();
+    if (target.size() < set_size_ && established_count * 8 >= std::ssize(candidates)) {
+      if (const Candidate* candidate = find_least_loaded(target, last_established_id)) {
+        add_candidate(target, candidate);
+      }
+    }
+  }
+
+ private:
+  using Key = std::tuple<std::size_t, std::uint64_t, const Candidate*>;
+
+  [[nodiscard]] std::size_t get_index(const Candidate* candidate) const {
+    return static_cast<std::size_t>(candidate - domains_.get_candidates().data());
+  }
+  [[nodiscard]] std::size_t get_load(const Candidate* candidate) const {
+    return loads_[get_index(candidate)];
+  }
+  [[nodiscard]] Key make_key(const Candidate* candidate) const {
+    return {get_load(candidate), candidate->tie_breaker, candidate};
+  }
+
+  void change_load(const Candidate* candidate, int difference) {
+    auto entry = by_load_.extract(make_key(candidate));
+    loads_[get_index(candidate)] += static_cast<std::size_t>(difference);
+    entry.value() = make_key(candidate);
+    by_load_.insert(std::move(entry));
+  }
+
+  void add_candidate(Selection& target, const Candidate* candidate) {
+    target.push_back(candidate);
+    change_load(candidate, 1);
+  }
+
+  [[nodiscard]] bool can_add(const Candidate& candidate, const Selection& target) const {
+    return !contains(target, &candidate) && domains_.is_well_spread(candidate, target);
+  }
+
+  [[nodiscard]] const Candidate* find_preferred(const std::vector<NodeId>& nodes,
+                                                const Selection& target) const {
+    for (const NodeId id : nodes) {
+      const Candidate* candidate = domains_.find_candidate(id);
+      if (candidate != nullptr && get_load(candidate) < load_limit_ && can_add(*candidate, target)) {
+        return candidate;
+      }
+    }
+    return nullptr;
+  }
+
+  [[nodiscard]] const Candidate* find_least_loaded(const Selection& target, NodeId last_id) const {
+    for (const auto& [load, tie_breaker, candidate] : by_load_) {
+      if (candidate->id <= last_id && can_add(*candidate, target)) {
+        return candidate;
+      }
+    }
+    return nullptr;
+  }
+
+  const View& view_;
+  const FailureDomains& domains_;
+  std::size_t set_size_;
+  std::size_t load_limit_;
+  std::vector<std::size_t> loads_;
+  std::set<Key> by_load_;
+};
+
+/// Makes the missing members of `target` learners, drops the surplus when there are none, and picks the
+/// primary.
+void approach_target(ShardConfig& shard, const Selection& target, const FailureDomains& domains,
+                     Epoch epoch) {
+  std::vector<Learner> learners;
+  for (const Candidate* candidate : target) {
+    if (!shard.has_replica(candidate->id)) {
+      const Learner* learner = shard.find_learner(candidate->id);
+      learners.push_back(learner != nullptr ? *learner : Learner{.node = candidate->id, .since = epoch});
+    }
+  }
+  std::ranges::sort(learners, {}, &Learner::node);
+  shard.learners = std::move(learners);
+  if (shard.learners.empty()) {
+    std::erase_if(shard.replicas, [&](NodeId id) { return !contains(target, domains.find_candidate(id)); });
+  }
+  auto primary = std::ranges::find(shard.replicas, shard.owner);
+  if (primary == shard.replicas.end()) {
+    primary = std::ranges::find_if(shard.replicas,
+                                   [&](NodeId id) { return domains.find_candidate(id) != nullptr; });
+  }
+  if (primary != shard.replicas.end()) {
+    std::rotate(shard.replicas.begin(), primary, primary + 1);
+  }
+}
+
+}  // namespace
+
+void place_replicas(View& view, std::uint32_t replica_count, std::size_t first_new_shard,
+                    NodeId last_established_id) {
+  const FailureDomains domains(view.members);
+  if (domains.get_candidates().empty()) {
+    return;
+  }
+  TargetSelector selector(view, domains, replica_count);
+  std::vector<Selection> targets;
+  targets.reserve(view.shards.size());
+  for (const ShardConfig& shard : view.shards) {
+    const bool is_unavailable = shard.replicas.empty() && to_number(shard.id) < first_new_shard;
+    targets.push_back(is_unavailable ? Selection() : selector.retain_holders(shard));
+  }
+  for (ShardConfig& shard : view.shards) {
+    Selection& target = targets[to_number(shard.id)];
+    if (to_number(shard.id) >= first_new_shard) {
+      selector.add_established_member(target, last_established_id);
+      selector.complete_target(shard, target);
+      for (const Candidate* candidate : target) {
+        shard.replicas.push_back(candidate->id);
+      }
+    } else if (!shard.replicas.empty()) {
+      selector.shed_load(shard, target);
+      selector.complete_target(shard, target);
+      approach_target(shard, target, domains, view.epoch);
+    }
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,125 @@
+#include "topology/topology.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <set>
+
+#include "wire/hash.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::uint64_t ring_count = 4;
+
+/// The working members by slot, then the others. The tree's edges among the former are hypercube edges.
+std::vector<NodeId> get_tree_order(const View& view) {
+  std::vector<NodeId> order = view.slots;
+  if (order.size() < view.members.size()) {
+    for (const Member& member : view.members) {
+      if (!member.is_working()) {
+        order.push_back(member.id);
+      }
+    }
+  }
+  return order;
+}
+
+std::size_t find_index(const std::vector<NodeId>& nodes, NodeId node) {
+  return static_cast<std::size_t>(std::ranges::find(nodes, node) - nodes.begin());
+}
+
+std::vector<NodeId> get_hypercube_neighbors(const std::vector<NodeId>& slots, std::size_t index) {
+  std::vector<NodeId> neighbors;
+  for (std::size_t bit = std::bit_floor(slots.size()); bit > 0; bit >>= 1U) {
+    if ((index ^ bit) < slots.size()) {
+      neighbors.push_back(slots[index ^ bit]);
+    }
+  }
+  return neighbors;
+}
+
+std::vector<NodeId> get_ring_neighbors(std::vector<NodeId> others, NodeId node) {
+  std::erase(others, node);
+  std::set<NodeId> neighbors;
+  for (std::uint64_t ring = 0; ring < ring_count && !others.empty(); ++ring) {
+    const std::uint64_t origin = hash_pair(to_number(node), ring);
+    const auto [successor, predecessor] = std::ranges::minmax(
+        others, {}, [&](NodeId other) { return hash_pair(to_number(other), ring) - origin; });
+    neighbors.insert({successor, predecessor});
+  }
+  return {neighbors.begin(), neighbors.end()};
+}
+
+}  // namespace
+
+NodeId get_tree_root(const View& view) {
+  return view.slots.empty() ? view.members.front().id : view.slots.front();
+}
+
+TreePosition get_tree_position(const View& view, NodeId node) {
+  const std::vector<NodeId> order = get_tree_order(view);
+  const std::size_t index = find_index(order, node);
+  TreePosition position;
+  if (index == order.size()) {
+    return position;
+  }
+  if (index > 0) {
+    position.parent = order[index - std::bit_floor(index)];
+  }
+  for (std::size_t bit = std::bit_ceil(index + 1); index + bit < order.size(); bit <<= 1U) {
+    position.children.push_back(order[index + bit]);
+  }
+  return position;
+}
+
+std::vector<NodeId> get_lifelines(const View& view, NodeId node, LifelineGraph graph) {
+  const std::size_t index = find_index(view.slots, node);
+  if (index == view.slots.size() || graph == LifelineGraph::none) {
+    return {};
+  }
+  return graph == LifelineGraph::hypercube ? get_hypercube_neighbors(view.slots, index)
+                                           : get_ring_neighbors(view.slots, node);
+}
+
+std::vector<NodeId> get_backup_neighbors(const View& view, NodeId node) {
+  std::set<NodeId> neighbors;
+  if (view.is_voter(node)) {
+    neighbors.insert(view.voters.begin(), view.voters.end());
+  }
+  for (const ShardConfig& shard : view.shards) {
+    if (shard.has_replica(node)) {
+      neighbors.insert(shard.replicas.begin(), shard.replicas.end());
+    }
+  }
+  neighbors.erase(node);
+  return {neighbors.begin(), neighbors.end()};
+}
+
+std::vector<NodeId> get_watched_nodes(const View& view, NodeId node, const TreePosition& tree) {
+  std::vector<NodeId> nodes = tree.children;
+  nodes.push_back(tree.parent);
+  if (view.is_voter(node)) {
+    nodes.insert(nodes.end(), view.voters.begin(), view.voters.end());
+  }
+  for (const ShardConfig& shard : view.shards) {
+    if (shard.get_primary() == node) {
+      nodes.insert(nodes.end(), shard.replicas.begin(), shard.replicas.end());
+      for (const Learner& learner : shard.learners) {
+        nodes.push_back(learner.node);
+      }
+    } else if (shard.has_replica(node)) {
+      nodes.push_back(shard.get_primary());
+    }
+  }
+  return nodes;
+}
+
+std::uint32_t get_tolerated_crash_count(const View& view) {
+  std::size_t count = view.voters.empty() ? 0 : (view.voters.size() - 1) / 2;
+  for (const ShardConfig& shard : view.shards) {
+    count = std::min(count, std::max<std::size_t>(shard.replicas.size(), 1) - 1);
+  }
+  return static_cast<std::uint32_t>(count);
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,157 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "membership/messenger.hpp"
+#include "topology/topology.hpp"
+
+namespace lifeline::detail {
+
+/// Sends a query down the tree and sums the members' answers on the way back. A member answers when its
+/// children have answered and its own condition holds, so a wave waits without polling. A new epoch cancels
+/// every wave.
+///
+/// `Policy` declares the types `Query` and `Summary`, the constants `request_type` and `reply_type`, and:
+/// - `std::optional<Summary> summarize_node(const Query&)`, which returns nothing while the member is not
+/// ready;
+/// - `Summary combine_summaries(std::vector<Summary>)`;
+/// - `void on_wave_complete(const Query&, Summary)`, which runs on the node that started the wave.
+template <typename Policy>
+class TreeWave {
+ public:
+  using Query = typename Policy::Query;
+  using Summary = typename Policy::Summary;
+
+  struct Request {
+    static constexpr MessageType type = Policy::request_type;
+    static constexpr Lane lane = Lane::control;
+    NodeId initiator = NodeId::none;
+    std::uint64_t number = 0;
+    Query query;
+  };
+
+  struct Reply {
+    static constexpr MessageType type = Policy::reply_type;
+    static constexpr Lane lane = Lane::data;
+    NodeId initiator = NodeId::none;
+    std::uint64_t number = 0;
+    bool is_from_root = false;
+    Summary summary;
+  };
+
+  TreeWave(MemberContext& context, Messenger& messenger, Policy& policy)
+      : context_(context), messenger_(messenger), policy_(policy) {
+    messenger.subscribe(this, &TreeWave::on_request);
+    messenger.subscribe(this, &TreeWave::on_reply);
+  }
+
+  void on_view(const TreePosition& position) {
+    position_ = position;
+    own_request_.reset();
+    waves_.clear();
+  }
+
+  /// Replaces the wave that this node started before.
+  void start_wave(Query query) {
+    own_request_ =
+        Request{.initiator = context_.get_self(), .number = ++last_number_, .query = std::move(query)};
+    own_retry_time_ = {};
+    context_.wake_at(context_.get_time());
+  }
+
+  [[nodiscard]] bool is_running() const { return own_request_.has_value(); }
+
+  void poll() {
+    if (own_request_ && context_.is_due(own_retry_time_)) {
+      messenger_.send(get_tree_root(context_.get_view()), *own_request_);
+      own_retry_time_ = context_.schedule_after(get_retry_interval());
+    }
+    for (auto& [initiator, wave] : waves_) {
+      if (!wave.reply) {
+        poll_wave(wave);
+      }
+    }
+  }
+
+ private:
+  struct Wave {
+    Request request;
+    std::set<NodeId> pending_children;
+    std::vector<Summary> summaries;
+    Time retry_time{};
+    std::optional<Reply> reply;
+    unsigned repeated_request_count = 0;
+  };
+
+  [[nodiscard]] Duration get_retry_interval() const { return context_.get_settings().lease / 4; }
+
+  void on_request(const Sender& sender, const Request& request) {
+    if (sender.epoch != context_.get_view().epoch) {
+      context_.trace_branch("outdated_wave_ignored");
+      return;
+    }
+    Wave& wave = waves_[request.initiator];
+    if (request.number > wave.request.number) {
+      wave = {.request = request, .pending_children = {position_.children.begin(), position_.children.end()}};
+    } else if (request.number == wave.request.number && wave.reply) {
+      // A large reply may still be in transit, so it is repeated less often after a while.
+      const unsigned count = ++wave.repeated_request_count;
+      if (count <= 4 || count % 4 == 0) {
+        send_reply(*wave.reply);
+      }
+    }
+  }
+
+  void on_reply(const Sender& sender, Reply reply) {
+    if (sender.epoch != context_.get_view().epoch) {
+      context_.trace_branch("outdated_wave_ignored");
+    } else if (reply.is_from_root) {
+      if (own_request_ && own_request_->number == reply.number) {
+        const Query query = std::move(own_request_->query);
+        own_request_.reset();
+        policy_.on_wave_complete(query, std::move(reply.summary));
+      }
+    } else if (const auto entry = waves_.find(reply.initiator); entry != waves_.end()) {
+      Wave& wave = entry->second;
+      if (wave.request.number == reply.number && wave.pending_children.erase(sender.id) > 0) {
+        wave.summaries.push_back(std::move(reply.summary));
+      }
+    }
+  }
+
+  void poll_wave(Wave& wave) {
+    if (!wave.pending_children.empty()) {
+      if (context_.is_due(wave.retry_time)) {
+        for (const NodeId child : wave.pending_children) {
+          messenger_.send(child, wave.request);
+        }
+        wave.retry_time = context_.schedule_after(get_retry_interval());
+      }
+    } else if (std::optional<Summary> summary = policy_.summarize_node(wave.request.query)) {
+      wave.summaries.push_back(std::move(*summary));
+      wave.reply = Reply{.initiator = wave.request.initiator,
+                         .number = wave.request.number,
+                         .is_from_root = position_.parent == NodeId::none,
+                         .summary = policy_.combine_summaries(std::exchange(wave.summaries, {}))};
+      send_reply(*wave.reply);
+    }
+  }
+
+  void send_reply(const Reply& reply) {
+    messenger_.send(reply.is_from_root ? reply.initiator : position_.parent, reply);
+  }
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  Policy& policy_;
+  TreePosition position_;
+  std::optional<Request> own_request_;
+  Time own_retry_time_{};
+  std::uint64_t last_number_ = 0;
+  std::map<NodeId, Wave> waves_;  ///< By initiator, since two voters can coordinate for a moment.
+};
+
+}  // namespace lifeline::detail
