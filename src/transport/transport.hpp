@@ -46,14 +46,16 @@ struct TransportOptions {
 /// Each callback is optional, runs on the thread of the io_context and never from inside send() or flush().
 /// It may call any function of the Transport except the destructor.
 struct TransportCallbacks {
-  /// `source` is the peer's advertised address, or a pseudo-address (see is_client_address) that send()
-  /// accepts for as long as the connection lasts. Both arguments are valid only during the call.
+  /// `source` is the address that this process dialed, else the dialer's advertised address, else a
+  /// pseudo-address (see is_client_address) that send() accepts for as long as the connection lasts. Both
+  /// arguments are valid only during the call.
   std::function<void(const Address& source, BytesView message)> on_message;
 
   /// Follows the on_message calls of one socket read. Messages sent up to its return are written at once.
   std::function<void()> on_batch_end;
 
-  /// The peer closed or reset an established connection without agreement, or a client disconnected.
+  /// The peer closed or reset an established connection without agreement. For a connection between a client
+  /// and a node, either end also reports an agreed close.
   std::function<void(const Address& address)> on_connection_lost;
 
   /// No process listens at `address`. Its queued messages were dropped.
@@ -70,7 +72,7 @@ struct TransportCallbacks {
 struct TransportCounters {
   std::uint64_t open_connection_count = 0;  ///< Sockets now open, handshakes included.
   std::uint64_t peer_count = 0;             ///< Addresses for which any state is now held.
-  std::uint64_t queued_bytes = 0;           ///< Message bytes now waiting in all lanes.
+  std::uint64_t queued_bytes = 0;           ///< Memory of the messages now waiting in all lanes.
   std::uint64_t dial_count = 0;
   std::uint64_t established_connection_count = 0;
   std::uint64_t refused_handshake_count = 0;  ///< Accepted connections that failed to authenticate.
@@ -135,7 +137,7 @@ class Transport {
   [[nodiscard]] TransportCounters get_counters() const;
 
  private:
-  std::shared_ptr<class Router> router_;
+  std::unique_ptr<class Router> router_;
 };
 
 }  // namespace lifeline::detail

@@ -1,1 +1,4 @@
-lifeline_add_test(transport_test SOURCES address_test.cpp DEPENDS lifeline_transport)
+lifeline_add_test(
+  transport_test
+  SOURCES address_test.cpp admission_test.cpp delivery_test.cpp failure_test.cpp frame_test.cpp loopback.cpp
+  DEPENDS lifeline_transport)

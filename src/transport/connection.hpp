@@ -1,0 +1,140 @@
+#pragma once
+
+#include <optional>
+
+#include "transport/context.hpp"
+#include "transport/send_queue.hpp"
+#include "transport/socket.hpp"
+
+namespace lifeline::detail {
+
+/// The current owner of a connection. It is called only from event handlers, never from inside a call that it
+/// made to the connection (except Connection::start_accepted and on_tick).
+class ConnectionObserver {
+ public:
+  virtual ~ConnectionObserver() = default;
+
+  /// An accepted connection sent a ClientHello that was made with the token, though possibly replayed.
+  virtual void on_verified(Connection& /*connection*/) {}
+  virtual void on_established(Connection& connection) = 0;
+  virtual void on_message(BytesView /*message*/) {}
+  virtual void on_closed(Connection& connection, CloseCause cause, const std::string& detail) = 0;
+};
+
+/// One TCP connection with its TLS session.
+///
+/// Closing by agreement: each side sends a close frame, at the latest in reply to the other's, and shuts down
+/// its sending direction once it has received one. So the end of the stream proves that the peer has read
+/// everything, and the next connection cannot overtake this one.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  enum class Phase : std::uint8_t {
+    connecting,
+    awaiting_client_hello,  ///< Accepted. Has no TLS session yet.
+    handshaking,
+    awaiting_hello,
+    established,
+    closing,
+    closed,
+  };
+
+  /// Dials `hello.dialed_address`, and sends `hello` with the last handshake message.
+  static std::shared_ptr<Connection> dial(TransportContext& context, ConnectionObserver& observer,
+                                          Hello hello);
+
+  Connection(TransportContext& context, ConnectionObserver& observer);
+
+  /// Takes one pending connection of `listener`.
+  std::error_code accept(Socket& listener) { return accept_connection(listener, socket_); }
+
+  /// Starts the server side of the handshake, with whatever has already arrived.
+  void start_accepted();
+
+  void set_observer(ConnectionObserver& observer) { observer_ = &observer; }
+
+  /// Makes `queue` the source of this connection's messages.
+  void attach_queue(SendQueue& queue) { queue_ = &queue; }
+
+  /// Writes as much as the socket takes, up to a limit per turn, and continues when it is writable.
+  void write();
+
+  void send_no_op();
+
+  /// Closes an established connection by agreement. Messages still in the queue stay there.
+  void begin_close();
+
+  /// Calls begin_close() once the queue is empty.
+  void close_when_drained();
+
+  /// Closes the socket without agreement and without calling the observer.
+  void abort();
+
+  /// Checks the timeouts.
+  void on_tick();
+
+  [[nodiscard]] Phase get_phase() const { return phase_; }
+  [[nodiscard]] bool is_dialer() const { return is_dialer_; }
+  [[nodiscard]] bool was_established() const { return was_established_; }
+  [[nodiscard]] Duration get_age() const { return age_; }
+
+  /// The dialer's hello. On the accepting side it is known once the connection is established.
+  [[nodiscard]] const Hello& get_hello() const { return hello_; }
+
+ private:
+  void resolve();
+  void connect(const Endpoint& endpoint);
+  void on_connected();
+  void wait_for(Socket::wait_type condition, void (Connection::*handler)());
+  void post_failure(const std::error_code& error);
+  void close(CloseCause cause, const std::string& detail);
+  void close_after_error(const std::error_code& error);
+  void close_after_bad_input(const std::exception& error);
+
+  void on_readable();
+  void process_input(BytesView input);
+  bool continue_handshake(BytesView& input);
+  void collect_client_hello(BytesView input);
+  void validate_frame(const Frame& frame);
+  void process_frame(const Frame& frame);
+  void establish();
+
+  void on_writable();
+  void write_frame(FrameKind kind, BytesView payload = {});
+  void encrypt_record();
+  void encrypt_queued_messages();
+  bool transmit_output();
+  [[nodiscard]] bool has_queued_messages() const { return queue_ != nullptr && !queue_->empty(); }
+
+  bool check_stall();
+  [[nodiscard]] Duration get_handshake_timeout() const;
+
+  TransportContext& context_;
+  ConnectionObserver* observer_;
+  Socket socket_;
+  Phase phase_ = Phase::connecting;
+  Hello hello_;
+  SendQueue* queue_ = nullptr;
+
+  Bytes client_hello_;  ///< Collected before a TLS session is allocated.
+  Bytes output_;        ///< Ciphertext that the socket has not yet taken.
+  std::optional<TlsSession> tls_;
+  FrameDecoder decoder_;
+  std::error_code write_error_;  ///< Reported when the read side sees the end of the stream.
+
+  Duration age_{};
+  Duration idle_duration_{};   ///< Since the last byte was read or written.
+  Duration stall_duration_{};  ///< Since the peer's kernel last acknowledged pending data.
+  std::uint64_t handshake_size_ = 0;
+  std::uint64_t written_size_ = 0;
+  std::uint64_t acknowledged_size_ = 0;
+
+  bool is_dialer_ = false;
+  bool was_established_ = false;
+  bool is_awaiting_writable_ = false;
+  bool is_draining_ = false;
+  bool has_received_close_ = false;
+  bool is_shut_down_ = false;
+  bool has_fast_keepalive_ = false;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,109 @@
+#include "transport/context.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "transport/peer.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t receive_buffer_size = 128 * 1024;
+constexpr int ticks_per_timeout = 8;
+
+Duration choose_tick_period(const TransportOptions& options) {
+  const Duration shortest_timeout =
+      std::min({options.handshake_timeout, options.stall_timeout, options.idle_timeout});
+  return std::clamp<Duration>(shortest_timeout / ticks_per_timeout, std::chrono::milliseconds(1),
+                              std::chrono::milliseconds(125));
+}
+
+template <typename Callback, typename... Arguments>
+void call_if_set(const Callback& callback, const Arguments&... arguments) {
+  if (callback) {
+    callback(arguments...);
+  }
+}
+
+}  // namespace
+
+TransportContext::TransportContext(asio::io_context& io, TransportOptions transport_options,
+                                   TransportCallbacks user_callbacks)
+    : io_context(io),
+      options(std::move(transport_options)),
+      callbacks(std::move(user_callbacks)),
+      tls(options.token),
+      tick_period(choose_tick_period(options)),
+      receive_buffer(receive_buffer_size),
+      received_record(max_record_size) {
+  if (options.token.empty()) {
+    throw std::invalid_argument("the job's token is empty");
+  }
+}
+
+void TransportContext::deliver_message(const Address& source, BytesView message) {
+  if (!is_closing) {
+    ++counters.received_message_count;
+    has_delivered_message_ = true;
+    call_if_set(callbacks.on_message, source, message);
+  }
+}
+
+void TransportContext::end_batch() {
+  if (std::exchange(has_delivered_message_, false) && !is_closing) {
+    call_if_set(callbacks.on_batch_end);
+  }
+  flush();
+}
+
+void TransportContext::flush() {
+  for (Peer* const peer : dirty_peers_) {
+    peer->flush();
+  }
+  dirty_peers_.clear();
+}
+
+void TransportContext::end_event() {
+  flush();
+  on_event_end();
+}
+
+void TransportContext::report_failure(const Address& address, CloseCause cause,
+                                      const std::string& detail) const {
+  if (is_closing) {
+    return;
+  }
+  switch (cause) {
+    case CloseCause::agreed:
+      break;
+    case CloseCause::lost:
+      call_if_set(callbacks.on_connection_lost, address);
+      break;
+    case CloseCause::refused:
+      call_if_set(callbacks.on_connection_refused, address);
+      break;
+    case CloseCause::authentication_failed:
+      call_if_set(callbacks.on_authentication_failure, address);
+      break;
+    case CloseCause::interrupted:
+    case CloseCause::unreachable:
+      call_if_set(callbacks.on_unreachable, address, detail);
+      break;
+  }
+}
+
+void TransportContext::schedule_flush(Peer& peer) {
+  dirty_peers_.push_back(&peer);
+  schedule_event_end();
+}
+
+void TransportContext::schedule_event_end() {
+  if (!is_in_event_ && !std::exchange(is_event_end_posted_, true)) {
+    asio::post(io_context, guard_handler([this] {
+                 is_event_end_posted_ = false;
+                 end_event();
+               }));
+  }
+}
+
+}  // namespace lifeline::detail

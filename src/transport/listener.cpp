@@ -1,0 +1,126 @@
+#include "transport/listener.hpp"
+
+#include <utility>
+
+namespace lifeline::detail {
+namespace {
+
+/// Each accept can cost a key exchange, so established connections get their turn after this many.
+constexpr int max_accepts_per_turn = 4;
+
+}  // namespace
+
+Listener::Listener(TransportContext& context, std::function<void(Connection&)> on_authenticated)
+    : context_(context), on_authenticated_(std::move(on_authenticated)), socket_(context.io_context) {}
+
+std::uint16_t Listener::listen(const Address& bind_address) {
+  const std::optional<HostAndPort> address = parse_address(bind_address);
+  if (!address) {
+    throw std::invalid_argument("listen address '" + bind_address + "' is not of the form HOST:PORT");
+  }
+  std::error_code error;
+  const auto entries = asio::ip::tcp::resolver(context_.io_context)
+                           .resolve(address->host, std::to_string(address->port),
+                                    asio::ip::tcp::resolver::numeric_service, error);
+  if (error) {
+    throw std::system_error(error, "cannot listen at " + bind_address);
+  }
+  const std::uint16_t port = start_listening(socket_, select_endpoint(entries));
+  wait_for_connections();
+  return port;
+}
+
+void Listener::wait_for_connections() {
+  if (!is_listening() || is_paused() || std::exchange(is_waiting_, true)) {
+    return;
+  }
+  socket_.async_wait(Socket::wait_read, context_.guard_handler([this](const std::error_code& /*error*/) {
+    context_.run_event([this] { accept_connections(); });
+  }));
+}
+
+void Listener::accept_connections() {
+  is_waiting_ = false;
+  for (int count = 0; count < max_accepts_per_turn && is_listening() && !is_paused(); ++count) {
+    const auto connection = std::make_shared<Connection>(context_, *this);
+    const std::error_code error = connection->accept(socket_);
+    if (error == std::errc::resource_unavailable_try_again || error == std::errc::connection_aborted) {
+      break;
+    }
+    if (error && unverified_connections_.empty()) {
+      return;  // Out of descriptors or memory. The next tick tries again.
+    }
+    if (error) {
+      evict_oldest(unverified_connections_);
+      continue;
+    }
+    unverified_connections_.push_back(connection);
+    connection->start_accepted();
+    if (unverified_connections_.size() > context_.options.max_unauthenticated_connections) {
+      evict_oldest(unverified_connections_);
+    }
+  }
+  wait_for_connections();
+}
+
+void Listener::on_verified(Connection& connection) {
+  verified_connections_.push_back(connection.shared_from_this());
+  std::erase(unverified_connections_, verified_connections_.back());
+  // Only connections that were accepted before the pause can exceed the limit.
+  if (verified_connections_.size() > 2 * context_.options.max_unauthenticated_connections) {
+    evict_oldest(verified_connections_);
+  }
+}
+
+void Listener::on_established(Connection& connection) {
+  remove_connection(connection);
+  on_authenticated_(connection);
+}
+
+void Listener::on_closed(Connection& connection, CloseCause cause, const std::string& /*detail*/) {
+  // A real peer abandons its dial when it has another connection.
+  const bool is_abandoned = cause == CloseCause::interrupted;
+  context_.counters.refused_handshake_count += is_abandoned ? 0 : 1;
+  remove_connection(connection);
+}
+
+void Listener::on_tick() {
+  // Replays of a recorded ClientHello never finish, and must not keep the listener paused.
+  if (is_paused()) {
+    while (!verified_connections_.empty() &&
+           verified_connections_.front()->get_age() > context_.options.stall_timeout) {
+      evict_oldest(verified_connections_);
+    }
+  }
+  wait_for_connections();
+}
+
+void Listener::close() {
+  if (is_listening()) {
+    socket_.close();
+  }
+  for (ConnectionList* const connections : {&unverified_connections_, &verified_connections_}) {
+    for (const auto& connection : std::exchange(*connections, {})) {
+      connection->abort();
+    }
+  }
+}
+
+void Listener::evict_oldest(ConnectionList& connections) {
+  ++context_.counters.refused_handshake_count;
+  connections.front()->abort();
+  connections.pop_front();
+}
+
+void Listener::remove_connection(const Connection& connection) {
+  for (ConnectionList* const connections : {&unverified_connections_, &verified_connections_}) {
+    std::erase_if(*connections, [&](const auto& other) { return other.get() == &connection; });
+  }
+  wait_for_connections();
+}
+
+bool Listener::is_paused() const {
+  return verified_connections_.size() >= context_.options.max_unauthenticated_connections;
+}
+
+}  // namespace lifeline::detail

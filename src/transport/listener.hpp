@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+
+#include "transport/connection.hpp"
+
+namespace lifeline::detail {
+
+/// Accepts connections and owns them until they have authenticated.
+///
+/// The kernel reports a connection only when its first bytes have arrived, so a real peer normally proves the
+/// token in the turn that accepts it. Connections that have not are `unverified`: they hold no TLS state, and
+/// a new one evicts the oldest. `Verified` ones are never evicted by them. While too many are verified but
+/// not yet established, accepting pauses and further peers wait in the kernel's backlog.
+class Listener final : public ConnectionObserver {
+ public:
+  Listener(TransportContext& context, std::function<void(Connection&)> on_authenticated);
+
+  /// Returns the bound port. Throws std::invalid_argument or std::system_error.
+  std::uint16_t listen(const Address& bind_address);
+
+  /// Closes the listening socket and the connections that have not authenticated.
+  void close();
+
+  void on_tick();
+
+  [[nodiscard]] bool is_listening() const { return socket_.is_open(); }
+
+  void on_verified(Connection& connection) override;
+  void on_established(Connection& connection) override;
+  void on_closed(Connection& connection, CloseCause cause, const std::string& detail) override;
+
+ private:
+  using ConnectionList = std::deque<std::shared_ptr<Connection>>;  ///< Oldest first.
+
+  void wait_for_connections();
+  void accept_connections();
+  void evict_oldest(ConnectionList& connections);
+  void remove_connection(const Connection& connection);
+  [[nodiscard]] bool is_paused() const;
+
+  TransportContext& context_;
+  std::function<void(Connection&)> on_authenticated_;
+  Socket socket_;
+  ConnectionList unverified_connections_;
+  ConnectionList verified_connections_;
+  bool is_waiting_ = false;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,77 @@
+#include "transport/send_queue.hpp"
+
+#include "lifeline/detail/codec.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// With less free space than this in a record, a fragment waits for the next record.
+constexpr std::size_t min_fragment_space = 64;
+
+}  // namespace
+
+void SendQueue::push(Bytes message, Lane lane) {
+  LaneQueue& queue = lanes_[to_number(lane)];
+  queue.byte_count += sizeof(Bytes) + message.size();
+  queue.messages.push_back(std::move(message));
+}
+
+std::size_t SendQueue::fill_record(Bytes& record) {
+  std::size_t completed_count = 0;
+  for (const Lane lane : {Lane::control, Lane::data}) {
+    LaneQueue& queue = lanes_[to_number(lane)];
+    while (!queue.messages.empty()) {
+      if (!frame_first_message(lane, record)) {
+        return completed_count;
+      }
+      queue.byte_count -= sizeof(Bytes) + queue.messages.front().size();
+      queue.framed_size = 0;
+      queue.messages.pop_front();
+      ++completed_count;
+    }
+  }
+  return completed_count;
+}
+
+bool SendQueue::frame_first_message(Lane lane, Bytes& record) {
+  LaneQueue& queue = lanes_[to_number(lane)];
+  const BytesView message = queue.messages.front();
+  const std::size_t free_space = max_record_size - record.size();
+  if (frame_header_size + message.size() <= max_record_size) {
+    if (frame_header_size + message.size() > free_space) {
+      return false;
+    }
+    append_frame(record, FrameKind::message, message);
+    return true;
+  }
+  if (free_space < min_fragment_space) {
+    return false;
+  }
+  if (queue.framed_size == 0) {
+    append_frame(record, FrameKind::message_start,
+                 encode(MessageStart{lane, static_cast<std::uint32_t>(message.size())}));
+  }
+  const BytesView fragment =
+      message.substr(queue.framed_size, max_record_size - record.size() - frame_header_size);
+  append_frame(record, lane == Lane::control ? FrameKind::control_fragment : FrameKind::data_fragment,
+               fragment);
+  queue.framed_size += fragment.size();
+  return queue.framed_size == message.size();
+}
+
+void SendQueue::rewind() {
+  for (LaneQueue& queue : lanes_) {
+    queue.framed_size = 0;
+  }
+}
+
+std::size_t SendQueue::clear() {
+  std::size_t message_count = 0;
+  for (LaneQueue& queue : lanes_) {
+    message_count += queue.messages.size();
+    queue = LaneQueue();
+  }
+  return message_count;
+}
+
+}  // namespace lifeline::detail

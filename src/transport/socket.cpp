@@ -1,0 +1,139 @@
+#include "transport/socket.hpp"
+
+#include <linux/sockios.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+namespace lifeline::detail {
+namespace {
+
+/// The kernel takes no more data while this much is unsent. A control message waits behind at most this.
+constexpr int max_unsent_size = 128 * 1024;
+
+/// For this long the kernel, not the process, holds a connection that has sent nothing.
+constexpr int deferred_accept_seconds = 10;
+
+template <typename Value>
+void set_option(Socket& socket, int level, int name, const Value& value) {
+  setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
+}
+
+template <typename Value>
+Value get_option(Socket& socket, int level, int name) {
+  Value value{};
+  socklen_t size = sizeof(value);
+  getsockopt(socket.native_handle(), level, name, &value, &size);
+  return value;
+}
+
+/// Gives `socket` the `descriptor` that a system call just returned.
+std::error_code assign_descriptor(Socket& socket, int descriptor) {
+  if (descriptor < 0) {
+    return get_last_error();
+  }
+  std::error_code error;
+  if (socket.assign(descriptor, error)) {
+    close(descriptor);
+  }
+  return error;
+}
+
+/// Accepted sockets inherit the options from their listener.
+std::error_code open_socket(Socket& socket, const Endpoint& endpoint) {
+  const std::error_code error = assign_descriptor(
+      socket, ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!error) {
+    set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+    set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_unsent_size);
+  }
+  return error;
+}
+
+Endpoint get_endpoint(Socket& socket, int (*get_name)(int, sockaddr*, socklen_t*)) {
+  Endpoint endpoint;
+  auto size = static_cast<socklen_t>(endpoint.capacity());
+  get_name(socket.native_handle(), endpoint.data(), &size);
+  return endpoint;
+}
+
+}  // namespace
+
+Endpoint select_endpoint(const asio::ip::tcp::resolver::results_type& entries) {
+  const auto ipv4_entry = std::find_if(entries.begin(), entries.end(),
+                                       [](const auto& entry) { return entry.endpoint().address().is_v4(); });
+  return (ipv4_entry != entries.end() ? ipv4_entry : entries.begin())->endpoint();
+}
+
+std::uint16_t start_listening(Socket& socket, const Endpoint& endpoint) {
+  std::error_code error = open_socket(socket, endpoint);
+  if (!error) {
+    set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+    set_option(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, deferred_accept_seconds);
+    if (bind(socket.native_handle(), endpoint.data(), endpoint.size()) == 0 &&
+        listen(socket.native_handle(), SOMAXCONN) == 0) {
+      return get_endpoint(socket, getsockname).port();
+    }
+    error = get_last_error();
+    socket.close();
+  }
+  throw std::system_error(
+      error, "cannot listen at " + format_address({endpoint.address().to_string(), endpoint.port()}));
+}
+
+std::error_code start_connecting(Socket& socket, const Endpoint& endpoint) {
+  if (const std::error_code error = open_socket(socket, endpoint)) {
+    return error;
+  }
+  if (connect(socket.native_handle(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
+    return get_last_error();
+  }
+  return {};
+}
+
+std::error_code get_connect_result(Socket& socket) {
+  if (const int error = get_option<int>(socket, SOL_SOCKET, SO_ERROR)) {
+    return {error, std::system_category()};
+  }
+  // Dialing an unused local port connects the socket to itself if the kernel picks that port as the source.
+  if (get_endpoint(socket, getsockname) == get_endpoint(socket, getpeername)) {
+    return std::make_error_code(std::errc::connection_refused);
+  }
+  return {};
+}
+
+std::error_code accept_connection(Socket& listener, Socket& socket) {
+  return assign_descriptor(socket,
+                           accept4(listener.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+void enable_keepalive(Socket& socket, std::chrono::seconds interval) {
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, static_cast<int>(interval.count()));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(interval.count()));
+}
+
+void enable_reset_on_close(Socket& socket) {
+  set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+}
+
+SendState get_send_state(Socket& socket) {
+  int unacknowledged_size = 0;
+  if (ioctl(socket.native_handle(), SIOCOUTQ, &unacknowledged_size) != 0 || unacknowledged_size == 0) {
+    return {};
+  }
+  const auto info = get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
+  // Unanswered window probes mean that not even the first segment could be transmitted.
+  return {.unacknowledged_size = static_cast<std::uint64_t>(unacknowledged_size),
+          .is_awaiting_acknowledgement = info.tcpi_unacked > 0 || info.tcpi_probes > 0,
+          .round_trip_time = std::chrono::microseconds(info.tcpi_rtt)};
+}
+
+std::error_code get_last_error() {
+  return {errno, std::system_category()};
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,45 @@
+// The Linux socket calls that Asio does not offer. All sockets are non-blocking and close on exec.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/posix/basic_stream_descriptor.hpp>
+
+#include "transport/address.hpp"
+
+namespace lifeline::detail {
+
+/// Asio only reports readiness, so that all connections can share one receive buffer.
+using Socket = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
+using Endpoint = asio::ip::tcp::endpoint;
+
+/// Returns the first IPv4 endpoint of a non-empty result, or else its first endpoint.
+Endpoint select_endpoint(const asio::ip::tcp::resolver::results_type& entries);
+
+/// Opens `socket`, listens at `endpoint` and returns the bound port. Throws std::system_error.
+std::uint16_t start_listening(Socket& socket, const Endpoint& endpoint);
+
+/// Opens `socket` and starts to connect. The socket becomes writable when get_connect_result() is known.
+std::error_code start_connecting(Socket& socket, const Endpoint& endpoint);
+std::error_code get_connect_result(Socket& socket);
+
+/// Accepts one pending connection of `listener` into `socket`.
+std::error_code accept_connection(Socket& listener, Socket& socket);
+
+/// Makes the kernel probe a silent peer every `interval`, and fail the socket after three unanswered probes.
+void enable_keepalive(Socket& socket, std::chrono::seconds interval);
+
+/// Makes closing `socket` discard its unsent data, which would otherwise arrive after later messages.
+void enable_reset_on_close(Socket& socket);
+
+struct SendState {
+  std::uint64_t unacknowledged_size = 0;     ///< Written to the socket, whether transmitted or not.
+  bool is_awaiting_acknowledgement = false;  ///< False while the peer only keeps its receive window closed.
+  Duration round_trip_time{};
+};
+
+SendState get_send_state(Socket& socket);
+
+std::error_code get_last_error();
+
+}  // namespace lifeline::detail

@@ -1,0 +1,83 @@
+// TLS 1.3 with a pre-shared key and no certificates, between memory buffers.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <array>
+#include <memory>
+#include <span>
+#include <stdexcept>
+
+#include "wire/types.hpp"
+
+namespace lifeline::detail {
+
+/// The peer has another key, does not speak TLS 1.3, or sent a corrupt record.
+class TlsError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct OpenSslDeleter {
+  void operator()(SSL_CTX* context) const;
+  void operator()(SSL* session) const;
+};
+
+/// The settings and the key that all sessions of one Transport share.
+class TlsContext {
+ public:
+  using Key = std::array<unsigned char, 32>;
+
+  explicit TlsContext(BytesView token);
+  TlsContext(const TlsContext&) = delete;
+  TlsContext& operator=(const TlsContext&) = delete;
+
+  [[nodiscard]] SSL_CTX* get_handle() const { return handle_.get(); }
+
+ private:
+  Key key_{};
+  std::unique_ptr<SSL_CTX, OpenSslDeleter> handle_;
+};
+
+enum class TlsRole : std::uint8_t { client, server };
+
+/// One end of a connection. Functions consume ciphertext from the start of `input`, append ciphertext to the
+/// constructor's `output`, and throw TlsError on failure, after appending an alert for the peer.
+class TlsSession {
+ public:
+  struct Buffers {
+    BytesView* input = nullptr;
+    Bytes* output = nullptr;
+  };
+
+  /// `context` and `output` must outlive the session.
+  TlsSession(const TlsContext& context, TlsRole role, Bytes& output);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  /// Returns whether the handshake is complete. If it is not, all of `input` was consumed.
+  bool continue_handshake(BytesView& input);
+
+  /// Whether this server has verified a ClientHello that was made with the key.
+  [[nodiscard]] bool has_accepted_key() const;
+
+  /// Decrypts one record into `plaintext`, which must have room for 16 KiB. Returns an empty view after
+  /// consuming all of `input` without completing a record.
+  BytesView read_record(BytesView& input, std::span<char> plaintext);
+
+  /// Encrypts `plaintext`, of 1 byte to 16 KiB, as one record.
+  void write_record(BytesView plaintext);
+
+ private:
+  /// Throws unless `result`, of a failed OpenSSL call, only means that more input is needed.
+  void check_needs_input(int result) const;
+
+  Buffers buffers_;
+  std::unique_ptr<SSL, OpenSslDeleter> handle_;
+};
+
+/// Returns the size of the TLS record at the start of `input`, header included, or 0 if the header is
+/// incomplete.
+std::size_t get_tls_record_size(BytesView input);
+
+}  // namespace lifeline::detail

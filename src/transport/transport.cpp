@@ -1,0 +1,213 @@
+#include "transport/transport.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <unordered_map>
+#include <utility>
+
+#include "transport/listener.hpp"
+#include "transport/peer.hpp"
+#include "transport/prober.hpp"
+
+namespace lifeline::detail {
+
+/// Owns the parts of a Transport, routes messages and accepted connections to them, and drives their
+/// timeouts.
+class Router {
+ public:
+  Router(asio::io_context& io_context, TransportOptions options, TransportCallbacks callbacks)
+      : context_(io_context, std::move(options), std::move(callbacks)),
+        listener_(context_, [this](Connection& connection) { route_connection(connection); }),
+        prober_(context_),
+        tick_timer_(io_context),
+        close_timer_(io_context) {
+    context_.on_event_end = [this] { on_event_end(); };
+  }
+
+  ~Router() { abort_all(); }
+  Router(const Router&) = delete;
+  Router& operator=(const Router&) = delete;
+
+  Address listen(const Address& bind_address, const std::string& advertised_host) {
+    if (!parse_address(format_address({advertised_host, 0}))) {
+      throw std::invalid_argument(fmt::format("advertised host '{}' is malformed", advertised_host));
+    }
+    context_.advertised_address = format_address({advertised_host, listener_.listen(bind_address)});
+    schedule_tick();
+    return context_.advertised_address;
+  }
+
+  bool send(const Address& address, Bytes message, Lane lane) {
+    if (message.size() > max_message_size) {
+      throw std::length_error(
+          fmt::format("message of {} bytes exceeds the limit of {} bytes", message.size(), max_message_size));
+    }
+    const bool is_queued = !context_.is_closing && get_peer(address).enqueue(std::move(message), lane);
+    context_.counters.dropped_message_count += is_queued ? 0 : 1;
+    return is_queued;
+  }
+
+  void flush() { context_.flush(); }
+
+  void drop_connection(const Address& address) {
+    if (const auto found = peers_.find(address); found != peers_.end()) {
+      found->second.reset();
+    }
+  }
+
+  void start_probe(const Address& peer, Duration timeout, std::function<void(ProbeResult)> on_result) {
+    if (!context_.is_closing) {
+      prober_.start_probe(peer, timeout, std::move(on_result));
+      schedule_tick();
+    }
+  }
+
+  void close(Duration timeout, std::function<void()> on_closed) {
+    close_callbacks_.push_back(std::move(on_closed));
+    context_.is_closing = true;
+    listener_.close();
+    prober_.close();
+    for (auto& [address, peer] : peers_) {
+      peer.mark_dirty();
+    }
+    close_timer_.expires_after(timeout);
+    close_timer_.async_wait(context_.guard_handler([this](const std::error_code& error) {
+      if (!error) {
+        finish_close();
+      }
+    }));
+    context_.schedule_event_end();
+  }
+
+  [[nodiscard]] TransportCounters get_counters() const {
+    TransportCounters counters = context_.counters;
+    counters.open_connection_count = context_.connections.size();
+    counters.peer_count = peers_.size();
+    for (const auto& [address, peer] : peers_) {
+      counters.queued_bytes +=
+          peer.get_queue().get_byte_count(Lane::control) + peer.get_queue().get_byte_count(Lane::data);
+    }
+    return counters;
+  }
+
+ private:
+  Peer& get_peer(const Address& address) {
+    schedule_tick();
+    return peers_.try_emplace(address, context_, address).first->second;
+  }
+
+  void route_connection(Connection& connection) {
+    // Shared by all Transports of the process, so that a reply for an earlier one reaches no other client.
+    static std::atomic<std::uint64_t> client_count;
+    const Hello& hello = connection.get_hello();
+    if (hello.purpose != Purpose::messages) {
+      prober_.adopt(connection);
+    } else if (hello.advertised_address.empty()) {
+      get_peer(make_client_address(++client_count)).adopt(connection);
+    } else {
+      get_peer(hello.advertised_address).adopt(connection);
+    }
+  }
+
+  void schedule_tick() {
+    if (std::exchange(is_tick_scheduled_, true)) {
+      return;
+    }
+    tick_timer_.expires_after(context_.tick_period);
+    tick_timer_.async_wait(context_.guard_handler([this](const std::error_code& /*error*/) {
+      is_tick_scheduled_ = false;
+      context_.run_event([this] { on_tick(); });
+    }));
+  }
+
+  /// The only function that destroys peers, so that callbacks never invalidate one that is in use.
+  void on_tick() {
+    std::erase_if(peers_, [](const auto& entry) { return entry.second.is_unused(); });
+    const bool has_peers = !peers_.empty() && !is_closed_;
+    if (listener_.is_listening() || has_peers || !context_.connections.empty()) {
+      schedule_tick();
+    }
+    for (const auto& connection : std::vector(context_.connections.begin(), context_.connections.end())) {
+      connection->on_tick();
+    }
+    for (auto& [address, peer] : peers_) {
+      peer.on_tick();
+    }
+    listener_.on_tick();
+  }
+
+  void on_event_end() {
+    if (!close_callbacks_.empty() && context_.connections.empty() &&
+        std::ranges::all_of(peers_, [](const auto& entry) { return entry.second.get_queue().empty(); })) {
+      finish_close();
+    }
+  }
+
+  void finish_close() {
+    is_closed_ = true;
+    abort_all();
+    for (auto& on_closed : std::exchange(close_callbacks_, {})) {
+      if (on_closed) {
+        asio::post(context_.io_context, context_.guard_handler(std::move(on_closed)));
+      }
+    }
+  }
+
+  void abort_all() {
+    listener_.close();
+    prober_.close();
+    for (auto& [address, peer] : peers_) {
+      peer.reset();
+    }
+    tick_timer_.cancel();
+    close_timer_.cancel();
+  }
+
+  TransportContext context_;
+  Listener listener_;
+  Prober prober_;
+  std::unordered_map<Address, Peer> peers_;
+  asio::steady_timer tick_timer_;
+  asio::steady_timer close_timer_;
+  std::vector<std::function<void()>> close_callbacks_;
+  bool is_tick_scheduled_ = false;
+  bool is_closed_ = false;
+};
+
+Transport::Transport(asio::io_context& io_context, TransportOptions options, TransportCallbacks callbacks)
+    : router_(std::make_unique<Router>(io_context, std::move(options), std::move(callbacks))) {}
+
+Transport::~Transport() = default;
+
+Address Transport::listen(const Address& bind_address, const std::string& advertised_host) {
+  return router_->listen(bind_address, advertised_host);
+}
+
+bool Transport::send(const Address& address, Bytes message, Lane lane) {
+  return router_->send(address, std::move(message), lane);
+}
+
+void Transport::flush() {
+  router_->flush();
+}
+
+void Transport::drop_connection(const Address& address) {
+  router_->drop_connection(address);
+}
+
+void Transport::probe_advertised_address(const Address& peer, Duration timeout,
+                                         std::function<void(ProbeResult)> on_result) {
+  router_->start_probe(peer, timeout, std::move(on_result));
+}
+
+void Transport::close(Duration timeout, std::function<void()> on_closed) {
+  router_->close(timeout, std::move(on_closed));
+}
+
+TransportCounters Transport::get_counters() const {
+  return router_->get_counters();
+}
+
+}  // namespace lifeline::detail
