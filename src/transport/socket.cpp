@@ -126,9 +126,13 @@ SendState get_send_state(Socket& socket) {
     return {};
   }
   const auto info = get_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
-  // Unanswered window probes mean that not even the first segment could be transmitted.
+  // A receiver that is out of buffer space drops segments but answers each retransmission. Linux rate-limits
+  // its answers to window probes, so a single unanswered probe means nothing.
+  const bool is_retransmission_answered =
+      info.tcpi_backoff > 0 && info.tcpi_last_ack_recv <= info.tcpi_last_data_sent;
   return {.unacknowledged_size = static_cast<std::uint64_t>(unacknowledged_size),
-          .is_awaiting_acknowledgement = info.tcpi_unacked > 0 || info.tcpi_probes > 0,
+          .is_awaiting_acknowledgement =
+              (info.tcpi_unacked > 0 && !is_retransmission_answered) || info.tcpi_probes > 1,
           .round_trip_time = std::chrono::microseconds(info.tcpi_rtt)};
 }
 

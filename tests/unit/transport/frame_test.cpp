@@ -34,7 +34,7 @@ RC_GTEST_PROP(Frame, InterleavedLanesArriveCompleteAndInOrder,
   char fill_byte = 0;
   for (const bool is_control : is_control_choices) {
     const Lane lane = is_control ? Lane::control : Lane::data;
-    const Bytes message = encode(lane) + Bytes(pick_message_size(), ++fill_byte);
+    const Bytes message = encode(lane).append(pick_message_size(), ++fill_byte);
     expected_messages[to_number(lane)].push_back(message);
     queue.push(message, lane);
     transfer_record();
