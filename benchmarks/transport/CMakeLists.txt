@@ -1,0 +1,1 @@
+lifeline_add_program(transport-benchmark NO_INSTALL SOURCES transport_benchmark.cpp DEPENDS lifeline_transport)
