@@ -15,7 +15,7 @@ constexpr Duration batch_time_per_member = microseconds(20);
 
 bool is_empty(const ViewDelta& delta, const View& view) {
   return delta.removed_members.empty() && delta.changed_members.empty() && delta.changed_shards.empty() &&
-         delta.voters == view.voters && !delta.phase && !delta.outcome;
+         delta.voters == view.voters && !delta.phase && !delta.outcome && !delta.recovery;
 }
 
 }  // namespace
@@ -54,6 +54,8 @@ void Coordinator::on_view() {
     return shard == nullptr || shard->version != promotion.version;
   });
   next_phase_.reset();
+  recovery_.merge(view.recovery);
+  recovery_.suspension = view.recovery.suspension ? view.recovery.suspension : recovery_.suspension;
   if (outcome_ && (outcome_->state == RunState::finished || outcome_->state == RunState::lost)) {
     outcome_.reset();
   }
@@ -88,6 +90,10 @@ void Coordinator::on_report(const Sender& /*sender*/, Report report) {
   }
   for (const Suspicion& suspicion : report.suspicions) {
     eviction_policy_.record_suspicion(suspicion);
+  }
+  if (report.recovery) {
+    recovery_.merge(*report.recovery);
+    needs_plan_ |= recovery_ != context_.get_view().recovery;
   }
   if (report.end && !outcome_) {
     propose_outcome({.state = report.end->state, .text = SharedBytes(report.end->cause)});
@@ -184,7 +190,8 @@ void Coordinator::check_unavailable_shards() {
       propose_outcome({.state = RunState::lost,
                        .text = SharedBytes(fmt::format(
                            "shard_lost: every replica of shard {} {}", to_number(id),
-                           can_return ? "was unreachable for the recovery timeout" : "has crashed"))});
+                           can_return ? "was unreachable for the recovery timeout" : "has crashed")),
+                       .may_continue = true});
     }
   }
 }
@@ -229,6 +236,9 @@ void Coordinator::propose_next_view() {
     requests_.voters = select_voters();
     delta = planner_.plan_delta(view, requests_);
     delta.phase = next_phase_;
+    if (recovery_ != view.recovery) {
+      delta.recovery = recovery_;
+    }
   }
   needs_plan_ = false;
   if (!is_empty(delta, view)) {

@@ -32,6 +32,7 @@ class Coordinator {
   /// These are proposed only as the view that follows the current one (R9).
   void propose_phase(Phase phase);
   void propose_outcome(RunOutcome outcome);
+  [[nodiscard]] bool has_outcome() const { return outcome_.has_value(); }
 
  private:
   void on_report(const Sender& sender, Report report);
@@ -53,6 +54,7 @@ class Coordinator {
   ViewRequests requests_;
   std::optional<Phase> next_phase_;
   std::optional<RunOutcome> outcome_;
+  RecoveryState recovery_;  ///< The current view's, merged with the reports.
   std::vector<NodeId> voter_candidates_;
   std::map<ShardId, Time> unavailable_since_;
   bool was_active_ = false;

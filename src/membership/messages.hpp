@@ -108,6 +108,7 @@ struct Report {
   std::vector<Suspicion> suspicions;
   std::vector<Promotion> promotions;
   std::optional<EndRequest> end;
+  std::optional<RecoveryState> recovery;
   std::uint8_t forward_count = 0;
 
   friend bool operator==(const Report&, const Report&) = default;

@@ -60,6 +60,18 @@ bool View::is_voter(NodeId id) const {
   return std::ranges::find(voters, id) != voters.end();
 }
 
+bool View::has_shared_directory() const {
+  return std::ranges::all_of(members,
+                             [](const Member& member) { return member.process.has_shared_directory; });
+}
+
+const Member* View::find_directory_holder() const {
+  const auto member = std::ranges::min_element(members, {}, [](const Member& other) {
+    return std::pair(!other.process.has_shared_directory, other.is_leaving);
+  });
+  return member != members.end() && member->process.has_shared_directory ? &*member : nullptr;
+}
+
 View apply_delta(const View& view, const ViewDelta& delta) {
   check_invariant(delta.epoch == view.epoch + 1, "a delta applies to the view that precedes it");
   View next = view;
@@ -85,6 +97,13 @@ View apply_delta(const View& view, const ViewDelta& delta) {
   next.voters = delta.voters;
   next.phase = delta.phase.value_or(view.phase);
   next.outcome = delta.outcome.value_or(view.outcome);
+  next.recovery = delta.recovery.value_or(view.recovery);
+  if (next.recovery.started_snapshot > view.recovery.started_snapshot) {
+    next.snapshot_origin = {.epoch = next.epoch,
+                            .shard_count = static_cast<std::uint32_t>(next.shards.size()),
+                            .phase = next.phase,
+                            .is_final = next.recovery.suspension.has_value()};
+  }
   return next;
 }
 

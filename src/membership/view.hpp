@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lifeline/detail/application.hpp"
+#include "membership/recovery_state.hpp"
 #include "membership/work_statistics.hpp"
 #include "wire/types.hpp"
 
@@ -78,6 +79,15 @@ struct RunOutcome {
   RunState state = RunState::running;
   SharedBytes text;  ///< The result as JSON if `finished`; otherwise the cause.
   WorkStatistics statistics;
+  bool may_continue = false;  ///< The nodes that are not leaving go on to a new run.
+};
+
+/// The view in which the latest snapshot started.
+struct SnapshotOrigin {
+  Epoch epoch = 0;
+  std::uint32_t shard_count = 0;
+  Phase phase;
+  bool is_final = false;  ///< The run was suspending, so no client is answered after this snapshot.
 };
 
 /// The difference between two consecutive views: the value that one Paxos instance decides.
@@ -89,6 +99,7 @@ struct ViewDelta {
   std::vector<NodeId> voters;
   std::optional<Phase> phase;
   std::optional<RunOutcome> outcome;
+  std::optional<RecoveryState> recovery;
 };
 
 struct View {
@@ -102,11 +113,20 @@ struct View {
   std::vector<ShardConfig> shards;
   Phase phase;
   RunOutcome outcome;
+  RecoveryState recovery;
+  SnapshotOrigin snapshot_origin;
 
   [[nodiscard]] const Member* find_member(NodeId id) const;
   [[nodiscard]] const Member* find_process(ProcessNonce nonce) const;
   [[nodiscard]] const ShardConfig* find_shard(ShardId id) const;
   [[nodiscard]] bool is_voter(NodeId id) const;
+
+  /// Whether every member shares the job directory. Snapshots require it.
+  [[nodiscard]] bool has_shared_directory() const;
+
+  /// Returns the oldest member that has the job directory, staying ones first; null if there is none.
+  [[nodiscard]] const Member* find_directory_holder() const;
+
   [[nodiscard]] bool has_ended() const { return outcome.state != RunState::running; }
 };
 

@@ -27,11 +27,33 @@ void Node::Lifecycle::start_joiner(std::vector<Address> contacts, Duration delay
   join_deadline_ = get_time() + delay + options_.join_timeout;
 }
 
-void Node::Lifecycle::start_member(JobDefinition job, ViewPointer view) {
+void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState state) {
+  const Planner planner(job.settings.replica_count);
+  load_job(std::move(job));
+  joiner_.reset();
+  std::vector<ShardKind> kinds;
+  for (RestoredState::Shard& shard : state.shards) {
+    auto replica = std::make_unique<Replica>(make_shard_machine(dependencies_, shard.kind));
+    for (Bytes& piece : shard.pieces) {
+      replica->restore_piece(std::exchange(piece, {}));
+    }
+    replicas_[ShardId{static_cast<std::uint32_t>(kinds.size())}] = std::move(replica);
+    kinds.push_back(shard.kind);
+  }
+  View view = planner.make_first_view(run_id, options_.process, kinds);
+  view.phase = state.phase;
+  view.recovery.crashed_processes = std::move(state.crashed_processes);
+  start_member(dependencies_.view_factory->adopt_view(std::move(view)));
+}
+
+void Node::Lifecycle::load_job(JobDefinition job) {
   if (!job_) {
     job_ = std::move(job);
     dependencies_.application->load_problem(job_->problem.get_view());
   }
+}
+
+void Node::Lifecycle::start_member(ViewPointer view) {
   last_view_ = std::move(view);
   if (last_view_->has_ended()) {
     finish_run(ExitReason::run_ended, {});
@@ -57,11 +79,32 @@ void Node::Lifecycle::begin_leave() {
   }
 }
 
+void Node::Lifecycle::add_recovery_request(const RecoveryState& request) {
+  RecoveryState merged = requests_.recovery.value_or(RecoveryState{});
+  merged.merge(request);
+  requests_.recovery = std::move(merged);
+}
+
+void Node::Lifecycle::check_task_crashes(const View& view) {
+  if (!task_crash_cause_ || requests_.end) {
+    return;
+  }
+  std::set<ProcessNonce> crashed_processes = view.recovery.crashed_processes;
+  crashed_processes.insert(options_.process.nonce);
+  if (crashed_processes.size() >= max_task_crash_count) {
+    requests_.end = EndRequest{
+        .state = RunState::failed,
+        .cause = fmt::format("task_crashed: tasks have crashed {} node processes, the last one at {} with {}",
+                             crashed_processes.size(), options_.process.address, *task_crash_cause_)};
+  }
+}
+
 Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
   if (std::optional<Welcome> welcome = joiner.take_welcome()) {
     const std::vector<MessageBuffer::Entry> early_messages = joiner.take_early_messages();
     joiner_.reset();
-    start_member(std::move(welcome->job), dependencies_.view_factory->adopt_view(std::move(welcome->view)));
+    load_job(std::move(welcome->job));
+    start_member(dependencies_.view_factory->adopt_view(std::move(welcome->view)));
     for (const MessageBuffer::Entry& entry : early_messages) {
       if (member_) {
         member_->on_message(entry.source, entry.message);
@@ -88,7 +131,8 @@ Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
 }
 
 Time Node::Lifecycle::poll_member(MemberStack& member) {
-  const Time wake_time = member.poll(end_request_);
+  check_task_crashes(member.get_context().get_view());
+  const Time wake_time = member.poll(requests_);
   Membership& membership = member.get_membership();
   const View& view = member.get_context().get_view();
   const Time now = get_time();
@@ -127,8 +171,9 @@ Time Node::Lifecycle::poll_leave() {
   if (now < suspension_time) {
     return suspension_time;
   }
-  if (!end_request_ && std::ranges::all_of(member_->get_context().get_view().members, &Member::is_leaving)) {
-    end_request_ = EndRequest{.state = RunState::suspended, .cause = "every node has left"};
+  const bool is_suspending = requests_.recovery && requests_.recovery->suspension;
+  if (!is_suspending && std::ranges::all_of(member_->get_context().get_view().members, &Member::is_leaving)) {
+    add_recovery_request({.suspension = Suspension{.cause = "every node has left", .may_continue = true}});
     return now;
   }
   return deadline;

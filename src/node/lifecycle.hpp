@@ -18,7 +18,11 @@ class Node::Lifecycle {
   friend class Node;
 
   void start_joiner(std::vector<Address> contacts, Duration delay);
-  void start_member(JobDefinition job, ViewPointer view);
+  void found_run(RunId run_id, JobDefinition job, RestoredState state);
+  void load_job(JobDefinition job);
+  void start_member(ViewPointer view);
+  void add_recovery_request(const RecoveryState& request);
+  void check_task_crashes(const View& view);
   void begin_leave();
   Time poll_joiner(Joiner& joiner);
   Time poll_member(MemberStack& member);
@@ -37,7 +41,8 @@ class Node::Lifecycle {
   std::unique_ptr<MemberStack> member_;
   ViewPointer last_view_;  ///< Valid while `member_` is null.
   NodeId last_id_ = NodeId::none;
-  std::optional<EndRequest> end_request_;
+  Report requests_;  ///< The `end` and `recovery` that the owner has asked for.
+  std::optional<std::string> task_crash_cause_;
   std::optional<NodeExit> exit_;
   Time join_deadline_ = never;
   Time leave_start_time_ = never;

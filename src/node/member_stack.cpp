@@ -13,6 +13,10 @@ constexpr int max_pass_count = 16;
 
 }  // namespace
 
+std::unique_ptr<ShardMachine> make_shard_machine(const NodeDependencies& dependencies, ShardKind /*kind*/) {
+  return std::make_unique<TaskMachine>(*dependencies.application);
+}
+
 MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefinition& job,
                          ReplicaStore& replicas, NodeId self, ViewPointer view, std::uint64_t random_seed)
     : workers_(*dependencies.workers),
@@ -21,9 +25,9 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       planner_(job.settings.replica_count),
       membership_(context_, messenger_, *dependencies.view_factory, planner_, [this] { return on_view(); }),
       replication_(context_, messenger_, membership_.get_detector(), replicas,
-                   [application = dependencies.application](ShardKind /*kind*/) {
-                     return std::make_unique<TaskMachine>(*application);
-                   }),
+                   [dependencies](ShardKind kind) { return make_shard_machine(dependencies, kind); }),
+      snapshots_(context_, messenger_, membership_.get_coordinator(), replication_,
+                 dependencies.snapshot_store),
       tasks_(context_, replication_, replicas, workers_),
       thief_(context_, messenger_, tasks_, workers_),
       victim_(context_, messenger_, tasks_, workers_),
@@ -37,6 +41,7 @@ Neighborhood MemberStack::on_view() {
   const View& view = context_.get_view();
   const TreePosition tree = get_tree_position(view, context_.get_self());
   replication_.on_view();
+  snapshots_.on_view(tree);
   tasks_.on_view();
   thief_.on_view();
   victim_.on_view();
@@ -76,7 +81,7 @@ void MemberStack::on_leave_command(const Sender& /*sender*/, const LeaveCommand&
   has_leave_command_ = true;
 }
 
-Time MemberStack::poll(const std::optional<EndRequest>& end) {
+Time MemberStack::poll(const Report& requests) {
   context_.update_time();
   const Time now = context_.get_time();
   for (int pass = 0; pass < max_pass_count; ++pass) {
@@ -85,7 +90,7 @@ Time MemberStack::poll(const std::optional<EndRequest>& end) {
       break;
     }
     context_.take_wake_time();
-    poll_layers(end);
+    poll_layers(requests);
     const Time wake_time = context_.take_wake_time();
     if (wake_time > now && !messenger_.has_local_messages()) {
       return wake_time;
@@ -94,7 +99,7 @@ Time MemberStack::poll(const std::optional<EndRequest>& end) {
   return now;
 }
 
-void MemberStack::poll_layers(const std::optional<EndRequest>& end) {
+void MemberStack::poll_layers(Report report) {
   if (context_.get_view().has_ended()) {
     membership_.poll({});
     return;
@@ -105,7 +110,12 @@ void MemberStack::poll_layers(const std::optional<EndRequest>& end) {
   victim_.poll();
   thief_.poll(sources);
   replication_.poll();
-  Report report{.promotions = replication_.get_promotions(), .end = end};
+  report.promotions = replication_.get_promotions();
+  const RecoveryState& decided_recovery = context_.get_view().recovery;
+  RecoveryState recovery = decided_recovery;
+  recovery.merge(report.recovery.value_or(RecoveryState{}));
+  snapshots_.poll(recovery);
+  report.recovery = recovery == decided_recovery ? std::nullopt : std::optional(std::move(recovery));
   if (should_report_leave()) {
     report.leaves.push_back(context_.get_self());
   }

@@ -8,10 +8,14 @@
 #include "membership/membership.hpp"
 #include "node/node.hpp"
 #include "replication/replication.hpp"
+#include "snapshots/snapshot_service.hpp"
 #include "tasks/task_service.hpp"
 #include "topology/planner.hpp"
 
 namespace lifeline::detail {
+
+/// Returns the initial state of a shard.
+std::unique_ptr<ShardMachine> make_shard_machine(const NodeDependencies& dependencies, ShardKind kind);
 
 /// The protocol layers of a process while it holds one node id. Fencing destroys them, except the replicas.
 class MemberStack {
@@ -30,8 +34,10 @@ class MemberStack {
   void command_leave(NodeId id);
   [[nodiscard]] bool has_leave_command() const { return has_leave_command_; }
 
-  /// `end` is repeated to the coordinator. Returns the time of the next call.
-  Time poll(const std::optional<EndRequest>& end);
+  SnapshotId request_snapshot() { return snapshots_.request_snapshot(); }
+
+  /// `requests` is added to this node's reports. Returns the time of the next call.
+  Time poll(const Report& requests);
 
   [[nodiscard]] const MemberContext& get_context() const { return context_; }
   [[nodiscard]] Membership& get_membership() { return membership_; }
@@ -40,7 +46,7 @@ class MemberStack {
  private:
   Neighborhood on_view();
   void on_leave_command(const Sender& sender, const LeaveCommand& command);
-  void poll_layers(const std::optional<EndRequest>& end);
+  void poll_layers(Report report);
   [[nodiscard]] bool should_report_leave();
 
   Workers& workers_;
@@ -49,6 +55,7 @@ class MemberStack {
   Planner planner_;
   Membership membership_;
   Replication replication_;
+  SnapshotService snapshots_;
   TaskService tasks_;
   Thief thief_;
   Victim victim_;

@@ -9,11 +9,8 @@ Node::Node(NodeOptions options, NodeDependencies dependencies)
 
 Node::~Node() = default;
 
-void Node::found(RunId run_id, JobDefinition job) {
-  View view = Planner(job.settings.replica_count).make_first_view(run_id, lifecycle_->options_.process);
-  lifecycle_->joiner_.reset();
-  lifecycle_->start_member(std::move(job),
-                           lifecycle_->dependencies_.view_factory->adopt_view(std::move(view)));
+void Node::found(RunId run_id, JobDefinition job, RestoredState state) {
+  lifecycle_->found_run(run_id, std::move(job), std::move(state));
 }
 
 void Node::join(std::vector<Address> contacts) {
@@ -29,9 +26,21 @@ void Node::leave() {
 }
 
 void Node::request_end(RunState state, std::string cause) {
-  if (!lifecycle_->end_request_) {
-    lifecycle_->end_request_ = EndRequest{.state = state, .cause = std::move(cause)};
+  Report& requests = lifecycle_->requests_;
+  if (state == RunState::suspended) {
+    lifecycle_->add_recovery_request({.suspension = Suspension{.cause = std::move(cause)}});
+  } else if (!requests.end) {
+    requests.end = EndRequest{.state = state, .cause = std::move(cause)};
   }
+}
+
+std::optional<SnapshotId> Node::request_snapshot() {
+  return lifecycle_->member_ ? std::optional(lifecycle_->member_->request_snapshot()) : std::nullopt;
+}
+
+void Node::report_task_crash(std::string cause) {
+  lifecycle_->task_crash_cause_ = std::move(cause);
+  lifecycle_->add_recovery_request({.crashed_processes = {lifecycle_->options_.process.nonce}});
 }
 
 void Node::request_leave(NodeId id) {

@@ -9,10 +9,13 @@
 #include "membership/job_definition.hpp"
 #include "membership/view.hpp"
 #include "replication/replica.hpp"
+#include "snapshots/snapshot_store.hpp"
 #include "tasks/workers.hpp"
 #include "wire/environment.hpp"
 
 namespace lifeline::detail {
+
+inline constexpr std::size_t max_task_crash_count = 3;
 
 struct NodeOptions {
   ProcessInfo process;
@@ -28,6 +31,7 @@ struct NodeDependencies {
   Workers* workers = nullptr;
   Application* application = nullptr;
   ViewFactory* view_factory = nullptr;
+  SnapshotStore* snapshot_store = nullptr;  ///< Null on a node without the job directory.
 };
 
 enum class ExitReason : std::uint8_t {
@@ -73,7 +77,7 @@ class Node {
   Node& operator=(const Node&) = delete;
 
   /// Starts a run with this node as its only member.
-  void found(RunId run_id, JobDefinition job);
+  void found(RunId run_id, JobDefinition job, RestoredState state = {});
 
   /// Joins the run of any of `contacts`. A repeated call replaces the contacts.
   void join(std::vector<Address> contacts);
@@ -81,8 +85,15 @@ class Node {
   /// Announces a leave. Repeated calls change nothing.
   void leave();
 
-  /// Asks the coordinator to end the run as `failed`, `cancelled` or `suspended`.
+  /// Asks the coordinator to end the run as `failed`, `cancelled` or, after a final snapshot, `suspended`.
   void request_end(RunState state, std::string cause);
+
+  /// Asks for a snapshot, and returns its id; nothing while this node is not a member. View::recovery shows
+  /// when it has settled.
+  std::optional<SnapshotId> request_snapshot();
+
+  /// Reports that a task has crashed this process. The job fails once max_task_crash_count processes have.
+  void report_task_crash(std::string cause);
 
   /// Asks member `id`, which may be this node, to leave.
   void request_leave(NodeId id);

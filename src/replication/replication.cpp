@@ -94,6 +94,9 @@ Primary* Replication::find_primary(ShardTerm target) {
 void Replication::on_sync_reply(const Sender& sender, SyncReply reply) {
   if (Primary* primary = find_primary(reply.target)) {
     primary->on_sync_reply(sender.id, std::move(reply));
+    if (on_serving_ && primary->is_serving()) {
+      on_serving_(*primary);
+    }
   }
 }
 

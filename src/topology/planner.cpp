@@ -203,10 +203,17 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   return compute_delta(view, next);
 }
 
-View Planner::make_first_view(RunId run_id, const ProcessInfo& founder) const {
-  const View empty_view{.run_id = run_id};
+View Planner::make_first_view(RunId run_id, const ProcessInfo& founder,
+                              const std::vector<ShardKind>& restored_kinds) const {
+  const NodeId founder_id{1};
+  View empty_view{.run_id = run_id};
+  for (const ShardKind kind : restored_kinds) {
+    ShardConfig& shard = add_shard(empty_view, kind);
+    shard.version = shard.term = 1;
+    shard.replicas = {founder_id};
+  }
   return apply_delta(empty_view,
-                     plan_delta(empty_view, {.joins = {{founder.nonce, founder}}, .voters = {NodeId{1}}}));
+                     plan_delta(empty_view, {.joins = {{founder.nonce, founder}}, .voters = {founder_id}}));
 }
 
 }  // namespace lifeline::detail

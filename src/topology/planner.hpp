@@ -12,8 +12,10 @@ class Planner final : public ViewPlanner {
       const View& view, const std::function<bool(NodeId)>& is_eligible) const override;
   [[nodiscard]] ViewDelta plan_delta(const View& view, const ViewRequests& requests) const override;
 
-  /// Returns view 1 of a run, whose only member is `founder`.
-  [[nodiscard]] View make_first_view(RunId run_id, const ProcessInfo& founder) const;
+  /// Returns view 1 of a run, whose only member is `founder`. It holds the shards that `restored_kinds`
+  /// lists.
+  [[nodiscard]] View make_first_view(RunId run_id, const ProcessInfo& founder,
+                                     const std::vector<ShardKind>& restored_kinds = {}) const;
 
  private:
   std::uint32_t replica_count_;

@@ -31,6 +31,9 @@ enum class MessageType : std::uint8_t {
   copy_reply,
   channel_data,
   channel_reply,
+  // snapshots
+  snapshot_wave_request = 48,
+  snapshot_wave_reply,
   // balancer
   steal_request = 64,
   steal_refusal,

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "wire/types.hpp"
+
+namespace lifeline::detail {
+
+/// Numbers the snapshots of one run from 1. Id 0 stands for the state from which the run started.
+using SnapshotId = std::uint64_t;
+
+struct Suspension {
+  std::string cause;
+  bool may_continue = false;  ///< Nodes that were not told to leave resume the job at once.
+
+  friend bool operator==(const Suspension&, const Suspension&) = default;
+};
+
+/// The part of a view that decides how the job continues when this run ends. Every field only grows, so any
+/// member can report a change and the coordinator merges the reports.
+struct RecoveryState {
+  SnapshotId started_snapshot = 0;
+  SnapshotId settled_snapshot = 0;  ///< Saved or failed.
+  SnapshotId saved_snapshot = 0;
+  /// A restart marker k states that external clients were answered after the capture of snapshot k.
+  std::optional<SnapshotId> requested_marker;
+  std::optional<SnapshotId> synced_marker;
+  /// The run takes a final snapshot, answers no more clients, and ends.
+  std::optional<Suspension> suspension;
+  /// The processes that a task has crashed.
+  std::set<ProcessNonce> crashed_processes;
+
+  void merge(const RecoveryState& other) {
+    started_snapshot = std::max(started_snapshot, other.started_snapshot);
+    settled_snapshot = std::max(settled_snapshot, other.settled_snapshot);
+    saved_snapshot = std::max(saved_snapshot, other.saved_snapshot);
+    requested_marker = std::max(requested_marker, other.requested_marker);
+    synced_marker = std::max(synced_marker, other.synced_marker);
+    if (!suspension) {
+      suspension = other.suspension;
+    }
+    crashed_processes.insert(other.crashed_processes.begin(), other.crashed_processes.end());
+  }
+
+  friend bool operator==(const RecoveryState&, const RecoveryState&) = default;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,172 @@
+#include "snapshots/snapshot_service.hpp"
+
+#include <fmt/format.h>
+
+namespace lifeline::detail {
+namespace {
+
+constexpr Duration minimum_snapshot_timeout = std::chrono::seconds(60);
+constexpr unsigned max_final_attempt_count = 3;
+
+}  // namespace
+
+SnapshotService::SnapshotService(MemberContext& context, Messenger& messenger, Coordinator& coordinator,
+                                 Replication& replication, SnapshotStore* store)
+    : context_(context),
+      coordinator_(coordinator),
+      store_(store),
+      saver_(context, replication, store),
+      marker_(context, store),
+      wave_(context, messenger, *this),
+      last_recovery_(context.get_view().recovery),
+      start_time_(context.get_time()),
+      // A joiner does not know the age of the last snapshot. If it comes to coordinate, it takes one early.
+      next_start_time_(context.get_time() + (context.get_view().epoch == 1
+                                                 ? context.get_settings().snapshot_interval
+                                                 : Duration{})) {}
+
+void SnapshotService::on_view(const TreePosition& position) {
+  const View& view = context_.get_view();
+  const RecoveryState& recovery = view.recovery;
+  const JobSettings& settings = context_.get_settings();
+  const Time now = context_.get_time();
+  saver_.on_view();
+  wave_.on_view(position);
+  can_save_ =
+      store_ != nullptr && view.has_shared_directory() &&
+      std::ranges::none_of(view.shards, [](const ShardConfig& shard) { return shard.replicas.empty(); });
+  if (recovery.started_snapshot > last_recovery_.started_snapshot) {
+    start_time_ = now;
+    next_start_time_ = now + settings.snapshot_interval;
+  }
+  if (recovery.settled_snapshot > last_recovery_.settled_snapshot) {
+    failure_count_ = recovery.saved_snapshot == recovery.settled_snapshot ? 0 : failure_count_ + 1;
+    if (failure_count_ > 0) {
+      final_failure_count_ += view.snapshot_origin.is_final ? 1 : 0;
+      const Duration retry_delay = settings.get_retry_interval() * (1 << std::min(failure_count_ - 1, 12U));
+      next_start_time_ = std::min(next_start_time_, now + retry_delay);
+    }
+  }
+  // The last nodes save the job at once, in case their notice is shorter than the leave timeout.
+  const bool are_all_leaving = std::ranges::all_of(view.members, &Member::is_leaving);
+  if (!std::exchange(are_all_leaving_, are_all_leaving) && are_all_leaving) {
+    next_start_time_ = now;
+  }
+  last_recovery_ = recovery;
+}
+
+SnapshotId SnapshotService::request_snapshot() {
+  own_report_.started_snapshot = context_.get_view().recovery.started_snapshot + 1;
+  return own_report_.started_snapshot;
+}
+
+void SnapshotService::poll(RecoveryState& report) {
+  process_completions();
+  saver_.poll();
+  marker_.poll(report);
+  if (coordinator_.is_active()) {
+    const RecoveryState& recovery = context_.get_view().recovery;
+    if (recovery.started_snapshot > recovery.settled_snapshot) {
+      poll_running_snapshot();
+    } else {
+      poll_schedule();
+    }
+  }
+  wave_.poll();
+  report.merge(own_report_);
+}
+
+void SnapshotService::process_completions() {
+  if (store_ == nullptr) {
+    return;
+  }
+  for (const StoreCompletion& completion : store_->take_completions()) {
+    switch (completion.kind) {
+      case StoreCompletion::Kind::shard:
+        saver_.on_completion(completion);
+        break;
+      case StoreCompletion::Kind::manifest:
+        settle_snapshot(completion.snapshot, completion.error);
+        break;
+      case StoreCompletion::Kind::marker:
+        marker_.on_completion(completion);
+        break;
+    }
+  }
+}
+
+void SnapshotService::poll_running_snapshot() {
+  const SnapshotId snapshot = context_.get_view().recovery.started_snapshot;
+  if (own_report_.settled_snapshot >= snapshot) {
+    return;
+  }
+  if (context_.is_due(start_time_ +
+                      std::max(context_.get_settings().snapshot_interval, minimum_snapshot_timeout))) {
+    settle_snapshot(snapshot, "it did not complete within the snapshot timeout");
+  } else if (manifest_snapshot_ < snapshot && !wave_.is_running()) {
+    wave_.start_wave({.snapshot = snapshot});
+  }
+}
+
+void SnapshotService::poll_schedule() {
+  const View& view = context_.get_view();
+  const RecoveryState& recovery = view.recovery;
+  if (!recovery.suspension) {
+    if (can_save_ && context_.is_due(next_start_time_)) {
+      request_snapshot();
+    }
+  } else if (!can_save_ || final_failure_count_ >= max_final_attempt_count ||
+             (view.snapshot_origin.is_final && recovery.saved_snapshot == recovery.started_snapshot)) {
+    end_suspended_run(*recovery.suspension);
+  } else {
+    request_snapshot();
+  }
+}
+
+void SnapshotService::end_suspended_run(const Suspension& suspension) {
+  if (!coordinator_.has_outcome()) {
+    coordinator_.propose_outcome({.state = RunState::suspended,
+                                  .text = SharedBytes(suspension.cause),
+                                  .may_continue = suspension.may_continue});
+  }
+}
+
+std::optional<SaveSummary> SnapshotService::summarize_node(const Query& /*query*/) {
+  return saver_.summarize_if_done();
+}
+
+SaveSummary SnapshotService::combine_summaries(const std::vector<Summary>& summaries) {
+  SaveSummary total;
+  for (const SaveSummary& summary : summaries) {
+    total.saved_shard_count += summary.saved_shard_count;
+    total.error = std::max(total.error, summary.error);
+  }
+  return total;
+}
+
+void SnapshotService::on_wave_complete(const Query& query, const Summary& summary) {
+  const View& view = context_.get_view();
+  const SnapshotOrigin& origin = view.snapshot_origin;
+  if (store_ == nullptr || summary.saved_shard_count != origin.shard_count) {
+    settle_snapshot(
+        query.snapshot,
+        summary.error.value_or(view.has_shared_directory() ? "a shard changed its primary before it was saved"
+                                                           : "a node does not share the job directory"));
+    return;
+  }
+  SnapshotManifest manifest{.run_id = view.run_id, .id = query.snapshot, .phase = origin.phase};
+  for (const ShardConfig& shard : std::views::take(view.shards, origin.shard_count)) {
+    manifest.shard_kinds.push_back(shard.kind);
+  }
+  manifest_snapshot_ = query.snapshot;
+  store_->write_manifest(std::move(manifest));
+}
+
+void SnapshotService::settle_snapshot(SnapshotId snapshot, const std::optional<std::string>& error) {
+  own_report_.merge({.settled_snapshot = snapshot, .saved_snapshot = error ? 0 : snapshot});
+  context_.get_environment().log_event(
+      error ? "snapshot_failed" : "snapshot_saved",
+      error ? fmt::format("snapshot {}: {}", snapshot, *error) : fmt::format("snapshot {}", snapshot));
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+
+#include "membership/coordinator.hpp"
+#include "snapshots/restart_marker.hpp"
+#include "snapshots/shard_saver.hpp"
+#include "topology/tree_wave.hpp"
+
+namespace lifeline::detail {
+
+/// The snapshot layer of one member. On the coordinator it starts snapshots, counts the saved shards with a
+/// wave, writes the manifest, and ends a suspending run after its final snapshot.
+class SnapshotService {
+ public:
+  struct Query {
+    SnapshotId snapshot = 0;
+  };
+  using Summary = SaveSummary;
+  static constexpr MessageType request_type = MessageType::snapshot_wave_request;
+  static constexpr MessageType reply_type = MessageType::snapshot_wave_reply;
+
+  /// `store` is null on a node without the job directory.
+  SnapshotService(MemberContext& context, Messenger& messenger, Coordinator& coordinator,
+                  Replication& replication, SnapshotStore* store);
+
+  /// Call it after Replication::on_view and before any layer appends an entry.
+  void on_view(const TreePosition& position);
+
+  /// Merges what this node needs from the coordinator into `report`.
+  void poll(RecoveryState& report);
+
+  /// Asks for a snapshot that starts after this call, and returns its id.
+  SnapshotId request_snapshot();
+
+  [[nodiscard]] RestartMarker& get_marker() { return marker_; }
+
+  // The policy of the wave.
+  std::optional<Summary> summarize_node(const Query& query);
+  static Summary combine_summaries(const std::vector<Summary>& summaries);
+  void on_wave_complete(const Query& query, const Summary& summary);
+
+ private:
+  void process_completions();
+  void poll_running_snapshot();
+  void poll_schedule();
+  void settle_snapshot(SnapshotId snapshot, const std::optional<std::string>& error);
+  void end_suspended_run(const Suspension& suspension);
+
+  MemberContext& context_;
+  Coordinator& coordinator_;
+  SnapshotStore* store_;
+  ShardSaver saver_;
+  RestartMarker marker_;
+  TreeWave<SnapshotService> wave_;
+  RecoveryState own_report_;
+  RecoveryState last_recovery_;       ///< Of the previous view.
+  SnapshotId manifest_snapshot_ = 0;  ///< The last one whose manifest this node began to write.
+  bool can_save_ = false;
+  bool are_all_leaving_ = false;
+  unsigned failure_count_ = 0;  ///< Consecutive failed snapshots.
+  unsigned final_failure_count_ = 0;
+  Time start_time_;
+  Time next_start_time_;
+};
+
+}  // namespace lifeline::detail
