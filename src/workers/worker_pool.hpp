@@ -12,7 +12,7 @@
 
 namespace lifeline::detail {
 
-/// Called on worker threads, concurrently, and never after ~WorkerPool has returned. They must not block or
+/// Called on any thread, one at a time, and never after ~WorkerPool has returned. They must not block or
 /// call the pool. Any of them may be empty.
 struct WorkerPoolCallbacks {
   std::function<void()> wake_network_thread;  ///< Node::poll is due.
@@ -58,6 +58,8 @@ class WorkerPool final : public Workers {
   [[nodiscard]] WorkerLoad get_load() const override;
 
  private:
+  void end_threads();
+
   std::shared_ptr<WorkerCoordinator> coordinator_;
   std::vector<std::thread> threads_;
 };

@@ -1,0 +1,147 @@
+#include "workers/chunk_ledger.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/invariant.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// A transfer stops growing at this size, so that it delays no heartbeat.
+constexpr std::size_t max_withdrawal_size = std::size_t{1} << 20U;
+
+Chunk remove_front(std::deque<Chunk>& queue) {
+  Chunk chunk = std::move(queue.front());
+  queue.pop_front();
+  return chunk;
+}
+
+}  // namespace
+
+ChunkLedger::ChunkLedger(std::uint32_t worker_count) : workers_(worker_count) {}
+
+void ChunkLedger::reset(std::uint64_t chunk_origin) {
+  const std::uint64_t collection_count = collection_count_;
+  const std::uint64_t sequence = next_id_.sequence;  // Ids stay unique even if an origin is repeated.
+  *this = ChunkLedger(static_cast<std::uint32_t>(workers_.size()));
+  next_id_ = {.origin = chunk_origin, .sequence = sequence};
+  collection_count_ = collection_count + 1;
+}
+
+void ChunkLedger::add_chunks(std::vector<Chunk> chunks) {
+  for (Chunk& chunk : chunks) {
+    make_available(std::move(chunk), received_chunks_);
+  }
+}
+
+const Chunk& ChunkLedger::take_chunk(std::uint32_t worker_index) {
+  WorkerRecord& worker = workers_[worker_index];
+  check_invariant(!worker.held_chunk && available_count_ > 0, "an idle worker takes an available chunk");
+  ++held_count_;
+  if (!prioritized_chunks_.empty() || worker.released_chunks.empty()) {
+    return worker.held_chunk.emplace(remove_for_thief());
+  }
+  const Chunk& chunk = worker.held_chunk.emplace(std::move(worker.released_chunks.back()));
+  worker.released_chunks.pop_back();
+  --available_count_;
+  return chunk;
+}
+
+void ChunkLedger::publish(std::uint32_t worker_index, Publication publication) {
+  WorkerRecord& worker = workers_[worker_index];
+  check_invariant(worker.held_chunk.has_value(), "a publishing worker holds a chunk");
+  // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
+  if (const ChunkId consumed_id = worker.held_chunk->id; new_chunks_.erase(consumed_id) == 0) {
+    progress_.removed_chunks.push_back(consumed_id);
+  }
+  worker.held_chunk = std::move(publication.held_chunk);
+  if (worker.held_chunk) {
+    record_new_chunk(*worker.held_chunk);
+  } else {
+    --held_count_;
+  }
+  for (Chunk& chunk : publication.released_chunks) {
+    record_new_chunk(chunk);
+    make_available(std::move(chunk), worker.released_chunks);
+  }
+
+  if (publication.combined_result && publication.combined_result->collection_count == collection_count_) {
+    worker.result_deltas.clear();
+    worker.result_deltas.push_back(std::move(publication.combined_result->bytes));
+  } else if (!publication.result_delta.empty()) {
+    worker.result_deltas.push_back(std::move(publication.result_delta));
+  }
+  if (!publication.deferred_updates.empty()) {
+    progress_.deferred_updates.push_back(std::move(publication.deferred_updates));
+  }
+  progress_.statistics.merge(publication.statistics);
+}
+
+std::vector<ChunkId> ChunkLedger::withdraw_chunks(std::uint32_t thief_worker_count,
+                                                  std::uint32_t waiting_worker_count) {
+  // The busy workers have a bag each, so a held chunk counts as one share.
+  const std::uint64_t thief_weight = std::max(thief_worker_count, 1U);
+  const std::uint64_t waiting_weight = std::max<std::uint64_t>(waiting_worker_count, thief_weight);
+  const std::uint64_t share_of_available =
+      ((available_count_ * thief_weight) + waiting_weight - 1) / waiting_weight;
+  const std::uint64_t share_of_all =
+      (std::uint64_t{available_count_} + held_count_) * thief_weight / (waiting_weight + held_count_);
+  const std::uint64_t chunk_count = std::min(share_of_available, std::max<std::uint64_t>(share_of_all, 1));
+
+  std::vector<ChunkId> ids;
+  for (std::size_t size = 0; ids.size() < chunk_count && size < max_withdrawal_size;) {
+    const Chunk chunk = remove_for_thief();
+    size += chunk.bytes.size() + sizeof(Chunk);
+    ids.push_back(chunk.id);
+  }
+  return ids;
+}
+
+Progress ChunkLedger::collect_progress() {
+  Progress progress = std::exchange(progress_, {});
+  for (auto& [id, chunk] : new_chunks_) {
+    progress.added_chunks.push_back(std::move(chunk));
+  }
+  new_chunks_.clear();
+  for (WorkerRecord& worker : workers_) {
+    std::ranges::move(worker.result_deltas, std::back_inserter(progress.result_deltas));
+    worker.result_deltas.clear();
+  }
+  ++collection_count_;
+  return progress;
+}
+
+void ChunkLedger::record_new_chunk(Chunk& chunk) {
+  ++next_id_.sequence;
+  chunk.id = next_id_;
+  new_chunks_.emplace_hint(new_chunks_.end(), chunk.id, chunk);
+}
+
+void ChunkLedger::make_available(Chunk chunk, std::deque<Chunk>& queue) {
+  ++available_count_;
+  if (const std::uint64_t priority = chunk.priority; priority != 0) {
+    // Of equal priorities, the newest chunk runs first, as in a depth-first search.
+    prioritized_chunks_.emplace_hint(prioritized_chunks_.lower_bound(priority), priority, std::move(chunk));
+  } else {
+    queue.push_back(std::move(chunk));
+  }
+}
+
+Chunk ChunkLedger::remove_for_thief() {
+  --available_count_;
+  if (!prioritized_chunks_.empty()) {
+    return std::move(prioritized_chunks_.extract(prioritized_chunks_.begin()).mapped());
+  }
+  if (!received_chunks_.empty()) {
+    return remove_front(received_chunks_);
+  }
+  while (true) {
+    next_victim_index_ = next_victim_index_ + 1 < workers_.size() ? next_victim_index_ + 1 : 0;
+    if (std::deque<Chunk>& queue = workers_[next_victim_index_].released_chunks; !queue.empty()) {
+      return remove_front(queue);
+    }
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "tasks/workers.hpp"
+
+namespace lifeline::detail {
+
+/// The combination of a worker's uncollected result deltas and the delta of the publication that carries it.
+struct CombinedResult {
+  Bytes bytes;
+  std::uint64_t collection_count = 0;  ///< It is valid only while the ledger has this collection count.
+};
+
+/// One atomic step of a worker. The ledger assigns the ids of the chunks.
+struct Publication {
+  std::optional<Chunk> held_chunk;     ///< The worker's bag now. Absent if the bag is empty.
+  std::vector<Chunk> released_chunks;  ///< They become available. The last one should run first.
+  Bytes result_delta;
+  std::optional<CombinedResult> combined_result;
+  Bytes deferred_updates;
+  WorkStatistics statistics;
+};
+
+/// The bookkeeping behind Workers: which chunks exist, who holds them, and what changed since the last
+/// collection. It has no threads and no clock, so the simulator runs it too.
+///
+/// Chunks with a nonzero priority are taken first, lowest value first. Of the others, a worker takes the one
+/// that it released last, which continues its depth-first order; anyone else takes the oldest, which is
+/// normally the largest.
+class ChunkLedger {
+ public:
+  explicit ChunkLedger(std::uint32_t worker_count);
+
+  /// Discards all chunks and uncollected progress.
+  void reset(std::uint64_t chunk_origin);
+
+  void add_chunks(std::vector<Chunk> chunks);
+
+  /// Makes `worker_index`, which holds no chunk, the holder of an available one. Requires that there is one.
+  /// The reference is valid until that worker's next publication.
+  const Chunk& take_chunk(std::uint32_t worker_index);
+
+  /// Replaces the chunk that `worker_index` holds.
+  void publish(std::uint32_t worker_index, Publication publication);
+
+  /// See Workers::withdraw_chunks. Idle workers should have taken their chunks before.
+  std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count, std::uint32_t waiting_worker_count);
+
+  Progress collect_progress();
+
+  [[nodiscard]] std::uint32_t get_available_count() const { return available_count_; }
+  [[nodiscard]] std::uint32_t get_held_count() const { return held_count_; }
+
+  /// The number of calls of collect_progress() and reset().
+  [[nodiscard]] std::uint64_t get_collection_count() const { return collection_count_; }
+
+ private:
+  struct WorkerRecord {
+    std::optional<Chunk> held_chunk;
+    std::deque<Chunk> released_chunks;
+    std::vector<Bytes> result_deltas;
+  };
+
+  void record_new_chunk(Chunk& chunk);
+  void make_available(Chunk chunk, std::deque<Chunk>& queue);
+  Chunk remove_for_thief();
+
+  std::vector<WorkerRecord> workers_;
+  std::deque<Chunk> received_chunks_;
+  std::multimap<std::uint64_t, Chunk> prioritized_chunks_;
+  std::size_t next_victim_index_ = 0;
+  std::uint32_t available_count_ = 0;
+  std::uint32_t held_count_ = 0;
+
+  ChunkId next_id_;
+  std::map<ChunkId, Chunk> new_chunks_;  ///< Created since the last collection, and not yet consumed.
+  Progress progress_;
+  std::uint64_t collection_count_ = 0;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,41 @@
+#include "workers/spin_policy.hpp"
+
+#include <sched.h>
+
+#include <fstream>
+#include <thread>
+
+namespace lifeline::detail {
+namespace {
+
+constexpr auto sample_interval = std::chrono::milliseconds(20);
+
+std::uint32_t count_allowed_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 0;
+}
+
+std::uint32_t count_runnable_threads() {
+  std::ifstream file("/proc/loadavg");
+  double load_average = 0;
+  std::uint32_t thread_count = 0;
+  file >> load_average >> load_average >> load_average >> thread_count;
+  return thread_count;
+}
+
+}  // namespace
+
+SpinPolicy::SpinPolicy(std::uint32_t worker_count)
+    : has_core_per_worker_(worker_count <= count_allowed_cores()) {}
+
+void SpinPolicy::refresh_sample(WorkerClock::time_point now) {
+  WorkerClock::time_point sample_time = next_sample_time_.load(std::memory_order_relaxed);
+  if (has_core_per_worker_ && now >= sample_time &&
+      next_sample_time_.compare_exchange_strong(sample_time, now + sample_interval,
+                                                std::memory_order_relaxed)) {
+    static const std::uint32_t host_core_count = std::thread::hardware_concurrency();
+    allows_spinning_.store(count_runnable_threads() <= host_core_count, std::memory_order_relaxed);
+  }
+}
+
+}  // namespace lifeline::detail

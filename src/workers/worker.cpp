@@ -1,0 +1,155 @@
+#include "workers/worker.hpp"
+
+#include <exception>
+#include <utility>
+
+namespace lifeline::detail {
+namespace {
+
+Chunk make_chunk(EncodedBag bag) {
+  return {.bytes = SharedBytes(std::move(bag.bytes)), .priority = bag.priority};
+}
+
+}  // namespace
+
+Worker::Worker(std::uint32_t index, std::shared_ptr<WorkerCoordinator> coordinator,
+               std::shared_ptr<const Program> program, std::unique_ptr<WorkerService> service)
+    : index_(index),
+      coordinator_(std::move(coordinator)),
+      program_(std::move(program)),
+      service_(std::move(service)) {}
+
+void Worker::run_until_shutdown() {
+  while (const auto assignment = coordinator_->wait_for_chunk(index_, pacing_.get_starvation_timeout())) {
+    try {
+      run_assignment(*assignment);
+    } catch (const std::exception& error) {
+      fail_assignment(error.what());
+    } catch (...) {
+      fail_assignment("a task threw an exception that is not derived from std::exception");
+    }
+  }
+}
+
+void Worker::run_assignment(const Assignment& assignment) {
+  advance_time();
+  if (phase_ != assignment.phase) {
+    statistics_ = {};
+    if (service_) {
+      service_->begin_phase(*assignment.phase);
+    }
+    bag_ = program_->make_bag(*assignment.phase, service_.get());
+    phase_ = assignment.phase;
+  }
+  is_isolated_ = false;
+  bag_->load_chunk(assignment.chunk.get_view());
+  statistics_.publishing_worker_ns += count_nanoseconds(advance_time());
+  run_bag();
+}
+
+void Worker::run_bag() {
+  while (true) {
+    // Acquire: the requests that precede this signal value are visible below.
+    const std::uint32_t signal = coordinator_->get_signal().load(std::memory_order_acquire);
+    if (coordinator_->is_stale(index_)) {
+      phase_.reset();
+      coordinator_->publish(index_, {}, NextStep::wait_for_chunk, 0);
+      return;
+    }
+    if (bag_->is_empty()) {
+      publish_bag(NextStep::wait_for_chunk);
+      return;
+    }
+    if (coordinator_->is_halted()) {
+      EncodedBag top = bag_->spill_and_encode(released_bags_);
+      released_bags_.push_back(std::move(top));
+      phase_.reset();
+      publish_bag(NextStep::wait_for_chunk);
+      return;
+    }
+    serve_requests();
+    if (!coordinator_->is_halted()) {
+      run_batch(signal);
+    }
+  }
+}
+
+void Worker::fail_assignment(std::string message) {
+  phase_.reset();
+  released_bags_.clear();
+  coordinator_->release_shares(std::exchange(claimed_share_count_, 0));
+  coordinator_->report_exception(index_, std::move(message));
+}
+
+void Worker::serve_requests() {
+  if (pacing_.should_isolate() || pacing_.may_share(time_)) {
+    claimed_share_count_ = coordinator_->claim_shares();
+  }
+  if (claimed_share_count_ > 0) {
+    bag_->split_shares(claimed_share_count_, released_bags_);
+    if (released_bags_.empty()) {
+      coordinator_->release_shares(std::exchange(claimed_share_count_, 0));
+      pacing_.record_failed_split();
+    }
+  }
+  if (pacing_.should_isolate()) {
+    bag_->isolate_next_task(released_bags_);
+    publish_bag(NextStep::run_isolated_task);
+  } else if (is_isolated_ || !released_bags_.empty() || coordinator_->owes_publication(index_) ||
+             pacing_.is_publication_due(time_)) {
+    publish_bag(NextStep::continue_chunk);
+  }
+}
+
+void Worker::run_batch(std::uint32_t signal) {
+  const std::uint64_t task_count = bag_->process_tasks({
+      .signal = &coordinator_->get_signal(),
+      .expected_signal = signal,
+      .task_limit = is_isolated_ ? 1 : pacing_.get_task_limit(coordinator_->has_demand()),
+  });
+  const WorkerClock::duration duration = advance_time();
+  pacing_.record_batch(task_count, duration);
+  statistics_.task_count += task_count;
+  statistics_.busy_worker_ns += count_nanoseconds(duration);
+}
+
+void Worker::publish_bag(NextStep next_step) {
+  Publication publication;
+  if (next_step != NextStep::wait_for_chunk) {
+    publication.held_chunk = make_chunk(bag_->spill_and_encode(released_bags_));
+  }
+  publication.released_chunks.reserve(released_bags_.size());
+  for (EncodedBag& bag : released_bags_) {
+    publication.released_chunks.push_back(make_chunk(std::move(bag)));
+  }
+  released_bags_.clear();
+  publication.result_delta = bag_->take_result();
+  compactor_.prepare_publication(*program_, coordinator_->get_collection_count(), publication);
+  if (service_) {
+    publication.deferred_updates = service_->take_deferred_updates();
+    statistics_.object_wait_worker_ns = std::min(service_->take_wait_ns(), statistics_.busy_worker_ns);
+    statistics_.busy_worker_ns -= statistics_.object_wait_worker_ns;
+  }
+  if (statistics_.task_count > 0) {
+    statistics_.last_task_unix_time_ns =
+        count_nanoseconds(std::chrono::system_clock::now().time_since_epoch());
+  }
+  statistics_.publication_count = 1;
+  publication.statistics = std::exchange(statistics_, {});
+
+  if (const auto collection_count = coordinator_->publish(index_, std::move(publication), next_step,
+                                                          std::exchange(claimed_share_count_, 0))) {
+    compactor_.confirm_publication(*collection_count);
+  }
+  is_isolated_ = next_step == NextStep::run_isolated_task;
+  const WorkerClock::duration cost = advance_time();
+  pacing_.record_publication(time_, cost);
+  statistics_.publishing_worker_ns = count_nanoseconds(cost);
+}
+
+WorkerClock::duration Worker::advance_time() {
+  const WorkerClock::time_point previous_time = std::exchange(time_, WorkerClock::now());
+  return time_ - previous_time;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "lifeline/detail/program.hpp"
+#include "workers/result_compactor.hpp"
+#include "workers/worker_coordinator.hpp"
+#include "workers/worker_pacing.hpp"
+
+namespace lifeline::detail {
+
+/// One compute thread. It owns everything that it uses, so it may outlive the pool.
+class Worker {
+ public:
+  Worker(std::uint32_t index, std::shared_ptr<WorkerCoordinator> coordinator,
+         std::shared_ptr<const Program> program, std::unique_ptr<WorkerService> service);
+
+  /// Returns once the coordinator has shut down.
+  void run_until_shutdown();
+
+ private:
+  /// Each of these ends with the worker idle.
+  void run_assignment(const Assignment& assignment);
+  void run_bag();
+  void fail_assignment(std::string message);
+
+  /// Serves the requests that are pending before a batch.
+  void serve_requests();
+  void run_batch(std::uint32_t signal);
+  void publish_bag(NextStep next_step);
+
+  /// Returns the time since the previous call.
+  WorkerClock::duration advance_time();
+
+  std::uint32_t index_;
+  std::shared_ptr<WorkerCoordinator> coordinator_;
+  std::shared_ptr<const Program> program_;
+  std::unique_ptr<WorkerService> service_;
+  std::shared_ptr<const Phase> phase_;  ///< The phase of `bag_`, or null if `bag_` must not be used again.
+  std::unique_ptr<WorkerBag> bag_;
+  std::vector<EncodedBag> released_bags_;
+  std::uint32_t claimed_share_count_ = 0;
+  bool is_isolated_ = false;
+  WorkStatistics statistics_;  ///< Since the last publication.
+  WorkerClock::time_point time_;
+  WorkerPacing pacing_;
+  ResultCompactor compactor_;
+};
+
+}  // namespace lifeline::detail

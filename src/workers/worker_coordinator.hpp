@@ -1,0 +1,158 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "workers/chunk_ledger.hpp"
+#include "workers/spin_policy.hpp"
+#include "workers/worker_pool.hpp"
+
+namespace lifeline::detail {
+
+inline constexpr std::size_t cache_line_size = 64;
+
+inline std::uint64_t count_nanoseconds(WorkerClock::duration duration) {
+  return static_cast<std::uint64_t>(std::max<std::int64_t>(std::chrono::nanoseconds(duration).count(), 0));
+}
+
+/// A chunk that a worker now holds.
+struct Assignment {
+  SharedBytes chunk;
+  std::shared_ptr<const Phase> phase;  ///< Every reset() and begin_phase() makes a new object.
+  bool is_first_task = false;
+  bool makes_all_workers_busy = false;
+};
+
+/// What a worker does after a publication.
+enum class NextStep : std::uint8_t {
+  continue_chunk,
+  run_isolated_task,  ///< The bag is one task, after which the worker publishes again.
+  wait_for_chunk,
+};
+
+/// The state that the network thread and the workers share: the ledger behind a mutex, and the requests to
+/// busy workers. No user code runs under the mutex. An available chunk goes to an idle worker at once, so
+/// there are never both, unless the pool is halted.
+class WorkerCoordinator final : public Workers {
+ public:
+  explicit WorkerCoordinator(const WorkerPoolOptions& options);
+
+  void reset(std::uint64_t chunk_origin) override;
+  void begin_phase(const Phase& phase) override;
+  void add_chunks(std::vector<Chunk> chunks) override;
+  void request_publication() override;
+  void request_chunks(std::uint32_t thief_worker_count) override;
+  std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count,
+                                       std::uint32_t waiting_worker_count) override;
+  Progress collect_progress() override;
+  void stop() override;
+  [[nodiscard]] WorkerLoad get_load() const override;
+
+  /// Ends the callbacks and tells the workers to exit. Returns, for each worker, whether it has left user
+  /// code within `timeout`.
+  std::vector<bool> shut_down(WorkerClock::duration timeout);
+
+  // The remaining functions are for the workers.
+
+  /// Blocks until the idle worker holds a chunk. Returns nothing after shut_down(). After
+  /// `starvation_timeout` the node asks for remote work.
+  std::optional<Assignment> wait_for_chunk(std::uint32_t worker_index,
+                                           WorkerClock::duration starvation_timeout);
+
+  /// Applies `publication`, unless a reset() has made the worker stale, and releases `claimed_share_count`.
+  /// Returns the ledger's collection count if it was applied.
+  std::optional<std::uint64_t> publish(std::uint32_t worker_index, Publication publication,
+                                       NextStep next_step, std::uint32_t claimed_share_count);
+
+  /// Makes the worker idle without a publication. It still holds its chunk, so the job cannot finish.
+  void report_exception(std::uint32_t worker_index, std::string message);
+
+  /// Changes after every new request. A worker loads it before the requests, so it misses none.
+  [[nodiscard]] const std::atomic<std::uint32_t>& get_signal() const { return signal_; }
+
+  // The requests are relaxed: the signal orders them, and the mutex decides what a publication changes.
+  [[nodiscard]] bool is_stale(std::uint32_t worker_index) const {
+    return slots_[worker_index].is_stale.load(std::memory_order_relaxed);
+  }
+  [[nodiscard]] bool owes_publication(std::uint32_t worker_index) const {
+    return slots_[worker_index].owes_publication.load(std::memory_order_relaxed);
+  }
+  [[nodiscard]] bool is_halted() const { return is_halted_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool has_demand() const { return demand_.load(std::memory_order_relaxed) > 0; }
+  [[nodiscard]] std::uint64_t get_collection_count() const {
+    return collection_count_.load(std::memory_order_relaxed);
+  }
+
+  /// Returns how many chunks the caller should split off for idle workers and remote thieves. The claim keeps
+  /// other workers from serving the same demand.
+  std::uint32_t claim_shares();
+  void release_shares(std::uint32_t share_count);
+
+ private:
+  class Transaction;
+
+  struct alignas(cache_line_size) WorkerSlot {
+    std::atomic<bool> has_assignment = false;  ///< Passes `assignment` to the worker, which clears it.
+    std::atomic<bool> is_stale = false;        ///< The worker's bag predates the last reset().
+    std::atomic<bool> owes_publication = false;
+    bool is_idle = true;
+    bool is_isolated = false;
+    bool is_starving = false;
+    bool is_sleeping = false;
+    bool has_had_work = false;
+    Assignment assignment;
+    WorkerClock::time_point idle_time;  ///< The idle time before this is accounted for.
+    std::condition_variable wakeup;
+  };
+
+  [[nodiscard]] std::unique_lock<std::mutex> lock_state() const;
+  [[nodiscard]] WorkerLoad compute_load() const;
+  void raise_signal();
+  void demand_publications();
+  void invalidate_bags();
+  void clear_publication_debt(WorkerSlot& slot);
+  void make_idle(std::uint32_t worker_index, WorkerClock::time_point now);
+  void assign_chunk(WorkerClock::time_point now);
+  void account_idle_time(WorkerSlot& slot, WorkerClock::time_point now);
+  void account_all_idle_time(WorkerClock::time_point now);
+  bool spin_for_assignment(const WorkerSlot& slot, WorkerClock::time_point deadline) const;
+  bool sleep_for_assignment(WorkerSlot& slot, std::optional<WorkerClock::time_point> deadline);
+  void mark_starving(WorkerSlot& slot);
+
+  template <typename... Arguments>
+  void invoke_callback(std::function<void(Arguments...)> WorkerPoolCallbacks::* callback,
+                       Arguments... arguments);
+
+  // Busy workers read this cache line between tasks, so it is written only for a new request.
+  alignas(cache_line_size) std::atomic<std::uint32_t> signal_ = 0;
+  std::atomic<bool> is_halted_ = false;  ///< After stop() or an exception.
+  std::atomic<std::uint64_t> collection_count_ = 0;
+  std::vector<WorkerSlot> slots_;
+  SpinPolicy spin_policy_;
+
+  alignas(cache_line_size) std::atomic<std::uint32_t> demand_ = 0;  ///< Chunks that the pool lacks.
+  std::atomic<std::uint32_t> shares_per_worker_ = 0;
+  std::atomic<std::uint32_t> claimed_share_count_ = 0;
+
+  alignas(cache_line_size) mutable std::mutex mutex_;
+  ChunkLedger ledger_;
+  std::shared_ptr<const Phase> phase_ = std::make_shared<const Phase>();
+  std::vector<std::uint32_t> idle_workers_;  ///< The last one is the most likely to be still spinning.
+  std::uint32_t thief_worker_count_ = 0;
+  std::uint32_t starving_count_ = 0;
+  std::uint32_t owed_publication_count_ = 0;
+  std::uint32_t started_worker_count_ = 0;
+  bool is_shut_down_ = false;
+  WorkStatistics idle_statistics_;
+  WorkerClock::time_point collection_time_;
+  std::condition_variable shutdown_progress_;
+
+  std::mutex callback_mutex_;
+  WorkerPoolCallbacks callbacks_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+
+#include "workers/spin_policy.hpp"
+
+namespace lifeline::detail {
+
+/// Decides, from measured durations, how many tasks a worker runs between two looks at the clock and how
+/// often it publishes. journal/worker_pool.md has the measurements behind the constants.
+class WorkerPacing {
+ public:
+  using Duration = WorkerClock::duration;
+  using Time = WorkerClock::time_point;
+
+  /// The number of tasks in the next batch. While there is demand for chunks, batches are short.
+  [[nodiscard]] std::uint64_t get_task_limit(bool has_demand) const {
+    const Duration duration = has_demand ? poll_interval_ : batch_duration;
+    const auto task_count = static_cast<std::uint64_t>(static_cast<double>(duration.count()) / task_ns_);
+    return std::clamp<std::uint64_t>(task_count, 1, max_task_limit_);
+  }
+
+  void record_batch(std::uint64_t task_count, Duration duration) {
+    task_count = std::max<std::uint64_t>(task_count, 1);
+    task_ns_ = std::max(static_cast<double>(duration.count()) / static_cast<double>(task_count), 0.1);
+    max_task_limit_ = 4 * task_count;  // A few short tasks say little about the next ones.
+    if (duration >= long_task_duration) {
+      isolation_credit_ = std::min(isolation_credit_ + (duration / 200), max_isolation_credit);
+    }
+  }
+
+  /// True if the worker should publish before its next task, and release all other tasks. The time that this
+  /// takes is bounded by 0.5% of the time in long tasks, plus an initial credit.
+  [[nodiscard]] bool should_isolate() const { return isolation_credit_ > Duration::zero(); }
+
+  [[nodiscard]] bool may_share(Time now) const { return now >= next_share_time_; }
+  [[nodiscard]] bool is_publication_due(Time now) const { return now >= next_publication_time_; }
+
+  void record_publication(Time now, Duration cost) {
+    if (should_isolate()) {
+      isolation_credit_ -= cost;
+    }
+    // The lower of two costs ignores a preemption or a wake-up that happened to fall into one publication.
+    const Duration typical_cost = std::min(cost, previous_cost_);
+    previous_cost_ = cost;
+    next_share_time_ = now + typical_cost;
+    next_publication_time_ = now + std::max<Duration>(min_publication_interval, 500 * typical_cost);
+    poll_interval_ = min_poll_interval;
+  }
+
+  void record_failed_split() { poll_interval_ = std::min(2 * poll_interval_, max_poll_interval); }
+
+  /// How long sharing inside the node may take before an idle worker makes the node ask for remote work.
+  [[nodiscard]] Duration get_starvation_timeout() const {
+    return std::clamp(Duration(static_cast<Duration::rep>(2 * task_ns_)), min_starvation_timeout,
+                      max_starvation_timeout);
+  }
+
+ private:
+  static constexpr Duration batch_duration = std::chrono::microseconds(200);
+  static constexpr Duration min_poll_interval = std::chrono::microseconds(1);
+  static constexpr Duration max_poll_interval = std::chrono::microseconds(8);
+  static constexpr Duration long_task_duration = std::chrono::milliseconds(5);
+  static constexpr Duration max_isolation_credit = std::chrono::milliseconds(50);
+  static constexpr Duration min_publication_interval = std::chrono::milliseconds(50);
+  static constexpr Duration min_starvation_timeout = std::chrono::microseconds(50);
+  static constexpr Duration max_starvation_timeout = std::chrono::milliseconds(1);
+
+  double task_ns_ = 1000;
+  std::uint64_t max_task_limit_ = 1;
+  Duration poll_interval_ = min_poll_interval;
+  Duration isolation_credit_ = std::chrono::milliseconds(1);
+  Duration previous_cost_{};
+  Time next_share_time_;
+  Time next_publication_time_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,143 @@
+// Commits, steals, stops and rolls back at random moments. The result must equal the sequential one.
+#include <random>
+#include <thread>
+
+#include "pool_driver.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+std::uint64_t mix_bits(std::uint64_t value) {
+  value = (value ^ (value >> 31U)) * 0x9E3779B97F4A7C15U;
+  return (value ^ (value >> 29U)) * 0xBF58476D1CE4E5B9U;
+}
+
+struct TreeResult {
+  Sum<> checksum;
+  Histogram<std::uint32_t> depths;
+};
+
+/// A binomial tree whose root has many children, with a few slow tasks.
+struct RandomTree {
+  std::uint64_t seed = 0;
+
+  struct Task {
+    std::uint64_t state = 0;
+    std::uint32_t depth = 0;
+    std::string label;
+  };
+  using Result = TreeResult;
+
+  [[nodiscard]] Task make_root() const { return {.state = mix_bits(seed + 1)}; }
+
+  static void execute(const Task& task, Context<RandomTree>& context) {
+    if (task.state % 40000 == 0) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(30));
+    }
+    context.get_result().checksum.add(task.state + task.label.size());
+    context.get_result().depths.add(task.depth);
+    const std::uint64_t inner_child_count = (task.state >> 20U) % 1000 < 245 ? 4 : 0;
+    for (std::uint64_t child = 0; child < (task.depth == 0 ? 2000 : inner_child_count); ++child) {
+      context.spawn({mix_bits(task.state + child + 1), task.depth + 1, std::string(child % 4 * 10, 'x')});
+    }
+  }
+};
+
+/// A bag with only the required members: the integers of one interval.
+struct IntervalSum {
+  std::uint64_t seed = 0;
+
+  using Result = std::uint64_t;
+  struct Bag {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+
+    [[nodiscard]] std::size_t size() const { return end - begin; }
+    Bag split() {
+      const std::uint64_t middle = end - (size() / 2);
+      return {middle, std::exchange(end, middle)};
+    }
+    void merge(Bag other) {
+      ASSERT_EQ(size(), 0);
+      *this = other;
+    }
+    std::uint64_t process(const IntervalSum& search, BagContext<IntervalSum>& context) {
+      std::uint64_t task_count = 0;
+      do {
+        context.get_result() += mix_bits(search.seed + begin++);
+      } while (size() > 0 && !context.should_yield(++task_count));
+      return task_count + (size() == 0 ? 1 : 0);
+    }
+  };
+
+  static Bag make_root_bag() { return {0, 3'000'000}; }
+};
+
+void steal_and_return_chunks(PoolDriver& driver) {
+  const std::vector<ChunkId> ids = driver.get_pool().withdraw_chunks(2, 3);
+  driver.commit_progress();
+  std::vector<Chunk> chunks;
+  chunks.reserve(ids.size());
+  for (const ChunkId& id : ids) {
+    chunks.push_back(driver.get_chunks().at(id));
+  }
+  driver.get_pool().add_chunks(std::move(chunks));
+}
+
+void apply_random_action(PoolDriver& driver, std::mt19937_64& random) {
+  switch (random() % 12) {
+    case 0:
+      driver.resume_from_commit();
+      break;
+    case 1:
+      driver.get_pool().stop();
+      ASSERT_TRUE(driver.wait_until(&WorkerLoad::has_published));
+      driver.commit_progress();
+      driver.resume_from_commit();
+      break;
+    case 2:
+    case 3:
+      driver.get_pool().request_chunks(random() % 3 * 4);
+      break;
+    case 4:
+    case 5:
+      steal_and_return_chunks(driver);
+      break;
+    case 6:
+    case 7:
+      driver.get_pool().request_publication();
+      break;
+    default:
+      driver.commit_progress();
+  }
+}
+
+template <typename Problem>
+void check_conservation(std::uint64_t seed) {
+  const std::shared_ptr<Program> program = load_program(Problem{.seed = seed});
+  const SequentialOutcome expected = run_sequential(*program);
+  std::mt19937_64 random(seed);
+  PoolDriver driver(program, 1 + (seed % 6));
+  driver.begin_phase();
+  for (int step = 0; step < 2000 && !driver.get_chunks().empty(); ++step) {
+    std::this_thread::sleep_for(std::chrono::microseconds(random() % 300));
+    apply_random_action(driver, random);
+  }
+  EXPECT_EQ(driver.finish_job(), expected.result_json);
+  EXPECT_EQ(driver.get_statistics().task_count, expected.task_count);
+}
+
+class Conservation : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Conservation, HoldsForTheSimpleInterface) {
+  check_conservation<RandomTree>(GetParam());
+}
+
+TEST_P(Conservation, HoldsForABag) {
+  check_conservation<IntervalSum>(GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Conservation, testing::Range<std::uint64_t>(0, 12));
+
+}  // namespace
+}  // namespace lifeline::detail

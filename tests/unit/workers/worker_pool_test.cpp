@@ -1,0 +1,229 @@
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "pool_driver.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using testing::Contains;
+using testing::UnorderedElementsAre;
+
+/// Holds tasks for as long as a test needs, in place of a task of fixed duration.
+class Barrier {
+ public:
+  void block_task() {
+    std::unique_lock lock(mutex_);
+    ++arrival_count_;
+    change_.notify_all();
+    change_.wait(lock, [this] { return is_open_; });
+  }
+
+  [[nodiscard]] bool wait_for_arrivals(int count) {
+    std::unique_lock lock(mutex_);
+    return change_.wait_for(lock, std::chrono::seconds(60), [&] { return arrival_count_ >= count; });
+  }
+
+  void release_tasks() {
+    const std::scoped_lock lock(mutex_);
+    is_open_ = true;
+    change_.notify_all();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable change_;
+  int arrival_count_ = 0;
+  bool is_open_ = false;
+};
+
+std::shared_ptr<Barrier> current_barrier;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
+/// A chain of short tasks, the last of which spawns long tasks. The result counts the tasks.
+struct LongTasks {
+  std::int64_t chain_length = 1;
+  int long_task_count = 0;
+
+  using Task = std::int64_t;  ///< The remaining chain length, or 0 for a long task.
+  using Result = std::uint64_t;
+
+  struct Search {
+    using Task = LongTasks::Task;
+    using Result = LongTasks::Result;
+
+    const LongTasks* problem;
+    std::shared_ptr<Barrier> barrier;
+
+    [[nodiscard]] Task make_root() const { return problem->chain_length; }
+
+    void execute(Task task, Context<Search>& context) const {
+      context.add(1);
+      if (task == 0) {
+        barrier->block_task();
+      }
+      for (int child = 0; child < (task == 1 ? problem->long_task_count : std::min<Task>(task, 1)); ++child) {
+        context.spawn(task - 1);
+      }
+    }
+  };
+
+  [[nodiscard]] Search make_search() const { return {this, current_barrier}; }
+};
+
+class WorkerPoolWithLongTasks : public testing::Test {
+ protected:
+  void SetUp() override { current_barrier = std::make_shared<Barrier>(); }
+  void TearDown() override { current_barrier->release_tasks(); }
+};
+
+TEST_F(WorkerPoolWithLongTasks, EveryWorkerGetsOne) {
+  PoolDriver driver(load_program(LongTasks{.long_task_count = 4}), 4);
+  driver.begin_phase();
+  ASSERT_TRUE(current_barrier->wait_for_arrivals(4));
+  EXPECT_THAT(driver.get_events(), UnorderedElementsAre("first_task", "all_workers_busy"));
+  EXPECT_FALSE(driver.get_pool().get_load().needs_work);
+  current_barrier->release_tasks();
+  EXPECT_EQ(driver.finish_job(), "5");
+}
+
+TEST_F(WorkerPoolWithLongTasks, LateThiefGetsTheTasksBehindOne) {
+  PoolDriver driver(load_program(LongTasks{.long_task_count = 8}), 1);
+  driver.begin_phase();
+  ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
+  driver.get_pool().request_chunks(4);
+  ASSERT_TRUE(driver.wait_until([](const WorkerLoad& load) { return load.available_chunk_count > 0; }));
+  EXPECT_FALSE(driver.get_pool().withdraw_chunks(4, 4).empty());
+  driver.commit_progress();
+  EXPECT_EQ(driver.get_statistics().task_count, 1);
+}
+
+TEST_F(WorkerPoolWithLongTasks, StopIsAnsweredWhileOneRuns) {
+  PoolDriver driver(load_program(LongTasks{.long_task_count = 8}), 2);
+  driver.begin_phase();
+  ASSERT_TRUE(current_barrier->wait_for_arrivals(2));
+  driver.get_pool().stop();
+  ASSERT_TRUE(driver.wait_until(&WorkerLoad::has_published));
+  EXPECT_FALSE(driver.get_pool().get_load().needs_work);
+  current_barrier->release_tasks();
+  driver.commit_progress();
+  driver.resume_from_commit();
+  EXPECT_EQ(driver.finish_job(), "9");
+}
+
+TEST_F(WorkerPoolWithLongTasks, IdleWorkerAsksForRemoteWorkWhileOneRuns) {
+  PoolDriver driver(load_program(LongTasks{.long_task_count = 1}), 2);
+  driver.begin_phase();
+  ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
+  EXPECT_TRUE(driver.wait_until([](const WorkerLoad& load) { return load.needs_work && !load.is_idle(); }));
+}
+
+TEST_F(WorkerPoolWithLongTasks, ResetDiscardsTheRunningOneAndThePoolIsReusable) {
+  PoolDriver driver(load_program(LongTasks{.long_task_count = 1}), 2);
+  driver.begin_phase();
+  ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
+  driver.resume_from_commit();
+  ASSERT_TRUE(current_barrier->wait_for_arrivals(2));
+  current_barrier->release_tasks();
+  EXPECT_EQ(driver.finish_job(), "2");
+  EXPECT_EQ(driver.get_statistics().task_count, 2);
+}
+
+TEST_F(WorkerPoolWithLongTasks, DestructorDoesNotWaitForOne) {
+  PoolDriver driver(load_program(LongTasks{.long_task_count = 1}), 2);
+  driver.begin_phase();
+  ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
+  auto destruction = std::async(std::launch::async, [&driver] { driver.destroy_pool(); });
+  EXPECT_EQ(destruction.wait_for(std::chrono::seconds(60)), std::future_status::ready);
+  current_barrier->release_tasks();
+}
+
+TEST(WorkerPool, WithoutWorkersKeepsChunksForThieves) {
+  PoolDriver driver(load_program(LongTasks{}), 0);
+  EXPECT_FALSE(driver.get_pool().get_load().needs_work);
+  driver.begin_phase();
+  EXPECT_EQ(driver.get_pool().withdraw_chunks(1, 1).size(), 1);
+  EXPECT_TRUE(driver.get_pool().get_load().is_idle());
+}
+
+struct ThrowingSearch {
+  using Task = int;
+  using Result = int;
+
+  static Task make_root() { return 12; }
+
+  static void execute(Task depth, Context<ThrowingSearch>& context) {
+    if (depth == 0) {
+      throw std::runtime_error("leaf reached");
+    }
+    context.spawn(depth - 1);
+    context.spawn(depth - 1);
+  }
+};
+
+TEST(WorkerPool, ReportsAnExceptionAndNeverBecomesIdle) {
+  PoolDriver driver(load_program(ThrowingSearch{}), 3);
+  driver.begin_phase();
+  ASSERT_TRUE(driver.wait_until([&driver](const WorkerLoad& /*load*/) {
+    return testing::Value(driver.get_events(), Contains("exception: leaf reached"));
+  }));
+  driver.get_pool().stop();
+  ASSERT_TRUE(driver.wait_until(&WorkerLoad::has_published));
+  EXPECT_FALSE(driver.get_pool().get_load().is_idle());
+}
+
+/// Each task of a chain leaves one leaf on the stack, so the stack grows to the chain's length.
+struct Caterpillar {
+  std::uint32_t length = 0;
+
+  using Task = std::uint32_t;
+  using Result = Histogram<std::uint32_t>;
+
+  [[nodiscard]] Task make_root() const { return length; }
+
+  static void execute(Task remaining_length, Context<Caterpillar>& context) {
+    context.get_result().add(remaining_length % 4);
+    if (remaining_length > 0) {
+      context.spawn(0);
+      context.spawn(remaining_length - 1);
+    }
+  }
+};
+
+TEST(WorkerPool, CheckpointsOfADeepStackCostWhatChanged) {
+  constexpr std::uint32_t length = 1'000'000;
+  PoolDriver driver(load_program(Caterpillar{.length = length}), 1);
+  driver.begin_phase();
+  std::size_t total_size = 0;
+  std::size_t commit_count = 0;
+  for (; !driver.get_chunks().empty(); ++commit_count) {
+    driver.get_pool().request_publication();
+    ASSERT_TRUE(driver.wait_until(&WorkerLoad::has_published));
+    for (const Chunk& chunk : driver.commit_progress().added_chunks) {
+      EXPECT_LE(chunk.bytes.size(), 3 * target_chunk_size);
+      total_size += chunk.bytes.size();
+    }
+  }
+  EXPECT_LE(total_size, (2 * sizeof(Caterpillar::Task) * length) + (commit_count * 3 * target_chunk_size));
+  EXPECT_EQ(driver.finish_job(), R"({"0":1250001,"1":250000,"2":250000,"3":250000})");
+}
+
+TEST(WorkerPool, ResultDeltasDoNotPileUpAndTimeIsAccountedFor) {
+  PoolDriver driver(load_program(Caterpillar{.length = 300'000}), 4);
+  driver.begin_phase();
+  ASSERT_TRUE(driver.wait_until(&WorkerLoad::is_idle));
+  const Progress progress = driver.commit_progress();
+  const WorkStatistics& statistics = progress.statistics;
+  EXPECT_GT(statistics.publication_count, 100);
+  EXPECT_LE(progress.result_deltas.size(), 4 * 16);
+  EXPECT_EQ(driver.finish_job(), R"({"0":375001,"1":75000,"2":75000,"3":75000})");
+  EXPECT_GT(statistics.busy_worker_ns, 0);
+  EXPECT_GT(statistics.joining_worker_ns, 0);
+  EXPECT_GT(statistics.publishing_worker_ns, 0);
+  EXPECT_LE(statistics.busy_worker_ns + statistics.joining_worker_ns + statistics.waiting_worker_ns,
+            statistics.granted_worker_ns);
+  EXPECT_EQ(statistics.leaving_worker_ns, 0);
+}
+
+}  // namespace
+}  // namespace lifeline::detail
