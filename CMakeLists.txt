@@ -4,7 +4,11 @@ project(lifeline VERSION 0.1.0 LANGUAGES CXX
 
 option(LIFELINE_BUILD_PROGRAMS "Build the apps and examples" ${PROJECT_IS_TOP_LEVEL})
 option(LIFELINE_BUILD_TESTS "Build the simulator, the tests and the benchmarks" ${PROJECT_IS_TOP_LEVEL})
+# Programs that are linked this way can be copied to machines without the build packages, and start sooner. It is
+# off outside the release preset because it needs static OpenSSL libraries. See journal/build.md.
+option(LIFELINE_PORTABLE_PROGRAMS "Link everything but glibc statically into the programs" OFF)
 
+include(GNUInstallDirs)
 include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)

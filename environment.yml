@@ -14,6 +14,7 @@ dependencies:
   - fmt
   - libboost-headers>=1.81
   - libhwy
+  - libopenssl-static
   - nlohmann_json
   - openssl>=3
   - spdlog

@@ -24,5 +24,6 @@ target_link_libraries(external_spdlog INTERFACE fmt::fmt-header-only Threads::Th
 lifeline_find_header_library(xxhash xxhash.h)
 target_compile_definitions(external_xxhash INTERFACE XXH_INLINE_ALL)
 
-add_library(external_openssl INTERFACE IMPORTED)
-target_link_libraries(external_openssl INTERFACE OpenSSL::SSL OpenSSL::Crypto)
+set(LIFELINE_HEADER_ONLY_PATTERN "fmt::|nlohmann_json::|CLI11::|external_asio|external_spdlog|external_xxhash")
+
+include(${CMAKE_CURRENT_LIST_DIR}/portable.cmake)

@@ -10,13 +10,42 @@ target_compile_features(lifeline_headers INTERFACE cxx_std_20)
 target_include_directories(lifeline_headers INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(lifeline_headers INTERFACE Boost::headers)
 
+# Appends the current directory to the global property LIFELINE_LAYERS, and makes the build fail if `target` links
+# or includes a layer that is not yet in that list.
+function(lifeline_enforce_layer_order target)
+  list(FILTER ARGN INCLUDE REGEX "^lifeline_")
+  foreach(dependency IN LISTS ARGN)
+    if(NOT TARGET ${dependency})
+      message(FATAL_ERROR "${target} depends on ${dependency}, which is not a lower layer in src/CMakeLists.txt")
+    endif()
+  endforeach()
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME layer)
+  set_property(GLOBAL APPEND PROPERTY LIFELINE_LAYERS ${layer})
+  set_property(GLOBAL APPEND PROPERTY LIFELINE_LAYER_TARGETS ${target})
+  get_property(layers GLOBAL PROPERTY LIFELINE_LAYERS)
+
+  file(GLOB_RECURSE files CONFIGURE_DEPENDS *.cpp *.hpp)
+  add_custom_command(
+    OUTPUT ${target}.includes_checked
+    COMMAND ${CMAKE_COMMAND} -DLAYER_DIRECTORY=${CMAKE_CURRENT_SOURCE_DIR} "-DALLOWED_LAYERS=${layers}"
+            -P ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/check_layer_includes.cmake
+    COMMAND ${CMAKE_COMMAND} -E touch ${target}.includes_checked
+    DEPENDS ${files}
+    COMMENT "Checking the includes of ${target}"
+    VERBATIM)
+  target_sources(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/${target}.includes_checked)
+endfunction()
+
 # lifeline_add_layer(NAME SOURCES files... DEPENDS targets...) defines the static library lifeline_NAME.
 function(lifeline_add_layer name)
   cmake_parse_arguments(LAYER "" "" "SOURCES;DEPENDS" ${ARGN})
   add_library(lifeline_${name} STATIC ${LAYER_SOURCES})
   target_include_directories(lifeline_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
-  target_link_libraries(lifeline_${name} PUBLIC lifeline_headers ${LAYER_DEPENDS})
   lifeline_set_warnings(lifeline_${name})
+  lifeline_enforce_layer_order(lifeline_${name} ${LAYER_DEPENDS})
+  # Users of the installed library do not need the header-only libraries that were compiled into it.
+  list(TRANSFORM LAYER_DEPENDS REPLACE "^.+$" "$<BUILD_INTERFACE:\\0>" REGEX "^(${LIFELINE_HEADER_ONLY_PATTERN})")
+  target_link_libraries(lifeline_${name} PUBLIC lifeline_headers Threads::Threads ${LAYER_DEPENDS})
 endfunction()
 
 # lifeline_add_program(NAME SOURCES files... DEPENDS targets...) defines an executable that users run. It is
@@ -26,7 +55,12 @@ function(lifeline_add_program name)
   add_executable(${name} ${PROGRAM_SOURCES})
   target_link_libraries(${name} PRIVATE ${PROGRAM_DEPENDS})
   lifeline_set_warnings(${name})
-  if(NOT PROGRAM_NO_INSTALL AND PROJECT_IS_TOP_LEVEL)
+  if(LIFELINE_PORTABLE_PROGRAMS)
+    lifeline_link_portable(${name})
+  endif()
+  if(NOT LIFELINE_BUILD_PROGRAMS)
+    set_target_properties(${name} PROPERTIES EXCLUDE_FROM_ALL ON)
+  elseif(NOT PROGRAM_NO_INSTALL AND lifeline_IS_TOP_LEVEL)
     install(TARGETS ${name})
   endif()
 endfunction()

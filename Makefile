@@ -1,0 +1,56 @@
+# A thin wrapper over the CMake presets. docs/installation.md describes the targets.
+
+PRESET ?= release
+JOBS ?= $(shell nproc)
+PYTHON ?= /usr/bin/python3
+INSTALL_PACKAGES ?= yes
+
+# Each cluster test starts several nodes with several workers each.
+PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
+CTEST_FLAGS ?=
+PYTEST_FLAGS ?=
+
+export LIFELINE_BIN_DIR := $(CURDIR)/build/$(PRESET)/bin
+
+.PHONY: build build-tests demo test test-installation fuzz lint clean
+.NOTPARALLEL:
+
+build: packages-build
+	cmake --preset $(PRESET) -DLIFELINE_BUILD_TESTS=OFF
+	cmake --build --preset $(PRESET) --parallel $(JOBS)
+
+demo: build
+	tools/demo.sh
+
+build-tests: packages-test
+	cmake --preset $(PRESET)
+	cmake --build --preset $(PRESET) --parallel $(JOBS)
+
+test: build-tests
+	ctest --preset $(PRESET) --parallel $(JOBS) $(CTEST_FLAGS)
+	$(PYTHON) -m pytest -ra --numprocesses $(PYTEST_JOBS) $(PYTEST_FLAGS) tests/cluster
+
+test-installation: packages-ci build-tests
+	$(PYTHON) -m pytest -ra tests/installation
+
+fuzz: packages-ci
+	cmake --preset fuzz
+	cmake --build --preset fuzz --parallel $(JOBS)
+	ctest --preset fuzz --parallel $(JOBS)
+
+lint: packages-ci
+	git ls-files -z '*.cpp' '*.hpp' | xargs -0 clang-format-19 --dry-run --Werror
+	git ls-files -z '*.py' | xargs -0 $(PYTHON) -m flake8
+	git ls-files -z '*.py' ':!tests/' | xargs -0 --no-run-if-empty $(PYTHON) -m mypy --strict
+	cmake --preset debug
+	$(PYTHON) "$$(command -v run-clang-tidy-19)" -quiet -j $(JOBS) -p build/debug '^(?!$(CURDIR)/build/)'
+
+clean:
+	rm -rf build
+
+packages-%:
+ifeq ($(INSTALL_PACKAGES),yes)
+	@tools/install_packages.sh $*
+else
+	@true
+endif

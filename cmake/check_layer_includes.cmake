@@ -1,0 +1,15 @@
+# Script: fails if a file in LAYER_DIRECTORY includes a header of a layer that is not in ALLOWED_LAYERS.
+cmake_minimum_required(VERSION 3.25)
+
+file(GLOB_RECURSE files ${LAYER_DIRECTORY}/*.cpp ${LAYER_DIRECTORY}/*.hpp)
+foreach(file IN LISTS files)
+  file(STRINGS ${file} lines REGEX "^#include [<\"]")
+  foreach(line IN LISTS lines)
+    if(line MATCHES "^#include [<\"](\\.\\./)?([a-z_]+)/")
+      set(layer ${CMAKE_MATCH_2})
+      if(IS_DIRECTORY ${LAYER_DIRECTORY}/../${layer} AND NOT layer IN_LIST ALLOWED_LAYERS)
+        message(SEND_ERROR "${file}: '${line}' uses layer '${layer}', which is not lower in src/CMakeLists.txt")
+      endif()
+    endif()
+  endforeach()
+endforeach()
