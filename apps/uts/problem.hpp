@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "lifeline/arguments.hpp"
+#include "searches.hpp"
+
+namespace uts {
+
+struct Problem {
+  TreeParameters parameters;
+  std::optional<double> task_duration_us;
+  /// The narrower kernels are for comparisons with programs that use a scalar hash, and for tests. They give
+  /// the same result and are slower: see journal/uts-kernel.md.
+  Kernel widest_kernel = Kernel::avx512;
+
+  void declare_arguments(lifeline::Arguments& arguments);
+  [[nodiscard]] std::variant<BatchedSearch, TimedSearch> make_search() const;
+};
+
+}  // namespace uts
