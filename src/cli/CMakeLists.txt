@@ -1,0 +1,9 @@
+lifeline_add_program(lifeline
+  SOURCES
+    cancel.cpp
+    job_options.cpp
+    leave.cpp
+    main.cpp
+    status.cpp
+    wait.cpp
+  DEPENDS lifeline_runtime)

@@ -1,0 +1,40 @@
+#include "cli/job_options.hpp"
+
+#include <fmt/format.h>
+
+namespace lifeline::detail {
+
+const JobLocation& JobOptions::get_location() const {
+  if (!location.directory && location.seeds.empty()) {
+    throw ArgumentError("give --job-dir, or --seed and --token-file");
+  }
+  return location;
+}
+
+const JobLocation& JobOptions::get_existing_location() const {
+  if (location.directory && !std::filesystem::is_directory(location.directory->get_path())) {
+    throw ArgumentError(
+        fmt::format("--job-dir: {} is not a directory", location.directory->get_path().string()));
+  }
+  return get_location();
+}
+
+std::shared_ptr<const JobOptions> add_job_options(CLI::App& command, Duration default_timeout) {
+  auto options = std::make_shared<JobOptions>(JobOptions{.timeout = default_timeout});
+  JobLocation& location = options->location;
+  add_parsed_option(command, "--job-dir", "DIR", "The job directory",
+                    [&location](const std::string& path) { location.directory.emplace(path); });
+  add_seed_option(command, location.seeds, add_token_option(command, location.token));
+  add_duration_option(command, "--timeout-s", "Fail if no member answers for this long", options->timeout,
+                      std::chrono::seconds(1), 0.001);
+  return options;
+}
+
+std::string describe_job_end(const JobEnd& end) {
+  if (const auto* result = std::get_if<ResultDocument>(&end)) {
+    return fmt::format("the job has already ended with state {}", get_state_name(result->state));
+  }
+  return fmt::format("the job is suspended: {}", std::get<RunEnd>(end).cause);
+}
+
+}  // namespace lifeline::detail

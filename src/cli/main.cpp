@@ -1,0 +1,21 @@
+#include <map>
+#include <string>
+
+#include "cli/subcommands.hpp"
+#include "runtime/system.hpp"
+
+int main(int argc, char** argv) {
+  using namespace lifeline::detail;
+  CLI::App application("Observes and controls a job. Each subcommand has its own --help.");
+  std::map<std::string, CommandAction> actions;
+  const auto add_command = [&](const std::string& name, const std::string& help, auto define_command) {
+    actions[name] = define_command(*application.add_subcommand(name, help));
+  };
+  add_command("status", "Print the state of the job and of its nodes", define_status_command);
+  add_command("wait", "Block until the job ends, and print the result document", define_wait_command);
+  add_command("leave", "Make nodes leave, and wait until they have", define_leave_command);
+  add_command("cancel", "End the job without a result", define_cancel_command);
+  raise_descriptor_limit();
+  return run_command_line(application, argc, argv,
+                          [&actions](const CLI::App& command) { return actions.at(command.get_name())(); });
+}

@@ -1,0 +1,63 @@
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "cli/job_options.hpp"
+#include "cli/subcommands.hpp"
+#include "runtime/console.hpp"
+#include "runtime/job_status.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct StatusOptions {
+  bool prints_json = false;
+  bool is_watching = false;
+  Duration interval = 1s;
+};
+
+std::string format_status(const JobStatus& status, const StatusOptions& options) {
+  if (options.prints_json) {
+    return format_status_json(status);
+  }
+  if (!options.is_watching) {
+    return format_status_table(status, SIZE_MAX);
+  }
+  winsize terminal_size{};
+  if (::ioctl(STDOUT_FILENO, TIOCGWINSZ, &terminal_size) != 0) {
+    return status.run ? format_progress_line(status) + '\n' : format_status_table(status, 0);
+  }
+  constexpr int summary_row_count = 8;
+  constexpr const char* clear_screen = "\x1b[H\x1b[2J";
+  return clear_screen + format_status_table(status, std::max(terminal_size.ws_row - summary_row_count, 8));
+}
+
+ExitCode print_status(const JobOptions& job, const StatusOptions& options) {
+  JobClient client(options.is_watching ? job.get_location() : job.get_existing_location());
+  StatusCollector collector(client);
+  while (true) {
+    const JobStatus status = collector.collect_status(job.timeout);
+    print_output(format_status(status, options));
+    if (!options.is_watching || !status.run) {
+      return ExitCode::success;
+    }
+    client.follow_job(options.interval, job.timeout);
+  }
+}
+
+}  // namespace
+
+CommandAction define_status_command(CLI::App& command) {
+  const auto job = add_job_options(command, 5s);
+  const auto options = std::make_shared<StatusOptions>();
+  command.add_flag("--json", options->prints_json, "Print one JSON object per status");
+  command.add_flag("--watch", options->is_watching, "Repeat until the job ends");
+  add_duration_option(command, "--interval-s", "Time between the updates of --watch", options->interval, 1s,
+                      0.01);
+  return [job, options] { return print_status(*job, *options); };
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,18 @@
+// The subcommands of the `lifeline` tool. Each has its own file, and one line in main.cpp.
+#pragma once
+
+#include <functional>
+
+#include "runtime/command_line.hpp"
+
+namespace lifeline::detail {
+
+/// Runs a subcommand after its options have been parsed.
+using CommandAction = std::function<ExitCode()>;
+
+CommandAction define_status_command(CLI::App& command);
+CommandAction define_wait_command(CLI::App& command);
+CommandAction define_leave_command(CLI::App& command);
+CommandAction define_cancel_command(CLI::App& command);
+
+}  // namespace lifeline::detail

@@ -1,0 +1,29 @@
+lifeline_add_layer(runtime
+  SOURCES
+    background_thread.cpp
+    child_processes.cpp
+    command_line.cpp
+    console.cpp
+    contact_prober.cpp
+    directory_agent.cpp
+    event_loop.cpp
+    files.cpp
+    guarded_application.cpp
+    job_client.cpp
+    job_directory.cpp
+    job_monitors.cpp
+    job_status.cpp
+    launcher.cpp
+    node_context.cpp
+    node_log.cpp
+    node_process.cpp
+    program_main.cpp
+    result_document.cpp
+    run_liveness.cpp
+    run_session.cpp
+    signals.cpp
+    status_format.cpp
+    system.cpp
+    tool_server.cpp
+  DEPENDS lifeline_node lifeline_schedule lifeline_transport lifeline_workers CLI11::CLI11 external_asio
+          external_xxhash nlohmann_json::nlohmann_json)

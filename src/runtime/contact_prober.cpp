@@ -1,0 +1,133 @@
+#include "runtime/contact_prober.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration first_request_interval = 50ms;
+constexpr Duration max_request_interval = 500ms;
+constexpr Duration probe_timeout = 5s;
+constexpr unsigned max_failed_probe_count = 3;
+
+}  // namespace
+
+ContactProber::ContactProber(Transport& transport, Address own_address, MemberHandler on_member,
+                             std::function<void()> on_change)
+    : transport_(&transport),
+      own_address_(std::move(own_address)),
+      on_member_(std::move(on_member)),
+      on_change_(std::move(on_change)),
+      random_generator_(generate_random_number()),
+      backoff_(first_request_interval, max_request_interval) {}
+
+void ContactProber::set_contacts(const std::vector<Address>& addresses) {
+  std::map<Address, ContactState> contacts;
+  for (const Address& address : addresses) {
+    const auto known = contacts_.find(address);
+    contacts[address] = known == contacts_.end() ? ContactState::untried : known->second;
+  }
+  // An earlier process had this address.
+  contacts.erase(own_address_);
+  contacts_ = std::move(contacts);
+  std::erase_if(request_queue_, [this](const Address& address) { return !contacts_.contains(address); });
+}
+
+Time ContactProber::poll(Time now) {
+  if (contacts_.empty()) {
+    return never;
+  }
+  if (now < next_request_time_) {
+    return next_request_time_;
+  }
+  if (request_queue_.empty()) {
+    for (const auto& [address, state] : contacts_) {
+      request_queue_.push_back(address);
+    }
+    std::ranges::shuffle(request_queue_, random_generator_);
+  }
+  transport_->send(request_queue_.back(), encode_request(0, SummaryRequest{}), Lane::control);
+  request_queue_.pop_back();
+  next_request_time_ = now + backoff_.take_delay();
+  return next_request_time_;
+}
+
+void ContactProber::on_reply(const Address& source, const std::optional<RunSummary>& summary) {
+  if (!summary) {
+    record_failure(source, ContactState::absent, "the process is not a member");
+    return;
+  }
+  last_answer_time_ = get_monotonic_time();
+  // The member's sample is newer than the contacts, and lets a joiner outlive its seeds.
+  std::vector<Address> addresses = summary->contacts;
+  addresses.push_back(source);
+  set_contacts(addresses);
+  contacts_[source] = ContactState::member;
+  if (is_reachable_ || summary->state != RunState::running) {
+    on_member_(source);
+  } else if (!std::exchange(is_probing_, true)) {
+    transport_->probe_advertised_address(
+        source, probe_timeout, [this, source](ProbeResult result) { on_probe_result(source, result); });
+  }
+}
+
+void ContactProber::on_probe_result(const Address& member, ProbeResult result) {
+  is_probing_ = false;
+  if (result == ProbeResult::reachable) {
+    is_reachable_ = true;
+    on_member_(member);
+  } else if (result == ProbeResult::unreachable) {
+    last_failure_ = fmt::format(
+        "the member at {} cannot connect to this node's advertised address {}; set --advertise or --listen",
+        member, own_address_);
+    if (++failed_probe_count_ == max_failed_probe_count) {
+      reachability_error_ = last_failure_;
+    }
+  }
+  on_change_();
+}
+
+void ContactProber::on_connection_refused(const Address& address) {
+  record_failure(address, ContactState::absent, "connection refused");
+}
+
+void ContactProber::on_authentication_failure(const Address& address) {
+  record_failure(address, ContactState::other_token, "authentication failed, because its token differs");
+}
+
+void ContactProber::on_unreachable(const Address& address, const std::string& cause) {
+  record_failure(address, ContactState::silent, cause);
+}
+
+void ContactProber::record_failure(const Address& address, ContactState state, std::string_view cause) {
+  const auto contact = contacts_.find(address);
+  if (contact == contacts_.end()) {
+    return;
+  }
+  contact->second = state;
+  last_failure_ = fmt::format("{}: {}", address, cause);
+  if (!request_queue_.empty()) {
+    next_request_time_ = {};
+  }
+}
+
+bool ContactProber::are_all_contacts_absent() const {
+  return std::ranges::all_of(contacts_, [](const auto& contact) {
+    return contact.second == ContactState::absent || contact.second == ContactState::other_token;
+  });
+}
+
+bool ContactProber::is_token_rejected() const {
+  return !contacts_.empty() && std::ranges::all_of(contacts_, [](const auto& contact) {
+    return contact.second == ContactState::other_token;
+  });
+}
+
+}  // namespace lifeline::detail

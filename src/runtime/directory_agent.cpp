@@ -1,0 +1,111 @@
+#include "runtime/directory_agent.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "runtime/signals.hpp"
+#include "runtime/system.hpp"
+#include "runtime/tool_server.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration refresh_interval = 1s;
+/// Other members learn of the end from a view, so their passes are rare: the file server has 2,000 clients.
+constexpr Duration member_interval = 5s;
+constexpr Duration min_pass_interval = 20ms;
+constexpr Duration max_joiner_interval = 250ms;
+
+}  // namespace
+
+NodeId get_contact_writer(const View& view) {
+  const auto writer = std::ranges::min_element(view.members, {}, [&view](const Member& member) {
+    return std::tuple(!member.process.has_shared_directory, member.is_leaving,
+                      std::ranges::find(view.voters, member.id) - view.voters.begin());
+  });
+  return writer == view.members.end() ? NodeId::none : writer->id;
+}
+
+DirectoryAgent::DirectoryAgent(const JobDirectory& directory, std::uint32_t run_number,
+                               BackgroundThread& disk_thread, NodeLog& log)
+    : directory_(&directory),
+      run_number_(run_number),
+      disk_thread_(&disk_thread),
+      log_(&log),
+      random_generator_(generate_random_number()),
+      joiner_backoff_(min_pass_interval, max_joiner_interval),
+      joiner_interval_(joiner_backoff_.take_delay()),
+      last_pass_time_(get_monotonic_time()) {}
+
+Time DirectoryAgent::poll(const Node& node, Time now) {
+  const bool is_member = node.get_id() != NodeId::none;
+  const ViewPointer view = is_member ? node.get_view() : nullptr;
+  if (!is_member) {
+    is_writer_ = false;
+  } else if (std::exchange(epoch_, view->epoch) != view->epoch) {
+    const bool was_writer = std::exchange(is_writer_, get_contact_writer(*view) == node.get_id());
+    is_pass_requested_ |= is_writer_;
+    if (is_writer_ && !was_writer) {
+      last_pass_time_ = now - min_pass_interval;
+    }
+  }
+  const Duration member_pass_interval = is_writer_ ? refresh_interval : member_interval;
+  const Duration interval = is_pass_requested_ ? min_pass_interval : member_pass_interval;
+  const Time pass_time = last_pass_time_ + (is_member ? interval : joiner_interval_);
+  if (now < pass_time) {
+    return pass_time;
+  }
+  if (const std::lock_guard lock(exchange_->mutex); std::exchange(exchange_->is_pass_running, true)) {
+    return never;
+  }
+  last_pass_time_ = now;
+  is_pass_requested_ = false;
+  joiner_interval_ = joiner_backoff_.take_delay();
+  std::optional<RunContacts> contacts;
+  if (is_writer_) {
+    contacts = {.addresses = sample_contacts(*view, random_generator_),
+                .lease_ms = static_cast<std::uint64_t>(node.get_job()->settings.lease / 1ms),
+                .refresh_unix_time_ns = get_unix_time_ns()};
+  }
+  start_pass(std::move(contacts));
+  return never;
+}
+
+void DirectoryAgent::start_pass(std::optional<RunContacts> contacts) {
+  disk_thread_->post_operation([directory = directory_, run_number = run_number_, log = log_,
+                                exchange = exchange_, contacts = std::move(contacts)] {
+    const auto report_errors = [&](const auto& operation) {
+      try {
+        operation();
+      } catch (const std::exception& error) {
+        if (!std::exchange(exchange->has_reported_error, true)) {
+          log->write_diagnostic(fmt::format("warning: new nodes may be unable to join: {}", error.what()));
+        }
+      }
+    };
+    if (contacts) {
+      report_errors([&] { directory->write_contacts(run_number, *contacts); });
+    }
+    std::optional<DirectoryObservation> observation;
+    report_errors(
+        [&] { observation = {.read_time = get_monotonic_time(), .state = directory->read_state()}; });
+    {
+      const std::lock_guard lock(exchange->mutex);
+      exchange->observation = std::move(observation);
+      exchange->is_pass_running = false;
+    }
+    send_notification();
+  });
+}
+
+std::optional<DirectoryObservation> DirectoryAgent::take_observation() {
+  const std::lock_guard lock(exchange_->mutex);
+  return std::exchange(exchange_->observation, std::nullopt);
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <random>
+
+#include "node/node.hpp"
+#include "runtime/background_thread.hpp"
+#include "runtime/backoff.hpp"
+#include "runtime/job_directory.hpp"
+#include "runtime/node_log.hpp"
+
+namespace lifeline::detail {
+
+/// Returns the member that refreshes the contact file: the first that shares the job directory, taking
+/// staying members before leaving ones and voters before others. That is normally the coordinator.
+NodeId get_contact_writer(const View& view);
+
+struct DirectoryObservation {
+  Time read_time{};  ///< Just before the read.
+  DirectoryState state;
+};
+
+/// The periodic job-directory work of a node in one run: reading the state, and refreshing the contact file.
+/// The I/O runs on `disk_thread`, one pass at a time, and ends with send_notification(). The arguments must
+/// live until the process exits, since the destructor does not wait for a pass.
+class DirectoryAgent {
+ public:
+  DirectoryAgent(const JobDirectory& directory, std::uint32_t run_number, BackgroundThread& disk_thread,
+                 NodeLog& log);
+
+  /// Starts a pass if one is due, and returns the time of the next call.
+  Time poll(const Node& node, Time now);
+
+  /// Makes the next pass due soon.
+  void request_pass() { is_pass_requested_ = true; }
+
+  std::optional<DirectoryObservation> take_observation();
+
+ private:
+  /// Shared with the disk thread.
+  struct Exchange {
+    std::mutex mutex;
+    bool is_pass_running = false;
+    std::optional<DirectoryObservation> observation;
+    bool has_reported_error = false;  ///< Disk thread only.
+  };
+
+  void start_pass(std::optional<RunContacts> contacts);
+
+  const JobDirectory* directory_;
+  std::uint32_t run_number_;
+  BackgroundThread* disk_thread_;
+  NodeLog* log_;
+  std::shared_ptr<Exchange> exchange_ = std::make_shared<Exchange>();
+  std::mt19937_64 random_generator_;
+  Backoff joiner_backoff_;
+  Duration joiner_interval_;
+  Time last_pass_time_;
+  Epoch epoch_ = 0;
+  bool is_writer_ = false;
+  bool is_pass_requested_ = false;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/steady_timer.hpp>
+#include <functional>
+
+#include "wire/types.hpp"
+
+namespace lifeline::detail {
+
+/// The network thread's loop. It calls one poll function after each batch of events, after each notification
+/// of signals.hpp, and at the time that the function last returned.
+class EventLoop {
+ public:
+  explicit EventLoop(std::function<Time()> poll);
+  ~EventLoop();
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+
+  asio::io_context& get_io_context() { return io_context_; }
+
+  /// Queues one poll behind the handlers that are ready now, however often it is called before then.
+  void schedule_poll();
+
+  /// Runs handlers until stop_running(), and propagates their exceptions. May be called again.
+  void run_handlers();
+  void stop_running() { io_context_.stop(); }
+
+ private:
+  void wait_for_next_notification();
+  void set_timer(Time time);
+
+  std::function<Time()> poll_;
+  asio::io_context io_context_;
+  asio::posix::stream_descriptor notifications_;
+  std::uint64_t notification_count_ = 0;
+  asio::steady_timer timer_;
+  Time timer_time_ = never;
+  bool is_poll_scheduled_ = false;
+};
+
+}  // namespace lifeline::detail

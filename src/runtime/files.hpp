@@ -1,0 +1,53 @@
+// File operations whose atomicity also holds on NFS. All throw std::system_error, with the path, on failure.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace lifeline::detail {
+
+class FileDescriptor {
+ public:
+  FileDescriptor(const std::filesystem::path& path, int flags, mode_t mode = 0666);
+  ~FileDescriptor();
+  FileDescriptor(const FileDescriptor&) = delete;
+  FileDescriptor& operator=(const FileDescriptor&) = delete;
+
+  [[nodiscard]] int get_number() const { return number_; }
+
+ private:
+  int number_;
+};
+
+/// Writes all of `bytes`, and returns false with `errno` set if that fails.
+bool write_fully(int descriptor, std::string_view bytes);
+
+/// Reads a file or a pipe to its end. Throws if it holds more than `max_size` bytes.
+std::string read_file(const std::filesystem::path& path, std::size_t max_size = SIZE_MAX);
+
+/// Like read_file for a file that another machine may just have created. Returns nothing if it is absent.
+std::optional<std::string> read_shared_file(const std::filesystem::path& path);
+
+struct WriteOptions {
+  mode_t mode = 0666;       ///< Before the umask.
+  bool is_durable = false;  ///< The contents reach the disk before the name appears.
+};
+
+/// Creates or replaces `path`. A reader sees either the old or the new contents.
+void replace_file(const std::filesystem::path& path, std::string_view contents, WriteOptions options = {});
+
+/// Creates `path` with all of its contents at once. Does nothing and returns false if it exists.
+bool create_file_exclusively(const std::filesystem::path& path, std::string_view contents,
+                             WriteOptions options = {});
+
+/// Creates a directory with mode 0700 under TMPDIR.
+std::filesystem::path create_temporary_directory(const std::string& prefix);
+
+/// Flushes a file or a directory to the disk.
+void sync_path(const std::filesystem::path& path);
+
+}  // namespace lifeline::detail

@@ -1,0 +1,49 @@
+#include "runtime/guarded_application.hpp"
+
+#include <utility>
+
+namespace lifeline::detail {
+namespace {
+
+template <typename Function>
+auto call_user_code(const Function& function) {
+  try {
+    return function();
+  } catch (const std::bad_alloc&) {
+    throw;  // A fault of this node, which the job survives.
+  } catch (const std::exception& error) {
+    throw UserCodeError(error.what());
+  } catch (...) {
+    throw UserCodeError("an exception that is not a std::exception");
+  }
+}
+
+class GuardedAccumulator final : public ResultAccumulator {
+ public:
+  explicit GuardedAccumulator(std::unique_ptr<ResultAccumulator> accumulator)
+      : accumulator_(std::move(accumulator)) {}
+
+  void merge(BytesView partial_result) override {
+    call_user_code([&] { accumulator_->merge(partial_result); });
+  }
+
+  [[nodiscard]] Bytes encode_result() const override {
+    return call_user_code([&] { return accumulator_->encode_result(); });
+  }
+
+ private:
+  std::unique_ptr<ResultAccumulator> accumulator_;
+};
+
+}  // namespace
+
+std::unique_ptr<ResultAccumulator> GuardedApplication::make_accumulator() const {
+  return std::make_unique<GuardedAccumulator>(
+      call_user_code([&] { return application_->make_accumulator(); }));
+}
+
+PhaseOutcome GuardedApplication::finish_phase(const Phase& phase, BytesView result) const {
+  return call_user_code([&] { return application_->finish_phase(phase, result); });
+}
+
+}  // namespace lifeline::detail

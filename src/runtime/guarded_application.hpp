@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <stdexcept>
+
+#include "lifeline/detail/application.hpp"
+
+namespace lifeline::detail {
+
+/// User code threw an exception on the network thread. Every other node would fail in the same way.
+class UserCodeError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// Turns the exceptions of an Application into UserCodeError, to tell them from those of the protocol.
+class GuardedApplication final : public Application {
+ public:
+  explicit GuardedApplication(Application& application) : application_(&application) {}
+
+  void load_problem(BytesView problem) override { application_->load_problem(problem); }
+  [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override;
+  [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override;
+
+ private:
+  Application* application_;
+};
+
+}  // namespace lifeline::detail

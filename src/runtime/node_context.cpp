@@ -1,0 +1,55 @@
+#include "runtime/node_context.hpp"
+
+#include <utility>
+
+#include "runtime/signals.hpp"
+#include "runtime/system.hpp"
+
+namespace lifeline::detail {
+
+NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings, Time start_time)
+    : program_(std::move(program)),
+      settings_(std::move(settings)),
+      directory_(settings_.job_directory),
+      fingerprints_{.program = compute_program_fingerprint(),
+                    .problem = settings_.problem ? compute_fingerprint(*settings_.problem) : ""},
+      log_(settings_.event_log_path),
+      workers_(program_, {.worker_count = settings_.worker_count,
+                          .process_start_time = to_time_point(start_time),
+                          .callbacks = make_worker_callbacks()}) {}
+
+WorkerPoolCallbacks NodeContext::make_worker_callbacks() {
+  return {.wake_network_thread = send_notification,
+          .on_first_task = [this] { log_event("first_task"); },
+          .on_all_workers_busy = [this] { log_event("all_workers_busy"); },
+          .on_task_exception =
+              [this](std::string message) {
+                const std::lock_guard lock(task_exception_mutex_);
+                if (!task_exception_) {
+                  task_exception_ = std::move(message);
+                }
+                send_notification();
+              }};
+}
+
+void NodeContext::set_identity(NodeId node_id, Epoch epoch) {
+  node_id_ = node_id;
+  epoch_ = epoch;
+}
+
+void NodeContext::log_event(std::string_view name, std::string_view detail,
+                            std::optional<std::uint64_t> task_count) {
+  log_.write_event({.name = std::string(name),
+                    .detail = std::string(detail),
+                    .node_id = node_id_,
+                    .epoch = epoch_,
+                    .unix_time_ns = get_unix_time_ns(),
+                    .task_count = task_count});
+}
+
+std::optional<std::string> NodeContext::take_task_exception() {
+  const std::lock_guard lock(task_exception_mutex_);
+  return std::exchange(task_exception_, std::nullopt);
+}
+
+}  // namespace lifeline::detail

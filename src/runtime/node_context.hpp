@@ -1,0 +1,60 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "runtime/background_thread.hpp"
+#include "runtime/job_directory.hpp"
+#include "runtime/node_log.hpp"
+#include "runtime/node_settings.hpp"
+#include "workers/worker_pool.hpp"
+
+namespace lifeline::detail {
+
+/// The parts of a node process that outlive its runs. It is never destroyed, because its threads may be
+/// inside a task or a blocked write when the process exits.
+class NodeContext {
+ public:
+  NodeContext(std::shared_ptr<Program> program, NodeSettings settings, Time start_time);
+
+  [[nodiscard]] const NodeSettings& get_settings() const { return settings_; }
+  [[nodiscard]] const JobDirectory& get_directory() const { return directory_; }
+  [[nodiscard]] const Fingerprints& get_fingerprints() const { return fingerprints_; }
+  Program& get_program() { return *program_; }
+  WorkerPool& get_workers() { return workers_; }
+  NodeLog& get_log() { return log_; }
+  BackgroundThread& get_disk_thread() { return disk_thread_; }
+
+  /// Makes a node that was given no problem refuse to join any other than this one.
+  void set_problem_fingerprint(std::string fingerprint) { fingerprints_.problem = std::move(fingerprint); }
+
+  /// Sets the values that later events carry.
+  void set_identity(NodeId node_id, Epoch epoch);
+
+  /// Thread-safe.
+  void log_event(std::string_view name, std::string_view detail = {},
+                 std::optional<std::uint64_t> task_count = std::nullopt);
+
+  /// Returns the message of the first exception that a task threw since the last call.
+  std::optional<std::string> take_task_exception();
+
+ private:
+  WorkerPoolCallbacks make_worker_callbacks();
+
+  std::shared_ptr<Program> program_;
+  NodeSettings settings_;
+  JobDirectory directory_;
+  Fingerprints fingerprints_;
+  NodeLog log_;
+  BackgroundThread disk_thread_;
+  std::atomic<NodeId> node_id_ = NodeId::none;
+  std::atomic<Epoch> epoch_ = 0;
+  std::mutex task_exception_mutex_;
+  std::optional<std::string> task_exception_;
+  WorkerPool workers_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,59 @@
+#include "runtime/node_log.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "runtime/console.hpp"
+#include "runtime/exit_code.hpp"
+#include "runtime/json_text.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr Duration flush_timeout = std::chrono::milliseconds(500);
+
+std::string format_event(const Event& event) {
+  nlohmann::ordered_json line{{"unix_time_ns", event.unix_time_ns},
+                              {"node_id", event.node_id},
+                              {"epoch", event.epoch},
+                              {"event", event.name},
+                              {"pid", ::getpid()}};
+  if (!event.detail.empty()) {
+    line["detail"] = event.detail;
+  }
+  if (event.task_count) {
+    line["task_count"] = *event.task_count;
+  }
+  return format_json(line) + '\n';
+}
+
+}  // namespace
+
+NodeLog::NodeLog(const std::filesystem::path& event_log_path) {
+  try {
+    if (!event_log_path.empty()) {
+      event_file_.emplace(event_log_path, O_WRONLY | O_CREAT | O_APPEND);
+    }
+  } catch (const std::system_error& error) {
+    throw ArgumentError(fmt::format("--event-log: {}", error.what()));
+  }
+}
+
+void NodeLog::write_event(Event event) {
+  if (event_file_) {
+    event_thread_.post_operation(
+        [this, event = std::move(event)] { write_fully(event_file_->get_number(), format_event(event)); });
+  }
+}
+
+void NodeLog::write_diagnostic(std::string_view message) {
+  diagnostic_thread_.post_operation([text = std::string(message)] { print_diagnostic(text); });
+}
+
+void NodeLog::flush_lines() {
+  event_thread_.wait_until_idle(flush_timeout);
+  diagnostic_thread_.wait_until_idle(flush_timeout);
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "membership/job_definition.hpp"
+#include "transport/address.hpp"
+
+namespace lifeline::detail {
+
+/// Returns the host that stands for all interfaces in the address family of `host`.
+inline std::string get_wildcard_host(const std::string& host) {
+  return host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+}
+
+/// The command line of `APP node`.
+struct NodeSettings {
+  std::filesystem::path job_directory;
+  std::vector<Address> seeds;
+  std::optional<std::string> token;
+  std::optional<Bytes> problem;
+  std::uint32_t worker_count = 1;
+  std::optional<HostAndPort> listen_address;
+  std::string advertised_host;
+  std::string failure_domain;
+  JobSettings job;
+  Duration leave_timeout = std::chrono::seconds(10);
+  Duration join_timeout = std::chrono::seconds(60);
+  std::filesystem::path event_log_path;
+  bool prints_json = false;
+  bool is_quiet = false;  ///< The launcher reports how the job ended.
+
+  /// A node with seeds never founds a run, and its job directory is private.
+  [[nodiscard]] bool has_shared_directory() const { return seeds.empty(); }
+};
+
+}  // namespace lifeline::detail

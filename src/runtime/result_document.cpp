@@ -1,0 +1,122 @@
+#include "runtime/result_document.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+
+#include "runtime/console.hpp"
+#include "runtime/json_text.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+double convert_to_seconds(std::uint64_t time_ns) {
+  return static_cast<double>(time_ns) / std::nano::den;
+}
+
+nlohmann::ordered_json make_statistics(const View& view, const JobDefinition& job,
+                                       std::uint64_t unix_time_ns) {
+  const WorkStatistics& work = view.outcome.statistics;
+  const std::uint64_t elapsed_ns = unix_time_ns - std::min(job.start_unix_time_ns, unix_time_ns);
+  return {{"elapsed_seconds", convert_to_seconds(elapsed_ns)},
+          {"task_count", work.task_count},
+          {"run_count", job.run_number},
+          {"epoch", view.epoch},
+          {"granted_worker_seconds", convert_to_seconds(work.granted_worker_ns)},
+          {"busy_worker_seconds", convert_to_seconds(work.busy_worker_ns)},
+          {"joining_worker_seconds", convert_to_seconds(work.joining_worker_ns)},
+          {"waiting_worker_seconds", convert_to_seconds(work.waiting_worker_ns)},
+          {"object_wait_worker_seconds", convert_to_seconds(work.object_wait_worker_ns)},
+          {"publishing_worker_seconds", convert_to_seconds(work.publishing_worker_ns)},
+          {"leaving_worker_seconds", convert_to_seconds(work.leaving_worker_ns)},
+          {"publication_count", work.publication_count},
+          {"last_task_unix_time_ns", work.last_task_unix_time_ns}};
+}
+
+std::string format_value(const nlohmann::json& value) {
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+}  // namespace
+
+std::string_view get_state_name(RunState state) {
+  constexpr std::array names{"running", "finished", "failed", "cancelled", "suspended", "lost"};
+  return names.at(to_number(state));
+}
+
+bool is_final_state(RunState state) {
+  return state != RunState::running && state != RunState::suspended;
+}
+
+ResultDocument make_result_document(const View& view, const JobDefinition& job, std::uint64_t unix_time_ns) {
+  const RunOutcome& outcome = view.outcome;
+  ResultDocument document{.state = outcome.state == RunState::lost ? RunState::failed : outcome.state,
+                          .fingerprints = job.fingerprints,
+                          .task_count = outcome.statistics.task_count,
+                          .epoch = view.epoch};
+  // The result is copied as text, because parsing would round integers beyond 64 bits.
+  std::string payload;
+  if (document.state == RunState::finished) {
+    payload = fmt::format(R"("result":{})", outcome.text.get_view());
+  } else {
+    document.error = outcome.text.get_view();
+    payload = fmt::format(R"("result":null,"error":{})", format_json(document.error));
+  }
+  document.text = fmt::format(
+      "{{\"state\":\"{}\",{},\"statistics\":{},\"fingerprints\":{}}}\n", get_state_name(document.state),
+      payload, format_json(make_statistics(view, job, unix_time_ns)),
+      format_json({{"program", job.fingerprints.program}, {"problem", job.fingerprints.problem}}));
+  return document;
+}
+
+std::optional<ResultDocument> parse_result_document(std::string text) {
+  try {
+    const auto json = nlohmann::json::parse(text);
+    for (const RunState state : {RunState::finished, RunState::failed, RunState::cancelled}) {
+      if (json.at("state").get<std::string>() == get_state_name(state)) {
+        return ResultDocument{
+            .text = std::move(text),
+            .state = state,
+            .error = json.value("error", ""),
+            .fingerprints = {json.at("fingerprints").at("program"), json.at("fingerprints").at("problem")},
+            .task_count = json.at("statistics").at("task_count"),
+            .epoch = json.at("statistics").at("epoch")};
+      }
+    }
+    return std::nullopt;
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+}
+
+std::string format_result_fields(std::string_view document_text) {
+  const auto document = nlohmann::json::parse(document_text);
+  const nlohmann::json& result = document.at("result");
+  if (!result.is_object()) {
+    return format_value(result) + '\n';
+  }
+  std::string lines;
+  for (const auto& [name, value] : result.items()) {
+    lines += fmt::format("{}: {}\n", name, format_value(value));
+  }
+  return lines;
+}
+
+ExitCode report_result(const ResultDocument& document, bool is_json) {
+  if (is_json) {
+    print_output(document.text);
+  } else if (document.state == RunState::finished) {
+    print_output(format_result_fields(document.text));
+  }
+  if (document.state != RunState::finished) {
+    print_diagnostic(fmt::format(
+        "the job {}: {}", document.state == RunState::failed ? "failed" : "was cancelled", document.error));
+  }
+  return document.get_exit_code();
+}
+
+std::string describe_task_exception(std::string_view message) {
+  return fmt::format("a task threw an exception: {}", message);
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/node.hpp"
+#include "runtime/contact_prober.hpp"
+#include "runtime/directory_agent.hpp"
+#include "runtime/event_loop.hpp"
+#include "runtime/guarded_application.hpp"
+#include "runtime/node_context.hpp"
+#include "runtime/run_liveness.hpp"
+#include "runtime/tool_server.hpp"
+
+namespace lifeline::detail {
+
+struct SessionOptions {
+  std::uint32_t run_number = 0;  ///< In the shared job directory; 0 without one.
+  std::string token;
+  std::vector<Address> contacts;  ///< Empty for a founder.
+  Time join_deadline = never;
+};
+
+struct SessionEnd {
+  enum class Reason : std::uint8_t {
+    run_ended,  ///< The `outcome` of `view` says how.
+    left,
+    leave_timeout,
+    quorum_lost,
+    join_failed,
+    directory_changed,  ///< The job directory has a result, an end of this run, or a later run.
+    run_dead,           ///< See RunLiveness.
+    signal,             ///< A signal arrived before the join, or a requested suspension timed out.
+  };
+
+  Reason reason = Reason::run_ended;
+  std::string cause;
+  NodeId last_node_id = NodeId::none;  ///< `none` if the process never became a member.
+  std::uint64_t task_count = 0;
+  ViewPointer view;  ///< The latest one, if any.
+  JobDefinition job;
+};
+
+/// One process's part in one run: a protocol Node wired to the network, the workers, the signals and the job
+/// directory. Everything here runs on the network thread, which does no disk I/O between the constructor and
+/// the destructor.
+class RunSession final : private Environment {
+ public:
+  /// Starts to listen. Throws ArgumentError if that fails.
+  RunSession(NodeContext& context, SessionOptions options);
+
+  void found_run(JobDefinition job);
+
+  /// Joins the run unless found_run() was called, and serves it until the session's end is known.
+  SessionEnd run_node();
+
+  /// Stays until the neighbors know how the run ended, if it did. Then delivers the queued messages and
+  /// closes the connections.
+  void close_session();
+
+ private:
+  [[nodiscard]] Time get_time() const override;
+  void send(const Address& address, Bytes message, Lane lane) override;
+  void log_event(std::string_view event, std::string_view detail) override;
+
+  TransportCallbacks make_transport_callbacks();
+  Address start_listening();
+  [[nodiscard]] NodeOptions make_node_options() const;
+  void on_message(const Address& source, BytesView message);
+  void on_connection_refused(const Address& address);
+  void on_observation(const DirectoryObservation& observation, Time now);
+  Time poll();
+  Time poll_lingering_node();
+  Time poll_signals(Time now);
+  Time poll_joining(Time now);
+  void update_identity();
+  void end_session(SessionEnd::Reason reason, std::string cause = {});
+
+  NodeContext* context_;
+  SessionOptions options_;
+  EventLoop loop_;
+  Transport transport_;
+  Address address_;
+  ViewFactory view_factory_;
+  GuardedApplication application_;
+  Node node_;
+  ToolServer tool_server_;
+  ContactProber prober_;
+  std::optional<DirectoryAgent> directory_agent_;
+  RunLiveness liveness_;
+  NodeId last_node_id_ = NodeId::none;
+  Epoch published_epoch_ = 0;
+  bool has_started_node_ = false;  ///< Node::found or Node::join was called.
+  bool has_requested_leave_ = false;
+  bool has_requested_suspension_ = false;
+  Time suspension_deadline_ = never;
+  std::optional<SessionEnd> end_;
+  bool is_lingering_ = false;  ///< The run has ended, and the node still tells its neighbors.
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,34 @@
+// Signals become process-wide flags and make one descriptor readable, whichever thread receives them.
+#pragma once
+
+#include <csignal>
+
+#include "wire/types.hpp"
+
+namespace lifeline::detail {
+
+/// SIGTERM, SIGUSR1 and SIGINT.
+sigset_t get_handled_signals();
+
+/// Handles and unblocks get_handled_signals(), and ignores SIGPIPE. Precedes all calls below.
+void install_signal_handlers();
+
+/// Makes the exit of a child process a notification too.
+void install_child_signal_handler();
+
+/// True once SIGTERM or SIGUSR1 has arrived.
+bool is_leave_requested();
+
+/// The number of SIGINTs so far.
+unsigned get_interrupt_count();
+
+/// Readable from a signal or send_notification() until clear_notifications().
+int get_notification_descriptor();
+void send_notification();
+void clear_notifications();
+
+/// Blocks until a notification, which it clears, or until the monotonic time `deadline`, which may be
+/// `never`.
+void wait_for_notification(Time deadline);
+
+}  // namespace lifeline::detail

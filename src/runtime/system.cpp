@@ -1,0 +1,98 @@
+#include "runtime/system.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdlib>
+#include <system_error>
+
+#include "runtime/files.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr const char* executable_link = "/proc/self/exe";
+
+void check_system_call(bool has_succeeded, const char* name) {
+  if (!has_succeeded) {
+    throw std::system_error(errno, std::generic_category(), name);
+  }
+}
+
+}  // namespace
+
+Time get_monotonic_time() {
+  return std::chrono::steady_clock::now().time_since_epoch();
+}
+
+std::uint64_t get_unix_time_ns() {
+  return static_cast<std::uint64_t>(Duration(std::chrono::system_clock::now().time_since_epoch()).count());
+}
+
+std::uint64_t generate_random_number() {
+  std::uint64_t number = 0;
+  check_system_call(::getentropy(&number, sizeof(number)) == 0, "getentropy");
+  return number;
+}
+
+std::vector<unsigned> get_allowed_cpus() {
+  std::array<cpu_set_t, max_cpu_count / CPU_SETSIZE> mask{};
+  check_system_call(::sched_getaffinity(0, sizeof(mask), mask.data()) == 0, "sched_getaffinity");
+  std::vector<unsigned> cpus;
+  for (unsigned cpu = 0; cpu < max_cpu_count; ++cpu) {
+    if (CPU_ISSET_S(cpu, sizeof(mask), mask.data())) {
+      cpus.push_back(cpu);
+    }
+  }
+  return cpus;
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+std::string get_host_name() {
+  utsname names{};
+  check_system_call(::uname(&names) == 0, "uname");
+  return names.nodename;
+}
+
+std::string get_default_failure_domain() {
+  const char* variable = std::getenv("SLURM_TOPOLOGY_ADDR");
+  const std::string topology_address = variable != nullptr ? variable : "";
+  const std::size_t separator = topology_address.rfind('.');
+  return separator == std::string::npos ? "" : topology_address.substr(0, separator);
+}
+
+std::filesystem::path get_executable_path() {
+  return std::filesystem::read_symlink(executable_link);
+}
+
+std::string compute_fingerprint(BytesView bytes) {
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+std::string compute_program_fingerprint() {
+  const FileDescriptor file(executable_link, O_RDONLY);
+  const std::size_t size = std::filesystem::file_size(executable_link);
+  void* contents = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.get_number(), 0);
+  check_system_call(contents != MAP_FAILED, "mmap of the executable");
+  std::string fingerprint = compute_fingerprint({static_cast<const char*>(contents), size});
+  ::munmap(contents, size);
+  return fingerprint;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,48 @@
+// What the runtime asks of the operating system.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "wire/types.hpp"
+
+namespace lifeline::detail {
+
+inline constexpr std::size_t max_cpu_count = 8192;
+
+Time get_monotonic_time();
+std::uint64_t get_unix_time_ns();
+
+inline double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+inline std::chrono::steady_clock::time_point to_time_point(Time time) {
+  return std::chrono::steady_clock::time_point(time);
+}
+
+/// Returns 64 bits from the kernel's cryptographic generator.
+std::uint64_t generate_random_number();
+
+/// Returns the CPUs in the calling thread's affinity mask.
+std::vector<unsigned> get_allowed_cpus();
+
+/// Raises the soft limit on open descriptors to the hard limit.
+void raise_descriptor_limit();
+
+std::string get_host_name();
+
+/// Returns SLURM_TOPOLOGY_ADDR without its last component, which is the node. Empty if that is not set.
+std::string get_default_failure_domain();
+
+std::filesystem::path get_executable_path();
+
+/// Returns 32 hexadecimal digits.
+std::string compute_fingerprint(BytesView bytes);
+
+/// Returns the fingerprint of the running executable's file.
+std::string compute_program_fingerprint();
+
+}  // namespace lifeline::detail

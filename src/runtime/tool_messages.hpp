@@ -1,0 +1,91 @@
+// Requests that tools and joining processes send to a node, outside the protocol.
+//
+// A request is its type, a request id and the encoded struct. The reply is `ToolMessageType::reply`, the same
+// id, and an optional `Reply` of the struct, which is empty if the process is not a member of a run.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "lifeline/detail/codec.hpp"
+#include "node/node.hpp"
+#include "wire/message.hpp"
+
+namespace lifeline::detail {
+
+enum class ToolMessageType : std::uint8_t {
+  reply = to_number(MessageType::first_runtime_type),
+  summary_request,
+  view_request,
+  status_request,
+  leave_request,
+  cancel_request,
+};
+
+struct ToolHeader {
+  ToolMessageType type{};
+  std::uint64_t request_id = 0;
+};
+
+struct RunSummary {
+  std::vector<Address> contacts;  ///< A random sample of the members.
+  RunState state = RunState::running;
+  std::string text;  ///< The result document if is_final_state(state); the cause if `suspended`.
+};
+
+struct SummaryRequest {
+  static constexpr ToolMessageType type = ToolMessageType::summary_request;
+  using Reply = RunSummary;
+
+  /// The node repeats the reply for each new view, and when it exits, for as long as the connection lasts.
+  bool is_subscription = false;
+};
+
+struct RunDescription {
+  View view;
+  JobSettings settings;
+  std::uint32_t run_number = 0;
+  Duration elapsed_time{};
+};
+
+struct RunDescriptionRequest {
+  static constexpr ToolMessageType type = ToolMessageType::view_request;
+  using Reply = RunDescription;
+};
+
+struct StatusRequest {
+  static constexpr ToolMessageType type = ToolMessageType::status_request;
+  using Reply = NodeStatus;
+};
+
+struct Acknowledgement {};
+
+/// The recipient leaves if it is one of the nodes.
+struct LeaveRequest {
+  static constexpr ToolMessageType type = ToolMessageType::leave_request;
+  using Reply = Acknowledgement;
+
+  RunId run_id = RunId::none;
+  std::set<NodeId> node_ids;
+};
+
+struct CancelRequest {
+  static constexpr ToolMessageType type = ToolMessageType::cancel_request;
+  using Reply = Acknowledgement;
+
+  std::string cause;
+};
+
+inline bool is_tool_message(BytesView message) {
+  return !message.empty() &&
+         static_cast<std::uint8_t>(message.front()) >= to_number(MessageType::first_runtime_type);
+}
+
+template <typename Request>
+Bytes encode_request(std::uint64_t request_id, const Request& request) {
+  return encode(ToolHeader{.type = Request::type, .request_id = request_id}, request);
+}
+
+}  // namespace lifeline::detail

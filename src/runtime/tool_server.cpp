@@ -1,0 +1,95 @@
+#include "runtime/tool_server.hpp"
+
+#include <algorithm>
+#include <iterator>
+
+#include "runtime/result_document.hpp"
+#include "runtime/system.hpp"
+
+namespace lifeline::detail {
+
+std::vector<Address> sample_contacts(const View& view, std::mt19937_64& random_generator) {
+  constexpr std::size_t max_contact_count = 16;
+  const bool are_all_leaving = std::ranges::all_of(view.members, &Member::is_leaving);
+  std::vector<const Member*> candidates;
+  for (const Member& member : view.members) {
+    if (are_all_leaving || !member.is_leaving) {
+      candidates.push_back(&member);
+    }
+  }
+  std::ranges::shuffle(candidates, random_generator);
+  candidates.resize(std::min(candidates.size(), max_contact_count));
+  std::vector<Address> addresses;
+  std::ranges::transform(candidates, std::back_inserter(addresses),
+                         [](const Member* member) { return member->process.address; });
+  return addresses;
+}
+
+ToolServer::ToolServer(Node& node, Transport& transport)
+    : node_(&node), transport_(&transport), random_generator_(generate_random_number()) {}
+
+template <typename Reply>
+void ToolServer::send_reply(const Address& address, std::uint64_t request_id, Reply reply) {
+  transport_->send(address,
+                   encode(ToolHeader{.type = ToolMessageType::reply, .request_id = request_id},
+                          std::optional<Reply>(std::move(reply))),
+                   Lane::control);
+}
+
+void ToolServer::on_request(const Address& source, const ToolHeader& header, BytesView body) {
+  if (node_->get_id() == NodeId::none) {
+    const ToolHeader reply_header{.type = ToolMessageType::reply, .request_id = header.request_id};
+    transport_->send(source, encode(reply_header, std::optional<Acknowledgement>()), Lane::control);
+    return;
+  }
+  switch (header.type) {
+    case ToolMessageType::summary_request:
+      if (decode<SummaryRequest>(body).is_subscription && is_client_address(source)) {
+        subscriptions_[source] = header.request_id;
+      }
+      return send_reply(source, header.request_id, make_summary());
+    case ToolMessageType::view_request:
+      return send_reply(source, header.request_id, make_description());
+    case ToolMessageType::status_request:
+      return send_reply(source, header.request_id, node_->get_status());
+    case ToolMessageType::leave_request:
+      if (const auto request = decode<LeaveRequest>(body);
+          request.run_id == node_->get_view()->run_id && request.node_ids.contains(node_->get_id())) {
+        node_->leave();
+      }
+      return send_reply(source, header.request_id, Acknowledgement{});
+    case ToolMessageType::cancel_request:
+      node_->request_end(RunState::cancelled, decode<CancelRequest>(body).cause);
+      return send_reply(source, header.request_id, Acknowledgement{});
+    default:
+      throw DecodeError("unknown request type");
+  }
+}
+
+void ToolServer::publish_summary() {
+  if (!node_->get_view()) {
+    return;
+  }
+  for (const auto& [address, request_id] : subscriptions_) {
+    send_reply(address, request_id, make_summary());
+  }
+}
+
+RunSummary ToolServer::make_summary() {
+  const ViewPointer view = node_->get_view();
+  return {.contacts = sample_contacts(*view, random_generator_),
+          .state = view->outcome.state,
+          .text = is_final_state(view->outcome.state)
+                      ? make_result_document(*view, *node_->get_job(), get_unix_time_ns()).text
+                      : std::string(view->outcome.text.get_view())};
+}
+
+RunDescription ToolServer::make_description() const {
+  const JobDefinition& job = *node_->get_job();
+  return {.view = *node_->get_view(),
+          .settings = job.settings,
+          .run_number = job.run_number,
+          .elapsed_time = Duration(get_unix_time_ns()) - Duration(job.start_unix_time_ns)};
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <random>
+#include <vector>
+
+#include "runtime/tool_messages.hpp"
+#include "transport/transport.hpp"
+
+namespace lifeline::detail {
+
+/// Returns the addresses of up to 16 random members. Leaving members are included only if no other remains.
+std::vector<Address> sample_contacts(const View& view, std::mt19937_64& random_generator);
+
+/// Answers the requests of tool_messages.hpp for one node.
+class ToolServer {
+ public:
+  ToolServer(Node& node, Transport& transport);
+
+  /// Throws DecodeError if `body` is malformed or the type is unknown.
+  void on_request(const Address& source, const ToolHeader& header, BytesView body);
+
+  void on_connection_lost(const Address& address) { subscriptions_.erase(address); }
+
+  /// Sends the current summary to the subscribers.
+  void publish_summary();
+
+ private:
+  RunSummary make_summary();
+  [[nodiscard]] RunDescription make_description() const;
+
+  template <typename Reply>
+  void send_reply(const Address& address, std::uint64_t request_id, Reply reply);
+
+  Node* node_;
+  Transport* transport_;
+  std::mt19937_64 random_generator_;
+  std::map<Address, std::uint64_t> subscriptions_;  ///< The request id of each subscribed client.
+};
+
+}  // namespace lifeline::detail
