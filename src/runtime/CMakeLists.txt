@@ -6,6 +6,7 @@ lifeline_add_layer(runtime
     console.cpp
     contact_prober.cpp
     directory_agent.cpp
+    disk_snapshot_store.cpp
     event_loop.cpp
     files.cpp
     guarded_application.cpp
@@ -18,12 +19,15 @@ lifeline_add_layer(runtime
     node_log.cpp
     node_process.cpp
     program_main.cpp
+    record_file.cpp
+    recovery_files.cpp
     result_document.cpp
     run_liveness.cpp
     run_session.cpp
     signals.cpp
     status_format.cpp
     system.cpp
+    task_crash.cpp
     tool_server.cpp
   DEPENDS lifeline_node lifeline_schedule lifeline_transport lifeline_workers CLI11::CLI11 external_asio
           external_xxhash nlohmann_json::nlohmann_json)

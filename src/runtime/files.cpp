@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cerrno>
+#include <charconv>
 #include <system_error>
 
 #include "runtime/system.hpp"
@@ -94,6 +95,25 @@ std::optional<std::string> read_shared_file(const std::filesystem::path& path) {
     }
     throw;
   }
+}
+
+std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& directory,
+                                                 std::string_view prefix) {
+  std::vector<std::uint64_t> numbers;
+  if (!std::filesystem::exists(directory)) {
+    return numbers;
+  }
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    std::uint64_t number = 0;
+    if (name.starts_with(prefix)) {
+      std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
+    }
+    if (name == fmt::format("{}{}", prefix, number)) {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
 }
 
 void replace_file(const std::filesystem::path& path, std::string_view contents, WriteOptions options) {

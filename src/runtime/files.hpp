@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace lifeline::detail {
 
@@ -31,6 +32,10 @@ std::string read_file(const std::filesystem::path& path, std::size_t max_size = 
 
 /// Like read_file for a file that another machine may just have created. Returns nothing if it is absent.
 std::optional<std::string> read_shared_file(const std::filesystem::path& path);
+
+/// Returns each N for which `directory`, which may be absent, has an entry whose name is `prefix` and N.
+std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& directory,
+                                                 std::string_view prefix);
 
 struct WriteOptions {
   mode_t mode = 0666;       ///< Before the umask.

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "runtime/files.hpp"
 #include "runtime/json_text.hpp"
@@ -99,21 +98,8 @@ void JobDirectory::create_directory() const {
 }
 
 std::uint32_t JobDirectory::find_latest_run_number() const {
-  std::uint32_t latest_number = 0;
-  if (!std::filesystem::exists(path_)) {
-    return latest_number;
-  }
-  for (const auto& entry : std::filesystem::directory_iterator(path_)) {
-    const std::string name = entry.path().filename();
-    std::uint32_t number = 0;
-    if (name.starts_with(run_prefix)) {
-      std::from_chars(name.data() + run_prefix.size(), name.data() + name.size(), number);
-    }
-    if (number > latest_number && entry.path() == get_run_path(number)) {
-      latest_number = number;
-    }
-  }
-  return latest_number;
+  const std::vector<std::uint64_t> numbers = list_numbered_entries(path_, run_prefix);
+  return numbers.empty() ? 0 : static_cast<std::uint32_t>(std::ranges::max(numbers));
 }
 
 DirectoryState JobDirectory::read_state() const {

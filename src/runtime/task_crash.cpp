@@ -1,0 +1,93 @@
+#include "runtime/task_crash.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <cstring>
+#include <forward_list>
+#include <mutex>
+#include <vector>
+
+#include "runtime/signals.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::array fatal_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP};
+constexpr std::size_t signal_stack_bytes = std::size_t{64} << 10U;
+constexpr int report_timeout_ms = 2000;
+
+thread_local bool is_worker_thread = false;
+std::atomic<int> crash_signal = 0;
+std::atomic<bool> is_released = false;
+std::atomic<const char*> crash_record_path = nullptr;
+std::array<struct sigaction, NSIG> previous_actions{};
+
+void on_fatal_signal(int signal_number, siginfo_t* information, void* /*context*/) {
+  const bool is_from_hardware = information->si_code > 0;
+  if (is_worker_thread && (is_from_hardware || information->si_pid == ::getpid())) {
+    if (const char* path = crash_record_path; path != nullptr && *path != '\0') {
+      ::close(::open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
+    }
+    crash_signal = signal_number;
+    send_notification();
+    for (int elapsed_ms = 0; elapsed_ms < report_timeout_ms && !is_released; ++elapsed_ms) {
+      ::poll(nullptr, 0, 1);
+    }
+  }
+  // The previous handler, such as a sanitizer's, or the default action gets the signal next. A faulting
+  // instruction runs again after the return, and so raises it with the original context.
+  ::sigaction(signal_number, &previous_actions[static_cast<std::size_t>(signal_number)], nullptr);
+  if (!is_from_hardware || signal_number == SIGTRAP) {
+    ::raise(signal_number);
+  }
+}
+
+void install_fatal_signal_handlers() {
+  for (const int signal_number : fatal_signals) {
+    struct sigaction action{};
+    action.sa_sigaction = on_fatal_signal;
+    action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+    ::sigaction(signal_number, &action, &previous_actions.at(static_cast<std::size_t>(signal_number)));
+  }
+}
+
+}  // namespace
+
+void watch_thread_for_crashes() {
+  static std::once_flag installation;
+  std::call_once(installation, install_fatal_signal_handlers);
+  is_worker_thread = true;
+  stack_t stack{};
+  if (::sigaltstack(nullptr, &stack) == 0 && (stack.ss_flags & SS_DISABLE) != 0) {
+    // Not initialized, so its pages use no memory before a crash.
+    thread_local const auto memory = std::make_unique_for_overwrite<std::array<char, signal_stack_bytes>>();
+    stack = {.ss_sp = memory->data(), .ss_flags = 0, .ss_size = signal_stack_bytes};
+    ::sigaltstack(&stack, nullptr);
+  }
+}
+
+void set_crash_record_path(const std::filesystem::path& path) {
+  // A handler may still read an earlier path, so each run's stays allocated.
+  static std::forward_list<std::string> paths;
+  crash_record_path = paths.emplace_front(path.string()).c_str();
+}
+
+std::optional<std::string> get_task_crash() {
+  const int signal_number = crash_signal;
+  if (signal_number == 0) {
+    return std::nullopt;
+  }
+  return fmt::format("signal SIG{} ({})", ::sigabbrev_np(signal_number), ::sigdescr_np(signal_number));
+}
+
+void release_crashed_thread() {
+  is_released = true;
+}
+
+}  // namespace lifeline::detail
