@@ -15,6 +15,9 @@ function(lifeline_find_header_library name header)
 endfunction()
 
 lifeline_find_header_library(asio asio.hpp)
+# Asio 1.22 detects aligned_alloc only if a standard header was included first, so translation units would
+# disagree on how to free a handler.
+target_compile_definitions(external_asio INTERFACE ASIO_DISABLE_STD_ALIGNED_ALLOC)
 target_link_libraries(external_asio INTERFACE Threads::Threads)
 
 lifeline_find_header_library(spdlog spdlog/spdlog.h)

@@ -27,6 +27,8 @@ endif()
 
 if(LIFELINE_SANITIZERS)
   add_compile_options(-fsanitize=${LIFELINE_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  # GCC warns about each of Asio's fences, on which no code of this project relies.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${LIFELINE_SANITIZERS})
 endif()

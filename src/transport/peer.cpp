@@ -37,9 +37,12 @@ void Peer::mark_dirty() {
 
 void Peer::flush() {
   is_dirty_ = false;
-  if (sender_ == nullptr && (sender_ = find_connection(Phase::established)) != nullptr) {
-    queue_.rewind();
-    sender_->attach_queue(queue_);
+  if (sender_ == nullptr) {
+    sender_ = find_connection(Phase::established);
+    if (sender_ != nullptr) {
+      queue_.rewind();
+      sender_->attach_queue(queue_);
+    }
   }
   if (context_.is_closing) {
     if (queue_.empty()) {

@@ -11,7 +11,7 @@
 #include "wire/types.hpp"
 
 namespace asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming)
 }
 
 namespace lifeline::detail {
