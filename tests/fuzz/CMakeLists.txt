@@ -17,3 +17,4 @@ endfunction()
 
 add_custom_target(fuzzers)
 lifeline_add_fuzzer(wire_fuzzer DEPENDS lifeline_transport)
+lifeline_add_fuzzer(snapshot_fuzzer DEPENDS lifeline_runtime)

@@ -1,0 +1,136 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "runtime/disk_snapshot_store.hpp"
+#include "runtime/files.hpp"
+#include "runtime/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class RestartPointTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    static_cast<void>(directory_.record_job({.fingerprints = {"program", fingerprint_}}, "problem"));
+    static_cast<void>(directory_.establish_token(std::nullopt));
+    ASSERT_TRUE(directory_.claim_run(1));
+  }
+  void TearDown() override { fs::remove_all(directory_.get_path()); }
+
+  /// Runs `write(store)`, and returns the last error that it caused, or "".
+  template <typename Write>
+  std::string use_store(std::uint32_t run_number, const Write& write) {
+    DiskSnapshotStore store(directory_, run_number, fingerprint_, thread_, thread_);
+    write(store);
+    EXPECT_TRUE(thread_.wait_until_idle(std::chrono::minutes(1)));
+    std::string error;
+    for (const StoreCompletion& completion : store.take_completions()) {
+      error = completion.error.value_or(error);
+    }
+    return error;
+  }
+
+  /// Saves two shards whose only piece is "RUN.SNAPSHOT".
+  std::string save_snapshot(std::uint32_t run_number, SnapshotId id, bool has_manifest = true) {
+    return use_store(run_number, [&](SnapshotStore& store) {
+      for (const ShardId shard : {ShardId{0}, ShardId{1}}) {
+        store.begin_shard(RunId{run_number}, id, shard);
+        store.append_piece(std::to_string(run_number) + "." + std::to_string(id));
+        store.end_shard();
+      }
+      if (has_manifest) {
+        store.write_manifest(
+            {.run_id = RunId{run_number}, .id = id, .shard_kinds = {ShardKind::tasks, ShardKind::objects}});
+      }
+    });
+  }
+
+  std::string write_marker(std::uint32_t run_number, SnapshotId id) {
+    return use_store(run_number, [id](SnapshotStore& store) { store.write_marker(id); });
+  }
+
+  [[nodiscard]] RestartPoint find_point() const {
+    return files_.find_restart_point(directory_.read_state().run_number, fingerprint_);
+  }
+
+  [[nodiscard]] std::string find_restored_piece() const {
+    const RestartPoint point = find_point();
+    return point.state.shards.empty() ? "root" : point.state.shards.at(1).pieces.at(0);
+  }
+
+  std::string fingerprint_ = compute_fingerprint("problem");
+  JobDirectory directory_{create_temporary_directory("lifeline-test-")};
+  RecoveryFiles files_{directory_};
+  BackgroundThread thread_;
+};
+
+TEST_F(RestartPointTest, RestoresTheLatestSnapshotWithAManifest) {
+  EXPECT_EQ(find_restored_piece(), "root");
+  save_snapshot(1, 9);
+  save_snapshot(1, 10);
+  save_snapshot(1, 11, false);
+  ASSERT_TRUE(directory_.claim_run(2));
+  EXPECT_EQ(find_restored_piece(), "1.10");
+  EXPECT_TRUE(find_point().warnings.empty());
+}
+
+TEST_F(RestartPointTest, KeepsTwoSnapshotsAcrossRuns) {
+  save_snapshot(1, 1);
+  save_snapshot(1, 2);
+  save_snapshot(1, 3, false);
+  ASSERT_TRUE(directory_.claim_run(2));
+  save_snapshot(2, 1);
+  EXPECT_THAT(list_numbered_entries(directory_.get_run_path(1), "snapshot-"), ElementsAre(2));
+  EXPECT_EQ(find_restored_piece(), "2.1");
+}
+
+TEST_F(RestartPointTest, FallsBackFromADamagedSnapshotAndSaysSo) {
+  save_snapshot(1, 1);
+  save_snapshot(1, 2);
+  const fs::path path = files_.get_shard_path(1, 2, ShardId{1});
+  fs::resize_file(path, fs::file_size(path) - 1);
+  EXPECT_EQ(find_restored_piece(), "1.1");
+  EXPECT_THAT(find_point().warnings, ElementsAre(HasSubstr("snapshot 2 of run 1 is damaged (shard-1")));
+  fs::copy_file(files_.get_shard_path(1, 1, ShardId{1}), path, fs::copy_options::overwrite_existing);
+  EXPECT_THAT(find_point().warnings, ElementsAre(HasSubstr("belongs to another snapshot")));
+  fs::remove(files_.get_shard_path(1, 1, ShardId{0}));
+  EXPECT_EQ(find_restored_piece(), "root");
+}
+
+TEST_F(RestartPointTest, AMarkerBlocksEverySnapshotUpToItsOwn) {
+  EXPECT_EQ(write_marker(1, 0), "");
+  EXPECT_TRUE(find_point().loses_client_operations);
+  save_snapshot(1, 1);
+  EXPECT_FALSE(find_point().loses_client_operations);
+  write_marker(1, 1);
+  save_snapshot(1, 2);
+  EXPECT_FALSE(find_point().loses_client_operations);
+  fs::remove(files_.get_shard_path(1, 2, ShardId{0}));
+  EXPECT_TRUE(find_point().loses_client_operations);
+  files_.write_waiver(1);
+  EXPECT_FALSE(find_point().loses_client_operations);
+  ASSERT_TRUE(directory_.claim_run(2));
+  write_marker(2, 0);
+  EXPECT_TRUE(find_point().loses_client_operations);
+}
+
+TEST_F(RestartPointTest, ASupersededRunCannotSetAMarker) {
+  ASSERT_TRUE(directory_.claim_run(2));
+  EXPECT_THAT(write_marker(1, 0), HasSubstr("run 2 supersedes"));
+}
+
+TEST_F(RestartPointTest, AFullDiskFailsTheShard) {
+  const fs::path path = files_.get_shard_path(1, 1, ShardId{1});
+  fs::create_directory(path.parent_path());
+  fs::create_symlink("/dev/full", path);
+  EXPECT_THAT(save_snapshot(1, 1, false), HasSubstr("No space left"));
+  EXPECT_EQ(save_snapshot(1, 2), "");
+  EXPECT_THAT(list_numbered_entries(directory_.get_run_path(1), "snapshot-"), ElementsAre(2));
+}
+
+}  // namespace
+}  // namespace lifeline::detail

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "topology/planner.hpp"
+
+namespace lifeline::detail {
+
+/// Applies the planner's views to a cluster in which every copy completes at once.
+class PlannedCluster {
+ public:
+  /// `get_rack(process_number)` names the failure domain of each process.
+  explicit PlannedCluster(std::function<std::string(std::uint32_t)> get_rack =
+                              [](std::uint32_t) { return ""; })
+      : get_rack_(std::move(get_rack)), view_(planner_.make_first_view(RunId{1}, make_process())) {}
+
+  [[nodiscard]] const View& get_view() const { return view_; }
+
+  ProcessInfo make_process() {
+    const std::uint32_t number = ++process_count_;
+    return {.nonce = ProcessNonce{number},
+            .worker_count = 4,
+            .host = "host" + std::to_string(number),
+            .failure_domain = get_rack_(number)};
+  }
+
+  void join_nodes(std::size_t count) {
+    ViewRequests requests{.last_established_id = view_.last_node_id};
+    for (std::size_t index = 0; index < count; ++index) {
+      const ProcessInfo process = make_process();
+      requests.joins[process.nonce] = process;
+    }
+    apply_requests(requests);
+  }
+
+  /// Returns whether the view changed.
+  bool apply_requests(ViewRequests requests) {
+    requests.voters = planner_.choose_voters(view_, [&](NodeId id) {
+      return !requests.leaves.contains(id) &&
+             std::ranges::count(requests.evictions, id, &Eviction::node) == 0;
+    });
+    if (requests.voters.empty()) {
+      requests.voters = view_.voters;
+    }
+    const View previous = std::exchange(view_, apply_delta(view_, planner_.plan_delta(view_, requests)));
+    return view_.members != previous.members || view_.shards != previous.shards ||
+           view_.voters != previous.voters;
+  }
+
+  /// Promotes every learner until the view is stable. Returns the number of views that this took, at most 50.
+  int settle_view() {
+    int view_count = 0;
+    for (; view_count < 50; ++view_count) {
+      ViewRequests requests;
+      for (const ShardConfig& shard : view_.shards) {
+        for (const Learner& learner : shard.learners) {
+          requests.promotions.insert({.shard = shard.id, .version = shard.version, .learner = learner.node});
+        }
+      }
+      if (!apply_requests(requests)) {
+        break;
+      }
+    }
+    return view_count;
+  }
+
+ private:
+  Planner planner_{3};
+  std::function<std::string(std::uint32_t)> get_rack_;
+  std::uint32_t process_count_ = 0;
+  View view_;
+};
+
+}  // namespace lifeline::detail
