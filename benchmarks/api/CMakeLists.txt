@@ -1,0 +1,1 @@
+lifeline_add_program(overhead_benchmark NO_INSTALL SOURCES overhead_benchmark.cpp DEPENDS lifeline_workers)

@@ -1,0 +1,25 @@
+lifeline_add_test(api_test
+  SOURCES arguments_test.cpp codec_test.cpp program_test.cpp results_test.cpp
+  DEPENDS lifeline_workers)
+
+# Each mistake in mistakes.cpp must give exactly one compile error, which matches the pattern.
+function(lifeline_add_mistake_test mistake pattern)
+  add_test(NAME CompileError.${mistake}
+           COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -D${mistake} -I${PROJECT_SOURCE_DIR}/include
+                   "-I$<JOIN:$<TARGET_PROPERTY:Boost::headers,INTERFACE_INCLUDE_DIRECTORIES>,;-I>"
+                   ${CMAKE_CURRENT_SOURCE_DIR}/mistakes.cpp
+           COMMAND_EXPAND_LISTS)
+  set_tests_properties(CompileError.${mistake} PROPERTIES LABELS unit
+                       PASS_REGULAR_EXPRESSION "error: [^\n]*lifeline: ${pattern}"
+                       FAIL_REGULAR_EXPRESSION "error: .*error: ")
+endfunction()
+
+lifeline_add_mistake_test(POINTER_IN_TASK "Task contains a pointer or a view")
+lifeline_add_mistake_test(VIEW_IN_TASK "Task contains a pointer or a view")
+lifeline_add_mistake_test(OPAQUE_TASK "Task is not serializable")
+lifeline_add_mistake_test(NO_RESULT "the search needs a member type `Result`")
+lifeline_add_mistake_test(NO_COMBINE "Result needs `void combine")
+lifeline_add_mistake_test(NO_ROOT "the search needs `Task make_root")
+lifeline_add_mistake_test(MUTATING_EXECUTE "the search needs `void execute")
+lifeline_add_mistake_test(BAG_WITHOUT_SPLIT "Bag needs `Bag split")
+lifeline_add_mistake_test(WRONG_NEXT_ROUND "`set_up_next_round` must be declared as")

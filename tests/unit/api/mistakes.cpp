@@ -1,0 +1,46 @@
+// A correct program, unless the macro of one mistake is defined.
+#include <lifeline/lifeline.hpp>
+
+struct Search {
+  struct Task {
+#if defined(POINTER_IN_TASK)
+    std::vector<std::pair<int, const Task*>> ancestors;
+#elif defined(VIEW_IN_TASK)
+    std::string_view label;
+#elif defined(OPAQUE_TASK)
+    class Label {
+      std::string text_;
+    } label;
+#endif
+  };
+
+#if defined(NO_COMBINE)
+  struct Result {
+    int max_depth = 0;
+  };
+#elif !defined(NO_RESULT)
+  using Result = int;
+#endif
+
+#ifndef NO_ROOT
+  static Task make_root() { return {}; }
+#endif
+
+#ifdef MUTATING_EXECUTE
+  void execute(const Task& /*task*/, lifeline::Context<Search>& /*context*/) {}
+#else
+  static void execute(const Task& /*task*/, lifeline::Context<Search>& /*context*/) {}
+#endif
+
+#if defined(BAG_WITHOUT_SPLIT)
+  struct Bag {
+    static std::size_t size() { return 0; }
+  };
+#elif defined(WRONG_NEXT_ROUND)
+  static bool set_up_next_round(const Result& /*result*/) { return false; }
+#endif
+};
+
+int main(int argc, char** argv) {
+  return lifeline::run_main<Search>(argc, argv);
+}

@@ -1,0 +1,47 @@
+#include "lifeline/results.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+#include <unordered_map>
+
+#include "lifeline/detail/json.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+struct Summary {
+  Sum<> count;
+  Minimum<std::pair<int, std::string>> best;
+  Maximum<int> unset;
+  Histogram<> energies;
+  std::unordered_map<std::string, std::array<int, 2>> totals;
+  std::set<std::vector<int>> solutions;
+};
+
+struct BareNumbers {
+  int max_depth = 0;
+};
+
+static_assert(!Combinable<BareNumbers> && !Combinable<std::vector<int>> && !Combinable<bool>);
+
+TEST(Results, CombineByField) {
+  Summary target{{1}, {{{5, "a"}}}, {}, {{{-2, 1}, {10, 1}}}, {{"x", {1, 2}}}, {{1, 2}}};
+  Summary source{{2}, {{{3, "b"}}}, {}, {{{-2, 4}}}, {{"x", {10, 20}}, {"y", {0, 1}}}, {{1, 2}, {3}}};
+  combine(target, std::move(source));
+  combine(target, {});
+  EXPECT_EQ(format_json(target), R"({"count":3,"best":[3,"b"],"unset":null,"energies":{"-2":5,"10":1},)"
+                                 R"("totals":{"x":[11,22],"y":[0,1]},"solutions":[[1,2],[3]]})");
+}
+
+TEST(Results, PrintAsValidJson) {
+  EXPECT_EQ(format_json(std::string("a\"\\\n\xFF")), "\"a\\\"\\\\\\n\xEF\xBF\xBD\"");
+  EXPECT_EQ(format_json(std::tuple(true, 0.5, std::numeric_limits<double>::infinity(), std::uint8_t{7})),
+            "[true,0.5,null,7]");
+  EXPECT_EQ(format_json(std::numeric_limits<std::uint64_t>::max()), "18446744073709551615");
+  EXPECT_EQ(format_json(std::map<std::pair<int, int>, int>{{{1, 2}, 3}}), "[[[1,2],3]]");
+  EXPECT_EQ(format_json(std::vector<BareNumbers>{{4}}), R"([{"max_depth":4}])");
+}
+
+}  // namespace
+}  // namespace lifeline::detail
