@@ -1,1 +1,2 @@
-lifeline_add_program(overhead_benchmark NO_INSTALL SOURCES overhead_benchmark.cpp DEPENDS lifeline_workers)
+lifeline_add_program(overhead-benchmark NO_INSTALL SOURCES overhead_benchmark.cpp DEPENDS lifeline_workers)
+lifeline_add_program(synthetic-search NO_INSTALL SOURCES synthetic_search.cpp DEPENDS lifeline::lifeline)

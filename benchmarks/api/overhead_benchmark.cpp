@@ -118,7 +118,8 @@ bool compare_with_recursion(std::string_view name) {
 }  // namespace
 
 int main() {
-  return compare_with_recursion<NQueens>("N-Queens 15") && compare_with_recursion<Permutations>("Permutations of 10")
+  return compare_with_recursion<NQueens>("N-Queens 15") &&
+                 compare_with_recursion<Permutations>("Permutations of 10")
              ? 0
              : 1;
 }

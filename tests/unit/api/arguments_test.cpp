@@ -18,7 +18,8 @@ class ArgumentsTest : public testing::Test {
     arguments.add("size", "", size, 1, 32);
     arguments.add("-q", "", probability, 0, 1);
     arguments.add_flag("--all", "", finds_all);
-    arguments.add_file("--input", "", [this](std::string_view contents) { seed = parse_number<int>(contents); });
+    arguments.add_file("--input", "",
+                       [this](std::string_view contents) { seed = parse_number<int>(contents); });
   }
 
   void expect_error(const detail::ArgumentValues& values, const std::string& message) {

@@ -29,7 +29,9 @@ class ForeignLabel {
 template <>
 struct lifeline::Serializer<ForeignLabel> {
   static void encode(Encoder& encoder, const ForeignLabel& label) { encoder.write(label.get_text()); }
-  static void decode(Decoder& decoder, ForeignLabel& label) { label = ForeignLabel(decoder.read<std::string>()); }
+  static void decode(Decoder& decoder, ForeignLabel& label) {
+    label = ForeignLabel(decoder.read<std::string>());
+  }
 };
 
 namespace lifeline::detail {

@@ -106,7 +106,8 @@ struct WithNextRound : Deepening {
   static std::optional<Round> set_up_next_round(const Round& round, const Result& result,
                                                 SetupContext& /*context*/) {
     set_up_thread = std::this_thread::get_id();
-    return result < 8 ? std::optional(Round{round.depth + 1, report(round, result).leaf_counts}) : std::nullopt;
+    return result < 8 ? std::optional(Round{round.depth + 1, report(round, result).leaf_counts})
+                      : std::nullopt;
   }
 };
 

@@ -1,0 +1,105 @@
+// A search with adjustable task durations, tree shape, result size and round count.
+#include <chrono>
+#include <lifeline/lifeline.hpp>
+#include <unordered_map>
+
+namespace {
+
+std::uint64_t mix_bits(std::uint64_t value) {
+  value = (value ^ (value >> 30U)) * 0xBF58476D1CE4E5B9U;
+  value = (value ^ (value >> 27U)) * 0x94D049BB133111EBU;
+  return value ^ (value >> 31U);
+}
+
+void spin_for(std::uint64_t duration_ns) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::nanoseconds(duration_ns);
+  while (std::chrono::steady_clock::now() < deadline) {
+  }
+}
+
+struct SyntheticSearch {
+  std::uint64_t task_count = 1'000'000;
+  std::uint64_t task_ns = 0;
+  std::uint64_t long_task_period = 0;
+  std::uint64_t long_task_ns = 0;
+  std::uint64_t child_count = 2;
+  bool is_deep = false;
+  std::uint64_t key_count = 0;
+  std::uint64_t round_count = 1;
+
+  /// The task with index `first_index`, and the root of the next `size` - 1 tasks.
+  struct Task {
+    std::uint64_t first_index, size;
+  };
+  struct Result {
+    lifeline::Sum<> index_sum;
+    std::unordered_map<std::uint64_t, std::uint64_t> counts;
+  };
+  struct Report {
+    std::uint64_t index_sum, key_count, total_count;
+  };
+  using Round = std::uint64_t;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("--task-count", "Tasks per round", task_count, 1);
+    arguments.add("--task-ns", "Duration of a task; 0 for none", task_ns);
+    arguments.add("--long-task-period", "One in this many tasks is long; 0 for none", long_task_period);
+    arguments.add("--long-task-ns", "Duration of a long task", long_task_ns);
+    arguments.add("--child-count", "Maximum number of children of a task", child_count, 1);
+    arguments.add_flag("--deep", "Draw subtree sizes as in a critical binomial tree", is_deep);
+    arguments.add("--key-count", "Keys of the map in the result; 0 for none", key_count);
+    arguments.add("--round-count", "Number of rounds", round_count, 1);
+  }
+
+  [[nodiscard]] Task make_root() const { return {0, task_count}; }
+
+  void execute(const Task& task, lifeline::Context<SyntheticSearch>& context) const {
+    const std::uint64_t hash = mix_bits(task.first_index + 1);
+    if (long_task_period > 0 && task.first_index % long_task_period == long_task_period - 1) {
+      spin_for(long_task_ns);
+    } else if (task_ns > 0) {
+      spin_for(task_ns);
+    }
+    context.get_result().index_sum.add(task.first_index);
+    if (key_count > 0) {
+      ++context.get_result().counts[hash % key_count];
+    }
+    Task rest{task.first_index + 1, task.size - 1};
+    for (std::uint64_t remaining_count = child_count; rest.size > 0; --remaining_count) {
+      const std::uint64_t size = draw_subtree_size(rest.size, remaining_count, hash);
+      context.spawn({rest.first_index, size});
+      rest = {rest.first_index + size, rest.size - size};
+    }
+  }
+
+  [[nodiscard]] std::uint64_t draw_subtree_size(std::uint64_t total_size, std::uint64_t subtree_count,
+                                                std::uint64_t hash) const {
+    if (!is_deep || subtree_count == 1) {
+      return (total_size + subtree_count - 1) / subtree_count;
+    }
+    // A size exceeds n with probability n^(-1/2).
+    const double uniform = static_cast<double>((hash >> 40U) + 1) / static_cast<double>(1U << 24U);
+    const std::uint64_t size =
+        std::min(static_cast<std::uint64_t>(1 / (uniform * uniform)), (total_size + 1) / 2);
+    return hash % 2 == 0 ? size : std::max<std::uint64_t>(total_size - size, 1);
+  }
+
+  std::optional<Round> set_up_next_round(Round round, const Result& /*result*/,
+                                         lifeline::SetupContext& /*context*/) const {
+    return round + 1 < round_count ? std::optional(round + 1) : std::nullopt;
+  }
+
+  static Report report(const Result& result) {
+    Report summary{result.index_sum.value, result.counts.size(), 0};
+    for (const auto& [key, count] : result.counts) {
+      summary.total_count += count;
+    }
+    return summary;
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return lifeline::run_main<SyntheticSearch>(argc, argv);
+}
