@@ -1,0 +1,35 @@
+# Failure detection: round trips between the nodes that can block each other
+
+## Problem
+
+The detector must evict a crashed node within a lease and 500 ms, never evict for a pause shorter than the lease,
+see one-way loss, and cost a small part of 1% of a core on one-core machines.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One-way heartbeats | A coordinator with inbound loss is still heard, so nobody takes over and no view is decided. |
+| Heartbeats that echo the peer's latest stamp | Sees one-way loss with half the messages of ping and pong. But the evidence is up to two intervals old, so a pause of 1.6 s could evict; and both ends must agree on who their neighbors are. |
+| Ping and pong | Chosen. Silence counts from the first unanswered ping, so a pause below the lease never evicts, and detection takes at most the lease plus one interval. Any node can watch any other for a while. |
+
+These were compared by reasoning only.
+
+Lifelines are not watched, because they are soft state. A node watches its tree edges and the other end of each of
+its replication links, about six peers, where the hypercube would add eleven at 2,000 nodes. A link with an
+unacknowledged transfer is watched from its first retry on. All pings of a node share one tick.
+
+## A lost majority
+
+Only the neighbors of a dead node notice its death. If the voters are lost, the other nodes would exit ring by ring,
+one recovery timeout after another. So each pong carries the time since a voter last reached a majority. The age is
+counted from the ping's send time; counted from the pong's arrival, two nodes would renew each other's evidence by
+the network delay on every exchange.
+
+## Broken links (R4)
+
+The starting design moves the primary when a link report would shrink a set below two. That repairs a set of three
+with one broken link, but not a set of two, since every commit needs that link whichever end is primary. Instead the
+coordinator evicts the endpoint with the most broken links, counting those whose other end it has already evicted.
+A node with selective loss therefore goes at its second broken link at the latest, and cannot end up as the only
+replica. A node that is fenced repeatedly waits longer before each return.

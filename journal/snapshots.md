@@ -1,0 +1,36 @@
+# Snapshots and the restart marker
+
+## Capture without a log entry
+
+The starting design logs each capture, so that a new primary knows whether one was taken. But a primary change aborts
+the snapshot anyway. So the rule became: a primary captures only if its term began no later than the snapshot's epoch.
+A later primary saves nothing, the wave counts fewer shards than the view had, and the coordinator retries after 125 ms,
+doubling up to the interval. Replicas need no knowledge of snapshots at all.
+
+A primary that is still collecting its backups' logs captures at the moment that it begins to serve. Doing that in the
+next poll would be too late: a transfer in the same batch of messages would be applied first (R14).
+
+## One file per shard
+
+One file per node would mean fewer files after a shrink, but a node's set of shards changes during a snapshot, and the
+manifest would need a list of writers. With one self-identifying file per shard, the wave carries only a count.
+
+## Restoring on one node
+
+The founder of a run loads every shard, and the normal placement spreads them as nodes join. This needs no knowledge
+of how many nodes will come. It limits the job's replicated state to the memory of one node.
+
+## The marker
+
+A node with the job directory could sync the marker by itself. But a node that joined through a seed has no directory,
+and without one only the view can tell whether a restart is safe. So the marker takes two views, request and synced,
+once per snapshot and only while clients are active.
+
+All of this state only grows. One struct with a merge function carries it in reports and views, instead of a request
+type for each of snapshot start, snapshot end, marker, suspension and task crash.
+
+## When every node leaves
+
+Suspending at once is quick, but a replacement that arrives a second later would have to start a new run, and clients
+would lose their sessions. Waiting for the whole notice risks the kill. So the last nodes take a snapshot at once, wait
+for three quarters of the leave timeout, and then take a final one during which no client is answered.
