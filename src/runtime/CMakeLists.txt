@@ -22,6 +22,7 @@ lifeline_add_layer(runtime
     record_file.cpp
     recovery_files.cpp
     result_document.cpp
+    result_fields.cpp
     run_liveness.cpp
     run_session.cpp
     signals.cpp

@@ -33,10 +33,6 @@ nlohmann::ordered_json make_statistics(const View& view, const JobDefinition& jo
           {"last_task_unix_time_ns", work.last_task_unix_time_ns}};
 }
 
-std::string format_value(const nlohmann::json& value) {
-  return value.is_string() ? value.get<std::string>() : value.dump();
-}
-
 }  // namespace
 
 std::string_view get_state_name(RunState state) {
@@ -87,19 +83,6 @@ std::optional<ResultDocument> parse_result_document(std::string text) {
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
-}
-
-std::string format_result_fields(std::string_view document_text) {
-  const auto document = nlohmann::json::parse(document_text);
-  const nlohmann::json& result = document.at("result");
-  if (!result.is_object()) {
-    return format_value(result) + '\n';
-  }
-  std::string lines;
-  for (const auto& [name, value] : result.items()) {
-    lines += fmt::format("{}: {}\n", name, format_value(value));
-  }
-  return lines;
 }
 
 ExitCode report_result(const ResultDocument& document, bool is_json) {

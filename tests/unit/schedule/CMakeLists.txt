@@ -1,0 +1,1 @@
+lifeline_add_test(schedule_test SOURCES schedule_test.cpp DEPENDS lifeline_schedule)
