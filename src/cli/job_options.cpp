@@ -3,18 +3,29 @@
 #include <fmt/format.h>
 
 namespace lifeline::detail {
+namespace {
+
+void check_is_directory(const std::filesystem::path& path) {
+  if (!std::filesystem::is_directory(path)) {
+    throw ArgumentError(fmt::format("--job-dir: {} is not a directory", path.string()));
+  }
+}
+
+}  // namespace
 
 const JobLocation& JobOptions::get_location() const {
   if (!location.directory && location.seeds.empty()) {
     throw ArgumentError("give --job-dir, or --seed and --token-file");
   }
+  if (location.directory && std::filesystem::exists(location.directory->get_path())) {
+    check_is_directory(location.directory->get_path());
+  }
   return location;
 }
 
 const JobLocation& JobOptions::get_existing_location() const {
-  if (location.directory && !std::filesystem::is_directory(location.directory->get_path())) {
-    throw ArgumentError(
-        fmt::format("--job-dir: {} is not a directory", location.directory->get_path().string()));
+  if (location.directory) {
+    check_is_directory(location.directory->get_path());
   }
   return get_location();
 }

@@ -194,6 +194,10 @@ class Launcher {
     const std::uint32_t local_index =
         settings_.machine ? settings_.machine->get_local_index(instance.slot) : instance.slot;
     HostAndPort listen_address = *settings_.node.listen_address;
+    if (listen_address.port + local_index > UINT16_MAX) {
+      throw ArgumentError(fmt::format("--listen: port {} plus the node's index {} exceeds {}",
+                                      listen_address.port, local_index, UINT16_MAX));
+    }
     const bool is_slot_occupied = std::ranges::any_of(children_.get_children(), [&](const auto& child) {
       return child.second.instance.slot == instance.slot;
     });

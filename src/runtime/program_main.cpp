@@ -26,6 +26,17 @@ constexpr std::uint16_t default_base_port = 24600;
 /// The options in this help group reach the nodes of a launcher unchanged.
 constexpr const char* node_group = "Node options";
 
+std::string parse_host(const std::string& text) {
+  const bool is_bracketed = text.starts_with('[') && text.ends_with(']');
+  std::string host = is_bracketed ? text.substr(1, text.size() - 2) : text;
+  // An IPv6 address has two colons or more.
+  if (host.empty() || std::ranges::count(host, ':') == 1 ||
+      host.find_first_of(" \t[]") != std::string::npos) {
+    throw ArgumentError(fmt::format("expected a host name or an IP address without a port, got '{}'", text));
+  }
+  return host;
+}
+
 class ProgramCommands {
  public:
   ProgramCommands(std::shared_ptr<Program> program, std::string program_name, Time start_time)
@@ -108,8 +119,8 @@ class ProgramCommands {
                         }
                       });
     command.option_defaults()->group(node_group);
-    add_text_option(command, "--advertise", "HOST", "Host at which other nodes reach this one",
-                    node_.advertised_host);
+    add_parsed_option(command, "--advertise", "HOST", "Host at which other nodes reach this one",
+                      [this](const std::string& text) { node_.advertised_host = parse_host(text); });
     add_text_option(command, "--failure-domain", "NAME", "The rack (default: from SLURM_TOPOLOGY_ADDR)",
                     node_.failure_domain);
     add_token_option(command, node_.token);
@@ -176,16 +187,20 @@ class ProgramCommands {
                           [this](const std::string& text) {
                             launcher_.start_unix_time_s = parse_number<double>(text, 0, 9e9);
                           });
-    CLI::Option* hosts = add_parsed_option(
-        command, "--hosts", "HOST,...", "All machines, in the same order for each launcher",
-        [this](const std::string& text) { machine_.hosts = CLI::detail::split(text, ','); });
+    CLI::Option* hosts =
+        add_parsed_option(command, "--hosts", "HOST,...", "All machines, in the same order for each launcher",
+                          [this](const std::string& text) {
+                            machine_.hosts = CLI::detail::split(text, ',');
+                            std::ranges::transform(machine_.hosts, machine_.hosts.begin(), parse_host);
+                          });
     CLI::Option* machine_index = add_integer_option(
         command, "--machine-index", "This machine's index in --hosts", machine_.machine_index, 0, UINT32_MAX);
     add_integer_option(command, "--base-port",
                        fmt::format("Port of a machine's first node (default: {})", default_base_port),
                        machine_.base_port, 1, 60000)
-        ->needs(hosts);
-    hosts->needs(start_time, machine_index, command.get_option("--token-file"))->excludes("--listen");
+        ->needs(hosts)
+        ->excludes("--listen");
+    hosts->needs(start_time, machine_index, command.get_option("--token-file"));
     machine_index->needs(hosts);
   }
 
@@ -229,6 +244,7 @@ class ProgramCommands {
     // Without problem arguments, `run` resumes the job that its directory holds.
     if (!has_problem_arguments() && !node_.job_directory.empty()) {
       const JobDirectory directory(node_.job_directory);
+      directory.create_directory();
       if (const std::optional<JobDescription> description = directory.read_state().description) {
         node_.problem = directory.read_problem(description->fingerprints.problem);
       }
@@ -254,9 +270,6 @@ class ProgramCommands {
   }
 
   void configure_machine() {
-    if (std::ranges::count(machine_.hosts, "") > 0) {
-      throw ArgumentError("--hosts: a host name is empty");
-    }
     if (machine_.machine_index >= machine_.hosts.size()) {
       throw ArgumentError(fmt::format("--machine-index: {} is not below the number of --hosts, which is {}",
                                       machine_.machine_index, machine_.hosts.size()));
@@ -264,9 +277,14 @@ class ProgramCommands {
     if (launcher_.schedule.selects_roles()) {
       throw ArgumentError("--schedule: 'coordinator' and 'voters' cannot be selected together with --hosts");
     }
-    launcher_.machine = machine_;
     const std::string& host = machine_.hosts[machine_.machine_index];
-    node_.listen_address = {.host = get_wildcard_host(host), .port = machine_.base_port};
+    node_.listen_address = node_.listen_address.value_or(
+        HostAndPort{.host = get_wildcard_host(host), .port = machine_.base_port});
+    machine_.base_port = node_.listen_address->port;
+    if (machine_.base_port == 0) {
+      throw ArgumentError("--listen: the port must not be 0 together with --hosts");
+    }
+    launcher_.machine = machine_;
     if (node_.advertised_host.empty()) {
       launcher_.node_arguments.push_back("--advertise=" + host);
     }

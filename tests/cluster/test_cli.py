@@ -200,19 +200,17 @@ def test_blocked_event_log_delays_neither_the_job_nor_the_exit(cluster):
 
 def test_launchers_on_several_machines_share_one_schedule(cluster):
     """Each loopback address stands for a machine. The initial nodes all leave, and one machine ends with none."""
-    hosts = [f"127.0.0.{index}" for index in range(1, 6)]
-    with socket.create_server(("", 0)) as server:
-        base_port = server.getsockname()[1]
+    hosts = [f"127.0.0.{index}" for index in range(2, 7)]
     schedule = write_file(cluster, "schedule", "1s join 2\n2s leave 2 oldest\n3s join 1\n")
     options = ["--nodes", 2, "--workers", 1, "--schedule", schedule, "--hosts", ",".join(hosts), "--json"]
     options += ["--token-file", write_file(cluster, "token", "secret"), "--start-time", time.time() + 0.5]
-    options += ["--base-port", base_port, *SMALL_TREE.get_timed_arguments(4, 4)]
-    launchers = [
-        cluster.start_process(cluster.program, "run", *options, "--machine-index", index, "--job-dir", host)
-        for index, host in enumerate(hosts)
-    ]
-    for launcher in launchers:
-        assert_exact_output(launcher)
+    options += SMALL_TREE.get_timed_arguments(4, 4)
+    with socket.create_server(("127.0.0.1", 0)) as port_reservation:
+        for index, host in enumerate(hosts):
+            machine = ["--machine-index", index, "--listen", f"{host}:{port_reservation.getsockname()[1]}"]
+            cluster.start_process(cluster.program, "run", *options, *machine, "--job-dir", host)
+        for launcher in cluster.processes:
+            assert_exact_output(launcher)
     exits = [read_process_log(Path(cluster.directory, host), "exit") for host in hosts]
     assert [[event["instance"] for event in events] for events in exits] == [[0, 4], [1], [2], [3], []]
     assert all(event["exit_code"] == 0 for events in exits for event in events)
