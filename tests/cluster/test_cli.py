@@ -85,7 +85,7 @@ def test_result_is_printed_once_and_no_directory_remains(cluster, monkeypatch, c
         ("lifeline-uts run --job-dir text", "--job-dir"),
         ("lifeline-uts run --job-dir text --tree T1", "--job-dir"),
         ("lifeline-uts run --hosts 127.0.0.1", "--hosts"),
-        ("lifeline-uts run --hosts 127.0.0.1 --machine-index 1 --start-time 0 --token-file text", "--machine-index"),
+        ("lifeline-uts run --hosts ::1 --machine-index 1 --start-time 0 --token-file text", "--machine-index"),
         ("lifeline-uts node --tree T1", "--job-dir"),
         ("lifeline-uts node --job-dir job --tree T9", "--tree"),
         ("lifeline-uts node --job-dir job --advertise 127.0.0.1:80 --tree T1", "--advertise"),
@@ -127,7 +127,7 @@ def test_defaults_come_from_the_affinity_mask_and_from_slurm(cluster, monkeypatc
 
 @pytest.mark.sanitizer
 def test_launcher_applies_and_records_the_schedule(cluster):
-    schedule = "500ms join 2\n1s leave oldest\n2s crash coordinator\n2500ms pause newest for=200ms\n1h join 1\n"
+    schedule = "0.5s join 2\n1s leave oldest\n2s crash coordinator\n2.5s pause newest for=0.2s\n1h join 1\n"
     launcher = start_launcher(cluster, 4, *SMALL_TREE.get_timed_arguments(5, 12), schedule=schedule)
     assert assert_exact_output(launcher)["statistics"]["run_count"] == 1
     assert launcher.read_stderr() == ""
@@ -178,7 +178,8 @@ def test_interrupt_suspends_and_prints_the_command_that_resumes(cluster, send_si
 def test_progress_line_appears_on_a_terminal(cluster):
     controller, terminal = pty.openpty()
     command = [BIN_DIRECTORY / cluster.program, "run", "--nodes=2", "--workers=1"]
-    with subprocess.Popen([*command, *SMALL_TREE.get_timed_arguments(3, 2)], stdout=terminal, stderr=terminal):
+    command += SMALL_TREE.get_timed_arguments(3, 2)
+    with subprocess.Popen(command, stdout=terminal, stderr=terminal):
         os.close(terminal)
         output = b""
         with contextlib.suppress(OSError):
@@ -199,7 +200,7 @@ def test_blocked_event_log_delays_neither_the_job_nor_the_exit(cluster):
 
 
 def test_launchers_on_several_machines_share_one_schedule(cluster):
-    """Each loopback address stands for a machine. The initial nodes all leave, and one machine ends with none."""
+    """Each loopback address stands for a machine. All initial nodes leave, and one machine never has one."""
     hosts = [f"127.0.0.{index}" for index in range(2, 7)]
     schedule = write_file(cluster, "schedule", "1s join 2\n2s leave 2 oldest\n3s join 1\n")
     options = ["--nodes", 2, "--workers", 1, "--schedule", schedule, "--hosts", ",".join(hosts), "--json"]
@@ -256,8 +257,9 @@ def test_tool_fails_if_no_member_answers(cluster):
 @pytest.mark.sanitizer
 def test_wait_and_watch_outlive_their_seed(cluster):
     [founder] = cluster.start_busy_nodes(1, *SMALL_TREE.get_timed_arguments(6, 4))
-    seed = ["--seed", founder.wait_for_event("listening")["detail"], "--token-file", cluster.job_directory / "token"]
-    waiters = [cluster.start_process("lifeline", "wait", *options) for options in (seed, ["--job-dir", "job"])]
+    address = founder.wait_for_event("listening")["detail"]
+    seed = ["--seed", address, "--token-file", cluster.job_directory / "token"]
+    waiters = [cluster.start_process("lifeline", "wait", *options) for options in (seed, ["--job-dir=job"])]
     watcher = cluster.start_process("lifeline", "status", "--watch", "--json", "--interval-s", 0.1, *seed)
     wait_until(lambda: watcher.read_stdout().count("\n") > 3, "the first lines of --watch")
     old_nodes = [founder]

@@ -146,7 +146,8 @@ def test_next_start_recovers_from_the_files_of_a_killed_run(cluster, damage):
 def test_restart_at_the_same_port_recovers(cluster):
     [node] = cluster.start_busy_nodes(1, "--listen", "127.0.0.1:0", *SMALL_TREE.get_timed_arguments(3, 2))
     kill_job(cluster, [node])
-    assert_resumed_result(cluster, [cluster.start_node("--listen", node.wait_for_event("listening")["detail"])])
+    address = node.wait_for_event("listening")["detail"]
+    assert_resumed_result(cluster, [cluster.start_node("--listen", address)])
 
 
 def test_running_job_repairs_its_contact_file(cluster):
@@ -186,7 +187,8 @@ def test_nodes_with_seeds_finish_the_job_without_the_founder(cluster):
     for node in [founder, *nodes]:
         node.assert_exit_code(0)
     for name in ("first", "second"):
-        assert json.loads((cluster.directory / name / "result.json").read_text())["result"] == SMALL_TREE.get_result()
+        document = json.loads((cluster.directory / name / "result.json").read_text())
+        assert document["result"] == SMALL_TREE.get_result()
         assert not list((cluster.directory / name).glob("run-*"))
 
 
@@ -206,6 +208,7 @@ def test_contact_file_follows_the_membership(cluster):
     expected_addresses = {node.wait_for_event("listening")["detail"] for node in new_nodes}
     contacts_path = cluster.job_directory / "run-1/contacts.json"
     wait_until(
-        lambda: set(json.loads(contacts_path.read_text())["addresses"]) == expected_addresses, "the new contacts"
+        lambda: set(json.loads(contacts_path.read_text())["addresses"]) == expected_addresses,
+        "the new contacts",
     )
     cluster.kill_processes()
