@@ -154,7 +154,9 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
     peer.next_ping_time = now - now % interval + interval;
   }
   schedule_check(peer.next_ping_time);
-  const Duration silence = get_silence(node);
+  // The first contact with a peer can take seconds on a large network, so it gets a second lease.
+  const bool is_first_contact = !peer.has_answered && !peer.is_dead;
+  const Duration silence = get_silence(node) - (is_first_contact ? settings.lease : Duration{});
   if (silence >= settings.lease / 2) {
     suspicions_.push_back(
         {.observer = context_.get_self(), .suspect = node, .is_accusation = silence >= settings.lease});

@@ -136,7 +136,8 @@ bool MemberStack::should_report_leave() {
 NodeStatus MemberStack::get_status() const {
   return {.id = context_.get_self(),
           .is_coordinator = membership_.get_coordinator().is_active(),
-          .task_count = tasks_.get_task_count(),
+          .task_count = tasks_.get_own_statistics().task_count,
+          .own_statistics = tasks_.get_own_statistics(),
           .shard_statistics = tasks_.get_committed_statistics(),
           .rejected_message_count = messenger_.get_rejected_message_count(),
           .steal_request_count = victim_.get_request_count(),

@@ -51,7 +51,8 @@ struct NodeExit {
 struct NodeStatus {
   NodeId id = NodeId::none;  ///< `none` while the node joins.
   bool is_coordinator = false;
-  std::uint64_t task_count = 0;  ///< Tasks that this node's workers completed under this id.
+  std::uint64_t task_count = 0;   ///< Tasks that this node's workers completed under this id.
+  WorkStatistics own_statistics;  ///< Where the time of this node's workers went under this id.
   /// The committed statistics of each task shard of which this node is primary.
   std::vector<std::pair<ShardId, WorkStatistics>> shard_statistics;
   std::uint64_t rejected_message_count = 0;

@@ -140,8 +140,8 @@ void TaskService::poll_checkpoint() {
 
 void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urgency) {
   Checkpoint checkpoint{.progress = workers_.collect_progress(), .transfers = std::move(transfers)};
+  own_statistics_.merge(checkpoint.progress.statistics);
   checkpoint.progress.statistics.merge(std::exchange(idle_statistics_, {}));
-  task_count_ += checkpoint.progress.statistics.task_count;
   submit_command(*active_, std::move(checkpoint), urgency);
   active_->call_after_commit([this, statistics = get_machine(*active_).get_summary().statistics] {
     committed_statistics_ = statistics;
@@ -181,6 +181,7 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
     check_invariant(progress.added_chunks.empty() && progress.statistics.task_count == 0,
                     "workers make no progress while their shard has no chunk");
     idle_statistics_.merge(progress.statistics);
+    own_statistics_.merge(progress.statistics);
   }
   IdleSummary summary{.shard_count = primaries.size(), .statistics = idle_statistics_};
   for (const Primary* primary : primaries) {

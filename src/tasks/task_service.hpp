@@ -43,7 +43,7 @@ class TaskService {
   /// Returns nothing unless every task shard of which this node is primary is idle and fully committed.
   std::optional<IdleSummary> summarize_if_idle(bool includes_results);
 
-  [[nodiscard]] std::uint64_t get_task_count() const { return task_count_; }
+  [[nodiscard]] const WorkStatistics& get_own_statistics() const { return own_statistics_; }
   [[nodiscard]] std::vector<std::pair<ShardId, WorkStatistics>> get_committed_statistics() const;
 
  private:
@@ -68,7 +68,7 @@ class TaskService {
   Time checkpoint_deadline_ = never;     ///< While a publication is requested, the time to commit without it.
   WorkStatistics idle_statistics_;       ///< Collected from idle workers and not committed.
   WorkStatistics committed_statistics_;  ///< Of the active shard.
-  std::uint64_t task_count_ = 0;
+  WorkStatistics own_statistics_;        ///< All that was collected from this node's workers.
 };
 
 }  // namespace lifeline::detail
