@@ -1,0 +1,113 @@
+"""Runs this machine's share of a plan: a list of jobs, each with its machines, start and time limit.
+
+Every machine gets the same command, except for --machine-index. The machines need no shared file
+system and exchange no commands. A plan is TOML, with one [[runs]] table for each job; see plans/.
+"""
+
+from __future__ import annotations
+
+import argparse
+import subprocess
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+LAUNCHER_LEAD_SECONDS = 1.0
+FIRST_PORT = 7000
+PORTS_PER_RUN = 64
+
+
+@dataclass
+class Client:
+    """A command that one machine runs during a job. Arguments may contain {bin}, {seed}, {token_file}."""
+
+    machine: int
+    start_s: float
+    command: list[str]
+
+
+@dataclass
+class Run:
+    name: str
+    start_s: float
+    time_limit_s: float
+    machine_count: int
+    command: str  # A program and the arguments of its `run` subcommand, separated by whitespace.
+    first_machine: int = 0
+    schedule: str = ""
+    clients: list[dict[str, object]] = field(default_factory=list)
+
+
+def run_command(command: list[str], start_time: float, end_time: float, output_path: Path) -> None:
+    time.sleep(max(0.0, start_time - time.time()))
+    with output_path.open("w") as output:
+        try:
+            process = subprocess.run(
+                command, stdout=output, stderr=subprocess.STDOUT, timeout=end_time - time.time(), check=False
+            )
+            outcome = f"exit code {process.returncode}"
+        except subprocess.TimeoutExpired:
+            outcome = "killed at the time limit"
+        print(outcome, file=output)
+
+
+def submit_run(pool: ThreadPoolExecutor, run: Run, base_port: int, options: argparse.Namespace) -> None:
+    machines = range(run.first_machine, run.first_machine + run.machine_count)
+    hosts = [options.host_pattern.format(machine) for machine in machines]
+    start_time = options.start_time + run.start_s
+    end_time = start_time + run.time_limit_s
+    directory = options.output_directory / run.name
+    if options.machine_index in machines:
+        directory.mkdir(parents=True)
+        (directory / "schedule").write_text(run.schedule)
+        program, *arguments = run.command.split()
+        launcher_options = {
+            "--hosts": ",".join(hosts),
+            "--machine-index": options.machine_index - run.first_machine,
+            "--base-port": base_port,
+            "--start-time": start_time,
+            "--token-file": options.token_file,
+            "--job-dir": directory,
+            "--schedule": directory / "schedule",
+            "--event-log": directory / "events.jsonl",
+        }
+        command = [str(options.bin_directory / program), "run", *arguments]
+        command += [str(word) for option in launcher_options.items() for word in option]
+        pool.submit(run_command, command, start_time - LAUNCHER_LEAD_SECONDS, end_time, directory / "output")
+    values = {
+        "bin": options.bin_directory,
+        "seed": f"{hosts[-1]}:{base_port}",
+        "token_file": options.token_file,
+    }
+    for index, table in enumerate(run.clients):
+        client = Client(**table)  # type: ignore[arg-type]
+        if client.machine == options.machine_index:
+            directory.mkdir(parents=True, exist_ok=True)
+            command = [word.format(**values) for word in client.command]
+            output_path = directory / f"client-{index}"
+            pool.submit(run_command, command, start_time + client.start_s, end_time, output_path)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("plan", type=Path)
+    parser.add_argument("--host-pattern", required=True, help="the host of machine {}, such as worker{}")
+    parser.add_argument("--machine-index", type=int, required=True)
+    parser.add_argument("--start-time", type=float, required=True, help="Unix time of the plan's second 0")
+    parser.add_argument("--token-file", type=Path, required=True)
+    parser.add_argument("--bin-directory", type=Path, default=Path("build/release/bin"))
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--runs", nargs="+", help="names of the runs to make, moved up to second 0")
+    options = parser.parse_args()
+    runs = [Run(**table) for table in tomllib.loads(options.plan.read_text())["runs"]]
+    selected = [run for run in runs if options.runs is None or run.name in options.runs]
+    options.start_time -= min(run.start_s for run in selected)
+    with ThreadPoolExecutor(max_workers=sum(1 + len(run.clients) for run in selected)) as pool:
+        for run in selected:
+            submit_run(pool, run, FIRST_PORT + PORTS_PER_RUN * runs.index(run), options)
+
+
+if __name__ == "__main__":
+    main()
