@@ -15,18 +15,12 @@ HWY_BEFORE_NAMESPACE();
 namespace uts::HWY_NAMESPACE {
 namespace {
 
-#ifndef IL
-#define IL 2
-#endif
-#ifndef GC
-#define GC 4
-#endif
 constexpr std::size_t lane_count = hn::MaxLanes(Tag());
-constexpr std::size_t interleaved_vector_count = lane_count == 1 ? 1 : IL;
+constexpr std::size_t interleaved_vector_count = lane_count == 1 ? 1 : 2;
 /// The number of children that are hashed at once.
 constexpr std::size_t group_size = lane_count * interleaved_vector_count;
 /// The groups of a batch are independent, so the processor overlaps one's stores with the next one's rounds.
-constexpr std::size_t batch_size = group_size * GC;
+constexpr std::size_t batch_size = group_size * 4;
 
 /// Stores the selected lanes of `vector` contiguously. Overwrites a whole vector at `destination`.
 #if HWY_TARGET == HWY_AVX2
@@ -201,7 +195,11 @@ class Batch {
   /// Pushes a frame for each candidate that has children, and returns their number.
   HWY_INLINE std::size_t push_parents(const Totals& totals) {
     const bool has_geometric_nodes = tree_.get_rule().binomial_depth > 1;
-    if (has_geometric_nodes) {
+    if (const ChildCountTable* table = tree_.find_common_table()) {
+      for (std::size_t index = 0; index < totals.candidate_count; ++index) {
+        child_counts_[index] = table->get_child_count(candidates_[4][index] % random_value_limit);
+      }
+    } else if (has_geometric_nodes) {
       for (std::size_t index = 0; index < totals.candidate_count; ++index) {
         child_counts_[index] = tree_.get_child_count(candidates_[FrameStack::depth_column][index],
                                                      candidates_[4][index] % random_value_limit);

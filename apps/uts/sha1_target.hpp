@@ -76,25 +76,23 @@ class Sha1 {
   static HWY_INLINE Vector compute_parity(Vector first) { return first; }
   static HWY_INLINE Vector compute_parity(Vector first, Vector second) { return first ^ second; }
   static HWY_INLINE Vector compute_parity(Vector first, Vector second, Vector third, auto... others) {
-    return compute_parity(hn::Xor3(first, second, third), others...);
+    return compute_parity(compute_round_function<20>(first, second, third), others...);
   }
 
   template <std::size_t Round>
   static HWY_INLINE Vector compute_round_function(Vector b, Vector c, Vector d) {
-    if constexpr (Round / 20 % 2 == 1) {
-      return hn::Xor3(b, c, d);
-    } else {
+    constexpr bool is_parity = Round / 20 % 2 == 1;
 #if HWY_TARGET == HWY_AVX3
-      return Vector{_mm512_ternarylogic_epi32(b.raw, c.raw, d.raw, Round < 20 ? 0xCA : 0xE8)};
+    constexpr int truth_table = is_parity ? 0x96 : (Round < 20 ? 0xCA : 0xE8);
+    return Vector{_mm512_ternarylogic_epi32(b.raw, c.raw, d.raw, truth_table)};
 #else
-      return Round < 20 ? d ^ (b & (c ^ d)) : (b & (c | d)) | (c & d);
+    return is_parity ? b ^ c ^ d : (Round < 20 ? d ^ (b & (c ^ d)) : (b & (c | d)) | (c & d));
 #endif
-    }
   }
 
   /// Prevents the compiler from reassociating a sum, which would lengthen the dependency chain.
   static HWY_INLINE Vector fix_evaluation_order(Vector value) {
-#if HWY_TARGET != HWY_SCALAR && !defined(NO_FIX)
+#if HWY_TARGET != HWY_SCALAR
     asm("" : "+v"(value.raw));
 #endif
     return value;
@@ -113,6 +111,8 @@ class Sha1 {
       schedule[Round % 16] =
           rotate_left<1>(combine_words<Round - 16, Round - 14, Round - 8, Round - 3>(schedule));
     }
+    // Rotating first lets the round function overwrite the register of b, which saves a copy.
+    const Vector rotated_b = rotate_left<30>(b);
     Vector sum = e + hn::Set(Tag(), round_constants[Round / 20]);
     if constexpr (!is_zero_word(Round)) {
       sum += schedule[Round % 16];
@@ -123,7 +123,7 @@ class Sha1 {
       sum += d ^ (b & (c ^ d));  // A constant.
     }
     e = sum + rotate_left<5>(a);
-    b = rotate_left<30>(b);
+    b = rotated_b;
   }
 
   template <std::size_t... Steps>

@@ -66,6 +66,13 @@ class Tree {
                                         : compute_geometric_child_count(depth, random_value);
   }
 
+  /// Returns the table of all nodes between the root and the rule's `leaf_depth`, or null if they differ.
+  [[nodiscard]] const ChildCountTable* find_common_table() const {
+    return tables_.size() == 1 && table_stride_ == 0 && rule_.leaf_depth < rule_.binomial_depth
+               ? tables_.data()
+               : nullptr;
+  }
+
   /// Throws std::runtime_error if a node at `depth` shows that the tree is infinite.
   void check_depth(std::uint64_t depth) const;
 
