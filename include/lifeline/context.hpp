@@ -12,7 +12,10 @@
 // orders the tasks that wait for a worker: the lowest value runs first.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
+#include <memory>
+#include <mutex>
 #include <utility>
 #include <vector>
 
@@ -22,16 +25,40 @@ namespace lifeline {
 
 namespace detail {
 
-template <typename Search>
-class TaskStack;
+/// A result that is cheap enough to copy before every task.
+template <typename Result>
+concept SmallResult = std::is_trivially_copyable_v<Result> && sizeof(Result) <= 64;
 
-/// Out of line, and without access to the Context, so that the compiler keeps the Context in registers.
+/// The part of a worker's stack that tasks change, and that another thread may inspect while a task runs.
 template <typename Task>
-[[gnu::noinline, gnu::cold]] Task* grow_slots(std::vector<Task>& slots) {
-  const std::size_t size = slots.size();
-  slots.resize((2 * size) + 16);
-  return slots.data() + size;
-}
+struct StackStorage {
+  std::vector<Task> slots;
+  Task* running_slot = nullptr;  ///< Where the running task came from. Null forbids an inspection.
+  YieldCondition condition;
+
+  /// Returns the first new slot. Out of line, so that the compiler keeps the Context in registers.
+  [[gnu::noinline, gnu::cold]] Task* grow_slots() {
+    const std::scoped_lock lock(*condition.inspection_mutex);
+    const std::size_t size = slots.size();
+    const std::ptrdiff_t running_index = running_slot == nullptr ? 0 : running_slot - slots.data();
+    slots.resize((2 * size) + 16);
+    running_slot = running_slot == nullptr ? nullptr : slots.data() + running_index;
+    return slots.data() + size;
+  }
+
+  /// Returns true if the signal has changed, in which case an inspection may be in progress. The inspecting
+  /// thread changes the signal, causes a barrier on this thread, and then reads `running_slot`. So one side
+  /// sees the other's store, and this side needs only a compiler barrier.
+  [[nodiscard]] bool forbid_inspection() {
+    std::atomic_ref(running_slot).store(nullptr, std::memory_order_relaxed);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    return condition.signal->load(std::memory_order_relaxed) != condition.expected_signal;
+  }
+
+  [[gnu::noinline, gnu::cold]] void wait_for_inspection() const {
+    const std::scoped_lock lock(*condition.inspection_mutex);
+  }
+};
 
 }  // namespace detail
 
@@ -50,19 +77,25 @@ class Context {
   /// Adds a task, which runs after the current one has returned, on any worker of any node.
   void spawn(Task child) {
     if (top_ == end_) [[unlikely]] {
-      top_ = detail::grow_slots(*slots_);
-      base_ = slots_->data();
-      end_ = base_ + slots_->size();
+      top_ = storage_->grow_slots();
+      end_ = std::to_address(storage_->slots.end());
     }
     *top_++ = std::move(child);
   }
 
   /// Combines `partial_result` into the result.
-  void add(Result partial_result) { lifeline::combine(*result_, std::move(partial_result)); }
+  void add(Result partial_result) { lifeline::combine(get_result(), std::move(partial_result)); }
 
   /// This worker's partial result, for updates in place. It restarts from `Result{}` between tasks at any
   /// time.
-  [[nodiscard]] Result& get_result() { return *result_; }
+  [[nodiscard]] Result& get_result() {
+    if constexpr (!detail::SmallResult<Result>) {
+      if (storage_->forbid_inspection()) [[unlikely]] {
+        storage_->wait_for_inspection();
+      }
+    }
+    return *result_;
+  }
 
   [[nodiscard]] const Round& get_round() const { return *round_; }
 
@@ -72,19 +105,18 @@ class Context {
  private:
   friend class detail::TaskStack<Search>;
 
-  Context(std::vector<Task>& slots, std::size_t size, Result& result, const BagContext<Search>& bag_context)
-      : base_(slots.data()),
-        top_(base_ + size),
-        end_(base_ + slots.size()),
-        slots_(&slots),
+  Context(detail::StackStorage<Task>& storage, std::size_t size, Result& result,
+          const BagContext<Search>& bag_context)
+      : top_(storage.slots.data() + size),
+        end_(std::to_address(storage.slots.end())),
+        storage_(&storage),
         result_(&result),
         round_(&bag_context.get_round()),
         service_(bag_context.get_service()) {}
 
-  Task* base_;
   Task* top_;
   Task* end_;
-  std::vector<Task>* slots_;
+  detail::StackStorage<Task>* storage_;
   Result* result_;
   const Round* round_;
   detail::WorkerService* service_;

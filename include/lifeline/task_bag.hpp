@@ -33,6 +33,9 @@ struct RoundSelector<Search> {
 };
 
 template <typename Search>
+class TaskStack;
+
+template <typename Search>
 using RoundOf = typename RoundSelector<Search>::Type;
 
 }  // namespace detail
@@ -76,6 +79,8 @@ class BagContext {
   [[nodiscard]] detail::WorkerService* get_service() const { return service_; }
 
  private:
+  friend class detail::TaskStack<Search>;
+
   detail::YieldCondition condition_;
   Result* result_;
   const Round* round_;

@@ -6,7 +6,10 @@ namespace lifeline::detail {
 
 SequentialOutcome run_sequential(const Program& program, WorkerService* service) {
   const std::atomic<std::uint32_t> signal = 0;
-  const YieldCondition never{.signal = &signal, .task_limit = std::numeric_limits<std::uint64_t>::max()};
+  std::mutex inspection_mutex;
+  const YieldCondition never{.signal = &signal,
+                             .task_limit = std::numeric_limits<std::uint64_t>::max(),
+                             .inspection_mutex = &inspection_mutex};
   std::uint64_t task_count = 0;
   for (Phase phase;; ++phase.index) {
     if (service != nullptr) {

@@ -21,6 +21,7 @@ Worker::Worker(std::uint32_t index, std::shared_ptr<WorkerCoordinator> coordinat
 
 void Worker::run_until_shutdown() {
   while (const auto assignment = coordinator_->wait_for_chunk(index_, pacing_.get_starvation_timeout())) {
+    inspection_lock_.lock();
     try {
       run_assignment(*assignment);
     } catch (const std::exception& error) {
@@ -28,7 +29,41 @@ void Worker::run_until_shutdown() {
     } catch (...) {
       fail_assignment("a task threw an exception that is not derived from std::exception");
     }
+    inspection_lock_.unlock();
   }
+}
+
+void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
+  const std::unique_lock lock(inspection_mutex_, std::try_to_lock);
+  if (lock && batch_state_ == BatchState::running) {
+    batch_state_ = BatchState::observed;
+    return;
+  }
+  if (!lock || batch_state_ != BatchState::observed) {
+    return;
+  }
+  batch_state_ = BatchState::uninspectable;
+  coordinator_->raise_signal();
+  if (!flush_stores()) {
+    return;
+  }
+  std::optional<RunningTask> running_task;
+  try {
+    running_task = bag_->isolate_running_task(released_bags_);
+  } catch (...) {  // Nothing has changed yet. The worker reports the error when it encodes these tasks.
+    running_task.reset();
+  }
+  // The inspection has made the deferred updates of the completed tasks visible.
+  if (!running_task || (service_ && service_->may_have_deferred_updates())) {
+    released_bags_.clear();
+    return;
+  }
+  batch_state_ = BatchState::published;
+  published_task_count_ = running_task->completed_task_count;
+  statistics_.task_count += published_task_count_;
+  Publication publication = start_publication();
+  publication.held_chunk = make_chunk(std::move(running_task->bag));
+  coordinator_->publish(index_, std::move(publication), NextStep::run_isolated_task, 0);
 }
 
 void Worker::run_assignment(const Assignment& assignment) {
@@ -75,6 +110,10 @@ void Worker::run_bag() {
 }
 
 void Worker::fail_assignment(std::string message) {
+  if (!inspection_lock_) {
+    inspection_lock_.lock();
+  }
+  batch_state_ = BatchState::uninspectable;
   phase_.reset();
   released_bags_.clear();
   coordinator_->release_shares(std::exchange(claimed_share_count_, 0));
@@ -102,40 +141,60 @@ void Worker::serve_requests() {
 }
 
 void Worker::run_batch(std::uint32_t signal) {
-  const std::uint64_t task_count = bag_->process_tasks({
+  const YieldCondition condition{
       .signal = &coordinator_->get_signal(),
       .expected_signal = signal,
       .task_limit = is_isolated_ ? 1 : pacing_.get_task_limit(coordinator_->has_demand()),
-  });
+      .inspection_mutex = &inspection_mutex_};
+  if (!is_isolated_ && bag_->allows_inspection()) {
+    batch_state_ = BatchState::running;
+  }
+  inspection_lock_.unlock();
+  const std::uint64_t task_count = bag_->process_tasks(condition);
+  inspection_lock_.lock();
+
   const WorkerClock::duration duration = advance_time();
   pacing_.record_batch(task_count, duration);
   statistics_.task_count += task_count;
   statistics_.busy_worker_ns += count_nanoseconds(duration);
+  if (std::exchange(batch_state_, BatchState::uninspectable) == BatchState::published) {
+    bag_->remove_released_tasks();
+    statistics_.task_count -= published_task_count_;
+    is_isolated_ = true;
+  }
 }
 
-void Worker::publish_bag(NextStep next_step) {
+Publication Worker::start_publication() {
   Publication publication;
-  if (next_step != NextStep::wait_for_chunk) {
-    publication.held_chunk = make_chunk(bag_->spill_and_encode(released_bags_));
-  }
   publication.released_chunks.reserve(released_bags_.size());
   for (EncodedBag& bag : released_bags_) {
     publication.released_chunks.push_back(make_chunk(std::move(bag)));
   }
   released_bags_.clear();
-  publication.result_delta = bag_->take_result();
-  compactor_.prepare_publication(*program_, coordinator_->get_collection_count(), publication);
-  if (service_) {
-    publication.deferred_updates = service_->take_deferred_updates();
-    statistics_.object_wait_worker_ns = std::min(service_->take_wait_ns(), statistics_.busy_worker_ns);
-    statistics_.busy_worker_ns -= statistics_.object_wait_worker_ns;
-  }
   if (statistics_.task_count > 0) {
     statistics_.last_task_unix_time_ns =
         count_nanoseconds(std::chrono::system_clock::now().time_since_epoch());
   }
   statistics_.publication_count = 1;
   publication.statistics = std::exchange(statistics_, {});
+  return publication;
+}
+
+void Worker::publish_bag(NextStep next_step) {
+  std::optional<Chunk> held_chunk;
+  if (next_step != NextStep::wait_for_chunk) {
+    held_chunk = make_chunk(bag_->spill_and_encode(released_bags_));
+  }
+  Publication publication = start_publication();
+  publication.held_chunk = std::move(held_chunk);
+  publication.result_delta = bag_->take_result();
+  compactor_.prepare_publication(*program_, coordinator_->get_collection_count(), publication);
+  if (service_) {
+    WorkStatistics& statistics = publication.statistics;
+    publication.deferred_updates = service_->take_deferred_updates();
+    statistics.object_wait_worker_ns = std::min(service_->take_wait_ns(), statistics.busy_worker_ns);
+    statistics.busy_worker_ns -= statistics.object_wait_worker_ns;
+  }
 
   if (const auto collection_count = coordinator_->publish(index_, std::move(publication), next_step,
                                                           std::exchange(claimed_share_count_, 0))) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "lifeline/detail/program.hpp"
@@ -19,7 +20,14 @@ class Worker {
   /// Returns once the coordinator has shut down.
   void run_until_shutdown();
 
+  /// Called periodically by the monitor thread. If the worker is in the same batch as at the previous
+  /// call, publishes for it: the running task stays held, and the tasks behind it become available.
+  /// `flush_stores` must cause a memory barrier on the worker's thread, or return false.
+  void publish_if_in_long_task(bool (*flush_stores)());
+
  private:
+  enum class BatchState : std::uint8_t { uninspectable, running, observed, published };
+
   /// Each of these ends with the worker idle.
   void run_assignment(const Assignment& assignment);
   void run_bag();
@@ -29,6 +37,7 @@ class Worker {
   void serve_requests();
   void run_batch(std::uint32_t signal);
   void publish_bag(NextStep next_step);
+  Publication start_publication();
 
   /// Returns the time since the previous call.
   WorkerClock::duration advance_time();
@@ -37,6 +46,13 @@ class Worker {
   std::shared_ptr<WorkerCoordinator> coordinator_;
   std::shared_ptr<const Program> program_;
   std::unique_ptr<WorkerService> service_;
+
+  /// The worker holds it while it has an assignment, except inside a batch. It guards the fields below.
+  std::mutex inspection_mutex_;
+  std::unique_lock<std::mutex> inspection_lock_{inspection_mutex_, std::defer_lock};
+  BatchState batch_state_ = BatchState::uninspectable;
+  std::uint64_t published_task_count_ = 0;  ///< Of the current batch.
+
   std::shared_ptr<const Phase> phase_;  ///< The phase of `bag_`, or null if `bag_` must not be used again.
   std::unique_ptr<WorkerBag> bag_;
   std::vector<EncodedBag> released_bags_;

@@ -39,10 +39,14 @@ class WorkerCoordinator::Transaction {
         load.needs_work != old_load_.needs_work || load.is_idle() != old_load_.is_idle() ||
         (load.has_published && !old_load_.has_published) ||
         (self.thief_worker_count_ > 0 && load.available_chunk_count > old_load_.available_chunk_count);
+    const bool wakes_monitor = self.has_pending_request() && std::exchange(self.is_monitor_waiting_, false);
     lock_.unlock();
 
     for (WorkerSlot* slot : sleepers) {
       slot->wakeup.notify_one();
+    }
+    if (wakes_monitor) {
+      self.monitor_wakeup_.notify_one();
     }
     if (has_news) {
       self.invoke_callback(&WorkerPoolCallbacks::wake_network_thread);
@@ -109,7 +113,7 @@ void WorkerCoordinator::add_chunks(std::vector<Chunk> chunks) {
 }
 
 void WorkerCoordinator::request_publication() {
-  const auto lock = lock_state();
+  const Transaction transaction(*this);
   demand_publications();
 }
 
@@ -160,12 +164,20 @@ std::vector<bool> WorkerCoordinator::shut_down(WorkerClock::duration timeout) {
   for (WorkerSlot& slot : slots_) {
     slot.wakeup.notify_one();
   }
+  monitor_wakeup_.notify_one();
   shutdown_progress_.wait_for(lock, timeout, [this] { return idle_workers_.size() == slots_.size(); });
   std::vector<bool> idle_flags(slots_.size());
   for (const std::uint32_t worker_index : idle_workers_) {
     idle_flags[worker_index] = true;
   }
   return idle_flags;
+}
+
+bool WorkerCoordinator::wait_for_pending_request(WorkerClock::duration interval) {
+  auto lock = lock_state();
+  is_monitor_waiting_ = !has_pending_request();
+  monitor_wakeup_.wait(lock, [this] { return !is_monitor_waiting_ || is_shut_down_; });
+  return !monitor_wakeup_.wait_for(lock, interval, [this] { return is_shut_down_; });
 }
 
 std::optional<Assignment> WorkerCoordinator::wait_for_chunk(std::uint32_t worker_index,
@@ -278,6 +290,10 @@ WorkerLoad WorkerCoordinator::compute_load() const {
 
 void WorkerCoordinator::raise_signal() {
   signal_.fetch_add(1, std::memory_order_release);
+}
+
+bool WorkerCoordinator::has_pending_request() const {
+  return owed_publication_count_ > 0 || (has_demand() && ledger_.get_held_count() > 0);
 }
 
 void WorkerCoordinator::demand_publications() {

@@ -56,6 +56,12 @@ class WorkerCoordinator final : public Workers {
   /// code within `timeout`.
   std::vector<bool> shut_down(WorkerClock::duration timeout);
 
+  /// For the monitor thread. Blocks until a request to busy workers is pending, and then for `interval`.
+  /// Returns false after shut_down().
+  bool wait_for_pending_request(WorkerClock::duration interval);
+
+  void raise_signal();
+
   // The remaining functions are for the workers.
 
   /// Blocks until the idle worker holds a chunk. Returns nothing after shut_down(). After
@@ -111,7 +117,7 @@ class WorkerCoordinator final : public Workers {
 
   [[nodiscard]] std::unique_lock<std::mutex> lock_state() const;
   [[nodiscard]] WorkerLoad compute_load() const;
-  void raise_signal();
+  [[nodiscard]] bool has_pending_request() const;
   void demand_publications();
   void invalidate_bags();
   void clear_publication_debt(WorkerSlot& slot);
@@ -150,6 +156,8 @@ class WorkerCoordinator final : public Workers {
   WorkStatistics idle_statistics_;
   WorkerClock::time_point collection_time_;
   std::condition_variable shutdown_progress_;
+  bool is_monitor_waiting_ = false;
+  std::condition_variable monitor_wakeup_;
 
   std::mutex callback_mutex_;
   WorkerPoolCallbacks callbacks_;

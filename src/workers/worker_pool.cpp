@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "workers/long_task_monitor.hpp"
 #include "workers/worker.hpp"
 
 namespace lifeline::detail {
@@ -16,14 +17,14 @@ constexpr auto shutdown_timeout = std::chrono::milliseconds(20);
 WorkerPool::WorkerPool(std::shared_ptr<const Program> program, WorkerPoolOptions options)
     : coordinator_(std::make_shared<WorkerCoordinator>(options)) {
   try {
+    std::vector<std::shared_ptr<Worker>> workers;
     for (std::uint32_t index = 0; index < options.worker_count; ++index) {
-      std::unique_ptr<WorkerService> service = options.make_service ? options.make_service(index) : nullptr;
-      threads_.emplace_back([index, coordinator = coordinator_, program,
-                             service = std::move(service)]() mutable {
-        pthread_setname_np(pthread_self(), "lifeline-worker");
-        Worker(index, std::move(coordinator), std::move(program), std::move(service)).run_until_shutdown();
-      });
+      workers.push_back(std::make_shared<Worker>(
+          index, coordinator_, program, options.make_service ? options.make_service(index) : nullptr));
+      threads_.emplace_back(&Worker::run_until_shutdown, workers.back());
+      pthread_setname_np(threads_.back().native_handle(), "lifeline-worker");
     }
+    monitor_thread_ = std::thread(monitor_long_tasks, std::ref(*coordinator_), std::move(workers));
   } catch (...) {
     end_threads();
     throw;
@@ -36,6 +37,9 @@ WorkerPool::~WorkerPool() {
 
 void WorkerPool::end_threads() {
   const std::vector<bool> idle_flags = coordinator_->shut_down(shutdown_timeout);
+  if (monitor_thread_.joinable()) {
+    monitor_thread_.join();
+  }
   for (std::size_t index = 0; index < threads_.size(); ++index) {
     if (idle_flags[index]) {
       threads_[index].join();

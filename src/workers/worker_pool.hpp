@@ -62,6 +62,7 @@ class WorkerPool final : public Workers {
 
   std::shared_ptr<WorkerCoordinator> coordinator_;
   std::vector<std::thread> threads_;
+  std::thread monitor_thread_;
 };
 
 }  // namespace lifeline::detail

@@ -4,6 +4,8 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,7 +15,7 @@
 namespace lifeline::detail {
 
 /// What a worker offers to tasks and set-up code beyond its bag, such as access to global references. There
-/// is one instance per worker, and only that worker's thread calls it.
+/// is one instance per worker, and only that worker's thread calls it, except where noted.
 class WorkerService {
  public:
   virtual ~WorkerService() = default;
@@ -21,6 +23,10 @@ class WorkerService {
   /// Returns the updates that were deferred since the last call, or empty bytes. They are published
   /// atomically with the bag and the result of the tasks that made them.
   virtual Bytes take_deferred_updates() = 0;
+
+  /// Called by another thread while a task runs; a relaxed load suffices. Only if it returns false can that
+  /// thread publish for the worker.
+  [[nodiscard]] virtual bool may_have_deferred_updates() const { return true; }
 
   /// Returns the time that tasks have waited for objects since the last call.
   virtual std::uint64_t take_wait_ns() = 0;
@@ -35,11 +41,18 @@ struct YieldCondition {
   const std::atomic<std::uint32_t>* signal = nullptr;
   std::uint32_t expected_signal = 0;
   std::uint64_t task_limit = 0;
+  std::mutex* inspection_mutex = nullptr;  ///< See WorkerBag::isolate_running_task.
 };
 
 struct EncodedBag {
   Bytes bytes;                 ///< Never empty.
   std::uint64_t priority = 0;  ///< 0 if the search defines no order. Otherwise, a lower value runs first.
+};
+
+/// What a worker holds while it is inside a task.
+struct RunningTask {
+  EncodedBag bag;                          ///< That task, and the unpublished result of the tasks before it.
+  std::uint64_t completed_task_count = 0;  ///< In the current call of process_tasks().
 };
 
 /// One worker's private bag and unpublished result in one phase. Every function may run user code and throw.
@@ -68,6 +81,19 @@ class WorkerBag {
 
   /// Returns the encoded result of the tasks since the last call. It is empty for the identity.
   virtual Bytes take_result() = 0;
+
+  [[nodiscard]] virtual bool allows_inspection() const { return false; }
+
+  /// Called by another thread during process_tasks(), at most once per call of that. The caller holds
+  /// `inspection_mutex`, has changed the signal, and has then caused a memory barrier on the worker's thread,
+  /// so the worker starts no further task. Encodes all tasks but the running one into `output`, or returns
+  /// nothing if the worker is between tasks or may be changing its result.
+  virtual std::optional<RunningTask> isolate_running_task(std::vector<EncodedBag>& /*output*/) {
+    return std::nullopt;
+  }
+
+  /// Removes the tasks that a successful isolate_running_task() released, once process_tasks() has returned.
+  virtual void remove_released_tasks() {}
 };
 
 /// All const functions are thread-safe once load_problem() has returned. load_problem() runs no user code.

@@ -12,6 +12,9 @@ namespace lifeline::detail {
 /// The first byte of an encoded partial result.
 enum class ResultKind : std::uint8_t { search, set_up };
 
+/// The first byte of a chunk other than the root.
+enum class ChunkKind : std::uint8_t { bag, bag_and_result };
+
 /// A private bag is cut into chunks of about this size once it is twice as large (journal/worker_pool.md).
 inline constexpr std::size_t target_chunk_size = 8192;
 
@@ -29,8 +32,16 @@ class SearchBag final : public WorkerBag {
   void load_chunk(BytesView chunk) override {
     if (chunk.empty()) {
       bag_.merge(make_root_bag(*search_, *round_));
-    } else {
-      bag_.merge(decode<Bag>(chunk.substr(1)));
+      return;
+    }
+    Decoder decoder(chunk);
+    const auto kind = decoder.read<ChunkKind>();
+    bag_.merge(decoder.read<Bag>());
+    if (kind == ChunkKind::bag_and_result) {
+      lifeline::combine(*result_, decoder.read<Result>());
+    }
+    if (!decoder.get_remainder().empty()) {
+      throw DecodeError("a bag's or task's `decode` read fewer bytes than its `encode` wrote");
     }
   }
 
@@ -45,18 +56,7 @@ class SearchBag final : public WorkerBag {
     divide_bag(bag_, share_count, output);
   }
 
-  void isolate_next_task(std::vector<EncodedBag>& output) override {
-    spill_bag(bag_, output);
-    if constexpr (can_split_top) {
-      if (bag_.size() > 1) {
-        // Chunks that double in size keep the depth-first order, and each task is encoded O(log size) times.
-        keep_top(bag_, 1, 2, output);
-      }
-    }
-    for (Bag share = bag_.split(); share.size() > 0; share = bag_.split()) {
-      output.push_back(encode_bag(share));
-    }
-  }
+  void isolate_next_task(std::vector<EncodedBag>& output) override { isolate_top(bag_, output); }
 
   EncodedBag spill_and_encode(std::vector<EncodedBag>& output) override {
     spill_bag(bag_, output);
@@ -73,20 +73,56 @@ class SearchBag final : public WorkerBag {
     return bytes;
   }
 
+  [[nodiscard]] bool allows_inspection() const override { return is_inspectable; }
+
+  /// The held chunk carries the unpublished result, because the worker's later delta will contain it too.
+  std::optional<RunningTask> isolate_running_task(std::vector<EncodedBag>& output) override {
+    if constexpr (is_inspectable) {
+      if (auto inspection = bag_.inspect_running_task(*result_)) {
+        released_task_count_ = inspection->stack.size() - 1;
+        isolate_top(inspection->stack, output);
+        EncodedBag held_bag = encode_bag(inspection->stack);
+        held_bag.bytes.front() = static_cast<char>(ChunkKind::bag_and_result);
+        Encoder(held_bag.bytes).write(*inspection->result);
+        return RunningTask{std::move(held_bag), inspection->completed_task_count};
+      }
+    }
+    return std::nullopt;
+  }
+
+  void remove_released_tasks() override {
+    if constexpr (is_inspectable) {
+      bag_.remove_bottom(released_task_count_);
+    }
+  }
+
  private:
+  static constexpr bool is_inspectable = requires { requires !HasBag<Search> && Bag::allows_inspection(); };
   static constexpr bool can_split_top = requires(Bag bag) { bag.split_top(std::size_t{1}); };
 
   EncodedBag encode_bag(const Bag& bag) {
     EncodedBag encoded;
     encoded.bytes.reserve((bag.size() * entry_size_) + 16);
-    encoded.bytes.push_back(0);  // Empty bytes would denote the root.
-    Encoder(encoded.bytes).write(bag);
+    Encoder(encoded.bytes).write(std::tuple<ChunkKind, const Bag&>(ChunkKind::bag, bag));
     entry_size_ = std::max<std::size_t>(1, encoded.bytes.size() / bag.size());
     if constexpr (requires { bag.get_priority(); }) {
       encoded.priority =
           std::min<std::uint64_t>(bag.get_priority(), std::numeric_limits<std::uint64_t>::max() - 1) + 1;
     }
     return encoded;
+  }
+
+  void isolate_top(Bag& bag, std::vector<EncodedBag>& output) {
+    spill_bag(bag, output);
+    if constexpr (can_split_top) {
+      if (bag.size() > 1) {
+        // Chunks that double in size keep the depth-first order, and each task is encoded O(log size) times.
+        keep_top(bag, 1, 2, output);
+      }
+    }
+    for (Bag share = bag.split(); share.size() > 0; share = bag.split()) {
+      output.push_back(encode_bag(share));
+    }
   }
 
   /// Removes up to `share_count` shares from `bag` by repeated halving.
@@ -146,6 +182,7 @@ class SearchBag final : public WorkerBag {
   Bag bag_{};
   std::unique_ptr<Result> result_ = std::make_unique<Result>();
   Bytes encoded_identity_ = encode(ResultKind::search, *result_);
+  std::size_t released_task_count_ = 0;
   std::size_t entry_size_ = 32;  ///< Encoded bytes per entry in the last encoded bag.
 };
 

@@ -12,33 +12,48 @@ std::uint64_t mix_bits(std::uint64_t value) {
   return (value ^ (value >> 29U)) * 0xBF58476D1CE4E5B9U;
 }
 
-struct TreeResult {
+struct LargeResult {
   Sum<> checksum;
   Histogram<std::uint32_t> depths;
 };
 
-/// A binomial tree whose root has many children, with a few slow tasks.
+/// A binomial tree whose root has many children, with a few long tasks. If `IsSmall`, the task and the result
+/// are trivially copyable.
+template <bool IsSmall>
 struct RandomTree {
   std::uint64_t seed = 0;
 
   struct Task {
     std::uint64_t state = 0;
     std::uint32_t depth = 0;
-    std::string label;
+    std::conditional_t<IsSmall, std::array<char, 2>, std::string> label{};
   };
-  using Result = TreeResult;
+  using Result = std::conditional_t<IsSmall, std::uint64_t, LargeResult>;
 
   [[nodiscard]] Task make_root() const { return {.state = mix_bits(seed + 1)}; }
 
   static void execute(const Task& task, Context<RandomTree>& context) {
-    if (task.state % 40000 == 0) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(30));
+    sleep_rarely(task.state);
+    if constexpr (IsSmall) {
+      context.add(task.state);
+    } else {
+      context.get_result().checksum.add(task.state + task.label.size());
+      context.get_result().depths.add(task.depth);
     }
-    context.get_result().checksum.add(task.state + task.label.size());
-    context.get_result().depths.add(task.depth);
     const std::uint64_t inner_child_count = (task.state >> 20U) % 1000 < 245 ? 4 : 0;
-    for (std::uint64_t child = 0; child < (task.depth == 0 ? 2000 : inner_child_count); ++child) {
-      context.spawn({mix_bits(task.state + child + 1), task.depth + 1, std::string(child % 4 * 10, 'x')});
+    for (std::uint64_t index = 0; index < (task.depth == 0 ? 2000 : inner_child_count); ++index) {
+      Task child{mix_bits(task.state + index + 1), task.depth + 1};
+      if constexpr (!IsSmall) {
+        child.label.resize(index % 4 * 10);
+      }
+      context.spawn(std::move(child));
+    }
+    sleep_rarely(task.state + 1);
+  }
+
+  static void sleep_rarely(std::uint64_t state) {
+    if (state % 20000 == 0) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(15));
     }
   }
 };
@@ -84,8 +99,8 @@ void steal_and_return_chunks(PoolDriver& driver) {
   driver.get_pool().add_chunks(std::move(chunks));
 }
 
-void apply_random_action(PoolDriver& driver, std::mt19937_64& random) {
-  switch (random() % 12) {
+void apply_random_action(PoolDriver& driver, std::uint64_t action) {
+  switch (action) {
     case 0:
       driver.resume_from_commit();
       break;
@@ -121,7 +136,8 @@ void check_conservation(std::uint64_t seed) {
   driver.begin_phase();
   for (int step = 0; step < 2000 && !driver.get_chunks().empty(); ++step) {
     std::this_thread::sleep_for(std::chrono::microseconds(random() % 300));
-    apply_random_action(driver, random);
+    // Rollbacks come in bursts, so that long tasks also complete.
+    apply_random_action(driver, step % 200 < 20 ? random() % 12 : 2 + (random() % 10));
   }
   EXPECT_EQ(driver.finish_job(), expected.result_json);
   EXPECT_EQ(driver.get_statistics().task_count, expected.task_count);
@@ -129,8 +145,12 @@ void check_conservation(std::uint64_t seed) {
 
 class Conservation : public testing::TestWithParam<std::uint64_t> {};
 
-TEST_P(Conservation, HoldsForTheSimpleInterface) {
-  check_conservation<RandomTree>(GetParam());
+TEST_P(Conservation, HoldsForSmallTasksAndResults) {
+  check_conservation<RandomTree<true>>(GetParam());
+}
+
+TEST_P(Conservation, HoldsForLargeTasksAndResults) {
+  check_conservation<RandomTree<false>>(GetParam());
 }
 
 TEST_P(Conservation, HoldsForABag) {

@@ -40,7 +40,6 @@ class PoolDriver {
   void destroy_pool() { pool_.reset(); }
   [[nodiscard]] const std::map<ChunkId, Chunk>& get_chunks() const { return chunks_; }
   [[nodiscard]] const WorkStatistics& get_statistics() const { return statistics_; }
-  [[nodiscard]] const std::vector<Bytes>& get_deferred_updates() const { return deferred_updates_; }
 
   std::vector<std::string> get_events() {
     const std::scoped_lock lock(mutex_);
@@ -67,7 +66,7 @@ class PoolDriver {
     for (const Bytes& delta : progress.result_deltas) {
       result_->merge(delta);
     }
-    std::ranges::copy(progress.deferred_updates, std::back_inserter(deferred_updates_));
+
     statistics_.merge(progress.statistics);
     return progress;
   }
@@ -127,7 +126,7 @@ class PoolDriver {
   std::uint64_t next_origin_ = 1;
   std::map<ChunkId, Chunk> chunks_;
   std::unique_ptr<ResultAccumulator> result_;
-  std::vector<Bytes> deferred_updates_;
+
   WorkStatistics statistics_;
   std::mutex mutex_;
   std::condition_variable wakeup_;

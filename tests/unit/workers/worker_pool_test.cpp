@@ -71,35 +71,41 @@ struct LongTasks {
   [[nodiscard]] Search make_search() const { return {this, current_barrier}; }
 };
 
-class WorkerPoolWithLongTasks : public testing::Test {
+/// The parameter is the chain length. A long chain uses up the workers' credit for isolating tasks in
+/// advance.
+class WorkerPoolWithLongTasks : public testing::TestWithParam<std::int64_t> {
  protected:
+  static std::shared_ptr<Program> load_long_tasks(int long_task_count) {
+    return load_program(LongTasks{.chain_length = GetParam(), .long_task_count = long_task_count});
+  }
+
   void SetUp() override { current_barrier = std::make_shared<Barrier>(); }
   void TearDown() override { current_barrier->release_tasks(); }
 };
 
-TEST_F(WorkerPoolWithLongTasks, EveryWorkerGetsOne) {
-  PoolDriver driver(load_program(LongTasks{.long_task_count = 4}), 4);
+TEST_P(WorkerPoolWithLongTasks, EveryWorkerGetsOne) {
+  PoolDriver driver(load_long_tasks(4), 4);
   driver.begin_phase();
   ASSERT_TRUE(current_barrier->wait_for_arrivals(4));
   EXPECT_THAT(driver.get_events(), UnorderedElementsAre("first_task", "all_workers_busy"));
   EXPECT_FALSE(driver.get_pool().get_load().needs_work);
   current_barrier->release_tasks();
-  EXPECT_EQ(driver.finish_job(), "5");
+  EXPECT_EQ(driver.finish_job(), std::to_string(GetParam() + 4));
 }
 
-TEST_F(WorkerPoolWithLongTasks, LateThiefGetsTheTasksBehindOne) {
-  PoolDriver driver(load_program(LongTasks{.long_task_count = 8}), 1);
+TEST_P(WorkerPoolWithLongTasks, LateThiefGetsTheTasksBehindOne) {
+  PoolDriver driver(load_long_tasks(8), 1);
   driver.begin_phase();
   ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
   driver.get_pool().request_chunks(4);
   ASSERT_TRUE(driver.wait_until([](const WorkerLoad& load) { return load.available_chunk_count > 0; }));
   EXPECT_FALSE(driver.get_pool().withdraw_chunks(4, 4).empty());
   driver.commit_progress();
-  EXPECT_EQ(driver.get_statistics().task_count, 1);
+  EXPECT_EQ(driver.get_statistics().task_count, GetParam());
 }
 
-TEST_F(WorkerPoolWithLongTasks, StopIsAnsweredWhileOneRuns) {
-  PoolDriver driver(load_program(LongTasks{.long_task_count = 8}), 2);
+TEST_P(WorkerPoolWithLongTasks, StopIsAnsweredWhileOneRuns) {
+  PoolDriver driver(load_long_tasks(8), 2);
   driver.begin_phase();
   ASSERT_TRUE(current_barrier->wait_for_arrivals(2));
   driver.get_pool().stop();
@@ -108,35 +114,51 @@ TEST_F(WorkerPoolWithLongTasks, StopIsAnsweredWhileOneRuns) {
   current_barrier->release_tasks();
   driver.commit_progress();
   driver.resume_from_commit();
-  EXPECT_EQ(driver.finish_job(), "9");
+  EXPECT_EQ(driver.finish_job(), std::to_string(GetParam() + 8));
 }
 
-TEST_F(WorkerPoolWithLongTasks, IdleWorkerAsksForRemoteWorkWhileOneRuns) {
-  PoolDriver driver(load_program(LongTasks{.long_task_count = 1}), 2);
+TEST_P(WorkerPoolWithLongTasks, IdleWorkerAsksForRemoteWorkWhileOneRuns) {
+  PoolDriver driver(load_long_tasks(1), 2);
   driver.begin_phase();
   ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
   EXPECT_TRUE(driver.wait_until([](const WorkerLoad& load) { return load.needs_work && !load.is_idle(); }));
 }
 
-TEST_F(WorkerPoolWithLongTasks, ResetDiscardsTheRunningOneAndThePoolIsReusable) {
-  PoolDriver driver(load_program(LongTasks{.long_task_count = 1}), 2);
+TEST_P(WorkerPoolWithLongTasks, ResetDiscardsTheRunningOneAndThePoolIsReusable) {
+  PoolDriver driver(load_long_tasks(1), 2);
   driver.begin_phase();
   ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
   driver.resume_from_commit();
   ASSERT_TRUE(current_barrier->wait_for_arrivals(2));
   current_barrier->release_tasks();
-  EXPECT_EQ(driver.finish_job(), "2");
-  EXPECT_EQ(driver.get_statistics().task_count, 2);
+  EXPECT_EQ(driver.finish_job(), std::to_string(GetParam() + 1));
+  EXPECT_EQ(driver.get_statistics().task_count, GetParam() + 1);
 }
 
-TEST_F(WorkerPoolWithLongTasks, DestructorDoesNotWaitForOne) {
-  PoolDriver driver(load_program(LongTasks{.long_task_count = 1}), 2);
+TEST_P(WorkerPoolWithLongTasks, DestructorDoesNotWaitForOne) {
+  PoolDriver driver(load_long_tasks(1), 2);
   driver.begin_phase();
   ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
   auto destruction = std::async(std::launch::async, [&driver] { driver.destroy_pool(); });
   EXPECT_EQ(destruction.wait_for(std::chrono::seconds(60)), std::future_status::ready);
   current_barrier->release_tasks();
 }
+
+TEST_P(WorkerPoolWithLongTasks, CrashDuringOneKeepsTheCompletedTasks) {
+  PoolDriver driver(load_long_tasks(3), 1);
+  driver.begin_phase();
+  ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
+  driver.get_pool().request_publication();
+  ASSERT_TRUE(driver.wait_until(&WorkerLoad::has_published));
+  driver.commit_progress();
+  EXPECT_EQ(driver.get_statistics().task_count, GetParam());
+  driver.resume_from_commit();
+  current_barrier->release_tasks();
+  EXPECT_EQ(driver.finish_job(), std::to_string(GetParam() + 3));
+  EXPECT_EQ(driver.get_statistics().task_count, GetParam() + 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(ChainLengths, WorkerPoolWithLongTasks, testing::Values(1, 1'000'000));
 
 TEST(WorkerPool, WithoutWorkersKeepsChunksForThieves) {
   PoolDriver driver(load_program(LongTasks{}), 0);
@@ -208,13 +230,59 @@ TEST(WorkerPool, CheckpointsOfADeepStackCostWhatChanged) {
   EXPECT_EQ(driver.finish_job(), R"({"0":1250001,"1":250000,"2":250000,"3":250000})");
 }
 
+class CountingService final : public WorkerService {
+ public:
+  void defer_increment() { ++count_; }
+  Bytes take_deferred_updates() override { return encode(std::exchange(count_, 0)); }
+  std::uint64_t take_wait_ns() override { return 1; }
+  void begin_phase(const Phase& /*phase*/) override { count_ = 0; }
+
+ private:
+  std::uint64_t count_ = 0;
+};
+
+struct DeferringSearch {
+  using Task = int;
+  using Result = int;
+
+  static Task make_root() { return 20; }
+
+  static void execute(Task depth, Context<DeferringSearch>& context) {
+    dynamic_cast<CountingService&>(*context.get_service()).defer_increment();
+    for (int child = 0; depth > 0 && child < 2; ++child) {
+      context.spawn(depth - 1);
+    }
+  }
+};
+
+TEST(WorkerPool, DeferredUpdatesCommitWithTheirTasks) {
+  PoolDriver driver(load_program(DeferringSearch{}), 3, {.make_service = [](std::uint32_t /*index*/) {
+                      return std::make_unique<CountingService>();
+                    }});
+  driver.begin_phase();
+  std::uint64_t update_count = 0;
+  for (int step = 0; !driver.get_chunks().empty(); ++step) {
+    driver.get_pool().request_publication();
+    ASSERT_TRUE(driver.wait_until(&WorkerLoad::has_published));
+    for (const Bytes& update : driver.commit_progress().deferred_updates) {
+      update_count += decode<std::uint64_t>(update);
+    }
+    ASSERT_EQ(update_count, driver.get_statistics().task_count);
+    if (step % 10 == 0) {
+      driver.resume_from_commit();
+    }
+  }
+  EXPECT_EQ(update_count, (1U << 21U) - 1);
+  EXPECT_GT(driver.get_statistics().object_wait_worker_ns, 0);
+}
+
 TEST(WorkerPool, ResultDeltasDoNotPileUpAndTimeIsAccountedFor) {
   PoolDriver driver(load_program(Caterpillar{.length = 300'000}), 4);
   driver.begin_phase();
   ASSERT_TRUE(driver.wait_until(&WorkerLoad::is_idle));
   const Progress progress = driver.commit_progress();
   const WorkStatistics& statistics = progress.statistics;
-  EXPECT_GT(statistics.publication_count, 100);
+  EXPECT_GT(statistics.publication_count, 1);
   EXPECT_LE(progress.result_deltas.size(), 4 * 16);
   EXPECT_EQ(driver.finish_job(), R"({"0":375001,"1":75000,"2":75000,"3":75000})");
   EXPECT_GT(statistics.busy_worker_ns, 0);

@@ -1,0 +1,49 @@
+#include "workers/result_compactor.hpp"
+
+#include <random>
+
+#include "pool_driver.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+struct MapSearch {
+  struct Task {};
+  using Result = std::map<std::uint64_t, std::uint64_t>;
+
+  static Task make_root() { return {}; }
+  static void execute(Task /*task*/, Context<MapSearch>& /*context*/) {}
+};
+
+TEST(ResultCompactor, BoundsTheDeltasAndLosesNoneToAConcurrentCollection) {
+  const std::shared_ptr<Program> program = load_program(MapSearch());
+  const std::unique_ptr<ResultAccumulator> total = program->make_accumulator();
+  ChunkLedger ledger(1);
+  ledger.add_chunks({Chunk()});
+  ledger.take_chunk(0);
+  const auto collect_deltas = [&] {
+    const Progress progress = ledger.collect_progress();
+    EXPECT_LE(progress.result_deltas.size(), 16);
+    for (const Bytes& delta : progress.result_deltas) {
+      total->merge(delta);
+    }
+  };
+
+  ResultCompactor compactor;
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c, cert-msc51-cpp)
+  for (std::uint64_t step = 0; step < 20000; ++step) {
+    Publication publication{.held_chunk = Chunk(),
+                            .result_delta = encode(ResultKind::search, MapSearch::Result{{step % 2, 1}})};
+    compactor.prepare_publication(*program, ledger.get_collection_count(), publication);
+    if (random() % 100 == 0) {
+      collect_deltas();
+    }
+    ledger.publish(0, std::move(publication));
+    compactor.confirm_publication(ledger.get_collection_count());
+  }
+  collect_deltas();
+  EXPECT_EQ(program->finish_phase({}, total->encode_result()).output, R"({"0":10000,"1":10000})");
+}
+
+}  // namespace
+}  // namespace lifeline::detail
