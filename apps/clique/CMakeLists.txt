@@ -1,0 +1,5 @@
+add_library(solvers_clique STATIC dimacs.cpp graph.cpp kernel.cpp local_search.cpp search.cpp)
+target_link_libraries(solvers_clique PUBLIC solvers_common)
+lifeline_set_warnings(solvers_clique)
+
+lifeline_add_program(lifeline-clique SOURCES main.cpp DEPENDS solvers_clique)

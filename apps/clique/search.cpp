@@ -1,0 +1,100 @@
+#include "clique/search.hpp"
+
+#include <numeric>
+
+#include "clique/dimacs.hpp"
+#include "clique/local_search.hpp"
+
+namespace solvers::clique {
+
+Space::State Space::make_root() const {
+  if (graph_->get_vertex_count() > max_root_size_) {
+    return {.range_end = graph_->get_vertex_count()};
+  }
+  std::vector<Vertex> vertices(graph_->get_vertex_count());
+  std::iota(vertices.begin(), vertices.end(), 0);
+  return {.subproblem = {vertices, {}}};
+}
+
+bool Space::make_next_child(State& parent, State& child, Value threshold) const {
+  if (parent.range_begin < parent.range_end) {
+    divide_range(parent, child);
+    return true;
+  }
+  if (parent.pending_levels.empty()) {
+    if (std::exchange(parent.should_divide, false)) {
+      divide_branches(parent, child);
+      return true;
+    }
+    if (!std::exchange(parent.is_sorted, true)) {
+      parent.subproblem.branch_vertices.clear();  // The new order gives a smaller set.
+      sort_subgraph(*graph_, parent.subproblem.candidates);
+    }
+    const Value missing_count = std::max(threshold, get_value(parent) + 1) - get_value(parent);
+    parent.pending_levels =
+        search_subgraph(*graph_, parent.subproblem, static_cast<unsigned>(missing_count), options_);
+    if (parent.pending_levels.empty()) {
+      return false;
+    }
+    parent.subproblem = std::move(parent.pending_levels.back().remainder);
+    parent.pending_levels.pop_back();
+    parent.should_divide = parent.subproblem.branch_vertices.size() > 1;
+  }
+  child = {.clique = parent.clique, .pending_levels = std::exchange(parent.pending_levels, {})};
+  child.clique.push_back(child.pending_levels.back().vertex);
+  child.subproblem = std::move(child.pending_levels.back().remainder);
+  child.pending_levels.pop_back();
+  return true;
+}
+
+void Space::divide_range(State& parent, State& child) const {
+  const Vertex begin = parent.range_begin;
+  parent.range_begin += (parent.range_end - begin + 1) / 2;
+  if (parent.range_begin - begin > 1) {
+    child = {.range_begin = begin, .range_end = parent.range_begin};
+  } else {
+    const auto neighbors = graph_->get_lower_neighbors(begin);
+    child = {.clique = {begin}, .subproblem = {{neighbors.begin(), neighbors.end()}, {}}};
+  }
+}
+
+void Space::divide_branches(State& parent, State& child) {
+  std::vector<Vertex>& branch_vertices = parent.subproblem.branch_vertices;
+  const auto middle = branch_vertices.begin() + std::ssize(branch_vertices) / 2;
+  child = {.clique = parent.clique,
+           .subproblem = {parent.subproblem.candidates, {middle, branch_vertices.end()}},
+           .is_sorted = true};
+  std::sort(middle, branch_vertices.end());
+  std::erase_if(parent.subproblem.candidates,
+                [&](Vertex vertex) { return std::binary_search(middle, branch_vertices.end(), vertex); });
+  branch_vertices.erase(middle, branch_vertices.end());
+}
+
+Space::Value Space::get_bound(const State& state) {
+  if (state.range_begin < state.range_end || !state.pending_levels.empty()) {
+    return std::numeric_limits<Value>::max();
+  }
+  return get_value(state) + std::ssize(state.subproblem.candidates);
+}
+
+Space::Witness Space::get_witness(const State& state) const {
+  Witness witness;
+  for (const Vertex vertex : state.clique) {
+    witness.push_back(graph_->original_vertices[vertex] + 1);
+  }
+  std::ranges::sort(witness);
+  return witness;
+}
+
+lifeline::Solution<Space::Value, Space::Witness> Space::find_initial_solution() const {
+  const State state{.clique = find_large_clique(*graph_)};
+  return {get_value(state), get_witness(state)};
+}
+
+void Problem::declare_arguments(lifeline::Arguments& arguments) {
+  arguments.add_file("file", "A graph in the ASCII or the binary DIMACS format",
+                     [this](std::string_view contents) { graph = order_graph(parse_dimacs(contents)); });
+  options.declare_arguments(arguments);
+}
+
+}  // namespace solvers::clique

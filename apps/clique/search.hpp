@@ -1,0 +1,59 @@
+#pragma once
+
+#include "clique/kernel.hpp"
+#include "lifeline/skeletons.hpp"
+
+namespace solvers::clique {
+
+/// The tree of cliques. One task runs the kernel for some milliseconds, and only the levels at which the
+/// kernel is interrupted become states.
+class Space {
+ public:
+  using Value = std::int64_t;
+  using Witness = std::vector<Vertex>;  ///< Ascending, numbered as in the file.
+  static constexpr lifeline::Goal goal = lifeline::Goal::maximize;
+
+  struct State {
+    std::vector<Vertex> clique;
+    Subproblem subproblem;
+    bool is_sorted = false;  ///< sort_subgraph has ordered the candidates.
+    /// The subproblem has exceeded the kernel's budget, so half of its branch vertices form the next child.
+    /// Otherwise the branches of one state could run only one after the other.
+    bool should_divide = false;
+    /// The levels that the kernel had below this one, deepest first. They form the next child.
+    std::vector<Level> pending_levels;
+    /// In a graph too large for one matrix, the cliques whose highest vertex is in this range.
+    Vertex range_begin = 0;
+    Vertex range_end = 0;
+  };
+
+  /// `graph` must outlive the space. A graph with more than `max_root_size` vertices is divided by ranges.
+  explicit Space(const OrderedGraph& graph, KernelOptions options = {},
+                 Vertex max_root_size = max_subgraph_size)
+      : graph_(&graph), options_(options), max_root_size_(max_root_size) {}
+
+  [[nodiscard]] State make_root() const;
+  bool make_next_child(State& parent, State& child, Value threshold) const;
+  [[nodiscard]] static Value get_bound(const State& state);
+  [[nodiscard]] static Value get_value(const State& state) { return std::ssize(state.clique); }
+  [[nodiscard]] Witness get_witness(const State& state) const;
+  [[nodiscard]] lifeline::Solution<Value, Witness> find_initial_solution() const;
+
+ private:
+  void divide_range(State& parent, State& child) const;
+  static void divide_branches(State& parent, State& child);
+
+  const OrderedGraph* graph_;
+  KernelOptions options_;
+  Vertex max_root_size_;
+};
+
+struct Problem {
+  OrderedGraph graph;
+  lifeline::BranchAndBoundOptions<Space::Value> options;
+
+  void declare_arguments(lifeline::Arguments& arguments);
+  [[nodiscard]] auto make_search() const { return lifeline::BranchAndBound(Space(graph), options); }
+};
+
+}  // namespace solvers::clique

@@ -1,0 +1,5 @@
+add_library(solvers_ising STATIC instance.cpp elimination.cpp local_search.cpp relaxation.cpp search.cpp)
+target_link_libraries(solvers_ising PUBLIC solvers_common)
+lifeline_set_warnings(solvers_ising)
+
+lifeline_add_program(lifeline-ising SOURCES main.cpp DEPENDS solvers_ising)

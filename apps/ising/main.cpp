@@ -1,0 +1,5 @@
+#include "ising/search.hpp"
+
+int main(int argc, char** argv) {
+  return lifeline::run_main<solvers::ising::Problem>(argc, argv);
+}

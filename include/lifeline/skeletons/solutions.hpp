@@ -1,0 +1,87 @@
+// Objective values and solutions of an optimization.
+#pragma once
+
+#include <cmath>
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <optional>
+#include <set>
+
+namespace lifeline {
+
+enum class Goal : std::uint8_t { minimize, maximize };
+
+template <typename Value, typename Witness>
+struct Solution {
+  Value value{};
+  Witness witness{};
+
+  friend bool operator==(const Solution&, const Solution&) = default;
+};
+
+namespace detail {
+
+/// Arithmetic on objective values that is independent of the goal and never overflows.
+template <typename Value, Goal SearchGoal>
+struct Objective {
+  static constexpr bool is_maximized = SearchGoal == Goal::maximize;
+  using IsBetter = std::conditional_t<is_maximized, std::greater<>, std::less<>>;
+  using Limits = std::numeric_limits<Value>;
+
+  static constexpr Value highest = Limits::has_infinity ? Limits::infinity() : Limits::max();
+  static constexpr Value lowest = Limits::has_infinity ? -Limits::infinity() : Limits::lowest();
+  static constexpr Value best_value = is_maximized ? highest : lowest;
+  static constexpr Value worst_value = is_maximized ? lowest : highest;
+
+  static bool is_better(Value left, Value right) { return IsBetter()(left, right); }
+
+  /// Returns the nearest value that is better than `value`, if there is one.
+  static std::optional<Value> get_next_better(Value value) {
+    if (value == best_value) {
+      return std::nullopt;
+    }
+    if constexpr (std::is_integral_v<Value>) {
+      return static_cast<Value>(is_maximized ? value + 1 : value - 1);
+    } else {
+      return std::nextafter(value, best_value);
+    }
+  }
+
+  /// Returns the worst value that is within `window` >= 0 of `value`.
+  static Value get_window_end(Value value, Value window) {
+    if constexpr (is_maximized) {
+      return value < lowest + window ? lowest : static_cast<Value>(value - window);
+    } else {
+      return value > highest - window ? highest : static_cast<Value>(value + window);
+    }
+  }
+};
+
+}  // namespace detail
+
+/// The best distinct solutions, ordered by value and then by witness. The order of additions is irrelevant.
+template <typename Value, typename Witness, Goal SearchGoal>
+struct BestSolutions {
+  struct Order {
+    bool operator()(const Solution<Value, Witness>& left, const Solution<Value, Witness>& right) const {
+      return left.value == right.value
+                 ? left.witness < right.witness
+                 : detail::Objective<Value, SearchGoal>::is_better(left.value, right.value);
+    }
+  };
+
+  std::set<Solution<Value, Witness>, Order> solutions;
+  std::uint64_t capacity = 0;
+
+  void combine(BestSolutions other) {
+    capacity = std::max(capacity, other.capacity);
+    solutions.merge(other.solutions);
+    while (solutions.size() > capacity) {
+      solutions.erase(std::prev(solutions.end()));
+    }
+  }
+};
+
+}  // namespace lifeline

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <random>
+#include <vector>
+
+#include "lifeline/skeletons.hpp"
+
+namespace lifeline::testing {
+
+template <typename Search>
+struct SearchOutcome {
+  typename Search::Result result{};
+  std::uint64_t task_count = 0;
+};
+
+/// Runs at most `task_limit` tasks of `bag`, and adds their result to `outcome`.
+template <typename Search>
+void process_bag(const Search& search, typename Search::Bag& bag, std::uint64_t task_limit,
+                 SearchOutcome<Search>& outcome) {
+  const std::atomic<std::uint32_t> signal = 0;
+  const detail::RoundOf<Search> round{};
+  typename Search::Result result{};
+  BagContext<Search> context({.signal = &signal, .task_limit = task_limit}, result, round, nullptr);
+  outcome.task_count += bag.process(search, context);
+  lifeline::combine(outcome.result, detail::decode<typename Search::Result>(detail::encode(result)));
+}
+
+template <typename Search>
+SearchOutcome<Search> run_in_order(const Search& search) {
+  SearchOutcome<Search> outcome;
+  auto bag = search.make_root_bag();
+  process_bag(search, bag, std::numeric_limits<std::uint64_t>::max(), outcome);
+  return outcome;
+}
+
+/// Runs the search as up to 8 bags that are processed, split, merged and encoded in a random order.
+template <typename Search>
+SearchOutcome<Search> run_with_steals(const Search& search, unsigned seed) {
+  using Bag = typename Search::Bag;
+  std::mt19937 random(seed);
+  SearchOutcome<Search> outcome;
+  std::vector<Bag> bags;
+  bags.push_back(search.make_root_bag());
+  while (!bags.empty()) {
+    std::swap(bags[random() % bags.size()], bags.back());
+    Bag& bag = bags.back();
+    process_bag(search, bag, 1 + random() % 4, outcome);
+    if (bag.size() == 0 || bags.size() == 8) {
+      if (bags.size() > 1) {
+        bags.front().merge(std::move(bag));
+      }
+      bags.pop_back();
+    } else if (bag.size() > 1) {
+      const Bag share = random() % 4 == 0 ? bag.split_top(1 + random() % (bag.size() - 1)) : bag.split();
+      bags.push_back(detail::decode<Bag>(detail::encode(share)));
+    }
+  }
+  return outcome;
+}
+
+}  // namespace lifeline::testing

@@ -1,0 +1,182 @@
+#include <numeric>
+
+#include "clique/search.hpp"
+#include "solver_checks.hpp"
+
+namespace solvers::clique {
+namespace {
+
+using Solution = lifeline::Solution<Space::Value, Space::Witness>;
+
+/// Without the initial solution, the tree itself must reach the optimum.
+struct UnseededSpace : Space {
+  using Space::Space;
+  void find_initial_solution() const = delete;
+};
+
+Graph generate_graph(Vertex vertex_count, double density, std::mt19937_64& random) {
+  Graph graph{vertex_count, {}};
+  for (Vertex first = 0; first < vertex_count; ++first) {
+    for (Vertex second = 0; second < first; ++second) {
+      if (std::bernoulli_distribution(density)(random)) {
+        graph.edges.emplace_back(first, second);
+      }
+    }
+  }
+  return graph;
+}
+
+/// The reference method: it extends cliques by higher vertices, and knows no coloring.
+class CliqueLister {
+ public:
+  explicit CliqueLister(const Graph& graph)
+      : is_adjacent_(graph.vertex_count + 1, std::vector<bool>(graph.vertex_count + 1)) {
+    for (const auto& [first, second] : graph.edges) {
+      is_adjacent_[second + 1][first + 1] = true;
+    }
+  }
+
+  /// Returns a superset of the cliques within `window` of the largest, which is last if `window` is -1.
+  std::vector<Solution> list_cliques(std::int64_t window) {
+    std::vector<Vertex> vertices(is_adjacent_.size() - 1);
+    std::iota(vertices.begin(), vertices.end(), 1);
+    std::vector<Solution> cliques;
+    best_size_ = -1;
+    extend_clique({}, vertices, window, cliques);
+    return cliques;
+  }
+
+  [[nodiscard]] bool is_clique(const std::vector<Vertex>& vertices) const {
+    for (std::size_t second = 0; second < vertices.size(); ++second) {
+      for (std::size_t first = 0; first < second; ++first) {
+        if (!is_adjacent_.at(vertices[first]).at(vertices[second])) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+ private:
+  void extend_clique(std::vector<Vertex> clique, std::span<const Vertex> candidates, std::int64_t window,
+                     std::vector<Solution>& cliques) {
+    const std::int64_t size = std::ssize(clique);
+    if (size + window >= best_size_) {
+      cliques.push_back({size, clique});
+      best_size_ = std::max(best_size_, size);
+    }
+    clique.push_back(0);
+    for (; !candidates.empty() && size + std::ssize(candidates) + window >= best_size_;
+         candidates = candidates.subspan(1)) {
+      clique.back() = candidates.front();
+      std::vector<Vertex> neighbors;
+      std::ranges::copy_if(candidates, std::back_inserter(neighbors),
+                           [&](Vertex vertex) { return is_adjacent_[clique.back()][vertex]; });
+      extend_clique(clique, neighbors, window, cliques);
+    }
+  }
+
+  std::vector<std::vector<bool>> is_adjacent_;
+  std::int64_t best_size_ = -1;
+};
+
+KernelOptions draw_kernel_options(unsigned seed) {
+  return {std::min(static_cast<InstructionSet>(seed % 3), detect_instruction_set()),
+          std::array{1, 7, 50, 8192}[seed % 4]};
+}
+
+void expect_optimum(const Graph& graph, std::int64_t expected, unsigned seed) {
+  const OrderedGraph ordered = order_graph(graph);
+  const KernelOptions options = draw_kernel_options(seed);
+  const Vertex max_root_size = seed % 5 == 0 ? 0 : max_subgraph_size;
+  for (const Solution& solution : {find_optimum(UnseededSpace(ordered, options, max_root_size), seed),
+                                   find_optimum(Space(ordered, options, max_root_size), seed)}) {
+    EXPECT_EQ(solution.value, expected) << "seed " << seed;
+    EXPECT_EQ(std::ssize(solution.witness), expected);
+    EXPECT_TRUE(CliqueLister(graph).is_clique(solution.witness));
+  }
+}
+
+TEST(Clique, MatchesExhaustiveSearchOnSmallGraphs) {
+  for (unsigned seed = 0; seed < 600; ++seed) {
+    std::mt19937_64 random(seed);
+    const Graph graph = generate_graph(draw_integer(random, 0, 36),
+                                       0.05 * static_cast<double>(draw_integer(random, 0, 20)), random);
+    expect_optimum(graph, CliqueLister(graph).list_cliques(-1).back().value, seed);
+  }
+}
+
+TEST(Clique, MatchesExhaustiveSearchAtEveryMatrixWidth) {
+  unsigned seed = 0;
+  for (const auto& [vertex_count, density] : {std::pair(64U, 0.7),
+                                              {65, 0.7},
+                                              {128, 0.5},
+                                              {129, 0.5},
+                                              {257, 0.3},
+                                              {513, 0.15},
+                                              {1025, 0.05},
+                                              {2049, 0.02},
+                                              {4096, 0.005},
+                                              {4097, 0.005}}) {
+    std::mt19937_64 random(seed);
+    const Graph graph = generate_graph(vertex_count, density, random);
+    const std::int64_t expected = CliqueLister(graph).list_cliques(-1).back().value;
+    for (const unsigned end_seed = seed + 3; seed < end_seed; ++seed) {
+      expect_optimum(graph, expected, 4 * seed + 3);
+    }
+  }
+}
+
+/// The clique number of a join is the sum of its parts'. It needs more colors than ColorClasses keeps.
+TEST(Clique, SolvesAJoinOfSmallGraphs) {
+  for (unsigned seed = 0; seed < 6; ++seed) {
+    std::mt19937_64 random(seed);
+    Graph graph;
+    std::int64_t expected = 0;
+    for (int part_index = 0; part_index < 8; ++part_index) {
+      const Graph part = generate_graph(15, 0.9, random);
+      expected += CliqueLister(part).list_cliques(-1).back().value;
+      const Vertex offset = std::exchange(graph.vertex_count, graph.vertex_count + part.vertex_count);
+      for (const auto& [first, second] : part.edges) {
+        graph.edges.emplace_back(offset + first, offset + second);
+      }
+      for (Vertex index = 0; index < offset * part.vertex_count; ++index) {
+        graph.edges.emplace_back(offset + index / offset, index % offset);
+      }
+    }
+    ASSERT_GT(expected, 65);
+    std::ranges::sort(graph.edges);
+    const OrderedGraph ordered = order_graph(graph);
+    const lifeline::BranchAndBound search(UnseededSpace(ordered, draw_kernel_options(seed)));
+    const Solution solution = *lifeline::testing::run_in_order(search).result.solutions.begin();
+    EXPECT_EQ(solution.value, expected) << "seed " << seed;
+    EXPECT_TRUE(CliqueLister(graph).is_clique(solution.witness));
+  }
+}
+
+TEST(Clique, ListsEveryCliqueInTheWindow) {
+  for (unsigned seed = 0; seed < 120; ++seed) {
+    std::mt19937_64 random(seed);
+    const Graph graph = generate_graph(draw_integer(random, 0, 22), 0.6, random);
+    const OrderedGraph ordered = order_graph(graph);
+    const std::int64_t window = draw_integer(random, 0, 3);
+    expect_window(Space(ordered, draw_kernel_options(seed), seed % 5 == 0 ? 0 : max_subgraph_size), window,
+                  CliqueLister(graph).list_cliques(window), seed);
+  }
+}
+
+TEST(Clique, OrdersVerticesByLeastDegree) {
+  std::mt19937_64 random(1);
+  const OrderedGraph ordered = order_graph(generate_graph(200, 0.2, random));
+  std::vector<std::size_t> degrees;
+  for (Vertex vertex = 0; vertex < ordered.get_vertex_count(); ++vertex) {
+    for (const Vertex neighbor : ordered.get_lower_neighbors(vertex)) {
+      ++degrees.at(neighbor);
+    }
+    degrees.push_back(ordered.get_lower_neighbors(vertex).size());
+    EXPECT_EQ(degrees.back(), std::ranges::min(degrees));
+  }
+}
+
+}  // namespace
+}  // namespace solvers::clique

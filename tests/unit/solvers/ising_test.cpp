@@ -1,0 +1,127 @@
+#include "ising/elimination.hpp"
+#include "ising/search.hpp"
+#include "solver_checks.hpp"
+
+namespace solvers::ising {
+namespace {
+
+using Solution = lifeline::Solution<Energy, Spins>;
+
+/// Without the initial solution, the tree itself must reach the optimum.
+struct UnseededSpace : Space {
+  using Space::Space;
+  void find_initial_solution() const = delete;
+};
+
+/// Draws unit, small, huge, ferromagnetic or very uneven couplings.
+Instance generate_instance(SpinIndex spin_count, double density, unsigned seed) {
+  std::mt19937_64 random(seed);
+  const Energy max_strength = max_total_strength / std::max<Energy>(spin_count * spin_count / 2, 1);
+  Instance instance{.spin_count = spin_count};
+  for (SpinIndex first = 0; first < spin_count; ++first) {
+    for (SpinIndex second = first + 1; second < spin_count; ++second) {
+      const Energy sign = 2 * draw_integer(random, 0, 1) - 1;
+      const std::array families{sign, sign * draw_integer(random, 1, 9),
+                                sign * (max_strength - draw_integer(random, 0, 3)), Energy{-6},
+                                sign << draw_integer(random, 0, 40)};
+      if (std::bernoulli_distribution(density)(random)) {
+        instance.couplings.push_back({first, second, families[seed % families.size()]});
+      }
+    }
+  }
+  return instance;
+}
+
+/// Lists the states whose first spin is 1.
+std::vector<Solution> list_states(const Instance& instance) {
+  std::vector<Solution> states;
+  for (unsigned bits = 0; bits < 1U << instance.spin_count; bits += 2) {
+    Solution& state = states.emplace_back();
+    for (SpinIndex spin = 0; spin < instance.spin_count; ++spin) {
+      state.witness.push_back((bits >> spin & 1U) != 0 ? -1 : 1);
+    }
+    for (const auto& [first, second, strength] : instance.couplings) {
+      state.value += state.witness[first] == state.witness[second] ? strength : -strength;
+    }
+  }
+  return states;
+}
+
+std::vector<Solution> solve_by_each_method(const Instance& instance, unsigned seed) {
+  const auto order = find_elimination_order(instance);
+  EXPECT_TRUE(order);
+  return {find_optimum(Space(instance, order), seed), find_optimum(Space(instance, std::nullopt), seed),
+          find_optimum(UnseededSpace(instance, std::nullopt), seed)};
+}
+
+TEST(Ising, MatchesExhaustiveSearch) {
+  for (unsigned seed = 0; seed < 420; ++seed) {
+    const Instance instance = generate_instance(1 + seed % 14, std::array{0.15, 0.5, 1.0}[seed % 3], seed);
+    const std::vector<Solution> states = list_states(instance);
+    const Energy expected = std::ranges::min(states, {}, &Solution::value).value;
+    for (const Solution& solution : solve_by_each_method(instance, seed)) {
+      EXPECT_EQ(solution.value, expected) << "seed " << seed;
+      EXPECT_NE(std::ranges::find(states, solution), states.end());
+    }
+  }
+}
+
+TEST(Ising, BranchAndBoundMatchesEliminationOnLargerInstances) {
+  for (unsigned seed = 0; seed < 40; seed += seed % 5 == 0 ? 1 : 4) {
+    const Instance instance = generate_instance(36, 0.2, seed);
+    const std::vector<Solution> solutions = solve_by_each_method(instance, seed);
+    for (const Solution& solution : solutions) {
+      EXPECT_EQ(solution.value, solutions.front().value) << "seed " << seed;
+      EXPECT_EQ(instance.compute_energy(solution.witness), solution.value);
+    }
+  }
+}
+
+TEST(Ising, BoundPrunesADenseInstance) {
+  const Instance instance = generate_instance(50, 1, 0);
+  EXPECT_FALSE(find_elimination_order(instance));
+  EXPECT_LT(lifeline::testing::run_in_order(Search(Space(instance, std::nullopt))).task_count, 5000U);
+}
+
+TEST(Ising, ListsEveryStateInTheWindow) {
+  for (unsigned seed = 0; seed < 110; ++seed) {
+    const Instance instance = generate_instance(1 + seed % 11, 0.6, seed);
+    expect_window(Space(instance, std::nullopt), seed % 9, list_states(instance), seed);
+  }
+}
+
+std::string solve_text(std::string_view text) {
+  Problem problem{.instance = parse_instance(text)};
+  problem.validate();
+  const Search search = problem.make_search();
+  return lifeline::detail::format_json(search.report(lifeline::testing::run_in_order(search).result));
+}
+
+TEST(Ising, ReportsIntegerAndDecimalEnergiesExactly) {
+  EXPECT_EQ(solve_text("0 0"), R"({"optimum":0,"witness":[]})");
+  EXPECT_EQ(solve_text("2 1\n1 2 4611686018427387903"),
+            R"({"optimum":-4611686018427387903,"witness":[1,-1]})");
+  EXPECT_EQ(solve_text("2 1\n1 2 -3.00"), R"({"optimum":-3,"witness":[1,1]})");
+  EXPECT_EQ(solve_text("3 2\n1 2 0.1\n2 3 -2e-1"),
+            R"({"optimum":-0.3,"exact_optimum":"-0.3","max_rounding_error":0.0,"witness":[1,-1,-1]})");
+}
+
+TEST(Ising, ReportsTheErrorOfCouplingsWithTooManyDigits) {
+  EXPECT_EQ(
+      solve_text("2 1\n1 2 1.000000000000000001999"),
+      R"({"optimum":-1.0,"exact_optimum":"-1.000000000000000001","max_rounding_error":1e-18,"witness":[1,-1]})");
+}
+
+TEST(Ising, RoundsOptionValuesDown) {
+  EXPECT_EQ(parse_energy("1.259", 2), 125);
+  EXPECT_EQ(parse_energy("-1.251", 2), -126);
+  EXPECT_EQ(parse_energy("1e300", 2), max_total_strength);
+}
+
+TEST(Ising, RefusesTooManyInterconnectedSpins) {
+  Problem problem{.instance = generate_instance(max_dense_spin_count + 1, 0.02, 0)};
+  EXPECT_THROW(problem.validate(), lifeline::InputError);
+}
+
+}  // namespace
+}  // namespace solvers::ising
