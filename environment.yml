@@ -9,6 +9,7 @@ dependencies:
   - cmake>=3.25
   - ninja
   - make
+  - sysroot_linux-64=2.28  # The oldest glibc on which the programs run.
   - asio
   - cli11
   - fmt
@@ -17,5 +18,4 @@ dependencies:
   - libopenssl-static
   - nlohmann_json
   - openssl>=3
-  - spdlog
   - xxhash

@@ -1,7 +1,6 @@
 # Third-party libraries. All but OpenSSL are used header-only, so programs do not need them at run time.
 # Targets: Threads::Threads, fmt::fmt-header-only, nlohmann_json::nlohmann_json, CLI11::CLI11 and external_*.
 find_package(Threads REQUIRED)
-find_package(Boost 1.81 CONFIG REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(CLI11 REQUIRED)
@@ -29,4 +28,4 @@ target_compile_definitions(external_xxhash INTERFACE XXH_INLINE_ALL)
 
 set(LIFELINE_HEADER_ONLY_PATTERN "fmt::|nlohmann_json::|CLI11::|external_asio|external_spdlog|external_xxhash")
 
-include(${CMAKE_CURRENT_LIST_DIR}/portable.cmake)
+include(${CMAKE_CURRENT_LIST_DIR}/public_dependencies.cmake)

@@ -1,16 +1,10 @@
 # The library that search programs link, its installation, and the CPack packages.
 
-if(TARGET lifeline_runtime)
-  set(top_layer lifeline_runtime)
-else()
-  set(top_layer lifeline_workers)
-endif()
-
 add_library(lifeline_library INTERFACE)
 add_library(lifeline::lifeline ALIAS lifeline_library)
 set_target_properties(lifeline_library PROPERTIES EXPORT_NAME lifeline)
 # LINK_ONLY keeps the internal headers and the I/O libraries off the program's include path.
-target_link_libraries(lifeline_library INTERFACE lifeline_headers $<LINK_ONLY:${top_layer}>)
+target_link_libraries(lifeline_library INTERFACE lifeline_headers $<LINK_ONLY:lifeline_runtime>)
 
 if(NOT PROJECT_IS_TOP_LEVEL)
   return()
@@ -25,7 +19,8 @@ install(TARGETS lifeline_library lifeline_headers ${layers} EXPORT lifeline-targ
 install(EXPORT lifeline-targets NAMESPACE lifeline:: DESTINATION ${package_directory})
 install(DIRECTORY include/lifeline TYPE INCLUDE)
 write_basic_package_version_file(lifeline-config-version.cmake COMPATIBILITY SameMinorVersion)
-install(FILES cmake/lifeline-config.cmake cmake/portable.cmake ${PROJECT_BINARY_DIR}/lifeline-config-version.cmake
+install(FILES cmake/lifeline-config.cmake cmake/public_dependencies.cmake
+              ${PROJECT_BINARY_DIR}/lifeline-config-version.cmake
         DESTINATION ${package_directory})
 install(FILES README.md CHANGELOG.md TYPE DOC OPTIONAL)
 install(DIRECTORY docs examples TYPE DOC PATTERN CMakeLists.txt EXCLUDE)

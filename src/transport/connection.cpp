@@ -94,6 +94,7 @@ void Connection::establish() {
 }
 
 void Connection::wait_for(Socket::wait_type condition, void (Connection::*handler)()) {
+  is_watching_writability_ = is_watching_writability_ || condition == Socket::wait_write;
   // Destroying the Transport closes every connection, so an open connection implies a valid context.
   socket_.async_wait(condition, [self = shared_from_this(), handler](const std::error_code& /*error*/) {
     if (self->phase_ != Phase::closed) {
@@ -169,6 +170,10 @@ void Connection::on_tick() {
   const Duration idle_duration = std::exchange(idle_duration_, idle_duration_ + context_.tick_period);
   const TransportOptions& options = context_.options;
 
+  if (phase_ == Phase::established && !is_awaiting_writable_ &&
+      std::exchange(is_watching_writability_, false)) {
+    stop_watching_writability(socket_);
+  }
   if (!was_established_ && age >= get_handshake_timeout()) {
     close(CloseCause::unreachable,
           phase_ == Phase::connecting ? "the TCP connect timed out" : "the TLS handshake timed out");

@@ -131,6 +131,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_dialer_ = false;
   bool was_established_ = false;
   bool is_awaiting_writable_ = false;
+  bool is_watching_writability_ = false;  ///< See stop_watching_writability().
   bool is_draining_ = false;
   bool has_received_close_ = false;
   bool is_shut_down_ = false;

@@ -109,6 +109,10 @@ std::error_code accept_connection(Socket& listener, Socket& socket) {
                            accept4(listener.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
 }
 
+void stop_watching_writability(Socket& socket) {
+  assign_descriptor(socket, socket.release());
+}
+
 void enable_keepalive(Socket& socket, std::chrono::seconds interval) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);

@@ -26,6 +26,10 @@ std::error_code get_connect_result(Socket& socket);
 /// Accepts one pending connection of `listener` into `socket`.
 std::error_code accept_connection(Socket& listener, Socket& socket);
 
+/// Ends Asio's interest in writability, which otherwise outlasts the wait and costs one more epoll_wait for
+/// each later read. Pending waits complete at once.
+void stop_watching_writability(Socket& socket);
+
 /// Makes the kernel probe a silent peer every `interval`, and fail the socket after three unanswered probes.
 void enable_keepalive(Socket& socket, std::chrono::seconds interval);
 

@@ -1,4 +1,12 @@
-# Shared by the project's own build and the installed CMake package.
+# The dependencies that search programs see. Shared by the project's own build and the installed CMake package.
+
+# Some distributions, conda-forge among them, ship the Boost headers without their CMake package.
+find_package(Boost CONFIG QUIET)
+if(NOT TARGET Boost::headers)
+  find_path(LIFELINE_BOOST_INCLUDE_DIRECTORY boost/preprocessor.hpp REQUIRED)
+  add_library(Boost::headers INTERFACE IMPORTED)
+  target_include_directories(Boost::headers INTERFACE ${LIFELINE_BOOST_INCLUDE_DIRECTORY})
+endif()
 
 # Selects the shared OpenSSL libraries, unless the program that is being linked is portable.
 add_library(external_openssl INTERFACE IMPORTED GLOBAL)
