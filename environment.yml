@@ -18,4 +18,5 @@ dependencies:
   - libopenssl-static
   - nlohmann_json
   - openssl>=3
+  - pkg-config  # Otherwise the pkg-config of the system leads CMake to the OpenSSL of the system.
   - xxhash

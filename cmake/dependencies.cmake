@@ -19,13 +19,9 @@ lifeline_find_header_library(asio asio.hpp)
 target_compile_definitions(external_asio INTERFACE ASIO_DISABLE_STD_ALIGNED_ALLOC)
 target_link_libraries(external_asio INTERFACE Threads::Threads)
 
-lifeline_find_header_library(spdlog spdlog/spdlog.h)
-target_compile_definitions(external_spdlog INTERFACE SPDLOG_FMT_EXTERNAL)
-target_link_libraries(external_spdlog INTERFACE fmt::fmt-header-only Threads::Threads)
-
 lifeline_find_header_library(xxhash xxhash.h)
 target_compile_definitions(external_xxhash INTERFACE XXH_INLINE_ALL)
 
-set(LIFELINE_HEADER_ONLY_PATTERN "fmt::|nlohmann_json::|CLI11::|external_asio|external_spdlog|external_xxhash")
+set(LIFELINE_HEADER_ONLY_PATTERN "fmt::|nlohmann_json::|CLI11::|external_asio|external_xxhash")
 
 include(${CMAKE_CURRENT_LIST_DIR}/public_dependencies.cmake)
