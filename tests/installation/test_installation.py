@@ -11,7 +11,7 @@ import pytest
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("LIFELINE_BIN_DIR", REPOSITORY / "build/release/bin")).parent
-PROGRAM_NAMES = {"lifeline", "lifeline-uts", "lifeline-clique", "lifeline-knapsack", "lifeline-ising"}
+PROGRAM_NAMES = {"lifeline"} | {f"lifeline-{path.parent.name}" for path in REPOSITORY.glob("apps/*/main.cpp")}
 GLIBC_PATTERN = re.compile(r"(libc|libm|libdl|libpthread|librt|ld-linux[\w-]*)\.so")
 
 
