@@ -67,7 +67,8 @@ def test_installed_package_does_not_refer_to_the_checkout(prefix):
 
 
 def test_find_package_needs_no_header_only_library(prefix, tmp_path):
-    check_consumer(tmp_path, f"-DCMAKE_PREFIX_PATH={prefix}", *disable_packages("fmt", "nlohmann_json", "CLI11"))
+    check_consumer(tmp_path, f"-DCMAKE_PREFIX_PATH={prefix}",
+                   *disable_packages("fmt", "nlohmann_json", "CLI11"))
 
 
 def test_fetch_content_builds_only_the_library(tmp_path):
@@ -75,7 +76,8 @@ def test_fetch_content_builds_only_the_library(tmp_path):
     check_consumer(tmp_path, f"-DLIFELINE_GIT_URL={REPOSITORY.as_uri()}", f"-DLIFELINE_GIT_TAG={commit}",
                    *disable_packages("GTest", "rapidcheck", "hwy", "benchmark"))
     library_directory = tmp_path / "_deps/lifeline-build"
-    assert {path.relative_to(library_directory).parts[0] for path in library_directory.rglob("*.o")} == {"src"}
+    object_files = [path.relative_to(library_directory) for path in library_directory.rglob("*.o")]
+    assert {path.parts[0] for path in object_files} == {"src"}
     assert not [path for path in library_directory.rglob("lifeline") if path.is_file()]
 
 
@@ -96,6 +98,7 @@ def test_build_rejects_an_include_of_a_higher_layer(tmp_path):
         shutil.copytree(REPOSITORY / name, tmp_path / name)
     shutil.copy(REPOSITORY / "CMakeLists.txt", tmp_path)
     (tmp_path / "src/wire/violation.hpp").write_text('#include "transport/transport.hpp"\n')
-    run_command("cmake", "-G", "Ninja", "-S", tmp_path, "-B", tmp_path / "build", "-DLIFELINE_BUILD_TESTS=OFF")
+    run_command("cmake", "-G", "Ninja", "-S", tmp_path, "-B", tmp_path / "build",
+                "-DLIFELINE_BUILD_TESTS=OFF")
     with pytest.raises(AssertionError, match="violation.hpp"):
         run_command("cmake", "--build", tmp_path / "build", "--target", "lifeline_wire")
