@@ -1,0 +1,104 @@
+# Transport
+
+The protocol needs small messages fast (a steal is two round trips), 1,000 processes on one host must connect
+quickly, and only holders of the token may get in. All figures are from `transport-benchmark` on loopback, in a
+32-vCPU KVM guest (AMD EPYC, family 26, Debian 12, OpenSSL 3.0) that ran other builds at the same time (load 10 to
+35). Runs of one variant differ by up to 50%, so variants were alternated and all runs are given.
+
+## Result
+
+| Measurement | Raw TCP with epoll | Transport |
+|---|---|---|
+| Round trip of 64 bytes, two cores, µs | 108, 101, 97, 95 | 94, 95, 107, 104 |
+| The same on one core, which is pure CPU time, µs | 17.7, 20.5, 18.4 | 23.3, 24.1, 22.5 |
+| Request and reply with 1,000 in flight, µs | | 0.3 to 0.55 |
+| Connect, handshake and first round trip, CPU of both ends, µs | | 450 to 970 |
+| Messages of 1 MiB, two cores, GB/s | 4.1, 2.3 | 1.3, 1.0 |
+| One message of 1 GiB, building it included, GB/s | | 0.5, 0.4 |
+| Heap per end of an idle connection | | 16.5 kB |
+
+The goal of raw TCP plus 20% holds between two cores, where waking an idle vCPU dominates. It is missed on one core
+(+18% to +31%): the transport adds 4 to 5.5 µs per round trip, of which TLS is about 2.8.
+
+## The cost of TLS
+
+| Step | Cost |
+|---|---|
+| Encrypt and decrypt a record of 64 bytes | 1.3 to 2.4 µs, twice per round trip |
+| Encrypt and decrypt 1 MiB | 620 to 1,170 µs. One direction runs at 3 GB/s at best: OpenSSL 3.0 does not use VAES. |
+| First `SSL_CTX` of a process | 1.7 to 3.1 ms |
+| Handshake | 55% of its time is in OpenSSL, 14% in libc (locks, malloc), 30% in the kernel. X25519 is about 20%. |
+| Bytes | 22 per record; 187 from the acceptor per handshake |
+
+The first message leaves with the dialer's Finished and hello, in one segment, two round trips after the SYN.
+
+| Option | Measured | Decision |
+|---|---|---|
+| No key exchange (`psk_ke`) | Handshake 338, 498, 461 µs against 667, 547, 500 | Rejected. It saves about 70 µs per end, and a leaked token would decrypt recorded traffic. |
+| Keep OpenSSL's record buffers | Round trip 22.5, 26.7, 26.1 µs against 27.0, 22.7, 23.4; 49.8 kB per end | Rejected: three times the memory, no visible gain. |
+| Shorter cipher and signature lists | Handshake 490, 692, 726 µs | No gain. |
+| Skip OpenSSL's legacy algorithm tables | First context 2.1, 2.3, 1.5 ms against 2.5, 2.2, 1.9 | Within the noise. |
+| 0-RTT early data | Not built | It saves one round trip, but an observer could replay it. |
+| `asio::ssl::stream` | Not built | It holds two 17 kB buffers and a BIO pair per connection. A BIO of 30 lines over shared buffers needs none. |
+
+## System calls
+
+Each message costs `epoll_wait`, `recv`, `send` and one `epoll_ctl`. The last is Asio renewing the read wait, and
+runs after the reply has left. `async_read_some` would replace it with a `recv` that fails, and needs a buffer per
+connection. Replies are written at the end of the read that caused them, because a posted handler runs only after one
+more `epoll_wait`.
+
+Asio keeps `EPOLLOUT` registered for good after one wait for writability, and every dialer has waited once. So each
+renewed read wait fired at once. Registering the descriptor again removed 47,000 `epoll_wait` calls from a run with
+50,000 round trips; the gain in time was below the noise. My first version did that after every write wait, and bulk
+transfer became slower (1,390 to 2,080 µs per MiB against 1,200 to 1,290). It now happens on the next tick.
+
+I expected `MADV_HUGEPAGE` to speed up reassembly of a 1 GiB message. It took 5,600 to 6,000 µs per MiB against 2,500
+to 3,500, so it is not used. Senders should keep bulk messages near 1 MiB.
+
+## Order across connections
+
+Simultaneous dials and idle closes have the same problem: a message on a new connection may overtake one on the old.
+Sequence numbers with acknowledgements would solve it, but senders would have to keep every message. Instead, each side
+sends a close frame and shuts down its direction when it has read the other's, so the end of the stream proves that
+everything was read. Messages wait for that, at most 1.5 round trips. A partly sent message starts again on the new
+connection. Frames never span TLS records, so the decoder needs no buffer for partial frames.
+
+The seeded schedule tests catch the obvious mistakes: switching to the new connection early fails 6 of their 10 cases,
+and not restarting a partial message fails all 10.
+
+## Partitions and pauses
+
+TCP's backoff doubles, so after a partition of 7 s the next retransmission can be 6 s away. `TCP_USER_TIMEOUT` would
+also end connections to a paused process with a full window, and a short pause must cost nothing. So a tick reads
+`SIOCOUTQ` and `TCP_INFO` for connections with unacknowledged data, and drops one that has made no progress for 1 s.
+
+My first rule counted any unanswered window probe as a stall, and the paused-receiver test failed: Linux answers
+out-of-window segments only twice a second, so one probe stays unanswered for a whole backoff period. The rule now needs
+two, and ignores retransmissions that the receiver answers.
+
+The kernel repeats a SYN only after 1 s, so further dials start every 250 ms beside a pending one. With nftables
+dropping all packets in a network namespace for 0.3 to 7 s (11 lengths, on input and on output) and a message every
+250 ms, the first reply came 0.01 to 0.25 s after the heal.
+
+Timeouts count ticks, not clock time, so a process that was stopped does not time out its peers when it continues.
+
+## Floods
+
+Evicting the oldest handshake at a limit would also evict real peers in a join burst. With `TCP_DEFER_ACCEPT` a real peer
+arrives with its ClientHello, whose binder proves the token at once. Only connections without that proof are evicted,
+and they hold no TLS state. The first record is collected before OpenSSL sees it, because OpenSSL allocates whatever
+length a ClientHello announces, up to 128 KiB.
+
+| Load on one listener: 20,000 connections, 8,000 held open | A real peer's first reply | Its round trip, p50 and p99 |
+|---|---|---|
+| None | 2.2 ms | 92, 258 µs |
+| Silent | 2.2 ms | 24, 206 µs |
+| One byte each | 1.7 ms | 93, 281 µs |
+| HTTP requests | 1.5 ms | 82, 242 µs |
+
+Then 1,000 processes started at once and dialed that listener. All had a reply within 0.29 s and none was refused. Its
+peak resident memory over all of this was 14 MiB.
+
+One attack remains: someone who can record the job's traffic can replay a ClientHello. Each replay costs a key exchange
+and holds one of 256 slots for 1 s, so a sustained replay delays new connections. It never authenticates.
