@@ -4,6 +4,8 @@ lifeline_add_program(lifeline
     job_options.cpp
     leave.cpp
     main.cpp
+    restart.cpp
+    snapshot.cpp
     status.cpp
     wait.cpp
   DEPENDS lifeline_runtime)

@@ -14,6 +14,9 @@ int main(int argc, char** argv) {
   add_command("status", "Print the state of the job and of its nodes", define_status_command);
   add_command("wait", "Block until the job ends, and print the result document", define_wait_command);
   add_command("leave", "Make nodes leave, and wait until they have", define_leave_command);
+  add_command("snapshot", "Write a snapshot now, and wait until it is durable", define_snapshot_command);
+  add_command("restart", "Let a blocked, failed or cancelled job resume from its last snapshot",
+              define_restart_command);
   add_command("cancel", "End the job without a result", define_cancel_command);
   raise_descriptor_limit();
   return run_command_line(application, argc, argv,

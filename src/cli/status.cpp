@@ -13,6 +13,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// Once --watch has seen the job, it waits at least this long for a member, since the job may be restarting.
+constexpr Duration restart_timeout = 60s;
+
 struct StatusOptions {
   bool prints_json = false;
   bool is_watching = false;
@@ -30,7 +33,7 @@ std::string format_status(const JobStatus& status, const StatusOptions& options)
   if (::ioctl(STDOUT_FILENO, TIOCGWINSZ, &terminal_size) != 0) {
     return status.run ? format_progress_line(status) + '\n' : format_status_table(status, 0);
   }
-  constexpr int summary_row_count = 8;
+  constexpr int summary_row_count = 9;
   constexpr const char* clear_screen = "\x1b[H\x1b[2J";
   return clear_screen + format_status_table(status, std::max(terminal_size.ws_row - summary_row_count, 8));
 }
@@ -38,13 +41,14 @@ std::string format_status(const JobStatus& status, const StatusOptions& options)
 ExitCode print_status(const JobOptions& job, const StatusOptions& options) {
   JobClient client(options.is_watching ? job.get_location() : job.get_existing_location());
   StatusCollector collector(client);
-  while (true) {
-    const JobStatus status = collector.collect_status(job.timeout);
+  for (Duration timeout = job.timeout;;) {
+    const JobStatus status = collector.collect_status(timeout);
     print_output(format_status(status, options));
     if (!options.is_watching || !status.run) {
       return ExitCode::success;
     }
-    client.follow_job(options.interval, job.timeout);
+    timeout = std::max(timeout, restart_timeout);
+    client.follow_job(options.interval, timeout);
   }
 }
 

@@ -13,6 +13,8 @@ using CommandAction = std::function<ExitCode()>;
 CommandAction define_status_command(CLI::App& command);
 CommandAction define_wait_command(CLI::App& command);
 CommandAction define_leave_command(CLI::App& command);
+CommandAction define_snapshot_command(CLI::App& command);
+CommandAction define_restart_command(CLI::App& command);
 CommandAction define_cancel_command(CLI::App& command);
 
 }  // namespace lifeline::detail

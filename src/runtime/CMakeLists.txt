@@ -15,6 +15,7 @@ lifeline_add_layer(runtime
     job_monitors.cpp
     job_status.cpp
     launcher.cpp
+    listen_address.cpp
     node_context.cpp
     node_log.cpp
     node_process.cpp
@@ -23,8 +24,10 @@ lifeline_add_layer(runtime
     recovery_files.cpp
     result_document.cpp
     result_fields.cpp
+    run_end.cpp
     run_liveness.cpp
     run_session.cpp
+    run_storage.cpp
     signals.cpp
     status_format.cpp
     system.cpp

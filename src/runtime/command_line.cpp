@@ -12,8 +12,6 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr Duration max_option_duration = std::chrono::hours(24 * 365);
-
 int report_error(std::string_view message, ExitCode exit_code) {
   print_diagnostic(message);
   return to_number(exit_code);

@@ -13,6 +13,8 @@
 
 namespace lifeline::detail {
 
+inline constexpr Duration max_option_duration = std::chrono::hours(24 * 365);
+
 /// Adds an option whose text `parse_text` consumes. The message of a std::runtime_error that it throws
 /// becomes an ArgumentError that starts with `name`.
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const std::string& type_name,

@@ -70,7 +70,7 @@ void ContactProber::on_reply(const Address& source, const std::optional<RunSumma
   addresses.push_back(source);
   set_contacts(addresses);
   contacts_[source] = ContactState::member;
-  if (is_reachable_ || summary->state != RunState::running) {
+  if (is_reachable_ || summary->result_text || summary->run_end) {
     on_member_(source);
   } else if (!std::exchange(is_probing_, true)) {
     transport_->probe_advertised_address(

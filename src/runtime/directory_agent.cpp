@@ -8,14 +8,12 @@
 
 #include "runtime/signals.hpp"
 #include "runtime/system.hpp"
-#include "runtime/tool_server.hpp"
 
 namespace lifeline::detail {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration refresh_interval = 1s;
 /// Other members learn of the end from a view, so their passes are rare: the file server has 2,000 clients.
 constexpr Duration member_interval = 5s;
 constexpr Duration min_pass_interval = 20ms;
@@ -54,7 +52,7 @@ Time DirectoryAgent::poll(const Node& node, Time now) {
       last_pass_time_ = now - min_pass_interval;
     }
   }
-  const Duration member_pass_interval = is_writer_ ? refresh_interval : member_interval;
+  const Duration member_pass_interval = is_writer_ ? contact_refresh_interval : member_interval;
   const Duration interval = is_pass_requested_ ? min_pass_interval : member_pass_interval;
   const Time pass_time = last_pass_time_ + (is_member ? interval : joiner_interval_);
   if (now < pass_time) {

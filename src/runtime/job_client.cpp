@@ -8,7 +8,6 @@
 
 #include "runtime/backoff.hpp"
 #include "runtime/system.hpp"
-#include "runtime/tool_server.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -64,11 +63,14 @@ void JobClient::read_directory() {
     return;
   }
   DirectoryState state = location_.directory->read_state();
+  pending_restart_.reset();
   if (end_ && std::holds_alternative<RunEnd>(*end_)) {
     end_.reset();
   }
   if (state.result) {
     end_ = std::move(*state.result);
+  } else if (state.run_end && state.run_end->kind == RunEndKind::restarting) {
+    pending_restart_ = std::move(state.run_end);
   } else if (state.run_end) {
     end_ = std::move(*state.run_end);
   } else if (state.contacts) {
@@ -108,9 +110,9 @@ void JobClient::on_message(const Address& source, BytesView message) {
 
 void JobClient::on_summary(const RunSummary& summary) {
   set_contacts(summary.contacts);
-  if (summary.state == RunState::suspended) {
-    end_ = RunEnd{.cause = summary.text};
-  } else if (std::optional<ResultDocument> result = parse_result_document(summary.text)) {
+  if (summary.run_end && summary.run_end->kind != RunEndKind::restarting) {
+    end_ = *summary.run_end;
+  } else if (std::optional<ResultDocument> result = parse_result_document(summary.result_text.value_or(""))) {
     end_ = std::move(*result);
   }
 }
@@ -147,6 +149,10 @@ std::optional<Address> JobClient::send_until_answered(const Bytes& message, Dura
     const bool is_token_rejected =
         !location_.directory && addresses_with_other_token_.size() == contacts.size();
     if (run_until(is_answered, get_monotonic_time() + backoff.take_delay())) {
+      break;
+    }
+    if (pending_restart_ && get_monotonic_time() >= deadline) {
+      end_ = *pending_restart_;  // The nodes that were to found the next run are gone.
       break;
     }
     if (is_token_rejected || get_monotonic_time() >= deadline) {
@@ -229,7 +235,11 @@ const JobEnd& JobClient::wait_for_end(Duration timeout) {
     while (location_.directory && !location_.directory->read_result() && get_monotonic_time() < deadline) {
       run_until([] { return false; }, get_monotonic_time() + backoff.take_delay());
     }
+    const JobEnd reported_end = *end_;
     read_directory();
+    if (!end_ && pending_restart_ && std::get<RunEnd>(reported_end).kind == RunEndKind::restarting) {
+      end_ = reported_end;
+    }
   } while (!end_);
   return *end_;
 }

@@ -38,7 +38,8 @@ class JobUnreachableError : public std::runtime_error {
 class ClientStoppedError : public std::exception {};
 
 /// A blocking connection to a job from outside. It finds members through the job directory or the seeds, and
-/// learns further ones from every summary, so it survives the departure of all nodes that it first knew.
+/// learns further ones from every summary, so it survives the departure of all nodes that it first knew,
+/// and follows the job into a new run.
 class JobClient {
  public:
   explicit JobClient(JobLocation location, const std::stop_token& stop_token = {});
@@ -115,6 +116,7 @@ class JobClient {
   std::set<Address> addresses_with_other_token_;
   std::string last_failure_;
   std::optional<JobEnd> end_;
+  std::optional<RunEnd> pending_restart_;
 };
 
 }  // namespace lifeline::detail

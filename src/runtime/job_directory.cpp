@@ -16,7 +16,12 @@ namespace lifeline::detail {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fingerprints, program, problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, fingerprints, start_unix_time_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunContacts, addresses, lease_ms, refresh_unix_time_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunEnd, cause)
+// NOLINTNEXTLINE(readability-identifier-naming)
+NLOHMANN_JSON_SERIALIZE_ENUM(RunEndKind, {{RunEndKind::suspended, "suspended"},
+                                          {RunEndKind::vacated, "vacated"},
+                                          {RunEndKind::restarting, "restarting"},
+                                          {RunEndKind::blocked, "blocked"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunEnd, kind, cause)
 
 namespace {
 
@@ -109,10 +114,8 @@ DirectoryState JobDirectory::read_state() const {
     state.run_end = read_record<RunEnd>(get_run_path(state.run_number) / run_end_name);
     state.contacts = read_record<RunContacts>(get_run_path(state.run_number) / contacts_name);
   }
-  if (state.contacts && (state.contacts->addresses.empty() ||
-                         !std::ranges::all_of(state.contacts->addresses, [](const Address& address) {
-                           return parse_address(address).has_value();
-                         }))) {
+  const auto is_address = [](const Address& address) { return parse_address(address).has_value(); };
+  if (state.contacts && !std::ranges::all_of(state.contacts->addresses, is_address)) {
     state.contacts.reset();
   }
   state.description = read_record<JobDescription>(path_ / description_name);
@@ -125,19 +128,21 @@ void JobDirectory::check_fingerprints(const DirectoryState& state, const Fingerp
     return;
   }
   const Fingerprints& recorded = state.result ? state.result->fingerprints : state.description->fingerprints;
-  const auto check_equal = [this](const char* subject, const std::string& expected,
-                                  const std::string& actual) {
-    if (actual != expected) {
+  const auto check_equal = [this](const char* subject, const std::string& expected, const std::string& actual,
+                                  const char* advice) {
+    if (!expected.empty() && !actual.empty() && actual != expected) {
       throw std::runtime_error(fmt::format(
           "refused: {0} holds a job with a different {1}: its {1} fingerprint is {2}, and that of "
-          "this process is {3}",
-          path_.string(), subject, expected, actual));
+          "this process is {3}{4}",
+          path_.string(), subject, expected, actual, advice));
     }
   };
-  check_equal("program", recorded.program, fingerprints.program);
-  if (!fingerprints.problem.empty()) {
-    check_equal("problem", recorded.problem, fingerprints.problem);
-  }
+  const bool is_finished = state.result && state.result->state == RunState::finished;
+  check_equal("program", recorded.program, fingerprints.program,
+              is_finished
+                  ? ""
+                  : "; `lifeline restart --accept-build` lets a new build resume a job that is not running");
+  check_equal("problem", recorded.problem, fingerprints.problem, "");
 }
 
 JobDescription JobDirectory::record_job(const JobDescription& description, BytesView problem) const {
@@ -145,6 +150,10 @@ JobDescription JobDirectory::record_job(const JobDescription& description, Bytes
   const std::optional<JobDescription> existing = write_unless_intact(
       path, format_record(description), {}, [&] { return read_record<JobDescription>(path); });
   check_fingerprints({.description = existing}, description.fingerprints);
+  if (existing && existing->fingerprints.program.empty()) {
+    replace_file(path, format_record(JobDescription{description.fingerprints, existing->start_unix_time_ns}),
+                 {.is_durable = true});
+  }
   if (!read_problem(description.fingerprints.problem)) {
     replace_file(get_problem_path(description.fingerprints.problem), problem);
   }
@@ -154,6 +163,13 @@ JobDescription JobDirectory::record_job(const JobDescription& description, Bytes
 std::optional<Bytes> JobDirectory::read_problem(const std::string& fingerprint) const {
   std::optional<Bytes> problem = read_shared_file(get_problem_path(fingerprint));
   return problem && compute_fingerprint(*problem) == fingerprint ? std::move(problem) : std::nullopt;
+}
+
+void JobDirectory::clear_program_fingerprint() const {
+  if (std::optional<JobDescription> description = read_record<JobDescription>(path_ / description_name)) {
+    description->fingerprints.program.clear();
+    replace_file(path_ / description_name, format_record(*description), {.is_durable = true});
+  }
 }
 
 bool JobDirectory::claim_run(std::uint32_t run_number) const {
@@ -202,6 +218,10 @@ ResultDocument JobDirectory::record_result(const ResultDocument& document) const
     sync_path(path_);
   }
   return existing.value_or(document);
+}
+
+void JobDirectory::delete_result() const {
+  std::filesystem::remove(path_ / result_name);
 }
 
 std::string read_token_file(const std::filesystem::path& path) {

@@ -4,8 +4,10 @@
 //   job.json              fingerprints and start time
 //   problem-FINGERPRINT   the encoded problem
 //   run-N/contacts.json   a sample of the members of run N, rewritten every second
-//   run-N/end.json        present if a view ended run N without ending the job
+//   run-N/end.json        present if run N has ended without ending the job
 //   result.json           present if the job has ended
+//
+// recovery_files.hpp lists the snapshots and markers.
 //
 // The only synchronization is exclusive creation, with mkdir and link, and no file time is read. Both are
 // reliable on NFS. A damaged file counts as absent.
@@ -18,25 +20,24 @@
 
 #include "membership/job_definition.hpp"
 #include "runtime/result_document.hpp"
+#include "runtime/run_end.hpp"
 
 namespace lifeline::detail {
 
+inline constexpr Duration contact_refresh_interval = std::chrono::seconds(1);
+
 struct JobDescription {
-  Fingerprints fingerprints;
+  Fingerprints fingerprints;  ///< `program` is empty while any build may resume the job.
   std::uint64_t start_unix_time_ns = 0;
 };
 
 struct RunContacts {
-  std::vector<Address> addresses;
+  std::vector<Address> addresses;  ///< Empty while the founder loads a snapshot.
   std::uint64_t lease_ms = 0;
   /// Makes each refresh differ from the previous one. Never compared with a clock.
   std::uint64_t refresh_unix_time_ns = 0;
 
   friend bool operator==(const RunContacts&, const RunContacts&) = default;
-};
-
-struct RunEnd {
-  std::string cause;
 };
 
 struct DirectoryState {
@@ -69,6 +70,9 @@ class JobDirectory {
   JobDescription record_job(const JobDescription& description, BytesView problem) const;
   [[nodiscard]] std::optional<Bytes> read_problem(const std::string& fingerprint) const;
 
+  /// Lets the next record_job replace the recorded program.
+  void clear_program_fingerprint() const;
+
   /// Returns true in at most one process for each `run_number`: the founder of that run.
   [[nodiscard]] bool claim_run(std::uint32_t run_number) const;
 
@@ -88,6 +92,7 @@ class JobDirectory {
 
   /// Writes result.json durably unless it exists, and returns the document that it then holds.
   ResultDocument record_result(const ResultDocument& document) const;
+  void delete_result() const;
 
  private:
   [[nodiscard]] std::uint32_t find_latest_run_number() const;

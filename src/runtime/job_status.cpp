@@ -35,6 +35,16 @@ std::uint64_t sum_over_nodes(const std::vector<MemberStatus>& members, const Get
 
 }  // namespace
 
+std::optional<std::string> find_snapshot_obstacle(const View& view) {
+  if (!view.has_shared_directory()) {
+    return "a node that was started with --seed does not share the job directory";
+  }
+  if (std::ranges::any_of(view.shards, [](const ShardConfig& shard) { return shard.replicas.empty(); })) {
+    return "a shard has no reachable replica";
+  }
+  return std::nullopt;
+}
+
 std::string_view MemberStatus::get_state_name() const {
   if (member.is_leaving) {
     return "leaving";
@@ -85,7 +95,7 @@ JobStatus StatusCollector::collect_once(Duration timeout) {
   status.epoch = view.epoch;
   if (view.has_ended()) {
     return {
-        .state = view.outcome.state == RunState::lost ? RunState::failed : view.outcome.state,
+        .state = view.outcome.state == RunState::lost ? RunState::suspended : view.outcome.state,
         .cause = std::string(view.outcome.state == RunState::finished ? "" : view.outcome.text.get_view()),
         .epoch = view.epoch,
         .work = view.outcome.statistics};
@@ -103,11 +113,12 @@ JobStatus StatusCollector::collect_once(Duration timeout) {
   for (const Member& member : view.members) {
     status.members.push_back({.member = member});
     const auto reply = replies.find(member.process.address);
-    if (reply == replies.end() || reply->second.id != member.id) {
+    if (reply == replies.end() || reply->second.node.id != member.id) {
       continue;
     }
-    status.members.back().node = reply->second;
-    for (const auto& [shard, statistics] : reply->second.shard_statistics) {
+    status.members.back().node = reply->second.node;
+    status.snapshot_age = std::max(status.snapshot_age, reply->second.snapshot_age);
+    for (const auto& [shard, statistics] : reply->second.node.shard_statistics) {
       reported_shards.insert(shard);
       if (statistics.task_count >= shard_statistics_[shard].task_count) {
         shard_statistics_[shard] = statistics;

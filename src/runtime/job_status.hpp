@@ -9,6 +9,9 @@
 
 namespace lifeline::detail {
 
+/// Returns why the run cannot take snapshots now, if it cannot.
+std::optional<std::string> find_snapshot_obstacle(const View& view);
+
 struct MemberStatus {
   Member member;
   std::optional<NodeStatus> node;  ///< Empty if the member did not answer.
@@ -27,6 +30,7 @@ struct JobStatus {
   WorkStatistics work;  ///< Committed.
   /// Task shards whose primary did not answer. `work` holds their last known statistics, if any.
   std::size_t unreported_shard_count = 0;
+  std::optional<Duration> snapshot_age;    ///< Of the latest one in this run, if a member knows it.
   std::optional<double> tasks_per_second;  ///< Over the latest collections.
 
   [[nodiscard]] std::uint64_t get_worker_count() const;

@@ -41,6 +41,16 @@ std::string quote_for_shell(const std::string& word) {
   return quoted + "'";
 }
 
+std::string format_resume_command(const LauncherSettings& settings, const JobDirectory& directory) {
+  std::string command =
+      fmt::format("{} run --nodes {} --workers {} --job-dir {}", quote_for_shell(settings.program_name),
+                  settings.node_count, settings.node.worker_count, quote_for_shell(directory.get_path()));
+  for (const std::string& argument : settings.node_arguments) {
+    command += ' ' + quote_for_shell(argument);
+  }
+  return command;
+}
+
 class Launcher {
  public:
   Launcher(const LauncherSettings& settings, const JobDirectory& directory)
@@ -95,7 +105,7 @@ class Launcher {
   void handle_signals() {
     if (get_interrupt_count() > 0 && !std::exchange(has_forwarded_interrupt_, true)) {
       children_.signal_all_children(SIGINT, "interrupt");
-      stop_schedule(settings_.node.leave_timeout + exit_timeout);
+      stop_schedule(suspension_timeout + exit_timeout);
     }
     if (get_interrupt_count() > 1) {
       stop_schedule({});
@@ -314,7 +324,7 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
     // The nodes take the problem from here, so an input file is read once and may be a pipe.
     directory.record_job({.fingerprints = fingerprints, .start_unix_time_ns = get_unix_time_ns()}, problem);
     have_nodes_succeeded = Launcher(settings, directory).run_nodes();
-    state.result = directory.read_result();
+    state = directory.read_state();
   }
   if (state.result) {
     return report_result(*state.result, settings.node.prints_json);
@@ -327,10 +337,9 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
     print_diagnostic("this machine has no node left, and the job has no result");
     return is_leave_requested() ? ExitCode::success : ExitCode::suspended;
   }
-  print_diagnostic(
-      fmt::format("the job is suspended; to resume it, run:\n  {} run --nodes {} --workers {} --job-dir {}",
-                  quote_for_shell(settings.program_name), settings.node_count, settings.node.worker_count,
-                  quote_for_shell(directory.get_path())));
+  print_diagnostic(fmt::format("the job is suspended{}; to resume it, run:\n  {}",
+                               state.run_end ? ": " + state.run_end->cause : "",
+                               format_resume_command(settings, directory)));
   return ExitCode::suspended;
 }
 

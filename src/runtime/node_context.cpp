@@ -4,6 +4,7 @@
 
 #include "runtime/signals.hpp"
 #include "runtime/system.hpp"
+#include "runtime/task_crash.hpp"
 
 namespace lifeline::detail {
 
@@ -16,7 +17,8 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
       log_(settings_.event_log_path),
       workers_(program_, {.worker_count = settings_.worker_count,
                           .process_start_time = to_time_point(start_time),
-                          .callbacks = make_worker_callbacks()}) {}
+                          .callbacks = make_worker_callbacks(),
+                          .prepare_thread = watch_thread_for_crashes}) {}
 
 WorkerPoolCallbacks NodeContext::make_worker_callbacks() {
   return {.wake_network_thread = send_notification,

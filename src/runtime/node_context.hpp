@@ -27,6 +27,7 @@ class NodeContext {
   WorkerPool& get_workers() { return workers_; }
   NodeLog& get_log() { return log_; }
   BackgroundThread& get_disk_thread() { return disk_thread_; }
+  BackgroundThread& get_snapshot_thread() { return snapshot_thread_; }
 
   /// Makes a node that was given no problem refuse to join any other than this one.
   void set_problem_fingerprint(std::string fingerprint) { fingerprints_.problem = std::move(fingerprint); }
@@ -50,6 +51,7 @@ class NodeContext {
   Fingerprints fingerprints_;
   NodeLog log_;
   BackgroundThread disk_thread_;
+  BackgroundThread snapshot_thread_;
   std::atomic<NodeId> node_id_ = NodeId::none;
   std::atomic<Epoch> epoch_ = 0;
   std::mutex task_exception_mutex_;

@@ -7,10 +7,10 @@
 #include <cstdio>
 #include <cstdlib>
 #include <future>
-#include <thread>
 #include <utility>
 
 #include "runtime/run_session.hpp"
+#include "runtime/run_storage.hpp"
 #include "runtime/signals.hpp"
 #include "runtime/system.hpp"
 
@@ -22,21 +22,13 @@ using namespace std::chrono_literals;
 /// Empty means: go through start-up again.
 using NextStep = std::optional<ExitCode>;
 
-/// Returns how long `node` leaves the storing of a run's end to the members that precede it.
-Duration get_storing_delay(const View& view, NodeId node) {
-  if (get_contact_writer(view) == node) {
-    return {};
-  }
-  const auto rank = std::ranges::find(view.voters, node) - view.voters.begin();
-  return 100ms * (rank + 1) + (view.is_voter(node) ? 0ms : 1ms * (to_number(node) % 1000));
-}
-
 class NodeProcess {
  public:
   NodeProcess(std::shared_ptr<Program> program, NodeSettings settings, Time start_time)
       : context_(std::move(program), std::move(settings), start_time),
         settings_(context_.get_settings()),
         directory_(context_.get_directory()),
+        seeds_(settings_.seeds),
         join_deadline_(start_time + settings_.join_timeout) {}
 
   ExitCode run_until_exit() {
@@ -63,34 +55,45 @@ class NodeProcess {
     const Time read_time = get_monotonic_time();
     const DirectoryState state = directory_.read_state();
     directory_.check_fingerprints(state, context_.get_fingerprints());
+    if (const NextStep step = find_reason_to_exit(state)) {
+      return step;
+    }
+    if (state.description) {
+      context_.set_problem_fingerprint(state.description->fingerprints.problem);
+    }
+    if (is_private_founder_) {
+      return found_private_run();
+    }
+    if (!settings_.has_shared_directory()) {
+      return join_run({.token = *settings_.token, .contacts = seeds_});
+    }
+    if (state.run_number == 0 || state.run_end || state.run_number == dead_run_number_) {
+      return claim_next_run(state);
+    }
+    const std::optional<std::string> token = settings_.token ? settings_.token : directory_.read_token();
+    if (state.contacts && !state.contacts->addresses.empty() && token) {
+      return join_run(
+          {.run_number = state.run_number, .token = *token, .contacts = state.contacts->addresses});
+    }
+    return wait_for_founder(state, read_time);
+  }
+
+  NextStep find_reason_to_exit(const DirectoryState& state) {
     if (state.result) {
       return report_result(*state.result);
+    }
+    if (state.run_end && settings_.has_shared_directory()) {
+      const bool was_member = served_job_ && served_job_->run_number == state.run_number;
+      if (state.run_end->kind == RunEndKind::blocked ||
+          (was_member && (state.run_end->kind == RunEndKind::suspended || is_leave_requested()))) {
+        return report_suspension(state.run_end->cause);
+      }
     }
     if (is_leave_requested()) {
       context_.log_event("left", "while not a member", task_count_);
       return ExitCode::success;
     }
-    if (get_interrupt_count() > 0) {
-      return report_suspension("a node was interrupted");
-    }
-    if (state.run_end && state.run_number == served_run_number_) {
-      return report_suspension(state.run_end->cause);
-    }
-    if (state.description) {
-      context_.set_problem_fingerprint(state.description->fingerprints.problem);
-    }
-    if (!settings_.has_shared_directory()) {
-      return join_run({.token = *settings_.token, .contacts = settings_.seeds});
-    }
-    if (state.run_number == 0 || state.run_end || state.run_number == dead_run_number_) {
-      return found_run(state);
-    }
-    const std::optional<std::string> token = settings_.token ? settings_.token : directory_.read_token();
-    if (state.contacts && token) {
-      return join_run(
-          {.run_number = state.run_number, .token = *token, .contacts = state.contacts->addresses});
-    }
-    return wait_for_founder(state, read_time);
+    return get_interrupt_count() > 0 ? NextStep(report_suspension(interrupt_cause)) : std::nullopt;
   }
 
   /// The run's founder has not yet written its files, or they are damaged.
@@ -103,13 +106,16 @@ class NodeProcess {
       dead_run_number_ = state.run_number;
       return std::nullopt;
     }
+    if (state.contacts && state.contacts->addresses.empty()) {
+      join_deadline_ = read_time + settings_.join_timeout;  // The founder is loading a snapshot.
+    }
     return wait_for_directory(state.contacts ? "has no token" : "has no contact file");
   }
 
   NextStep wait_for_directory(std::string_view deficiency) {
     const Time now = get_monotonic_time();
     if (now >= join_deadline_) {
-      return report_join_failure(fmt::format("after --join-timeout-s {:g}, {} {}",
+      return report_join_timeout(fmt::format("after --join-timeout-s {:g}, {} {}",
                                              to_seconds(settings_.join_timeout),
                                              directory_.get_path().string(), deficiency));
     }
@@ -117,8 +123,8 @@ class NodeProcess {
     return std::nullopt;
   }
 
-  NextStep found_run(const DirectoryState& state) {
-    std::optional<Bytes> problem = settings_.problem;
+  NextStep claim_next_run(const DirectoryState& state) {
+    std::optional<Bytes> problem = served_job_ ? Bytes(served_job_->problem.get_view()) : settings_.problem;
     if (!problem && state.description) {
       problem = directory_.read_problem(state.description->fingerprints.problem);
     }
@@ -131,47 +137,84 @@ class NodeProcess {
       return std::nullopt;
     }
     context_.set_problem_fingerprint(compute_fingerprint(*problem));
-    const Fingerprints& fingerprints = context_.get_fingerprints();
-    JobDescription description{.fingerprints = fingerprints, .start_unix_time_ns = get_unix_time_ns()};
     std::optional<RunSession> session;
     try {
-      description = directory_.record_job(description, *problem);
-      session.emplace(context_, SessionOptions{.run_number = run_number,
-                                               .token = directory_.establish_token(settings_.token)});
+      found_run(session,
+                {.fingerprints = context_.get_fingerprints(),
+                 .problem = SharedBytes(std::move(*problem)),
+                 .settings = served_job_ ? served_job_->settings : settings_.job,
+                 .start_unix_time_ns = get_unix_time_ns(),
+                 .run_number = run_number},
+                state.run_end ? fmt::format("ended ({})", state.run_end->cause) : "does not answer");
     } catch (const std::exception& error) {
       // The run never had a member, so another node can found the next one without a timeout.
-      directory_.write_run_end(run_number, {.cause = error.what()});
+      directory_.write_run_end(run_number, {.kind = RunEndKind::vacated, .cause = error.what()});
       throw;
     }
-    if (run_number > 1) {
-      context_.get_log().write_diagnostic(fmt::format(
-          "run {} {}; starting run {} from the root tasks", state.run_number,
-          state.run_end ? fmt::format("ended ({})", state.run_end->cause) : "does not answer", run_number));
+    return session ? serve_run(*session, run_number) : std::nullopt;
+  }
+
+  /// Leaves `session` empty, and stores the reason in the directory, if the run must not start.
+  void found_run(std::optional<RunSession>& session, JobDefinition job, std::string_view previous_run_end) {
+    job.start_unix_time_ns =
+        directory_.record_job({job.fingerprints, job.start_unix_time_ns}, job.problem.get_view())
+            .start_unix_time_ns;
+    const std::string token = directory_.establish_token(settings_.token);
+    RestartPoint point = load_restart_point(directory_, job.run_number, job.fingerprints.problem);
+    for (const std::string& warning : point.warnings) {
+      report_event("snapshot_damaged", warning);
     }
-    session->found_run({.fingerprints = fingerprints,
-                        .problem = SharedBytes(std::move(*problem)),
-                        .settings = settings_.job,
-                        .start_unix_time_ns = description.start_unix_time_ns,
-                        .run_number = run_number});
-    context_.log_event("founded", fmt::format("run {}", run_number));
-    return serve_run(*session, run_number);
+    if (const std::size_t count = point.state.crashed_processes.size(); count >= max_task_crash_count) {
+      const View view{.outcome = {.state = RunState::failed,
+                                  .text = SharedBytes(fmt::format(
+                                      "task_crashed: tasks have crashed {} node processes", count))}};
+      directory_.record_result(make_result_document(view, job, get_unix_time_ns()));
+      return;
+    }
+    if (point.loses_client_operations) {
+      directory_.write_run_end(job.run_number, make_blocked_run_end(point.description));
+      return;
+    }
+    session.emplace(
+        context_, SessionOptions{.run_number = job.run_number, .token = token, .previous_address = address_});
+    if (job.run_number > 1) {
+      report_restart(job.run_number, previous_run_end, point.description);
+    }
+    session->found_run(std::move(job), std::move(point.state));
+  }
+
+  NextStep found_private_run() {
+    is_private_founder_ = false;
+    JobDefinition job = *served_job_;
+    ++job.run_number;
+    report_restart(job.run_number, "ended", RestartPoint{}.description);
+    RunSession session(context_, {.token = *settings_.token, .previous_address = address_});
+    session.found_run(std::move(job), {.crashed_processes = crashed_processes_});
+    return serve_run(session, 0);
   }
 
   NextStep join_run(SessionOptions options) {
     const std::uint32_t run_number = options.run_number;
     options.join_deadline = join_deadline_;
+    options.previous_address = address_;
     RunSession session(context_, std::move(options));
     return serve_run(session, run_number);
   }
 
   NextStep serve_run(RunSession& session, std::uint32_t run_number) {
     const SessionEnd end = session.run_node();
-    task_count_ = end.task_count;
     if (end.last_node_id != NodeId::none) {
       context_.get_workers().stop();
-      served_run_number_ = run_number;
+      task_count_ = end.task_count;
+      served_job_ = end.job;
+      address_ = session.get_address();
       join_deadline_ = get_monotonic_time() + settings_.join_timeout;
     }
+    if (end.view) {
+      seeds_ = sample_successor_contacts(*end.view, random_generator_);
+      seeds_.insert(seeds_.end(), settings_.seeds.begin(), settings_.seeds.end());
+    }
+    directory_backoff_ = make_directory_backoff();
     // The decision may wait for the disk, while other nodes wait for this one's last messages.
     std::future<NextStep> step =
         std::async(std::launch::async, [&] { return decide_next_step(end, run_number); });
@@ -182,67 +225,79 @@ class NodeProcess {
   NextStep decide_next_step(const SessionEnd& end, std::uint32_t run_number) {
     switch (end.reason) {
       case SessionEnd::Reason::run_ended:
-        return conclude_run(end, run_number);
+        return is_final_state(end.view->outcome.state) ? conclude_job(end, run_number)
+                                                       : conclude_run(end, run_number);
       case SessionEnd::Reason::left:
         return ExitCode::success;
       case SessionEnd::Reason::leave_timeout:
         return report_error_unless_ended(end.cause, ExitCode::failure);
+      case SessionEnd::Reason::join_refused:
+        return report_error_unless_ended(fmt::format("cannot join the job: {}", end.cause),
+                                         ExitCode::failure);
+      case SessionEnd::Reason::join_timeout:
+        return report_join_timeout(end.cause);
       case SessionEnd::Reason::quorum_lost:
-        return report_error_unless_ended(end.cause, ExitCode::suspended);
-      case SessionEnd::Reason::join_failed:
-        return report_join_failure(end.cause);
+        // The run may be alive elsewhere. Start-up joins it if so, and otherwise founds the next.
+        context_.log_event("quorum_lost", end.cause);
+        return is_leave_requested() ? NextStep(report_error_unless_ended(end.cause, ExitCode::suspended))
+                                    : std::nullopt;
       case SessionEnd::Reason::run_dead:
         dead_run_number_ = run_number;
         break;
-      case SessionEnd::Reason::directory_changed:
+      case SessionEnd::Reason::superseded:
       case SessionEnd::Reason::signal:
         break;
     }
     return std::nullopt;
   }
 
-  /// Stores the end that a view decided, unless another node does, and reports it.
-  NextStep conclude_run(const SessionEnd& end, std::uint32_t run_number) {
-    const RunOutcome& outcome = end.view->outcome;
-    const bool is_shared = settings_.has_shared_directory();
-    const Duration delay = is_shared ? get_storing_delay(*end.view, end.last_node_id) : Duration{};
-    if (is_final_state(outcome.state)) {
-      const ResultDocument result = make_result_document(*end.view, end.job, get_unix_time_ns());
-      log_end(result);
-      const DirectoryState state = wait_for_stored_end(run_number, delay);
-      // A result is right whichever run finds it, but the failure of a superseded run ends nothing.
-      const bool is_superseded =
-          is_shared && state.run_number > run_number && outcome.state != RunState::finished;
-      return is_superseded
-                 ? std::nullopt
-                 : NextStep(report_result(state.result ? *state.result : directory_.record_result(result)));
+  NextStep conclude_job(const SessionEnd& end, std::uint32_t run_number) {
+    const ResultDocument result = make_result_document(*end.view, end.job, get_unix_time_ns());
+    log_end(result);
+    if (!settings_.has_shared_directory()) {
+      return report_result(directory_.record_result(result));
     }
-    const std::string cause(outcome.text.get_view());
-    const DirectoryState state = wait_for_stored_end(run_number, delay);
-    if (is_shared && state.run_number == run_number && !state.run_end) {
-      directory_.write_run_end(run_number, {.cause = cause});
-    }
-    // A node that arrived too late to be a member resumes the job.
-    return is_shared && end.last_node_id == NodeId::none ? std::nullopt : NextStep(report_suspension(cause));
+    const auto stored_result = store_result(directory_, run_number, *end.view, end.last_node_id, result);
+    has_logged_end_ = stored_result.has_value();
+    return stored_result ? NextStep(report_result(*stored_result)) : std::nullopt;
   }
 
-  [[nodiscard]] DirectoryState wait_for_stored_end(std::uint32_t run_number, Duration timeout) const {
-    const Time deadline = get_monotonic_time() + timeout;
-    Backoff backoff(500us, 100ms);
-    while (true) {
-      DirectoryState state = directory_.read_state();
-      if (state.result || state.run_end || state.run_number > run_number ||
-          get_monotonic_time() >= deadline) {
-        return state;
+  NextStep conclude_run(const SessionEnd& end, std::uint32_t run_number) {
+    const View& view = *end.view;
+    const RunEnd run_end = make_run_end(view);
+    context_.log_event("run_ended", run_end.cause, task_count_);
+    if (settings_.has_shared_directory()) {
+      store_run_end(directory_, run_number, view, end.last_node_id);
+      // A node that arrived too late to be a member resumes the job.
+      if (end.last_node_id == NodeId::none) {
+        return std::nullopt;
       }
-      std::this_thread::sleep_for(backoff.take_delay());
     }
+    if (run_end.kind != RunEndKind::restarting || is_leave_requested()) {
+      return report_suspension(run_end.cause);
+    }
+    is_private_founder_ = end.last_node_id != NodeId::none && find_private_founder(view) == end.last_node_id;
+    crashed_processes_ = view.recovery.crashed_processes;
+    return std::nullopt;
   }
+
+  static Backoff make_directory_backoff() { return {500us, 100ms}; }
 
   void log_end(const ResultDocument& result) {
     if (!std::exchange(has_logged_end_, true)) {
       context_.log_event("finished", get_state_name(result.state), task_count_);
     }
+  }
+
+  void report_event(std::string_view event, std::string_view message) {
+    context_.log_event(event, message);
+    context_.get_log().write_diagnostic(message);
+  }
+
+  void report_restart(std::uint32_t run_number, std::string_view previous_run_end,
+                      std::string_view restart_point) {
+    report_event("restarted", fmt::format("run {} {}; starting run {} from {}", run_number - 1,
+                                          previous_run_end, run_number, restart_point));
   }
 
   ExitCode report_result(const ResultDocument& result) {
@@ -260,8 +315,11 @@ class NodeProcess {
     return ExitCode::suspended;
   }
 
-  ExitCode report_join_failure(std::string_view cause) {
-    return report_error_unless_ended(fmt::format("cannot join the job: {}", cause), ExitCode::failure);
+  /// For a node that has been a member, the job exists and may be resumable.
+  ExitCode report_join_timeout(std::string_view cause) {
+    return report_error_unless_ended(
+        fmt::format("cannot join the job{}: {}", served_job_ ? " again" : "", cause),
+        served_job_ ? ExitCode::suspended : ExitCode::failure);
   }
 
   /// A node also loses its peers when they exit because the job has ended.
@@ -272,22 +330,28 @@ class NodeProcess {
   }
 
   ExitCode report_error(std::string_view message, ExitCode exit_code) {
-    context_.log_event("error", message);
-    context_.get_log().write_diagnostic(message);
+    report_event("error", message);
     return exit_code;
   }
 
   NodeContext context_;
   const NodeSettings& settings_;
   const JobDirectory& directory_;
+  std::mt19937_64 random_generator_{generate_random_number()};
+  std::vector<Address> seeds_;
   Time join_deadline_;
-  Backoff directory_backoff_{500us, 100ms};
-  std::uint32_t served_run_number_ = 0;  ///< The latest run of which this process was a member.
+  Backoff directory_backoff_ = make_directory_backoff();
   std::uint32_t dead_run_number_ = 0;
   std::uint32_t awaited_run_number_ = 0;
   RunLiveness awaited_run_liveness_;
-  std::uint64_t task_count_ = 0;
   bool has_logged_end_ = false;
+
+  // From the latest run of which this process was a member.
+  std::optional<JobDefinition> served_job_;
+  std::optional<Address> address_;
+  std::uint64_t task_count_ = 0;
+  bool is_private_founder_ = false;
+  std::set<ProcessNonce> crashed_processes_;
 };
 
 }  // namespace

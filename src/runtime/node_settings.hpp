@@ -10,6 +10,9 @@
 
 namespace lifeline::detail {
 
+/// From SIGINT to the exit of a node whose job has not suspended. It exceeds the timeout of a snapshot.
+inline constexpr Duration suspension_timeout = std::chrono::seconds(70);
+
 /// Returns the host that stands for all interfaces in the address family of `host`.
 inline std::string get_wildcard_host(const std::string& host) {
   return host.find(':') == std::string::npos ? "0.0.0.0" : "::";
@@ -30,7 +33,7 @@ struct NodeSettings {
   Duration join_timeout = std::chrono::seconds(60);
   std::filesystem::path event_log_path;
   bool prints_json = false;
-  bool is_quiet = false;  ///< The launcher reports how the job ended.
+  bool is_quiet = false;  ///< A launcher reports how the job ended, and handles a second Ctrl-C.
 
   /// A node with seeds never founds a run, and its job directory is private.
   [[nodiscard]] bool has_shared_directory() const { return seeds.empty(); }

@@ -66,6 +66,9 @@ class ProgramCommands {
       return run_sequential_command();
     }
     raise_descriptor_limit();
+    if (node_.job.snapshot_interval == Duration{}) {
+      node_.job.snapshot_interval = max_option_duration;
+    }
     if (command.get_name() == "run") {
       return run_launcher_command(command);
     }
@@ -137,7 +140,7 @@ class ProgramCommands {
     add_duration_option(command, "--recovery-timeout-s",
                         "Time allowed for unreachable replicas or voters to return",
                         node_.job.recovery_timeout, 1s, 0.001);
-    add_duration_option(command, "--snapshot-interval-s", "Time between snapshots",
+    add_duration_option(command, "--snapshot-interval-s", "Time between snapshots; 0 for no periodic ones",
                         node_.job.snapshot_interval, 1s, 0);
     add_duration_option(command, "--checkpoint-interval-ms", "Longest time between checkpoints",
                         node_.job.checkpoint_interval, 1ms, 1);

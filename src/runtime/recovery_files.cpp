@@ -53,6 +53,10 @@ fs::path RecoveryFiles::get_shard_path(std::uint32_t run_number, SnapshotId snap
   return get_snapshot_path(run_number, snapshot) / fmt::format("shard-{}", to_number(shard));
 }
 
+fs::path RecoveryFiles::get_marker_path(std::uint32_t run_number, SnapshotId snapshot) const {
+  return directory_->get_run_path(run_number) / fmt::format("{}{}", marker_prefix, snapshot);
+}
+
 fs::path RecoveryFiles::get_crash_path(std::uint32_t run_number, ProcessNonce nonce) const {
   return directory_->get_run_path(run_number) / fmt::format("{}{}", crash_prefix, to_number(nonce));
 }
@@ -106,10 +110,7 @@ void RecoveryFiles::delete_failed_snapshots(std::uint32_t run_number, SnapshotId
 void RecoveryFiles::write_marker(std::uint32_t run_number, SnapshotId snapshot,
                                  const std::string& problem_fingerprint) const {
   const fs::path run_path = directory_->get_run_path(run_number);
-  const auto get_marker_path = [&](SnapshotId id) {
-    return run_path / fmt::format("{}{}", marker_prefix, id);
-  };
-  replace_file(get_marker_path(snapshot), "", {.is_durable = true});
+  replace_file(get_marker_path(run_number, snapshot), "", {.is_durable = true});
   sync_path(run_path);
   directory_->sync_job(problem_fingerprint);
   if (const std::uint32_t latest_run_number = directory_->read_state().run_number;
@@ -120,8 +121,14 @@ void RecoveryFiles::write_marker(std::uint32_t run_number, SnapshotId snapshot,
   for (const SnapshotId id : list_numbers(run_number, marker_prefix)) {
     if (id < snapshot) {
       std::error_code ignored;
-      fs::remove(get_marker_path(id), ignored);
+      fs::remove(get_marker_path(run_number, id), ignored);
     }
+  }
+}
+
+void RecoveryFiles::delete_markers(std::uint32_t run_number) const {
+  for (const SnapshotId id : list_numbers(run_number, marker_prefix)) {
+    fs::remove(get_marker_path(run_number, id));
   }
 }
 

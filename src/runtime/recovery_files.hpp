@@ -53,6 +53,7 @@ class RecoveryFiles {
   /// Throws std::runtime_error if a later run exists once the marker is durable (R13).
   void write_marker(std::uint32_t run_number, SnapshotId snapshot,
                     const std::string& problem_fingerprint) const;
+  void delete_markers(std::uint32_t run_number) const;
   void write_waiver(std::uint32_t run_number) const;
 
   /// Loads the latest intact snapshot of runs 1 to `last_run_number`. The caller must have claimed the next
@@ -62,6 +63,7 @@ class RecoveryFiles {
 
  private:
   [[nodiscard]] std::filesystem::path get_snapshot_path(std::uint32_t run_number, SnapshotId snapshot) const;
+  [[nodiscard]] std::filesystem::path get_marker_path(std::uint32_t run_number, SnapshotId snapshot) const;
   [[nodiscard]] std::vector<std::uint64_t> list_numbers(std::uint32_t run_number,
                                                         std::string_view prefix) const;
   void delete_old_snapshots(std::uint32_t run_number, SnapshotId snapshot) const;

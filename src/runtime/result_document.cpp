@@ -40,13 +40,9 @@ std::string_view get_state_name(RunState state) {
   return names.at(to_number(state));
 }
 
-bool is_final_state(RunState state) {
-  return state != RunState::running && state != RunState::suspended;
-}
-
 ResultDocument make_result_document(const View& view, const JobDefinition& job, std::uint64_t unix_time_ns) {
   const RunOutcome& outcome = view.outcome;
-  ResultDocument document{.state = outcome.state == RunState::lost ? RunState::failed : outcome.state,
+  ResultDocument document{.state = outcome.state,
                           .fingerprints = job.fingerprints,
                           .task_count = outcome.statistics.task_count,
                           .epoch = view.epoch};

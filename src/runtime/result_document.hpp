@@ -12,9 +12,6 @@ namespace lifeline::detail {
 
 std::string_view get_state_name(RunState state);
 
-/// True if a run that ends in `state` ends its job, which then has a result document.
-bool is_final_state(RunState state);
-
 /// The contents of result.json.
 struct ResultDocument {
   std::string text;

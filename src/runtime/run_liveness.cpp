@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace lifeline::detail {
-namespace {
-
-/// Five refresh intervals.
-constexpr Duration min_stale_timeout = std::chrono::seconds(5);
-
-}  // namespace
 
 void RunLiveness::observe_contacts(const std::optional<RunContacts>& contacts, Time read_time, Time now) {
   last_read_time_ = read_time;

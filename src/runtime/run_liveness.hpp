@@ -6,6 +6,8 @@
 
 namespace lifeline::detail {
 
+inline constexpr Duration min_stale_timeout = 5 * contact_refresh_interval;
+
 /// Decides, for a process outside a run, whether the run has died without ending (R13): no contact answers
 /// and nobody refreshes the contact file. Only the observer's own clock is used.
 class RunLiveness {

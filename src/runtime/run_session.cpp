@@ -6,35 +6,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/listen_address.hpp"
 #include "runtime/signals.hpp"
 #include "runtime/system.hpp"
+#include "runtime/task_crash.hpp"
 
 namespace lifeline::detail {
 namespace {
 
 constexpr Duration close_timeout = std::chrono::milliseconds(250);
-
-bool is_loopback_host(const std::string& host) {
-  return host.starts_with("127.") || host == "::1";
-}
-
-std::string choose_advertised_host(const NodeSettings& settings, const std::vector<Address>& contacts) {
-  if (!settings.advertised_host.empty()) {
-    return settings.advertised_host;
-  }
-  if (settings.listen_address &&
-      settings.listen_address->host != get_wildcard_host(settings.listen_address->host)) {
-    return settings.listen_address->host;
-  }
-  for (const Address& contact : contacts) {
-    const std::optional<std::string> host = find_local_host(contact);
-    // A seed such as localhost:7000 says nothing about the other members, unlike an advertised address.
-    if (host && (settings.has_shared_directory() || !is_loopback_host(*host))) {
-      return *host;
-    }
-  }
-  return find_default_host();
-}
 
 SessionEnd::Reason get_end_reason(ExitReason reason) {
   switch (reason) {
@@ -47,10 +27,11 @@ SessionEnd::Reason get_end_reason(ExitReason reason) {
     case ExitReason::quorum_lost:
       return SessionEnd::Reason::quorum_lost;
     case ExitReason::join_refused:
+      return SessionEnd::Reason::join_refused;
     case ExitReason::join_timeout:
       break;
   }
-  return SessionEnd::Reason::join_failed;
+  return SessionEnd::Reason::join_timeout;
 }
 
 /// Returns a random identifier other than `none`.
@@ -68,12 +49,18 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
       transport_(loop_.get_io_context(),
                  {.token = options_.token, .stall_timeout = context.get_settings().job.lease / 2},
                  make_transport_callbacks()),
-      address_(start_listening()),
+      address_(
+          start_listening(transport_, context.get_settings(), options_.contacts, options_.previous_address)),
+      snapshot_store_(context.get_directory(), options_.run_number, context.get_fingerprints().problem,
+                      context.get_snapshot_thread(), context.get_disk_thread()),
+      nonce_(generate_identifier<ProcessNonce>()),
       application_(context.get_program()),
-      node_(make_node_options(), {.environment = this,
-                                  .workers = &context.get_workers(),
-                                  .application = &application_,
-                                  .view_factory = &view_factory_}),
+      node_(make_node_options(),
+            {.environment = this,
+             .workers = &context.get_workers(),
+             .application = &application_,
+             .view_factory = &view_factory_,
+             .snapshot_store = context.get_settings().has_shared_directory() ? &snapshot_store_ : nullptr}),
       tool_server_(node_, transport_),
       prober_(
           transport_, address_,
@@ -88,6 +75,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
   if (context.get_settings().has_shared_directory()) {
     directory_agent_.emplace(context.get_directory(), options_.run_number, context.get_disk_thread(),
                              context.get_log());
+    set_crash_record_path(RecoveryFiles(context.get_directory()).get_crash_path(options_.run_number, nonce_));
   }
   context.set_identity(NodeId::none, 0);
   context.log_event("listening", address_);
@@ -117,21 +105,9 @@ TransportCallbacks RunSession::make_transport_callbacks() {
               }};
 }
 
-Address RunSession::start_listening() {
-  const NodeSettings& settings = context_->get_settings();
-  const std::string host = choose_advertised_host(settings, options_.contacts);
-  const HostAndPort default_address{.host = get_wildcard_host(host)};
-  const Address bind_address = format_address(settings.listen_address.value_or(default_address));
-  try {
-    return transport_.listen(bind_address, host);
-  } catch (const std::exception& error) {
-    throw ArgumentError(fmt::format("--listen {}: {}", bind_address, error.what()));
-  }
-}
-
 NodeOptions RunSession::make_node_options() const {
   const NodeSettings& settings = context_->get_settings();
-  return {.process = {.nonce = generate_identifier<ProcessNonce>(),
+  return {.process = {.nonce = nonce_,
                       .address = address_,
                       .pid = static_cast<std::uint32_t>(::getpid()),
                       .worker_count = settings.worker_count,
@@ -144,10 +120,11 @@ NodeOptions RunSession::make_node_options() const {
           .join_timeout = settings.join_timeout};
 }
 
-void RunSession::found_run(JobDefinition job) {
+void RunSession::found_run(JobDefinition job, RestoredState state) {
   has_started_node_ = true;
-  node_.found(generate_identifier<RunId>(), std::move(job));
+  node_.found(generate_identifier<RunId>(), std::move(job), std::move(state));
   update_identity();
+  context_->log_event("founded", fmt::format("run {}", node_.get_job()->run_number));
 }
 
 SessionEnd RunSession::run_node() {
@@ -204,12 +181,23 @@ void RunSession::on_message(const Address& source, BytesView message) {
     Decoder decoder(message);
     const auto header = decoder.read<ToolHeader>();
     if (header.type == ToolMessageType::reply) {
-      prober_.on_reply(source, decode<std::optional<RunSummary>>(decoder.get_remainder()));
+      on_contact_reply(source, decode<std::optional<RunSummary>>(decoder.get_remainder()));
     } else {
       tool_server_.on_request(source, header, decoder.get_remainder());
     }
   } catch (const DecodeError& error) {
     context_->log_event("request_rejected", fmt::format("from {}: {}", source, error.what()));
+  }
+}
+
+void RunSession::on_contact_reply(const Address& source, const std::optional<RunSummary>& summary) {
+  // A process keeps its address in its next run. A node without the directory joins any run first.
+  const JobDefinition* job = node_.get_job();
+  const std::uint32_t run_number = job != nullptr ? job->run_number : options_.run_number;
+  const bool is_other_run = summary && run_number != 0 && summary->run_number != run_number;
+  prober_.on_reply(source, is_other_run ? std::nullopt : summary);
+  if (is_other_run && !directory_agent_ && summary->run_number > run_number) {
+    end_session(SessionEnd::Reason::superseded);
   }
 }
 
@@ -227,7 +215,7 @@ void RunSession::on_observation(const DirectoryObservation& observation, Time no
   const DirectoryState& state = observation.state;
   if (state.result || state.run_number > options_.run_number ||
       (state.run_number == options_.run_number && state.run_end)) {
-    end_session(SessionEnd::Reason::directory_changed);
+    end_session(SessionEnd::Reason::superseded);
   } else if (node_.get_id() == NodeId::none) {
     liveness_.observe_contacts(state.contacts, observation.read_time, now);
     if (state.contacts) {
@@ -246,21 +234,22 @@ Time RunSession::poll() {
   }
   const Time now = get_monotonic_time();
   Time next_time = poll_signals(now);
-  if (std::optional<std::string> message = context_->take_task_exception()) {
-    node_.request_end(RunState::failed, describe_task_exception(*message));
-  }
+  report_task_failures();
   if (has_started_node_) {
     next_time = std::min(next_time, node_.poll());
     update_identity();
   }
-  if (const ViewPointer view = node_.get_view(); view && view->has_ended()) {
+  const ViewPointer view = node_.get_view();
+  if (view && directory_agent_ && node_.get_job()->run_number != options_.run_number) {
+    end_session(SessionEnd::Reason::superseded);  // The contact went on to its next run during the join.
+  } else if (view && view->has_ended()) {
     end_session(SessionEnd::Reason::run_ended);
   } else if (const std::optional<NodeExit>& exit = node_.get_exit()) {
     end_session(get_end_reason(exit->reason), exit->message);
   } else if (node_.get_id() == NodeId::none) {
     next_time = std::min(next_time, poll_joining(now));
-  } else if (std::exchange(published_epoch_, node_.get_view()->epoch) != node_.get_view()->epoch) {
-    tool_server_.publish_summary();
+  } else if (std::exchange(published_epoch_, view->epoch) != view->epoch) {
+    on_view_change(*view);
   }
   transport_.flush();
   if (directory_agent_ && !end_) {
@@ -270,6 +259,28 @@ Time RunSession::poll() {
     next_time = std::min(next_time, directory_agent_->poll(node_, now));
   }
   return next_time;
+}
+
+void RunSession::report_task_failures() {
+  if (std::optional<std::string> message = context_->take_task_exception()) {
+    node_.request_end(RunState::failed, describe_task_exception(*message));
+  }
+  if (std::optional<std::string> cause = has_reported_crash_ ? std::nullopt : get_task_crash()) {
+    has_reported_crash_ = true;
+    context_->log_event("task_crashed", *cause);
+    context_->get_log().write_diagnostic(fmt::format("a task crashed this node with {}", *cause));
+    node_.report_task_crash(std::move(*cause));
+  }
+}
+
+void RunSession::on_view_change(const View& view) {
+  has_contacts_of_last_view_ = false;
+  tool_server_.on_view_change();
+  // At the limit, this node ends the run instead, and exits normally.
+  const std::set<ProcessNonce>& crashed_processes = view.recovery.crashed_processes;
+  if (crashed_processes.contains(nonce_) && crashed_processes.size() < max_task_crash_count) {
+    release_crashed_thread();
+  }
 }
 
 Time RunSession::poll_lingering_node() {
@@ -283,15 +294,17 @@ Time RunSession::poll_lingering_node() {
 
 Time RunSession::poll_signals(Time now) {
   const bool is_interrupted = get_interrupt_count() > 0;
-  if (now >= suspension_deadline_ || (!has_started_node_ && (is_interrupted || is_leave_requested()))) {
+  const bool is_aborted = get_interrupt_count() > 1 && !context_->get_settings().is_quiet;
+  if (now >= suspension_deadline_ || is_aborted ||
+      (!has_started_node_ && (is_interrupted || is_leave_requested()))) {
     end_session(SessionEnd::Reason::signal);
     return never;
   }
   if (is_interrupted && suspension_deadline_ == never) {
-    suspension_deadline_ = now + context_->get_settings().leave_timeout;
+    suspension_deadline_ = now + suspension_timeout;
   }
   if (is_interrupted && node_.get_id() != NodeId::none && !std::exchange(has_requested_suspension_, true)) {
-    node_.request_end(RunState::suspended, "a node was interrupted");
+    node_.request_end(RunState::suspended, interrupt_cause);
   }
   if (is_leave_requested() && !std::exchange(has_requested_leave_, true)) {
     node_.leave();
@@ -304,13 +317,19 @@ Time RunSession::poll_joining(Time now) {
   const bool is_token_rejected =
       prober_.is_token_rejected() && (!directory_agent_ || liveness_.has_seen_refresh());
   const Time deadline = last_node_id_ != NodeId::none ? never : options_.join_deadline;
-  if (prober_.get_reachability_error()) {
-    end_session(SessionEnd::Reason::join_failed, *prober_.get_reachability_error());
+  const bool has_been_reachable = last_node_id_ != NodeId::none || options_.previous_address;
+  if (!directory_agent_ && last_node_id_ != NodeId::none &&
+      !std::exchange(has_contacts_of_last_view_, true)) {
+    std::mt19937_64 random_generator(generate_random_number());
+    prober_.set_contacts(sample_successor_contacts(*node_.get_view(), random_generator));
+  }
+  if (prober_.get_reachability_error() && !has_been_reachable) {
+    end_session(SessionEnd::Reason::join_refused, *prober_.get_reachability_error());
   } else if (is_token_rejected && !has_started_node_) {
-    end_session(SessionEnd::Reason::join_failed, prober_.get_last_failure());
+    end_session(SessionEnd::Reason::join_refused, prober_.get_last_failure());
   } else if (now >= deadline) {
     const std::string& failure = prober_.get_last_failure();
-    end_session(SessionEnd::Reason::join_failed,
+    end_session(SessionEnd::Reason::join_timeout,
                 fmt::format("no member admitted this node within --join-timeout-s {:g}{}",
                             to_seconds(context_->get_settings().join_timeout),
                             failure.empty() ? "" : fmt::format(" ({})", failure)));
@@ -327,7 +346,7 @@ void RunSession::end_session(SessionEnd::Reason reason, std::string cause) {
             .view = node_.get_view(),
             .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{}};
     is_lingering_ = reason == SessionEnd::Reason::run_ended && !node_.get_exit();
-    tool_server_.publish_summary();
+    tool_server_.on_view_change();
     loop_.stop_running();
   }
 }

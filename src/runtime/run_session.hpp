@@ -7,6 +7,7 @@
 #include "node/node.hpp"
 #include "runtime/contact_prober.hpp"
 #include "runtime/directory_agent.hpp"
+#include "runtime/disk_snapshot_store.hpp"
 #include "runtime/event_loop.hpp"
 #include "runtime/guarded_application.hpp"
 #include "runtime/node_context.hpp"
@@ -15,11 +16,14 @@
 
 namespace lifeline::detail {
 
+inline constexpr const char* interrupt_cause = "a node was interrupted";
+
 struct SessionOptions {
   std::uint32_t run_number = 0;  ///< In the shared job directory; 0 without one.
   std::string token;
   std::vector<Address> contacts;  ///< Empty for a founder.
   Time join_deadline = never;
+  std::optional<Address> previous_address;  ///< Set if the process has been a member of a run.
 };
 
 struct SessionEnd {
@@ -28,10 +32,11 @@ struct SessionEnd {
     left,
     leave_timeout,
     quorum_lost,
-    join_failed,
-    directory_changed,  ///< The job directory has a result, an end of this run, or a later run.
-    run_dead,           ///< See RunLiveness.
-    signal,             ///< A signal arrived before the join, or a requested suspension timed out.
+    join_refused,
+    join_timeout,
+    superseded,  ///< There is a stored result, a stored end of this run, or a later run.
+    run_dead,    ///< See RunLiveness.
+    signal,      ///< A signal arrived before the join, or a requested suspension timed out.
   };
 
   Reason reason = Reason::run_ended;
@@ -50,7 +55,7 @@ class RunSession final : private Environment {
   /// Starts to listen. Throws ArgumentError if that fails.
   RunSession(NodeContext& context, SessionOptions options);
 
-  void found_run(JobDefinition job);
+  void found_run(JobDefinition job, RestoredState state);
 
   /// Joins the run unless found_run() was called, and serves it until the session's end is known.
   SessionEnd run_node();
@@ -59,16 +64,20 @@ class RunSession final : private Environment {
   /// closes the connections.
   void close_session();
 
+  [[nodiscard]] const Address& get_address() const { return address_; }
+
  private:
   [[nodiscard]] Time get_time() const override;
   void send(const Address& address, Bytes message, Lane lane) override;
   void log_event(std::string_view event, std::string_view detail) override;
 
   TransportCallbacks make_transport_callbacks();
-  Address start_listening();
   [[nodiscard]] NodeOptions make_node_options() const;
   void on_message(const Address& source, BytesView message);
   void on_connection_refused(const Address& address);
+  void on_contact_reply(const Address& source, const std::optional<RunSummary>& summary);
+  void on_view_change(const View& view);
+  void report_task_failures();
   void on_observation(const DirectoryObservation& observation, Time now);
   Time poll();
   Time poll_lingering_node();
@@ -82,6 +91,8 @@ class RunSession final : private Environment {
   EventLoop loop_;
   Transport transport_;
   Address address_;
+  DiskSnapshotStore snapshot_store_;
+  ProcessNonce nonce_;
   ViewFactory view_factory_;
   GuardedApplication application_;
   Node node_;
@@ -94,6 +105,8 @@ class RunSession final : private Environment {
   bool has_started_node_ = false;  ///< Node::found or Node::join was called.
   bool has_requested_leave_ = false;
   bool has_requested_suspension_ = false;
+  bool has_reported_crash_ = false;
+  bool has_contacts_of_last_view_ = false;
   Time suspension_deadline_ = never;
   std::optional<SessionEnd> end_;
   bool is_lingering_ = false;  ///< The run has ended, and the node still tells its neighbors.

@@ -70,6 +70,10 @@ bool is_leave_requested() {
   return has_leave_signal;
 }
 
+void request_leave() {
+  on_signal(SIGTERM);
+}
+
 unsigned get_interrupt_count() {
   return interrupt_count;
 }

@@ -16,8 +16,9 @@ void install_signal_handlers();
 /// Makes the exit of a child process a notification too.
 void install_child_signal_handler();
 
-/// True once SIGTERM or SIGUSR1 has arrived.
+/// True after SIGTERM, SIGUSR1 or request_leave().
 bool is_leave_requested();
+void request_leave();
 
 /// The number of SIGINTs so far.
 unsigned get_interrupt_count();

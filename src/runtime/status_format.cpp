@@ -48,6 +48,22 @@ std::string format_count(std::uint64_t count, std::string_view singular, std::st
   return fmt::format("{} {}", count, count == 1 ? singular : plural);
 }
 
+std::string describe_snapshots(const JobStatus& status) {
+  const RecoveryState& recovery = status.run->view.recovery;
+  std::string text = recovery.saved_snapshot == 0
+                         ? "no snapshot in this run"
+                         : fmt::format("latest snapshot: {}", recovery.saved_snapshot);
+  if (status.snapshot_age) {
+    text += fmt::format(", {:.0f} s ago", to_seconds(*status.snapshot_age));
+  }
+  if (const std::optional<std::string> obstacle = find_snapshot_obstacle(status.run->view)) {
+    text += fmt::format("; no snapshots are taken, because {}", *obstacle);
+  } else if (recovery.settled_snapshot > recovery.saved_snapshot) {
+    text += fmt::format("; snapshot {} failed", recovery.settled_snapshot);
+  }
+  return text;
+}
+
 std::string format_member_row(const MemberStatus& status, const View& view) {
   const Member& member = status.member;
   const std::string_view voter_role = view.is_voter(member.id) ? "voter" : "-";
@@ -73,9 +89,14 @@ std::string format_status_json(const JobStatus& status) {
     document["run_count"] = status.run->run_number;
     document["elapsed_seconds"] = to_seconds(status.run->elapsed_time);
     document["tolerated_crash_count"] = get_tolerated_crash_count(status.run->view);
+    document["has_snapshots"] = status.run->view.has_shared_directory();
+    document["latest_snapshot"] = status.run->view.recovery.saved_snapshot;
     document["unreported_shard_count"] = status.unreported_shard_count;
     document["granted_worker_seconds"] = to_seconds(Duration(status.work.granted_worker_ns));
     document["busy_worker_seconds"] = to_seconds(Duration(status.work.busy_worker_ns));
+  }
+  if (status.snapshot_age) {
+    document["snapshot_age_seconds"] = to_seconds(*status.snapshot_age);
   }
   if (status.tasks_per_second) {
     document["tasks_per_second"] = *status.tasks_per_second;
@@ -114,6 +135,7 @@ std::string format_status_table(const JobStatus& status, std::size_t max_row_cou
                         100.0 * static_cast<double>(status.work.busy_worker_ns) /
                             static_cast<double>(status.work.granted_worker_ns));
   }
+  text += '\n' + describe_snapshots(status);
   text += fmt::format("\n\n{:>6}  {:<22} {:>8}  {:<12} {:<12} {:>7} {:>15}\n", "ID", "ADDRESS", "PID",
                       "STATE", "ROLE", "BUSY", "TASKS");
   std::vector<MemberStatus> members = status.members;

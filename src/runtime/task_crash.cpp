@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <cstdlib>
 #include <cstring>
 #include <forward_list>
 #include <mutex>
@@ -21,6 +22,7 @@ namespace {
 constexpr std::array fatal_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP};
 constexpr std::size_t signal_stack_bytes = std::size_t{64} << 10U;
 constexpr int report_timeout_ms = 2000;
+constexpr int exit_call = -1;  ///< The value of `crash_signal` after a task has called exit().
 
 thread_local bool is_worker_thread = false;
 std::atomic<int> crash_signal = 0;
@@ -28,17 +30,30 @@ std::atomic<bool> is_released = false;
 std::atomic<const char*> crash_record_path = nullptr;
 std::array<struct sigaction, NSIG> previous_actions{};
 
+/// Async-signal-safe.
+void report_crash(int signal_number) {
+  if (const char* path = crash_record_path; path != nullptr && *path != '\0') {
+    ::close(::open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
+  }
+  crash_signal = signal_number;
+  send_notification();
+  for (int elapsed_ms = 0; elapsed_ms < report_timeout_ms && !is_released; ++elapsed_ms) {
+    ::poll(nullptr, 0, 1);
+  }
+}
+
+/// Ends the process before static objects are destroyed under the other threads, and never with success.
+void on_exit_call() {
+  if (is_worker_thread) {
+    report_crash(exit_call);
+    std::_Exit(EXIT_FAILURE);
+  }
+}
+
 void on_fatal_signal(int signal_number, siginfo_t* information, void* /*context*/) {
   const bool is_from_hardware = information->si_code > 0;
   if (is_worker_thread && (is_from_hardware || information->si_pid == ::getpid())) {
-    if (const char* path = crash_record_path; path != nullptr && *path != '\0') {
-      ::close(::open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
-    }
-    crash_signal = signal_number;
-    send_notification();
-    for (int elapsed_ms = 0; elapsed_ms < report_timeout_ms && !is_released; ++elapsed_ms) {
-      ::poll(nullptr, 0, 1);
-    }
+    report_crash(signal_number);
   }
   // The previous handler, such as a sanitizer's, or the default action gets the signal next. A faulting
   // instruction runs again after the return, and so raises it with the original context.
@@ -63,6 +78,8 @@ void watch_thread_for_crashes() {
   static std::once_flag installation;
   std::call_once(installation, install_fatal_signal_handlers);
   is_worker_thread = true;
+  // Each call of exit() consumes one registration, and all workers may call it at once.
+  std::atexit(on_exit_call);
   stack_t stack{};
   if (::sigaltstack(nullptr, &stack) == 0 && (stack.ss_flags & SS_DISABLE) != 0) {
     // Not initialized, so its pages use no memory before a crash.
@@ -82,6 +99,9 @@ std::optional<std::string> get_task_crash() {
   const int signal_number = crash_signal;
   if (signal_number == 0) {
     return std::nullopt;
+  }
+  if (signal_number == exit_call) {
+    return "a call of exit()";
   }
   return fmt::format("signal SIG{} ({})", ::sigabbrev_np(signal_number), ::sigdescr_np(signal_number));
 }

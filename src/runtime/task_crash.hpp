@@ -1,5 +1,6 @@
-// Attributes a fatal signal to a task, so that a task that crashes every node it reaches fails the job. A
-// signal that another process sends, or that a thread other than a worker raises, is not attributed.
+// Attributes a fatal signal or a call of exit() to a task, so that a task that crashes every node it reaches
+// fails the job. A signal that another process sends, or that a thread other than a worker raises, is not
+// attributed.
 #pragma once
 
 #include <filesystem>

@@ -11,6 +11,7 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "node/node.hpp"
+#include "runtime/run_end.hpp"
 #include "wire/message.hpp"
 
 namespace lifeline::detail {
@@ -22,6 +23,7 @@ enum class ToolMessageType : std::uint8_t {
   status_request,
   leave_request,
   cancel_request,
+  snapshot_request,
 };
 
 struct ToolHeader {
@@ -30,9 +32,10 @@ struct ToolHeader {
 };
 
 struct RunSummary {
+  std::uint32_t run_number = 0;
   std::vector<Address> contacts;  ///< A random sample of the members.
-  RunState state = RunState::running;
-  std::string text;  ///< The result document if is_final_state(state); the cause if `suspended`.
+  std::optional<std::string> result_text;
+  std::optional<RunEnd> run_end;
 };
 
 struct SummaryRequest {
@@ -55,9 +58,14 @@ struct RunDescriptionRequest {
   using Reply = RunDescription;
 };
 
+struct MemberReport {
+  NodeStatus node;
+  std::optional<Duration> snapshot_age;  ///< Of the latest snapshot, if the node was a member then.
+};
+
 struct StatusRequest {
   static constexpr ToolMessageType type = ToolMessageType::status_request;
-  using Reply = NodeStatus;
+  using Reply = MemberReport;
 };
 
 struct Acknowledgement {};
@@ -76,6 +84,15 @@ struct CancelRequest {
   using Reply = Acknowledgement;
 
   std::string cause;
+};
+
+/// Starts a snapshot unless the run has started one with this id already.
+struct SnapshotRequest {
+  static constexpr ToolMessageType type = ToolMessageType::snapshot_request;
+  using Reply = Acknowledgement;
+
+  RunId run_id = RunId::none;
+  SnapshotId snapshot = 0;
 };
 
 inline bool is_tool_message(BytesView message) {

@@ -1,29 +1,13 @@
 #include "runtime/tool_server.hpp"
 
-#include <algorithm>
-#include <iterator>
+#include <utility>
 
 #include "runtime/result_document.hpp"
+#include "runtime/run_end.hpp"
+#include "runtime/signals.hpp"
 #include "runtime/system.hpp"
 
 namespace lifeline::detail {
-
-std::vector<Address> sample_contacts(const View& view, std::mt19937_64& random_generator) {
-  constexpr std::size_t max_contact_count = 16;
-  const bool are_all_leaving = std::ranges::all_of(view.members, &Member::is_leaving);
-  std::vector<const Member*> candidates;
-  for (const Member& member : view.members) {
-    if (are_all_leaving || !member.is_leaving) {
-      candidates.push_back(&member);
-    }
-  }
-  std::ranges::shuffle(candidates, random_generator);
-  candidates.resize(std::min(candidates.size(), max_contact_count));
-  std::vector<Address> addresses;
-  std::ranges::transform(candidates, std::back_inserter(addresses),
-                         [](const Member* member) { return member->process.address; });
-  return addresses;
-}
 
 ToolServer::ToolServer(Node& node, Transport& transport)
     : node_(&node), transport_(&transport), random_generator_(generate_random_number()) {}
@@ -37,7 +21,7 @@ void ToolServer::send_reply(const Address& address, std::uint64_t request_id, Re
 }
 
 void ToolServer::on_request(const Address& source, const ToolHeader& header, BytesView body) {
-  if (node_->get_id() == NodeId::none) {
+  if (node_->get_id() == NodeId::none || is_restarting(*node_->get_view())) {
     const ToolHeader reply_header{.type = ToolMessageType::reply, .request_id = header.request_id};
     transport_->send(source, encode(reply_header, std::optional<Acknowledgement>()), Lane::control);
     return;
@@ -51,11 +35,22 @@ void ToolServer::on_request(const Address& source, const ToolHeader& header, Byt
     case ToolMessageType::view_request:
       return send_reply(source, header.request_id, make_description());
     case ToolMessageType::status_request:
-      return send_reply(source, header.request_id, node_->get_status());
+      return send_reply(
+          source, header.request_id,
+          MemberReport{.node = node_->get_status(),
+                       .snapshot_age = snapshot_time_ ? std::optional(get_monotonic_time() - *snapshot_time_)
+                                                      : std::nullopt});
     case ToolMessageType::leave_request:
       if (const auto request = decode<LeaveRequest>(body);
           request.run_id == node_->get_view()->run_id && request.node_ids.contains(node_->get_id())) {
-        node_->leave();
+        request_leave();
+      }
+      return send_reply(source, header.request_id, Acknowledgement{});
+    case ToolMessageType::snapshot_request:
+      if (const auto request = decode<SnapshotRequest>(body);
+          request.run_id == node_->get_view()->run_id &&
+          request.snapshot > node_->get_view()->recovery.started_snapshot) {
+        node_->request_snapshot();
       }
       return send_reply(source, header.request_id, Acknowledgement{});
     case ToolMessageType::cancel_request:
@@ -66,9 +61,13 @@ void ToolServer::on_request(const Address& source, const ToolHeader& header, Byt
   }
 }
 
-void ToolServer::publish_summary() {
+void ToolServer::on_view_change() {
   if (!node_->get_view()) {
     return;
+  }
+  const SnapshotId snapshot = node_->get_view()->recovery.saved_snapshot;
+  if (std::exchange(saved_snapshot_, snapshot).value_or(snapshot) < snapshot) {
+    snapshot_time_ = get_monotonic_time();
   }
   for (const auto& [address, request_id] : subscriptions_) {
     send_reply(address, request_id, make_summary());
@@ -77,11 +76,16 @@ void ToolServer::publish_summary() {
 
 RunSummary ToolServer::make_summary() {
   const ViewPointer view = node_->get_view();
-  return {.contacts = sample_contacts(*view, random_generator_),
-          .state = view->outcome.state,
-          .text = is_final_state(view->outcome.state)
-                      ? make_result_document(*view, *node_->get_job(), get_unix_time_ns()).text
-                      : std::string(view->outcome.text.get_view())};
+  const JobDefinition& job = *node_->get_job();
+  RunSummary summary{.run_number = job.run_number,
+                     .contacts = is_restarting(*view) ? sample_successor_contacts(*view, random_generator_)
+                                                      : sample_contacts(*view, random_generator_)};
+  if (is_final_state(view->outcome.state)) {
+    summary.result_text = make_result_document(*view, job, get_unix_time_ns()).text;
+  } else if (view->has_ended()) {
+    summary.run_end = make_run_end(*view);
+  }
+  return summary;
 }
 
 RunDescription ToolServer::make_description() const {

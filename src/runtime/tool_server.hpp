@@ -9,9 +9,6 @@
 
 namespace lifeline::detail {
 
-/// Returns the addresses of up to 16 random members. Leaving members are included only if no other remains.
-std::vector<Address> sample_contacts(const View& view, std::mt19937_64& random_generator);
-
 /// Answers the requests of tool_messages.hpp for one node.
 class ToolServer {
  public:
@@ -22,8 +19,8 @@ class ToolServer {
 
   void on_connection_lost(const Address& address) { subscriptions_.erase(address); }
 
-  /// Sends the current summary to the subscribers.
-  void publish_summary();
+  /// Sends the summary to the subscribers. To be called for each new view, and before the node exits.
+  void on_view_change();
 
  private:
   RunSummary make_summary();
@@ -36,6 +33,8 @@ class ToolServer {
   Transport* transport_;
   std::mt19937_64 random_generator_;
   std::map<Address, std::uint64_t> subscriptions_;  ///< The request id of each subscribed client.
+  std::optional<SnapshotId> saved_snapshot_;
+  std::optional<Time> snapshot_time_;  ///< Unknown for a snapshot that preceded the join.
 };
 
 }  // namespace lifeline::detail

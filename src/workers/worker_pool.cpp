@@ -21,7 +21,12 @@ WorkerPool::WorkerPool(std::shared_ptr<const Program> program, WorkerPoolOptions
     for (std::uint32_t index = 0; index < options.worker_count; ++index) {
       workers.push_back(std::make_shared<Worker>(
           index, coordinator_, program, options.make_service ? options.make_service(index) : nullptr));
-      threads_.emplace_back(&Worker::run_until_shutdown, workers.back());
+      threads_.emplace_back([worker = workers.back(), prepare_thread = options.prepare_thread] {
+        if (prepare_thread) {
+          prepare_thread();
+        }
+        worker->run_until_shutdown();
+      });
       pthread_setname_np(threads_.back().native_handle(), "lifeline-worker");
     }
     monitor_thread_ = std::thread(monitor_long_tasks, std::ref(*coordinator_), std::move(workers));

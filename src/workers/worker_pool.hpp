@@ -29,6 +29,8 @@ struct WorkerPoolOptions {
   WorkerPoolCallbacks callbacks;
   /// Called once per worker by the constructor, if set.
   std::function<std::unique_ptr<WorkerService>(std::uint32_t worker_index)> make_service;
+  /// Called on each worker thread before its first task, if set.
+  std::function<void()> prepare_thread;
 };
 
 class WorkerCoordinator;

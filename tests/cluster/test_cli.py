@@ -85,7 +85,7 @@ def test_result_is_printed_once_and_no_directory_remains(cluster, monkeypatch, c
         ("lifeline-uts run --job-dir text", "--job-dir"),
         ("lifeline-uts run --job-dir text --tree T1", "--job-dir"),
         ("lifeline-uts run --hosts 127.0.0.1", "--hosts"),
-        ("lifeline-uts run --hosts ::1 --machine-index 1 --start-time 0 --token-file text", "--machine-index"),
+        ("lifeline-uts run --hosts ::1 --machine-index 1 --start-time 0 --token-file text", "index: 1"),
         ("lifeline-uts node --tree T1", "--job-dir"),
         ("lifeline-uts node --job-dir job --tree T9", "--tree"),
         ("lifeline-uts node --job-dir job --advertise 127.0.0.1:80 --tree T1", "--advertise"),

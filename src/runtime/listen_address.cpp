@@ -1,0 +1,56 @@
+#include "runtime/listen_address.hpp"
+
+#include <fmt/format.h>
+
+#include <system_error>
+
+#include "runtime/exit_code.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+bool is_loopback_host(const std::string& host) {
+  return host.starts_with("127.") || host == "::1";
+}
+
+std::string choose_advertised_host(const NodeSettings& settings, const std::vector<Address>& contacts) {
+  if (!settings.advertised_host.empty()) {
+    return settings.advertised_host;
+  }
+  if (settings.listen_address &&
+      settings.listen_address->host != get_wildcard_host(settings.listen_address->host)) {
+    return settings.listen_address->host;
+  }
+  for (const Address& contact : contacts) {
+    const std::optional<std::string> host = find_local_host(contact);
+    // A seed such as localhost:7000 says nothing about the other members, unlike an advertised address.
+    if (host && (settings.has_shared_directory() || !is_loopback_host(*host))) {
+      return *host;
+    }
+  }
+  return find_default_host();
+}
+
+}  // namespace
+
+Address start_listening(Transport& transport, const NodeSettings& settings,
+                        const std::vector<Address>& contacts,
+                        const std::optional<Address>& previous_address) {
+  const std::optional<HostAndPort> previous = parse_address(previous_address.value_or(""));
+  const std::string host = previous ? previous->host : choose_advertised_host(settings, contacts);
+  const HostAndPort bind_address =
+      settings.listen_address.value_or(HostAndPort{.host = get_wildcard_host(host)});
+  try {
+    if (previous) {
+      return transport.listen(format_address({.host = bind_address.host, .port = previous->port}), host);
+    }
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): another process has taken the port.
+  }
+  try {
+    return transport.listen(format_address(bind_address), host);
+  } catch (const std::exception& error) {
+    throw ArgumentError(fmt::format("--listen: {}", error.what()));
+  }
+}
+
+}  // namespace lifeline::detail

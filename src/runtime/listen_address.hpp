@@ -1,0 +1,17 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "runtime/node_settings.hpp"
+#include "transport/transport.hpp"
+
+namespace lifeline::detail {
+
+/// Makes `transport` listen, and returns the advertised address. Without options, the host is that of the
+/// interface that routes to `contacts`. A process keeps its `previous_address` if it can, because nodes and
+/// clients without the job directory know no other. Throws ArgumentError if the port is not available.
+Address start_listening(Transport& transport, const NodeSettings& settings,
+                        const std::vector<Address>& contacts, const std::optional<Address>& previous_address);
+
+}  // namespace lifeline::detail

@@ -1,0 +1,45 @@
+// What follows a run that ends without ending its job. All members derive it from the run's last view.
+#pragma once
+
+#include <random>
+#include <string>
+#include <vector>
+
+#include "membership/view.hpp"
+
+namespace lifeline::detail {
+
+enum class RunEndKind : std::uint8_t {
+  suspended,   ///< On request. The run's nodes exit, and a node that starts later resumes the job.
+  vacated,     ///< The run has no staying member. Any node resumes the job.
+  restarting,  ///< The staying members are founding the next run.
+  blocked,     ///< A new run would take back operations of external clients. It needs `lifeline restart`.
+};
+
+struct RunEnd {
+  RunEndKind kind = RunEndKind::suspended;
+  std::string cause;
+};
+
+/// True if a run that ends in `state` ends its job, which then has a result document.
+bool is_final_state(RunState state);
+
+/// Requires a view that has ended in a state that is not final.
+RunEnd make_run_end(const View& view);
+
+/// True if `view` has ended, and its staying members go on to a new run.
+bool is_restarting(const View& view);
+
+/// `restart_point` is "the root tasks" or names a snapshot.
+RunEnd make_blocked_run_end(std::string_view restart_point);
+
+/// Returns the member that founds the next run because no staying member has the job directory, or `none`.
+NodeId find_private_founder(const View& view);
+
+/// Returns the addresses of up to 16 random members. Leaving members are included only if no other remains.
+std::vector<Address> sample_contacts(const View& view, std::mt19937_64& random_generator);
+
+/// Returns sample_contacts, and the members that are the first to be in the next run.
+std::vector<Address> sample_successor_contacts(const View& view, std::mt19937_64& random_generator);
+
+}  // namespace lifeline::detail

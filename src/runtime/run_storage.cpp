@@ -1,0 +1,78 @@
+#include "runtime/run_storage.hpp"
+
+#include <algorithm>
+#include <future>
+#include <thread>
+
+#include "runtime/backoff.hpp"
+#include "runtime/directory_agent.hpp"
+#include "runtime/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Returns how long `node` leaves the storing of a run's end to the members that precede it.
+Duration get_storing_delay(const View& view, NodeId node) {
+  if (get_contact_writer(view) == node) {
+    return {};
+  }
+  const auto rank = std::ranges::find(view.voters, node) - view.voters.begin();
+  return 100ms * (rank + 1) + (view.is_voter(node) ? 0ms : 1ms * (to_number(node) % 1000));
+}
+
+DirectoryState wait_for_stored_end(const JobDirectory& directory, std::uint32_t run_number,
+                                   Duration timeout) {
+  const Time deadline = get_monotonic_time() + timeout;
+  Backoff backoff(500us, 100ms);
+  while (true) {
+    DirectoryState state = directory.read_state();
+    if (state.result || state.run_end || state.run_number > run_number || get_monotonic_time() >= deadline) {
+      return state;
+    }
+    std::this_thread::sleep_for(backoff.take_delay());
+  }
+}
+
+}  // namespace
+
+RestartPoint load_restart_point(const JobDirectory& directory, std::uint32_t run_number,
+                                const std::string& problem_fingerprint) {
+  if (run_number == 1) {
+    return {};
+  }
+  std::future<RestartPoint> point = std::async(std::launch::async, [&] {
+    return RecoveryFiles(directory).find_restart_point(run_number - 1, problem_fingerprint);
+  });
+  while (point.wait_for(contact_refresh_interval) != std::future_status::ready) {
+    directory.write_contacts(run_number, {.refresh_unix_time_ns = get_unix_time_ns()});
+  }
+  return point.get();
+}
+
+std::optional<ResultDocument> store_result(const JobDirectory& directory, std::uint32_t run_number,
+                                           const View& view, NodeId node, const ResultDocument& result) {
+  DirectoryState state = wait_for_stored_end(directory, run_number, get_storing_delay(view, node));
+  // An answer is right whichever run finds it, but the failure of a superseded run ends nothing.
+  if (state.result || (state.run_number > run_number && result.state != RunState::finished)) {
+    return std::move(state.result);
+  }
+  return directory.record_result(result);
+}
+
+void store_run_end(const JobDirectory& directory, std::uint32_t run_number, const View& view, NodeId node) {
+  const DirectoryState state = wait_for_stored_end(directory, run_number, get_storing_delay(view, node));
+  if (state.run_number != run_number || state.run_end) {
+    return;
+  }
+  // A run with members that lack the directory writes markers as a precaution. The last view shows that no
+  // client was answered. They stay if those members continue on their own.
+  if (!view.recovery.requested_marker &&
+      !(is_restarting(view) && find_private_founder(view) != NodeId::none)) {
+    RecoveryFiles(directory).delete_markers(run_number);
+  }
+  directory.write_run_end(run_number, make_run_end(view));
+}
+
+}  // namespace lifeline::detail

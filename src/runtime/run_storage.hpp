@@ -1,0 +1,23 @@
+// What a node process does in the shared job directory before and after a run. The functions block.
+#pragma once
+
+#include <optional>
+
+#include "runtime/recovery_files.hpp"
+
+namespace lifeline::detail {
+
+/// For the process that has claimed `run_number`: loads the state from which the run starts. Meanwhile it
+/// refreshes a contact file without addresses, so that no other process takes the run for dead.
+RestartPoint load_restart_point(const JobDirectory& directory, std::uint32_t run_number,
+                                const std::string& problem_fingerprint);
+
+/// Stores the result of the run that `view` ended, after giving the members that precede `node` time to do
+/// so. Returns the job's result, or nothing if the run was superseded and its end is void.
+std::optional<ResultDocument> store_result(const JobDirectory& directory, std::uint32_t run_number,
+                                           const View& view, NodeId node, const ResultDocument& result);
+
+/// Like store_result, for a run that does not end its job.
+void store_run_end(const JobDirectory& directory, std::uint32_t run_number, const View& view, NodeId node);
+
+}  // namespace lifeline::detail
