@@ -122,7 +122,7 @@ def test_damaged_snapshot_falls_back_to_the_previous_one(cluster):
 def test_failing_disk_fails_the_snapshot_and_not_the_job(cluster):
     nodes = cluster.start_busy_nodes(2, *LONG_JOB)
     latest_snapshot = cluster.get_status()["latest_snapshot"]
-    obstacles = [cluster.job_directory / f"run-1/snapshot-{latest_snapshot + index}" for index in range(1, 99)]
+    obstacles = [cluster.job_directory / f"run-1/snapshot-{latest_snapshot + step}" for step in range(1, 99)]
     for path in obstacles:
         path.touch()
     process = cluster.run_tool("snapshot")
