@@ -3,12 +3,13 @@
 import json
 import signal
 import subprocess
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 from processes import BIN_DIRECTORY, DEFAULT_TIMEOUT_S, Document, Process, wait_until
 
 DONE_LATENCY_LIMIT_S = 5.0
+NOTICE_S = 10.0
 SANITIZER_REPORT_MARKERS = ("Sanitizer:", "runtime error:")
 
 
@@ -91,6 +92,22 @@ class Cluster:
             timeout_s,
         )
 
+    def wait_for_stable_members(self, nodes: Sequence[Process]) -> Document:
+        """Like wait_for_members, and wait for the crash tolerance that the default replica count gives."""
+        self.wait_for_members(nodes)
+        crash_count = min(2, (len(nodes) - 1) // 2)
+        return self.wait_for_status(
+            lambda status: status["tolerated_crash_count"] == crash_count, f"a tolerance of {crash_count} crashes"
+        )
+
+    def wait_for_progress(self, nodes: Sequence[Process]) -> None:
+        """Wait until the members are exactly `nodes`, and then until each of them has completed more tasks."""
+        task_counts = {node["pid"]: node["task_count"] for node in self.wait_for_stable_members(nodes)["nodes"]}
+        self.wait_for_status(
+            lambda status: all(node["task_count"] > task_counts[node["pid"]] for node in status["nodes"]),
+            "more completed tasks on every member",
+        )
+
     def wait_for_tasks(self, nodes: Iterable[Process]) -> Document:
         """Wait until the job is running and each of `nodes` has a task count above zero."""
         expected_pids = {node.pid for node in nodes}
@@ -117,6 +134,23 @@ class Cluster:
             if signal_number == signal.SIGKILL:
                 self.killed_nodes.append(node)
         assert not self.has_ended(), f"the job ended before signal {signal_number}"
+
+    def assert_left(self, nodes: Iterable[Process]) -> None:
+        """Assert that `nodes` leave within the notice, exit with code 0, and that the job continues."""
+        for node in nodes:
+            node.assert_exit_code(0, timeout_s=NOTICE_S + 5)
+            (leaving_event,), (left_event,) = node.read_events("leaving"), node.read_events("left")
+            assert (left_event["unix_time_ns"] - leaving_event["unix_time_ns"]) / 1e9 < NOTICE_S
+        assert not self.has_ended(), self.read_result()
+
+    def remove_nodes(self, nodes: Sequence[Process], signal_number: int = signal.SIGTERM) -> None:
+        """Announce the leave of all `nodes` at once, and apply assert_left."""
+        self.signal_nodes(nodes, signal_number)
+        self.assert_left(nodes)
+
+    def list_evicted_nodes(self) -> list[Process]:
+        """Return the nodes that have learned of their own eviction."""
+        return [node for node in self.nodes if node.read_events("fenced")]
 
     def has_ended(self) -> bool:
         return (self.job_directory / "result.json").exists()

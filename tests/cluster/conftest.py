@@ -8,9 +8,10 @@ from typing import Any
 
 import pytest
 
-pytest.register_assert_rewrite("cluster", "processes")
+pytest.register_assert_rewrite("cluster", "controlled_search", "processes")
 
 from cluster import Cluster  # noqa: E402
+from controlled_search import ControlledSearch  # noqa: E402
 
 HAS_FAILED = pytest.StashKey[bool]()
 
@@ -42,3 +43,8 @@ def create_cluster(request: pytest.FixtureRequest) -> Iterator[Cluster]:
         raise AssertionError(f"{error}\n{cluster.format_diagnostics()}") from None
     finally:
         cluster.kill_processes()
+
+
+@pytest.fixture(name="search")
+def create_controlled_search(cluster: Cluster) -> ControlledSearch:
+    return ControlledSearch(cluster)

@@ -111,6 +111,10 @@ class Process:
         self.wait_for_event("joined")
         return int(self.read_events("joined")[-1]["node_id"])
 
+    def get_address(self) -> str:
+        """Return the advertised HOST:PORT."""
+        return str(self.wait_for_event("listening")["detail"])
+
     def list_session_pids(self) -> list[int]:
         """Return the pids of this process and its descendants that have not exited."""
         if not self.is_running() and Path(f"/proc/{self.pid}").exists():

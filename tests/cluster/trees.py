@@ -36,6 +36,7 @@ T3 = Tree("--tree T3", 4112897, 3599034, 1572, "30cc16e1abec82e3")
 T1L = Tree("--tree T1L", 102181082, 81746377, 13, "66ed7c877e77c9b5")
 T3L = Tree("--tree T3L", 111345631, 89076904, 17844, "3ed732af8dd1cfe7")
 T1XL = Tree("--tree T1XL", 1635119272, 1308100063, 15, "91055e95f52c72da")
+T1XXL = Tree("--tree T1XXL", 4230646601, 3384495738, 15, "431b555e0346c0f2")
 T3XXL = Tree("--tree T3XXL", 2793220501, 1396611250, 99049, "31946cb8e94e81ae")
 # For get_timed_arguments: few enough tasks that the task duration dominates, also under sanitizers.
 SMALL_TREE = Tree("-t 1 -a 3 -d 7 -b 4 -r 19", 63914, 51124, 7, "1f471ef793dc370c")

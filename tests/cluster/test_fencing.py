@@ -1,0 +1,130 @@
+"""Pauses, overload and broken links evict only the nodes that they affect."""
+
+import contextlib
+import os
+import signal
+import time
+
+import pytest
+
+from proxy import InboundProxy
+from trees import SMALL_TREE
+
+LEASE_S = 2.0
+
+
+def select_node(cluster, nodes, role):
+    coordinator = cluster.get_coordinator()
+    return coordinator if role == "coordinator" else next(node for node in nodes if node is not coordinator)
+
+
+def pause_nodes(cluster, nodes, duration_s):
+    cluster.signal_nodes(nodes, signal.SIGSTOP)
+    time.sleep(duration_s)
+    cluster.signal_nodes(nodes, signal.SIGCONT)
+
+
+def assert_no_eviction(cluster, nodes):
+    """Observe for more than a lease, because an accusation may be pending."""
+    time.sleep(1.25 * LEASE_S)
+    cluster.wait_for_progress(nodes)
+    assert [node for node in nodes if node.read_events("evicted") or node.read_events("fenced")] == []
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("role", ["coordinator", "member"])
+def test_node_paused_past_its_lease_is_fenced_and_joins_under_a_new_id(cluster, search, role):
+    nodes = search.start_job(5)
+    paused_node = select_node(cluster, nodes, role)
+    old_ids = [node.get_node_id() for node in nodes]
+    cluster.signal_nodes([paused_node], signal.SIGSTOP)
+    other_nodes = [node for node in nodes if node is not paused_node]
+    rejected_message_count = cluster.wait_for_members(other_nodes)["rejected_message_count"]
+    cluster.signal_nodes([paused_node], signal.SIGCONT)
+
+    assert paused_node.wait_for_event("fenced")["node_id"] in old_ids
+    assert paused_node.wait_for_event("joined", occurrence_count=2)["node_id"] not in old_ids
+    cluster.wait_for_progress(nodes)
+    assert cluster.get_status()["rejected_message_count"] > rejected_message_count
+    search.finish_job()
+    assert cluster.list_evicted_nodes() == [paused_node]
+
+
+@pytest.mark.parametrize("role", ["coordinator", "member"])
+def test_pause_shorter_than_the_lease_evicts_nobody(cluster, search, role):
+    nodes = search.start_job(5)
+    pause_nodes(cluster, [select_node(cluster, nodes, role)], 0.6 * LEASE_S)
+    assert_no_eviction(cluster, nodes)
+    search.finish_job()
+
+
+def test_pause_of_all_nodes_past_the_lease_evicts_nobody(cluster, search):
+    nodes = search.start_job(5)
+    cluster.signal_nodes(nodes, signal.SIGTSTP)
+    pause_nodes(cluster, nodes, 2 * LEASE_S)
+    assert_no_eviction(cluster, nodes)
+    search.finish_job()
+
+
+def test_node_that_resumes_after_the_end_of_the_job_exits(cluster, search):
+    paused_node, *_ = search.start_job(4)
+    cluster.signal_nodes([paused_node], signal.SIGSTOP)
+    document = search.finish_job(failed_nodes=[paused_node])
+    paused_node.send_signal(signal.SIGCONT)
+    paused_node.assert_exit_code(0, timeout_s=10)
+    assert cluster.read_result() == document
+
+
+def test_cpu_and_disk_load_evict_nobody(cluster):
+    """32 compute threads share one core with the network threads, while the job's disk syncs."""
+    allowed_cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {max(allowed_cpus)})
+    try:
+        nodes = cluster.start_nodes(4, *SMALL_TREE.get_timed_arguments(4 * LEASE_S, 32), worker_count=8)
+    finally:
+        os.sched_setaffinity(0, allowed_cpus)
+    cluster.wait_for_tasks(nodes)
+    deadline = time.monotonic() + 2 * LEASE_S
+    with open(cluster.job_directory / "load", "wb", buffering=0) as load_file:
+        while time.monotonic() < deadline:
+            os.pwrite(load_file.fileno(), bytes(8 << 20), 0)
+            os.fsync(load_file.fileno())
+    cluster.wait_for_members(nodes)
+    cluster.assert_finished(SMALL_TREE.get_result())
+    assert [node for node in nodes if node.read_events("evicted") or node.read_events("fenced")] == []
+
+
+def test_partly_disconnected_node_gets_no_healthy_node_evicted(cluster, search):
+    """The node's outbound connections keep working, and its inbound connections carry nothing."""
+    healthy_nodes = search.start_job(6)
+    with contextlib.closing(InboundProxy()) as proxy:
+        affected_node = cluster.start_node(*proxy.get_node_arguments())
+        cluster.wait_for_progress([*healthy_nodes, affected_node])
+        affected_id = affected_node.get_node_id()
+        proxy.set_forwarding(False)
+        time.sleep(4 * LEASE_S)
+        proxy.set_forwarding(True)
+        cluster.wait_for_progress([*healthy_nodes, affected_node])
+        print("affected", affected_id, affected_node.get_node_id())
+        search.finish_job()
+    assert set(cluster.list_evicted_nodes()) <= {affected_node}
+
+
+def test_new_process_at_the_address_of_a_crashed_one_gets_a_new_id(cluster, search):
+    """The others are paused during the replacement, so they still address the old process afterwards."""
+    victim = cluster.start_node(*search.get_arguments(), "--listen", "127.0.0.4:0", "--lease-ms", 10000)
+    other_nodes = cluster.start_busy_nodes(4)
+    cluster.wait_for_stable_members([victim, *other_nodes])
+    cluster.signal_nodes(other_nodes, signal.SIGSTOP)
+    cluster.signal_nodes([victim], signal.SIGKILL)
+    victim.wait_for_exit()
+    successor = cluster.start_node("--listen", victim.get_address())
+    assert successor.get_address() == victim.get_address()
+    cluster.signal_nodes(other_nodes, signal.SIGCONT)
+
+    cluster.wait_for_progress([*other_nodes, successor])
+    assert successor.get_node_id() != victim.get_node_id()
+    members = cluster.get_status()["nodes"]
+    assert next(member for member in members if member["pid"] == successor.pid)["rejected_message_count"] > 0
+    search.finish_job()
+    assert cluster.list_evicted_nodes() == []
