@@ -97,14 +97,17 @@ class Cluster:
         self.wait_for_members(nodes)
         crash_count = min(2, (len(nodes) - 1) // 2)
         return self.wait_for_status(
-            lambda status: status["tolerated_crash_count"] == crash_count, f"a tolerance of {crash_count} crashes"
+            lambda status: status["tolerated_crash_count"] == crash_count,
+            f"a tolerance of {crash_count} crashes",
         )
 
     def wait_for_progress(self, nodes: Sequence[Process]) -> None:
-        """Wait until the members are exactly `nodes`, and then until each of them has completed more tasks."""
-        task_counts = {node["pid"]: node["task_count"] for node in self.wait_for_stable_members(nodes)["nodes"]}
+        """Wait until the members are exactly `nodes`, and then until each has completed more tasks."""
+        members = self.wait_for_stable_members(nodes)["nodes"]
+        task_counts = {member["pid"]: member["task_count"] for member in members}
         self.wait_for_status(
-            lambda status: all(node["task_count"] > task_counts[node["pid"]] for node in status["nodes"]),
+            lambda status: task_counts.keys()
+            == {node["pid"] for node in status["nodes"] if node["task_count"] > task_counts[node["pid"]]},
             "more completed tasks on every member",
         )
 

@@ -12,6 +12,7 @@ class InboundProxy:
     listen_host = "127.0.0.3"
 
     def __init__(self) -> None:
+        self.has_withheld_bytes = False
         self._loop = asyncio.new_event_loop()
         self._is_forwarding = asyncio.Event()
         self._is_forwarding.set()
@@ -27,7 +28,8 @@ class InboundProxy:
 
     def set_forwarding(self, is_forwarding: bool) -> None:
         """While `is_forwarding` is false, connections stay open and no bytes pass."""
-        self._loop.call_soon_threadsafe(self._is_forwarding.set if is_forwarding else self._is_forwarding.clear)
+        event = self._is_forwarding
+        self._loop.call_soon_threadsafe(event.set if is_forwarding else event.clear)
 
     def close(self) -> None:
         asyncio.run_coroutine_threadsafe(self._cancel_connections(), self._loop).result()
@@ -44,7 +46,9 @@ class InboundProxy:
 
     async def _copy_bytes(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError):
-            while (data := await reader.read(65536)) and await self._is_forwarding.wait():
+            while data := await reader.read(65536):
+                self.has_withheld_bytes |= not self._is_forwarding.is_set()
+                await self._is_forwarding.wait()
                 writer.write(data)
                 await writer.drain()
 

@@ -13,8 +13,8 @@ from processes import BIN_DIRECTORY
 def get_join_arguments(cluster, member, method):
     if method == "job_directory":
         return []
-    token_path = cluster.job_directory / "token"
-    return ["--job-dir", cluster.directory / "other", "--seed", member.get_address(), "--token-file", token_path]
+    seed_arguments = ["--seed", member.get_address(), "--token-file", cluster.job_directory / "token"]
+    return ["--job-dir", cluster.directory / "other", *seed_arguments]
 
 
 def test_joiner_needs_no_network_options_and_no_problem(cluster, search):

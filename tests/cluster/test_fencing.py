@@ -50,6 +50,18 @@ def test_node_paused_past_its_lease_is_fenced_and_joins_under_a_new_id(cluster, 
     assert cluster.list_evicted_nodes() == [paused_node]
 
 
+@pytest.mark.parametrize("first_rank, second_rank", [(0, 1), (0, 7), (3, 4)])
+def test_two_nodes_paused_at_once_are_fenced(cluster, search, first_rank, second_rank):
+    nodes = sorted(search.start_job(8), key=lambda node: node.get_node_id())
+    paused_nodes = [nodes[first_rank], nodes[second_rank]]
+    cluster.signal_nodes(paused_nodes, signal.SIGSTOP)
+    cluster.wait_for_progress([node for node in nodes if node not in paused_nodes])
+    cluster.signal_nodes(paused_nodes, signal.SIGCONT)
+    cluster.wait_for_progress(nodes)
+    search.finish_job()
+    assert set(cluster.list_evicted_nodes()) == set(paused_nodes)
+
+
 @pytest.mark.parametrize("role", ["coordinator", "member"])
 def test_pause_shorter_than_the_lease_evicts_nobody(cluster, search, role):
     nodes = search.start_job(5)
@@ -100,12 +112,11 @@ def test_partly_disconnected_node_gets_no_healthy_node_evicted(cluster, search):
     with contextlib.closing(InboundProxy()) as proxy:
         affected_node = cluster.start_node(*proxy.get_node_arguments())
         cluster.wait_for_progress([*healthy_nodes, affected_node])
-        affected_id = affected_node.get_node_id()
         proxy.set_forwarding(False)
         time.sleep(4 * LEASE_S)
+        assert proxy.has_withheld_bytes
         proxy.set_forwarding(True)
         cluster.wait_for_progress([*healthy_nodes, affected_node])
-        print("affected", affected_id, affected_node.get_node_id())
         search.finish_job()
     assert set(cluster.list_evicted_nodes()) <= {affected_node}
 

@@ -131,7 +131,7 @@ def test_shrink_to_one_node_and_grow_again(cluster, search):
 
 
 @pytest.mark.parametrize("node_count, tolerated_crash_count", [(1, 0), (2, 0), (3, 1), (5, 2)])
-def test_small_cluster_works_and_reports_its_crash_tolerance(cluster, search, node_count, tolerated_crash_count):
+def test_small_cluster_reports_its_crash_tolerance(cluster, search, node_count, tolerated_crash_count):
     nodes = search.start_job(node_count)
     cluster.wait_for_progress(nodes)
     assert cluster.get_status()["tolerated_crash_count"] == tolerated_crash_count
@@ -167,11 +167,8 @@ def test_every_node_steals_and_does_a_similar_share_of_the_tasks(cluster, search
 
 @pytest.mark.parametrize("tree", [SMALL_TREE, T1L, T3L], ids=["simple_interface", "geometric", "binomial"])
 def test_uts_is_exact_through_turnover_and_crash(cluster, tree):
-    if tree is SMALL_TREE:
-        arguments = tree.get_timed_arguments(duration_s=6, worker_count=8)
-    else:  # The vector kernel computes up to 2.5e8 hashes per second on one core.
-        arguments = [*tree.get_arguments(), "-g", 8 * min(8, len(os.sched_getaffinity(0)))]
-    old_nodes = cluster.start_busy_nodes(3, *arguments)
+    get_arguments = tree.get_timed_arguments if tree is SMALL_TREE else tree.get_batched_arguments
+    old_nodes = cluster.start_busy_nodes(3, *get_arguments(duration_s=4, worker_count=8))
     new_nodes = cluster.start_busy_nodes(4)
     cluster.remove_nodes(old_nodes)
     cluster.wait_for_stable_members(new_nodes)
@@ -186,9 +183,8 @@ def test_join_burst_of_200_nodes(cluster, search):
     search.task_sleep_us = 20000
     nodes = search.start_job(8)
     joiners = cluster.start_nodes(200)
-    events = [node.wait_for_event("all_workers_busy") for node in joiners]
-    delays_s = [(event["unix_time_ns"] - node.start_unix_time_ns) / 1e9 for node, event in zip(joiners, events)]
-    assert max(delays_s) <= 2
+    for node in joiners:
+        assert (node.wait_for_event("all_workers_busy")["unix_time_ns"] - node.start_unix_time_ns) / 1e9 <= 2
     members = cluster.wait_for_tasks(nodes + joiners)["nodes"]
     assert len(members) == 208
     transfer_counts = [member["sent_transfer_count"] for member in members]

@@ -1,7 +1,10 @@
 """UTS trees with their exact results."""
 
+import math
 import os
 from dataclasses import dataclass
+
+MAX_HASHES_PER_CORE_SECOND = 2.5e8
 
 
 @dataclass(frozen=True)
@@ -17,9 +20,16 @@ class Tree:
 
     def get_timed_arguments(self, duration_s: float, worker_count: int) -> list[str]:
         """Return arguments with which `worker_count` workers need at least `duration_s` on this machine."""
-        core_count = min(worker_count, len(os.sched_getaffinity(0)))
-        task_duration_us = duration_s * core_count * 1e6 / self.task_count
+        task_duration_us = 1e6 * self._compute_task_duration_s(duration_s, worker_count)
         return [*self.get_arguments(), "--task-duration-us", f"{task_duration_us:.3f}"]
+
+    def get_batched_arguments(self, duration_s: float, worker_count: int) -> list[str]:
+        """Like get_timed_arguments, for the vector kernel. The job takes longer on slower processors."""
+        hash_count = MAX_HASHES_PER_CORE_SECOND * self._compute_task_duration_s(duration_s, worker_count)
+        return [*self.get_arguments(), "-g", str(math.ceil(hash_count))]
+
+    def _compute_task_duration_s(self, duration_s: float, worker_count: int) -> float:
+        return duration_s * min(worker_count, len(os.sched_getaffinity(0))) / self.task_count
 
     def get_result(self) -> dict[str, int | str]:
         """Return the expected `result` field of the result document."""
