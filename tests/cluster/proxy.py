@@ -1,58 +1,102 @@
-"""A TCP proxy on loopback that can stop forwarding, to disconnect a node partly without root."""
+"""TCP proxies on loopback that break the links between chosen nodes, in either direction, without root."""
 
 import asyncio
 import contextlib
+import os
 import threading
+from asyncio import StreamReader, StreamWriter
+from collections.abc import Coroutine, Iterable
+from pathlib import Path
+from typing import Any
+
+from cluster import Cluster
+from processes import Process, Value
+
+PROXY_HOST = "127.0.0.2"
+NODE_HOST = "127.0.0.3"
+
+Link = tuple[Process, Process]
 
 
-class InboundProxy:
-    """Forwards the connections to `advertised_host`:`port` to `listen_host`:`port`, where a node listens."""
+def has_socket(pid: int, inode: str) -> bool:
+    for descriptor_path in Path(f"/proc/{pid}").glob("fd/*"):
+        with contextlib.suppress(OSError):
+            if os.readlink(descriptor_path) == f"socket:[{inode}]":
+                return True
+    return False
 
-    advertised_host = "127.0.0.2"
-    listen_host = "127.0.0.3"
 
-    def __init__(self) -> None:
-        self.has_withheld_bytes = False
+def find_client(nodes: Iterable[Process], client_port: int, server_port: int) -> Process | None:
+    """Return the node that opened a TCP connection, or None if another process did."""
+    for line in Path("/proc/net/tcp").read_text().splitlines()[1:]:
+        _, local_address, remote_address, *_, inode = line.split()[:10]
+        if local_address.endswith(f":{client_port:04X}") and remote_address.endswith(f":{server_port:04X}"):
+            return next((node for node in nodes if has_socket(node.pid, inode)), None)
+    return None
+
+
+class ProxyNetwork:
+    """Each node listens on NODE_HOST and advertises PROXY_HOST, where a proxy listens on the same port."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.stalled_links: set[Link] = set()  # The broken links on which a node has sent data.
+        self._cluster = cluster
+        self._broken_links: set[Link] = set()
+        self._nodes_by_port: dict[int, Process] = {}
+        self._servers: list[asyncio.Server] = []
+        self._connection_tasks: set[Any] = set()
         self._loop = asyncio.new_event_loop()
-        self._is_forwarding = asyncio.Event()
-        self._is_forwarding.set()
-        self._server = self._loop.run_until_complete(
-            asyncio.start_server(self._serve_connection, self.advertised_host, 0)
-        )
-        self.port: int = self._server.sockets[0].getsockname()[1]
         self._thread = threading.Thread(target=self._loop.run_forever)
         self._thread.start()
 
-    def get_node_arguments(self) -> list[str]:
-        return ["--listen", f"{self.listen_host}:{self.port}", "--advertise", self.advertised_host]
+    def start_node(self, *arguments: object) -> Process:
+        self._servers.append(self._run_coroutine(asyncio.start_server(self._serve_connection, PROXY_HOST, 0)))
+        port = self._servers[-1].sockets[0].getsockname()[1]
+        address_arguments = ["--listen", f"{NODE_HOST}:{port}", "--advertise", PROXY_HOST]
+        self._nodes_by_port[port] = self._cluster.start_node(*address_arguments, *arguments)
+        return self._nodes_by_port[port]
 
-    def set_forwarding(self, is_forwarding: bool) -> None:
-        """While `is_forwarding` is false, connections stay open and no bytes pass."""
-        event = self._is_forwarding
-        self._loop.call_soon_threadsafe(event.set if is_forwarding else event.clear)
+    def set_broken_links(self, links: Iterable[Link]) -> None:
+        """Withhold the bytes from the first node of each link to the second. Connections stay open."""
+        self._broken_links = set(links)
 
     def close(self) -> None:
-        asyncio.run_coroutine_threadsafe(self._cancel_connections(), self._loop).result()
+        self._run_coroutine(self._close_connections())
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
         self._loop.close()
 
-    async def _cancel_connections(self) -> None:
-        self._server.close()
-        tasks = asyncio.all_tasks() - {asyncio.current_task()}
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+    def _run_coroutine(self, coroutine: Coroutine[Any, Any, Value]) -> Value:
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
-    async def _copy_bytes(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def _close_connections(self) -> None:
+        for server in self._servers:
+            server.close()
+        for task in self._connection_tasks:
+            task.cancel()
+        await asyncio.gather(*self._connection_tasks, return_exceptions=True)
+
+    async def _copy_bytes(self, link: Any, reader: StreamReader, writer: StreamWriter) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError):
-            while data := await reader.read(65536):
-                self.has_withheld_bytes |= not self._is_forwarding.is_set()
-                await self._is_forwarding.wait()
+            while True:
+                data = await reader.read(65536)
+                while link in self._broken_links:
+                    self.stalled_links.add(link)
+                    await asyncio.sleep(0.02)
+                if not data:
+                    return
                 writer.write(data)
                 await writer.drain()
 
-    async def _serve_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def _serve_connection(self, reader: StreamReader, writer: StreamWriter) -> None:
+        self._connection_tasks.add(asyncio.current_task())
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-            node_reader, node_writer = await asyncio.open_connection(self.listen_host, self.port)
-            await asyncio.gather(self._copy_bytes(reader, node_writer), self._copy_bytes(node_reader, writer))
+            port = writer.get_extra_info("sockname")[1]
+            client_port = writer.get_extra_info("peername")[1]
+            client = await asyncio.to_thread(find_client, self._cluster.nodes, client_port, port)
+            server_reader, server_writer = await asyncio.open_connection(NODE_HOST, port)
+            server = self._nodes_by_port[port]
+            await asyncio.gather(
+                self._copy_bytes((client, server), reader, server_writer),
+                self._copy_bytes((server, client), server_reader, writer),
+            )

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from proxy import InboundProxy
+from proxy import ProxyNetwork
 from trees import SMALL_TREE
 
 LEASE_S = 2.0
@@ -106,19 +106,50 @@ def test_cpu_and_disk_load_evict_nobody(cluster):
     assert [node for node in nodes if node.read_events("evicted") or node.read_events("fenced")] == []
 
 
-def test_partly_disconnected_node_gets_no_healthy_node_evicted(cluster, search):
-    """The node's outbound connections keep working, and its inbound connections carry nothing."""
-    healthy_nodes = search.start_job(6)
-    with contextlib.closing(InboundProxy()) as proxy:
-        affected_node = cluster.start_node(*proxy.get_node_arguments())
-        cluster.wait_for_progress([*healthy_nodes, affected_node])
-        proxy.set_forwarding(False)
-        time.sleep(4 * LEASE_S)
-        assert proxy.has_withheld_bytes
-        proxy.set_forwarding(True)
-        cluster.wait_for_progress([*healthy_nodes, affected_node])
+@pytest.mark.parametrize(
+    "role, fault",
+    [
+        ("member", "inbound"),
+        ("member", "outbound"),
+        ("member", "half_of_the_peers"),
+        ("coordinator", "inbound"),
+        ("coordinator", "outbound"),
+        pytest.param(
+            "coordinator",
+            "half_of_the_peers",
+            marks=pytest.mark.xfail(
+                raises=pytest.fail.Exception,
+                strict=True,
+                reason="a coordinator that keeps its majority evicts every node that it cannot reach",
+            ),
+        ),
+    ],
+)
+def test_partly_disconnected_node_gets_no_healthy_node_evicted(cluster, search, role, fault):
+    with contextlib.closing(ProxyNetwork(cluster)) as network:
+        nodes = [network.start_node(*search.get_arguments()) for _ in range(7)]
+        cluster.wait_for_progress(nodes)
+        affected_node = select_node(cluster, nodes, role)
+        peers = [node for node in nodes if node is not affected_node]
+        inbound_links = [(peer, affected_node) for peer in peers]
+        outbound_links = [(affected_node, peer) for peer in peers]
+        links = {
+            "inbound": inbound_links,
+            "outbound": outbound_links,
+            "half_of_the_peers": inbound_links[:3] + outbound_links[:3],
+        }
+        network.set_broken_links(links[fault])
+        time.sleep(3 * LEASE_S)
+        assert len(network.stalled_links) >= 3
+        task_count = cluster.wait_for_status(lambda _: True, "a status")["task_count"]
+        cluster.wait_for_status(lambda status: status["task_count"] > task_count + 5000, "more commits")
+        network.set_broken_links([])
+        cluster.wait_for_progress(nodes)
         search.finish_job()
-    assert set(cluster.list_evicted_nodes()) <= {affected_node}
+    evicted_nodes = set(cluster.list_evicted_nodes())
+    assert evicted_nodes <= {node for link in links[fault] for node in link}
+    if healthy_nodes := evicted_nodes - {affected_node}:
+        pytest.fail(f"healthy nodes were evicted: {healthy_nodes}")
 
 
 def test_new_process_at_the_address_of_a_crashed_one_gets_a_new_id(cluster, search):
