@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import os
+import socket
+import struct
 import threading
 from asyncio import StreamReader, StreamWriter
 from collections.abc import Coroutine, Iterable
-from pathlib import Path
 from typing import Any
 
 from cluster import Cluster
@@ -15,24 +16,31 @@ from processes import Process, Value
 PROXY_HOST = "127.0.0.2"
 NODE_HOST = "127.0.0.3"
 
+Address = tuple[str, int]
 Link = tuple[Process, Process]
 
 
-def has_socket(pid: int, inode: str) -> bool:
-    for descriptor_path in Path(f"/proc/{pid}").glob("fd/*"):
-        with contextlib.suppress(OSError):
-            if os.readlink(descriptor_path) == f"socket:[{inode}]":
-                return True
+def find_socket_inode(local_address: Address, remote_address: Address) -> int:
+    """Look up one TCP socket through sock_diag(7). Reading /proc/net/tcp takes seconds under load."""
+    netlink_sock_diag, sock_diag_by_family, request_flag, all_ones = 4, 20, 1, 0xFFFFFFFF
+    hosts = [socket.inet_aton(host) for host, _ in (local_address, remote_address)]
+    request = struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, all_ones)
+    request += struct.pack("!HH16s16s4xII", local_address[1], remote_address[1], *hosts, all_ones, all_ones)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, netlink_sock_diag) as netlink:
+        netlink.send(struct.pack("=IHH8x", 16 + len(request), sock_diag_by_family, request_flag) + request)
+        reply = netlink.recv(4096)
+    if struct.unpack_from("=H", reply, 4)[0] != sock_diag_by_family:
+        raise ConnectionError(f"no socket is connected from {local_address} to {remote_address}")
+    return int(struct.unpack_from("=I", reply, 84)[0])
+
+
+def has_socket(process: Process, inode: int) -> bool:
+    with contextlib.suppress(OSError):
+        for descriptor_name in os.listdir(f"/proc/{process.pid}/fd"):
+            with contextlib.suppress(OSError):
+                if os.readlink(f"/proc/{process.pid}/fd/{descriptor_name}") == f"socket:[{inode}]":
+                    return True
     return False
-
-
-def find_client(nodes: Iterable[Process], client_port: int, server_port: int) -> Process | None:
-    """Return the node that opened a TCP connection, or None if another process did."""
-    for line in Path("/proc/net/tcp").read_text().splitlines()[1:]:
-        _, local_address, remote_address, *_, inode = line.split()[:10]
-        if local_address.endswith(f":{client_port:04X}") and remote_address.endswith(f":{server_port:04X}"):
-            return next((node for node in nodes if has_socket(node.pid, inode)), None)
-    return None
 
 
 class ProxyNetwork:
@@ -91,9 +99,9 @@ class ProxyNetwork:
     async def _serve_connection(self, reader: StreamReader, writer: StreamWriter) -> None:
         self._connection_tasks.add(asyncio.current_task())
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-            port = writer.get_extra_info("sockname")[1]
-            client_port = writer.get_extra_info("peername")[1]
-            client = await asyncio.to_thread(find_client, self._cluster.nodes, client_port, port)
+            _, port = proxy_address = writer.get_extra_info("sockname")
+            inode = find_socket_inode(writer.get_extra_info("peername"), proxy_address)
+            client = next((node for node in self._cluster.nodes if has_socket(node, inode)), None)
             server_reader, server_writer = await asyncio.open_connection(NODE_HOST, port)
             server = self._nodes_by_port[port]
             await asyncio.gather(
