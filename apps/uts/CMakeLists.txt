@@ -9,12 +9,15 @@ target_compile_definitions(uts_kernel PRIVATE HWY_COMPILE_ALL_ATTAINABLE HWY_BRO
                            "HWY_DISABLED_TARGETS=(HWY_SSSE3|HWY_SSE4|HWY_AVX3_DL)")
 # A fused multiply-add could change a child count.
 target_compile_options(uts_kernel PRIVATE -ffp-contract=off)
+if(LIFELINE_SANITIZERS)
+  # With these two checks, the unrolled rounds stay in memory and take more than six minutes to compile.
+  set_property(SOURCE kernel.cpp PROPERTY COMPILE_OPTIONS -O2 -fno-sanitize=undefined
+                                          -fno-sanitize-address-use-after-scope)
+endif()
 lifeline_set_warnings(uts_kernel)
 
 add_library(uts_problem STATIC cpu_time.cpp problem.cpp searches.cpp)
 target_link_libraries(uts_problem PUBLIC uts_kernel lifeline_workers PRIVATE fmt::fmt-header-only)
 lifeline_set_warnings(uts_problem)
 
-if(TARGET lifeline_runtime)
-  lifeline_add_program(lifeline-uts SOURCES main.cpp DEPENDS uts_problem lifeline::lifeline)
-endif()
+lifeline_add_program(lifeline-uts SOURCES main.cpp DEPENDS uts_problem lifeline::lifeline)
