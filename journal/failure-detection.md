@@ -33,3 +33,25 @@ with one broken link, but not a set of two, since every commit needs that link w
 coordinator evicts the endpoint with the most broken links, counting those whose other end it has already evicted.
 A node with selective loss therefore goes at its second broken link at the latest, and cannot end up as the only
 replica. A node that is fenced repeatedly waits longer before each return.
+
+## Packets cost more than CPU time suggests
+
+The first run on 24 one-core virtual machines (16 nodes, a change every 8 s, 276 µs tasks) reached 90.3% efficiency.
+The accounts put 8.1% under "preempted": wall time inside tasks beyond their CPU time. The first guess was the network
+thread, but it used 0.3% of a core. `sequential` alone loses 1.9% on these machines. The rest was their virtual network,
+which spends about 250 µs of the machine's core on each packet, TCP acknowledgements included, and a node handled 210
+packets a second.
+
+| Change | Packets that it removes, per node and second (calculated) |
+|---|---|
+| One exchange serves both ends: a ping confirms that the previous one was answered | half of all pings |
+| Only tree edges and the first voter's links are pinged at every heartbeat. Replication links are pinged after half a lease without a round trip, which checkpoints normally supply | about 50 |
+| Heartbeat 333 ms instead of 250 ms; checkpoint every 800 ms instead of 500 ms | about 15 |
+| Wave retries back off to once per lease | 6 |
+| A launcher follows the job only while its machine has no node | 6 |
+
+Together: 29 to 98 packets a second (the voters have the most), 4.9% preempted, and 93.5% efficiency in the same run.
+The price: a crash is noticed up to 417 ms after the lease instead of 250 ms, and up to 1.25 s after it if all tree
+neighbors crash too.
+
+A peer that has never answered gets a second lease, since the first packet to a peer can take seconds on such a network.

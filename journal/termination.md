@@ -4,7 +4,7 @@
 
 Polling waves cost every node a message per interval for six hours, and add half an interval to the time from the last
 task to done. Instead a node holds its answer until its children have answered and its own shards are idle. A busy
-cluster sends only a retry every quarter lease on each tree edge. At the end, the wave in progress completes with old
+cluster sends only one retry per lease on each tree edge. At the end, the wave in progress completes with old
 counters and two more follow: two and a half round trips through the tree.
 
 Results travel only in a wave that follows a balanced one, since no other can be the last.

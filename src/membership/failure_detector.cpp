@@ -12,33 +12,66 @@ FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
   messenger.subscribe(this, &FailureDetector::on_pong);
 }
 
-void FailureDetector::set_neighbors(const std::vector<NodeId>& neighbors) {
+void FailureDetector::set_neighbors(const WatchedNodes& neighbors) {
   const Time now = context_.get_time();
-  std::erase_if(peers_,
-                [&](const auto& entry) { return context_.get_view().find_member(entry.first) == nullptr; });
   for (auto& [node, peer] : peers_) {
-    if (peer.watch_end_time == never) {
-      peer.watch_end_time = now;
+    peer.is_neighbor = false;
+    if (peer.frequent_end_time == never) {
+      peer.frequent_end_time = now;
     }
   }
-  for (const NodeId node : neighbors) {
-    if (node != context_.get_self() && node != NodeId::none) {
-      peers_[node].watch_end_time = never;
-    }
+  for (const NodeId node : neighbors.infrequent) {
+    peers_[node].is_neighbor = true;
   }
+  for (const NodeId node : neighbors.frequent) {
+    peers_[node].is_neighbor = true;
+    increase_frequency(peers_[node], never);
+  }
+  std::erase_if(peers_, [&](const auto& entry) {
+    return entry.first == context_.get_self() || context_.get_view().find_member(entry.first) == nullptr;
+  });
   schedule_check(now);
 }
 
 void FailureDetector::watch_node(NodeId node) {
-  if (node == context_.get_self() || context_.get_view().find_member(node) == nullptr) {
-    return;
+  if (node != context_.get_self() && context_.get_view().find_member(node) != nullptr) {
+    increase_frequency(peers_[node], context_.get_time() + context_.get_settings().lease / 2);
   }
-  const auto [entry, is_new] = peers_.try_emplace(node);
-  Time& watch_end_time = entry->second.watch_end_time;
-  watch_end_time = std::max(watch_end_time, context_.get_time() + context_.get_settings().lease / 2);
-  if (is_new) {
+}
+
+void FailureDetector::increase_frequency(Peer& peer, Time end_time) {
+  const Time now = context_.get_time();
+  if (peer.frequent_end_time < now) {
+    peer.next_ping_time = {};
+    schedule_check(now);
+    context_.wake_at(now);
+  }
+  peer.frequent_end_time = std::max(peer.frequent_end_time, end_time);
+}
+
+Duration FailureDetector::get_ping_interval(const Peer& peer) const {
+  const JobSettings& settings = context_.get_settings();
+  return peer.frequent_end_time > context_.get_time() ? settings.get_heartbeat_interval()
+                                                      : settings.lease / 2;
+}
+
+void FailureDetector::record_answer(Peer& peer) {
+  peer.first_unanswered_time = never;
+  peer.has_answered = true;
+  peer.is_dead = false;
+  if (!suspicions_.empty()) {
     schedule_check(context_.get_time());
-    context_.wake_at(context_.get_time());
+  }
+}
+
+void FailureDetector::record_round_trip(NodeId node) {
+  if (const auto entry = peers_.find(node); entry != peers_.end()) {
+    Peer& peer = entry->second;
+    record_answer(peer);
+    // Frequent pings continue, because they carry the quorum reports.
+    if (peer.frequent_end_time <= context_.get_time() && !context_.get_view().has_ended()) {
+      peer.next_ping_time = context_.get_time() + get_ping_interval(peer);
+    }
   }
 }
 
@@ -84,26 +117,28 @@ void FailureDetector::record_epoch(NodeId node, Epoch epoch) {
 }
 
 void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
-  const bool is_voter = context_.get_view().is_voter(context_.get_self());
-  messenger_.reply(sender, Pong{.ping_send_time = ping.send_time,
-                                .quorum_age = get_quorum_age(),
-                                .lacks_quorum = is_voter && !has_quorum()});
+  messenger_.reply(sender, Pong{.ping_send_time = ping.send_time, .quorum = make_quorum_report()});
+  const auto entry = peers_.find(sender.id);
+  if (!ping.confirmation || entry == peers_.end()) {
+    return;
+  }
+  // This overestimates the time by the network delay. Confirmations go to higher ids only, so no cycle
+  // repeats it.
+  last_quorum_time_ = std::max(last_quorum_time_, context_.get_time() - ping.confirmation->age);
+  Peer& peer = entry->second;
+  record_answer(peer);
+  peer.lacks_quorum = ping.confirmation->lacks_quorum;
+  if (!context_.get_view().has_ended()) {
+    peer.next_ping_time = context_.get_time() + get_ping_interval(peer) * 5 / 4;
+  }
 }
 
 void FailureDetector::on_pong(const Sender& sender, const Pong& pong) {
   // Counting from the ping's send time keeps a cycle of pongs from renewing its own evidence.
-  last_quorum_time_ = std::max(last_quorum_time_, pong.ping_send_time - pong.quorum_age);
-  const auto entry = peers_.find(sender.id);
-  if (entry == peers_.end()) {
-    return;
-  }
-  Peer& peer = entry->second;
-  peer.first_unanswered_time = never;
-  peer.has_answered = true;
-  peer.is_dead = false;
-  peer.lacks_quorum = pong.lacks_quorum;
-  if (!suspicions_.empty()) {
-    schedule_check(context_.get_time());
+  last_quorum_time_ = std::max(last_quorum_time_, pong.ping_send_time - pong.quorum.age);
+  if (const auto entry = peers_.find(sender.id); entry != peers_.end()) {
+    record_answer(entry->second);
+    entry->second.lacks_quorum = pong.quorum.lacks_quorum;
   }
 }
 
@@ -115,12 +150,14 @@ void FailureDetector::poll() {
   const Time now = context_.get_time();
   if (has_quorum()) {
     last_quorum_time_ = now;
-  } else if (get_quorum_age() >= get_voter_probe_age()) {
+  } else if (now - last_quorum_time_ >= get_voter_probe_age()) {
     for (const NodeId voter : context_.get_view().voters) {
       watch_node(voter);
     }
   }
-  std::erase_if(peers_, [now](const auto& entry) { return entry.second.watch_end_time <= now; });
+  std::erase_if(peers_, [now](const auto& entry) {
+    return !entry.second.is_neighbor && entry.second.frequent_end_time <= now;
+  });
   next_check_time_ = now + context_.get_settings().get_heartbeat_interval();
   suspicions_.clear();
   for (auto& [node, peer] : peers_) {
@@ -147,10 +184,14 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
   const Time now = context_.get_time();
   const JobSettings& settings = context_.get_settings();
   if (now >= peer.next_ping_time) {
-    messenger_.send(node, Ping{.send_time = now});
+    const bool is_confirmed =
+        peer.has_answered && peer.first_unanswered_time == never && context_.get_self() < node;
+    messenger_.send(node,
+                    Ping{.send_time = now,
+                         .confirmation = is_confirmed ? std::optional(make_quorum_report()) : std::nullopt});
     peer.first_unanswered_time = std::min(peer.first_unanswered_time, now);
     // All pings of this node share one tick, so that its network thread wakes less often.
-    const Duration interval = settings.get_heartbeat_interval();
+    const Duration interval = get_ping_interval(peer);
     peer.next_ping_time = now - now % interval + interval;
   }
   schedule_check(peer.next_ping_time);
@@ -213,13 +254,20 @@ NodeId FailureDetector::get_coordinator() const {
   return NodeId::none;
 }
 
-Duration FailureDetector::get_quorum_age() const {
-  return has_quorum() ? Duration{} : context_.get_time() - last_quorum_time_;
+QuorumReport FailureDetector::make_quorum_report() const {
+  if (has_quorum()) {
+    return {};
+  }
+  return {.age = context_.get_time() - last_quorum_time_,
+          .lacks_quorum = context_.get_view().is_voter(context_.get_self())};
 }
 
-/// The quorum age from which a node asks the voters directly.
+/// The quorum age from which a node asks the voters directly. It exceeds the time in which heartbeats cross
+/// the tree.
 Duration FailureDetector::get_voter_probe_age() const {
-  return context_.get_settings().lease * 2;
+  const JobSettings& settings = context_.get_settings();
+  return settings.lease +
+         settings.get_heartbeat_interval() * 2 * std::bit_width(context_.get_view().members.size());
 }
 
 bool FailureDetector::is_quorum_lost() const {
@@ -237,7 +285,7 @@ bool FailureDetector::is_quorum_lost() const {
 bool FailureDetector::have_neighbors_reached(Epoch epoch) const {
   return std::ranges::all_of(peers_, [epoch](const auto& entry) {
     const Peer& peer = entry.second;
-    return peer.epoch >= epoch || peer.is_dead || peer.watch_end_time != never;
+    return peer.epoch >= epoch || peer.is_dead || !peer.is_neighbor;
   });
 }
 

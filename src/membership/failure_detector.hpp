@@ -8,6 +8,14 @@
 
 namespace lifeline::detail {
 
+/// The members that a node always watches. Each list may hold duplicates, the node itself and `none`.
+struct WatchedNodes {
+  /// Pinged at every heartbeat. Every member has at least one such link.
+  std::vector<NodeId> frequent;
+  /// Pinged after half a lease without a round trip, which other traffic normally provides.
+  std::vector<NodeId> infrequent;
+};
+
 /// Pings the watched members and measures how long each has left a ping unanswered. A round trip is the only
 /// evidence of life, so both endpoints of a link notice one-way loss. The pongs also spread the time at which
 /// a voter last reached a majority.
@@ -16,10 +24,13 @@ class FailureDetector {
   FailureDetector(MemberContext& context, Messenger& messenger);
 
   /// Replaces the permanently watched members, and forgets those that the view no longer contains.
-  void set_neighbors(const std::vector<NodeId>& neighbors);
+  void set_neighbors(const WatchedNodes& neighbors);
 
-  /// Watches `node` for half a lease from now.
+  /// Pings `node` at every heartbeat for half a lease from now.
   void watch_node(NodeId node);
+
+  /// Records that a higher layer has seen messages pass both ways between this node and `node`.
+  void record_round_trip(NodeId node);
 
   void ping_all_nodes();
   void on_connection_lost(const Address& address);
@@ -47,7 +58,8 @@ class FailureDetector {
 
  private:
   struct Peer {
-    Time watch_end_time{};  ///< `never` for a neighbor.
+    bool is_neighbor = false;
+    Time frequent_end_time{};  ///< Until then it is pinged at every heartbeat.
     Time next_ping_time{};
     Time first_unanswered_time = never;
     Epoch epoch = 0;
@@ -58,6 +70,9 @@ class FailureDetector {
 
   void on_ping(const Sender& sender, const Ping& ping);
   void on_pong(const Sender& sender, const Pong& pong);
+  void record_answer(Peer& peer);
+  [[nodiscard]] Duration get_ping_interval(const Peer& peer) const;
+  void increase_frequency(Peer& peer, Time end_time);
   void discount_own_stall();
   void poll_peer(NodeId node, Peer& peer);
   void schedule_check(Time time) { next_check_time_ = std::min(next_check_time_, time); }
@@ -65,7 +80,7 @@ class FailureDetector {
   void update_peers_at(const Address& address, Function update);
   [[nodiscard]] bool is_reachable(NodeId node) const;
   [[nodiscard]] bool has_quorum() const;
-  [[nodiscard]] Duration get_quorum_age() const;
+  [[nodiscard]] QuorumReport make_quorum_report() const;
   [[nodiscard]] Duration get_voter_probe_age() const;
 
   MemberContext& context_;

@@ -14,11 +14,11 @@ struct JobSettings {
   Duration lease = std::chrono::milliseconds(2000);
   Duration recovery_timeout = std::chrono::seconds(30);
   Duration snapshot_interval = std::chrono::seconds(60);
-  Duration checkpoint_interval = std::chrono::milliseconds(500);
+  Duration checkpoint_interval = std::chrono::milliseconds(800);
   std::uint32_t random_steal_count = 2;
   LifelineGraph lifeline_graph = LifelineGraph::hypercube;
 
-  [[nodiscard]] Duration get_heartbeat_interval() const { return lease / 8; }
+  [[nodiscard]] Duration get_heartbeat_interval() const { return lease / 6; }
   [[nodiscard]] Duration get_retry_interval() const { return lease / 16; }
   [[nodiscard]] Duration get_takeover_timeout() const { return lease * 3 / 8; }
 };

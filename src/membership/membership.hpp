@@ -16,7 +16,7 @@ namespace lifeline::detail {
 struct Neighborhood {
   NodeId tree_root = NodeId::none;
   std::vector<NodeId> tree_children;
-  std::vector<NodeId> watched_nodes;
+  WatchedNodes watched_nodes;
 };
 
 /// The membership layer of one member. It filters received messages by run, id and epoch, keeps the view

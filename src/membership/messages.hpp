@@ -61,18 +61,25 @@ struct ViewUpdate {
   SharedBytes view;
 };
 
+struct QuorumReport {
+  Duration age{};             ///< Time since a voter is known to have reached a majority.
+  bool lacks_quorum = false;  ///< The sender is a voter that does not reach a majority.
+};
+
 struct Ping {
   static constexpr MessageType type = MessageType::ping;
   static constexpr Lane lane = Lane::control;
   Time send_time{};
+  /// Present if the previous ping was answered and the sender has the lower id. The recipient then knows that
+  /// the link works both ways, and needs no ping of its own.
+  std::optional<QuorumReport> confirmation;
 };
 
 struct Pong {
   static constexpr MessageType type = MessageType::pong;
   static constexpr Lane lane = Lane::control;
   Time ping_send_time{};
-  Duration quorum_age{};      ///< Time since a voter is known to have reached a majority.
-  bool lacks_quorum = false;  ///< The sender is a voter that does not reach a majority.
+  QuorumReport quorum;
 };
 
 struct Suspicion {

@@ -2,9 +2,13 @@
 
 namespace lifeline::detail {
 
-FollowerService::FollowerService(MemberContext& context, Messenger& messenger, ReplicaStore& replicas,
-                                 const MachineFactory& make_machine)
-    : context_(context), messenger_(messenger), replicas_(replicas), make_machine_(make_machine) {
+FollowerService::FollowerService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                                 ReplicaStore& replicas, const MachineFactory& make_machine)
+    : context_(context),
+      messenger_(messenger),
+      detector_(detector),
+      replicas_(replicas),
+      make_machine_(make_machine) {
   messenger.subscribe(this, &FollowerService::on_sync_request);
   messenger.subscribe(this, &FollowerService::on_append);
   messenger.subscribe(this, &FollowerService::on_copy_piece);
@@ -63,6 +67,9 @@ void FollowerService::on_append(const Sender& sender, Append append) {
   Replica& replica = *entry->second;
   const StreamReceipt receipt = receive_items(append.position, append.entries, replica.get_last_index(),
                                               [&](LogEntry next) { replica.append_entry(std::move(next)); });
+  if (append.commit_index > replica.get_commit_index()) {
+    detector_.record_round_trip(sender.id);  // The commit index advances only with this node's replies.
+  }
   replica.advance_commit_index(append.commit_index);
   replica.discard_entries_up_to(append.commit_index);
   messenger_.send(sender.id, AppendReply{.target = append.target, .receipt = receipt});

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "membership/failure_detector.hpp"
 #include "membership/messenger.hpp"
 #include "replication/messages.hpp"
 #include "replication/replica.hpp"
@@ -12,8 +13,8 @@ namespace lifeline::detail {
 /// Answers the primaries of the shards for which this node is a backup or a learner.
 class FollowerService {
  public:
-  FollowerService(MemberContext& context, Messenger& messenger, ReplicaStore& replicas,
-                  const MachineFactory& make_machine);
+  FollowerService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                  ReplicaStore& replicas, const MachineFactory& make_machine);
 
   void on_view();
 
@@ -35,6 +36,7 @@ class FollowerService {
 
   MemberContext& context_;
   Messenger& messenger_;
+  FailureDetector& detector_;
   ReplicaStore& replicas_;
   const MachineFactory& make_machine_;
   std::map<ShardId, Copy> copies_;

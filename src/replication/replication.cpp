@@ -18,7 +18,7 @@ Replication::Replication(MemberContext& context, Messenger& messenger, FailureDe
       detector_(detector),
       replicas_(replicas),
       make_machine_(std::move(make_machine)),
-      followers_(context, messenger, replicas, make_machine_) {
+      followers_(context, messenger, detector, replicas, make_machine_) {
   messenger.subscribe(this, &Replication::on_sync_reply);
   messenger.subscribe(this, &Replication::on_append_reply);
   messenger.subscribe(this, &Replication::on_copy_reply);
@@ -103,6 +103,7 @@ void Replication::on_sync_reply(const Sender& sender, SyncReply reply) {
 void Replication::on_append_reply(const Sender& sender, const AppendReply& reply) {
   if (Primary* primary = find_primary(reply.target)) {
     primary->on_append_reply(sender.id, reply);
+    detector_.record_round_trip(sender.id);
   }
 }
 

@@ -26,6 +26,7 @@ using namespace std::chrono_literals;
 constexpr Duration exit_timeout = 2s;
 constexpr Duration role_query_timeout = 5s;
 constexpr std::size_t seed_count = 6;
+constexpr std::uint32_t initial_seed_fan_out = 10;
 
 std::string quote_for_shell(const std::string& word) {
   const auto is_plain = [](unsigned char letter) {
@@ -78,6 +79,7 @@ class Launcher {
       while (get_monotonic_time() >= get_next_action_time()) {
         apply_next_actions();
       }
+      update_end_monitor();
       const bool awaits_nodes = is_schedule_active_ && (!has_started_ || expander_.has_pending_start() ||
                                                         (settings_.machine && !has_failed_node_));
       if ((children_.get_children().empty() && !awaits_nodes) || get_monotonic_time() >= kill_time_) {
@@ -176,7 +178,7 @@ class Launcher {
     }
     established_instances_ = expander_.get_live_instances();
     if (!std::exchange(has_started_, true)) {
-      start_monitors();
+      start_progress_monitor();
     }
   }
 
@@ -219,9 +221,10 @@ class Launcher {
                                        "--listen",  format_address(listen_address)};
     arguments.insert(arguments.end(), settings_.node_arguments.begin(), settings_.node_arguments.end());
     if (settings_.machine && instance.number > 0) {
-      // The initial nodes ask the founder. Later ones ask nodes that have had time to join.
-      for (const Address& seed :
-           sample_addresses(has_started_ ? established_instances_ : std::vector<NodeInstance>(1))) {
+      // The initial nodes form a tree, so that the founder is not the seed of all. Later ones ask nodes that
+      // have had time to join.
+      const std::vector<NodeInstance> parent{{.slot = (instance.slot - 1) / initial_seed_fan_out}};
+      for (const Address& seed : sample_addresses(has_started_ ? established_instances_ : parent)) {
         arguments.insert(arguments.end(), {"--seed", seed});
       }
     }
@@ -253,11 +256,22 @@ class Launcher {
     return {.directory = directory_, .token = settings_.node.token};
   }
 
-  void start_monitors() {
+  void start_progress_monitor() {
     if (::isatty(STDERR_FILENO) != 0) {
       progress_thread_ = start_progress_line(make_job_location());
     }
-    if (settings_.machine) {
+  }
+
+  /// Only a machine without nodes follows the job, since that traffic would slow its workers.
+  void update_end_monitor() {
+    if (!settings_.machine || !has_started_ || !is_schedule_active_) {
+      return;
+    }
+    if (!children_.get_children().empty()) {
+      end_monitor_thread_ = {};
+      remote_end_ = {};
+    } else if (!end_monitor_thread_.joinable()) {
+      remote_end_promise_ = {};
       remote_end_ = remote_end_promise_.get_future();
       end_monitor_thread_ = start_end_monitor(make_job_location(), settings_.node.join_timeout,
                                               [this](std::optional<JobEnd> end) {

@@ -95,11 +95,14 @@ std::vector<NodeId> get_backup_neighbors(const View& view, NodeId node) {
   return {neighbors.begin(), neighbors.end()};
 }
 
-std::vector<NodeId> get_watched_nodes(const View& view, NodeId node, const TreePosition& tree) {
-  std::vector<NodeId> nodes = tree.children;
-  nodes.push_back(tree.parent);
+WatchedNodes get_watched_nodes(const View& view, NodeId node, const TreePosition& tree) {
+  std::vector<NodeId> frequent = tree.children;
+  std::vector<NodeId> nodes;
+  frequent.push_back(tree.parent);
   if (view.is_voter(node)) {
-    nodes.insert(nodes.end(), view.voters.begin(), view.voters.end());
+    for (const NodeId voter : view.voters) {
+      (node == view.voters.front() || voter == view.voters.front() ? frequent : nodes).push_back(voter);
+    }
   }
   for (const ShardConfig& shard : view.shards) {
     if (shard.get_primary() == node) {
@@ -111,7 +114,7 @@ std::vector<NodeId> get_watched_nodes(const View& view, NodeId node, const TreeP
       nodes.push_back(shard.get_primary());
     }
   }
-  return nodes;
+  return {.frequent = std::move(frequent), .infrequent = std::move(nodes)};
 }
 
 std::uint32_t get_tolerated_crash_count(const View& view) {

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "membership/failure_detector.hpp"
 #include "membership/job_definition.hpp"
 #include "membership/view.hpp"
 
@@ -23,10 +24,9 @@ std::vector<NodeId> get_lifelines(const View& view, NodeId node, LifelineGraph g
 /// Returns the nodes that share a replica set with `node`, in order of id. The voters count as one set.
 std::vector<NodeId> get_backup_neighbors(const View& view, NodeId node);
 
-/// Returns the nodes whose failure would block `node`: its tree edges, the other voters if it is one, the
-/// followers of its shards and the primaries of those that it backs up. May hold duplicates, `node` and
-/// `none`.
-std::vector<NodeId> get_watched_nodes(const View& view, NodeId node, const TreePosition& tree);
+/// Returns the nodes whose failure would block `node`. Its tree edges and the links between the first voter
+/// and the others are frequent. The remaining links between voters and its replication links are infrequent.
+WatchedNodes get_watched_nodes(const View& view, NodeId node, const TreePosition& tree);
 
 /// Returns the largest number of simultaneous crashes that the run survives, whichever nodes they hit.
 std::uint32_t get_tolerated_crash_count(const View& view);

@@ -58,16 +58,15 @@ class TreeWave {
   void start_wave(Query query) {
     own_request_ =
         Request{.initiator = context_.get_self(), .number = ++last_number_, .query = std::move(query)};
-    own_retry_time_ = {};
+    own_retry_ = {};
     context_.wake_at(context_.get_time());
   }
 
   [[nodiscard]] bool is_running() const { return own_request_.has_value(); }
 
   void poll() {
-    if (own_request_ && context_.is_due(own_retry_time_)) {
+    if (own_request_ && own_retry_.take_due_attempt(context_)) {
       messenger_.send(get_tree_root(context_.get_view()), *own_request_);
-      own_retry_time_ = context_.schedule_after(get_retry_interval());
     }
     for (auto& [initiator, wave] : waves_) {
       if (!wave.reply) {
@@ -77,16 +76,32 @@ class TreeWave {
   }
 
  private:
+  /// A wave can wait for hours, so its requests are repeated less and less often, down to once per lease.
+  class RetryTimer {
+   public:
+    bool take_due_attempt(MemberContext& context) {
+      if (!context.is_due(time_)) {
+        return false;
+      }
+      const Duration lease = context.get_settings().lease;
+      delay_ = std::clamp(delay_ * 2, lease / 4, lease);
+      time_ = context.schedule_after(delay_);
+      return true;
+    }
+
+   private:
+    Time time_{};
+    Duration delay_{};
+  };
+
   struct Wave {
     Request request;
     std::set<NodeId> pending_children;
     std::vector<Summary> summaries;
-    Time retry_time{};
+    RetryTimer retry;
     std::optional<Reply> reply;
     unsigned repeated_request_count = 0;
   };
-
-  [[nodiscard]] Duration get_retry_interval() const { return context_.get_settings().lease / 4; }
 
   void on_request(const Sender& sender, const Request& request) {
     if (sender.epoch != context_.get_view().epoch) {
@@ -124,11 +139,10 @@ class TreeWave {
 
   void poll_wave(Wave& wave) {
     if (!wave.pending_children.empty()) {
-      if (context_.is_due(wave.retry_time)) {
+      if (wave.retry.take_due_attempt(context_)) {
         for (const NodeId child : wave.pending_children) {
           messenger_.send(child, wave.request);
         }
-        wave.retry_time = context_.schedule_after(get_retry_interval());
       }
     } else if (std::optional<Summary> summary = policy_.summarize_node(wave.request.query)) {
       wave.summaries.push_back(std::move(*summary));
@@ -149,7 +163,7 @@ class TreeWave {
   Policy& policy_;
   TreePosition position_;
   std::optional<Request> own_request_;
-  Time own_retry_time_{};
+  RetryTimer own_retry_;
   std::uint64_t last_number_ = 0;
   std::map<NodeId, Wave> waves_;  ///< By initiator, since two voters can coordinate for a moment.
 };
