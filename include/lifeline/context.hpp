@@ -12,6 +12,7 @@
 // orders the tasks that wait for a worker: the lowest value runs first.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <memory>
@@ -41,7 +42,7 @@ struct StackStorage {
     const std::scoped_lock lock(*condition.inspection_mutex);
     const std::size_t size = slots.size();
     const std::ptrdiff_t running_index = running_slot == nullptr ? 0 : running_slot - slots.data();
-    slots.resize((2 * size) + 16);
+    slots.resize(size + std::min<std::size_t>(size + 16, 4096));  // The capacity still grows geometrically.
     running_slot = running_slot == nullptr ? nullptr : slots.data() + running_index;
     return slots.data() + size;
   }

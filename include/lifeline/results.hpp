@@ -84,6 +84,12 @@ void combine(T& target, std::type_identity_t<T>&& source) {
   }
 }
 
+/// Combines a copy of `source` into `target`.
+template <Combinable T>
+void combine(T& target, const std::type_identity_t<T>& source) {
+  lifeline::combine(target, T(source));
+}
+
 /// A number that is combined by addition.
 template <typename T = std::uint64_t>
 struct Sum {

@@ -134,8 +134,8 @@ void Worker::serve_requests() {
   if (pacing_.should_isolate()) {
     bag_->isolate_next_task(released_bags_);
     publish_bag(NextStep::run_isolated_task);
-  } else if (is_isolated_ || !released_bags_.empty() || coordinator_->owes_publication(index_) ||
-             pacing_.is_publication_due(time_)) {
+  } else if (is_isolated_ || !released_bags_.empty() ||
+             pacing_.is_publication_due(time_, coordinator_->owes_publication(index_))) {
     publish_bag(NextStep::continue_chunk);
   }
 }
@@ -188,6 +188,7 @@ void Worker::publish_bag(NextStep next_step) {
   Publication publication = start_publication();
   publication.held_chunk = std::move(held_chunk);
   publication.result_delta = bag_->take_result();
+  pacing_.record_result_delta(time_, publication.result_delta.size(), coordinator_->get_worker_count());
   compactor_.prepare_publication(*program_, coordinator_->get_collection_count(), publication);
   if (service_) {
     WorkStatistics& statistics = publication.statistics;

@@ -77,6 +77,8 @@ class WorkerCoordinator final : public Workers {
   /// Makes the worker idle without a publication. It still holds its chunk, so the job cannot finish.
   void report_exception(std::uint32_t worker_index, std::string message);
 
+  [[nodiscard]] std::uint32_t get_worker_count() const { return static_cast<std::uint32_t>(slots_.size()); }
+
   /// Changes after every new request. A worker loads it before the requests, so it misses none.
   [[nodiscard]] const std::atomic<std::uint32_t>& get_signal() const { return signal_; }
 

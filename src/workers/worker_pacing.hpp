@@ -36,7 +36,17 @@ class WorkerPacing {
   [[nodiscard]] bool should_isolate() const { return isolation_credit_ > Duration::zero(); }
 
   [[nodiscard]] bool may_share(Time now) const { return now >= next_share_time_; }
-  [[nodiscard]] bool is_publication_due(Time now) const { return now >= next_publication_time_; }
+
+  /// A request waits only after a large result delta.
+  [[nodiscard]] bool is_publication_due(Time now, bool is_requested) const {
+    return now >= next_result_time_ && (is_requested || now >= next_publication_time_);
+  }
+
+  /// Keeps the result deltas of all `worker_count` workers below 50 MB/s, because the network threads of this
+  /// node and of its backups must combine them.
+  void record_result_delta(Time now, std::size_t size, std::uint32_t worker_count) {
+    next_result_time_ = now + std::chrono::nanoseconds(20 * size * worker_count);
+  }
 
   void record_publication(Time now, Duration cost) {
     if (should_isolate()) {
@@ -75,6 +85,7 @@ class WorkerPacing {
   Duration previous_cost_{};
   Time next_share_time_;
   Time next_publication_time_;
+  Time next_result_time_;
 };
 
 }  // namespace lifeline::detail

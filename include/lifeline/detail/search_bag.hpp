@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "lifeline/detail/flat_result.hpp"
 #include "lifeline/detail/search_traits.hpp"
 
 namespace lifeline::detail {
@@ -70,7 +71,12 @@ class SearchBag final : public WorkerBag {
     }
     std::destroy_at(result_.get());  // Unlike an assignment, this needs no Result on the call stack.
     std::construct_at(result_.get());
-    return bytes;
+    if constexpr (FlatResult<Result>::needs_sorting) {  // Spares the network thread of each replica the
+                                                        // sorting.
+      return encode(decode<std::pair<ResultKind, FlatResult<Result>>>(bytes));
+    } else {
+      return bytes;
+    }
   }
 
   [[nodiscard]] bool allows_inspection() const override { return is_inspectable; }

@@ -28,19 +28,30 @@ class SearchAccumulator final : public ResultAccumulator {
     }
     if (Decoder(partial_result).read<ResultKind>() == ResultKind::set_up) {
       set_up_result_ = partial_result;
-    } else if (result_) {
-      lifeline::combine(*result_, decode<Result>(partial_result.substr(1)));
-    } else {
-      result_.emplace(decode<Result>(partial_result.substr(1)));
+      return;
+    }
+    parts_.push_back(decode<FlatResult<Result>>(partial_result.substr(1)));
+    while (parts_.size() > 1 && 2 * parts_.back().count_entries() >= parts_.end()[-2].count_entries()) {
+      combine_last_parts();
     }
   }
 
   [[nodiscard]] Bytes encode_result() const override {
-    return result_ ? encode(ResultKind::search, *result_) : set_up_result_;
+    while (parts_.size() > 1) {
+      combine_last_parts();
+    }
+    return parts_.empty() ? set_up_result_ : encode(ResultKind::search, parts_.front());
   }
 
  private:
-  std::optional<Result> result_;
+  void combine_last_parts() const {
+    parts_.end()[-2].combine(std::move(parts_.back()));
+    parts_.pop_back();
+  }
+
+  /// Each part has over twice the entries of the next, so a small delta does not cost a pass over a large
+  /// map.
+  mutable std::vector<FlatResult<Result>> parts_;
   Bytes set_up_result_;
 };
 

@@ -1,11 +1,12 @@
 #include "lifeline/results.hpp"
 
 #include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
 
 #include <set>
 #include <unordered_map>
 
-#include "lifeline/detail/json.hpp"
+#include "lifeline/detail/search_program.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -23,6 +24,8 @@ struct BareNumbers {
   int max_depth = 0;
 };
 
+static_assert(FlatResult<Summary>::needs_sorting && SortableContainer<std::set<std::vector<int>>>);
+static_assert(!SortableContainer<std::multiset<int>> && !SortableContainer<std::set<int, std::greater<>>>);
 static_assert(!Combinable<BareNumbers> && !Combinable<std::vector<int>> && !Combinable<bool>);
 
 TEST(Results, CombineByField) {
@@ -32,6 +35,25 @@ TEST(Results, CombineByField) {
   combine(target, {});
   EXPECT_EQ(format_json(target), R"({"count":3,"best":[3,"b"],"unset":null,"energies":{"-2":5,"10":1},)"
                                  R"("totals":{"x":[11,22],"y":[0,1]},"solutions":[[1,2],[3]]})");
+}
+
+RC_GTEST_PROP(Results, AccumulatorAgreesWithCombine, (const std::vector<std::vector<std::int8_t>>& deltas)) {
+  Summary expected;
+  SearchAccumulator<Summary> accumulator;
+  accumulator.merge(encode(ResultKind::search, expected));
+  for (const std::vector<std::int8_t>& values : deltas) {
+    Summary delta;
+    for (const std::int8_t value : values) {
+      delta.count.add(1);
+      delta.best.add({value, ""});
+      delta.energies.add(value);
+      ++delta.totals[std::to_string(value)][1];
+      delta.solutions.insert({value});
+    }
+    accumulator.merge(encode(ResultKind::search, delta));
+    combine(expected, std::as_const(delta));
+  }
+  RC_ASSERT(format_json(decode<Summary>(accumulator.encode_result().substr(1))) == format_json(expected));
 }
 
 TEST(Results, PrintAsValidJson) {
