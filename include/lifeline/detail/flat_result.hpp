@@ -69,24 +69,21 @@ class FlatResult<Container> {
 
   [[nodiscard]] std::size_t count_entries() const { return entries_.size(); }
 
+  /// Works in place, because the page faults of a new vector cost more than the merge.
   void combine(FlatResult&& other) {
-    std::vector<Entry> merged;
-    merged.reserve(entries_.size() + other.entries_.size());
+    const auto old_count = std::ssize(entries_);
+    std::size_t new_count = 0;
     auto next = entries_.begin();
     for (Entry& entry : other.entries_) {
-      for (; next != entries_.end() && precedes(*next, entry); ++next) {
-        merged.push_back(std::move(*next));
+      next = std::find_if_not(next, entries_.end(), [&](const Entry& own) { return precedes(own, entry); });
+      if (next == entries_.end() || precedes(entry, *next)) {
+        std::swap(other.entries_[new_count++], entry);
+      } else if constexpr (MapLike<Container>) {
+        lifeline::combine(next->value, std::move(entry.value));
       }
-      if (next != entries_.end() && !precedes(entry, *next)) {
-        if constexpr (MapLike<Container>) {
-          lifeline::combine(entry.value, std::move(next->value));
-        }
-        ++next;
-      }
-      merged.push_back(std::move(entry));
     }
-    std::move(next, entries_.end(), std::back_inserter(merged));
-    entries_ = std::move(merged);
+    std::move(other.entries_.data(), other.entries_.data() + new_count, std::back_inserter(entries_));
+    std::inplace_merge(entries_.begin(), entries_.begin() + old_count, entries_.end(), precedes);
   }
 
   void encode(Encoder& encoder) const { encoder.write(entries_); }

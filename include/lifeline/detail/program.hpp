@@ -69,7 +69,8 @@ class WorkerBag {
 
   [[nodiscard]] virtual bool is_empty() const = 0;
 
-  /// Divides the bag into at most `share_count` + 1 similar parts, and keeps one of them.
+  /// Divides the bag into `share_count` + 1 similar parts, and keeps one of them. A small bag gives fewer
+  /// parts, and an oversized one more.
   virtual void split_shares(std::uint32_t share_count, std::vector<EncodedBag>& output) = 0;
 
   /// Removes all tasks but the next one, as far as the bag can be split.

@@ -54,7 +54,10 @@ class SearchBag final : public WorkerBag {
   [[nodiscard]] bool is_empty() const override { return bag_.size() == 0; }
 
   void split_shares(std::uint32_t share_count, std::vector<EncodedBag>& output) override {
-    divide_bag(bag_, share_count, output);
+    const std::size_t old_count = output.size();
+    spill_bag(bag_, output);
+    const std::size_t spilled_count = std::min<std::size_t>(output.size() - old_count, share_count);
+    divide_bag(bag_, share_count - static_cast<std::uint32_t>(spilled_count), output);
   }
 
   void isolate_next_task(std::vector<EncodedBag>& output) override { isolate_top(bag_, output); }
@@ -140,7 +143,6 @@ class SearchBag final : public WorkerBag {
       }
       const std::uint32_t nested_count = (share_count - 1) / 2;
       divide_bag(share, nested_count, output);
-      spill_bag(share, output);
       output.push_back(encode_bag(share));
       share_count -= nested_count + 1;
     }
