@@ -29,6 +29,7 @@ lifeline_add_layer(runtime
     run_session.cpp
     run_storage.cpp
     signals.cpp
+    statistics_json.cpp
     status_format.cpp
     system.cpp
     task_crash.cpp

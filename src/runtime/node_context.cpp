@@ -40,13 +40,13 @@ void NodeContext::set_identity(NodeId node_id, Epoch epoch) {
 }
 
 void NodeContext::log_event(std::string_view name, std::string_view detail,
-                            std::optional<std::uint64_t> task_count) {
+                            std::optional<NodeStatistics> statistics) {
   log_.write_event({.name = std::string(name),
                     .detail = std::string(detail),
                     .node_id = node_id_,
                     .epoch = epoch_,
                     .unix_time_ns = get_unix_time_ns(),
-                    .task_count = task_count});
+                    .statistics = std::move(statistics)});
 }
 
 std::optional<std::string> NodeContext::take_task_exception() {

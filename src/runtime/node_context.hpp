@@ -37,7 +37,7 @@ class NodeContext {
 
   /// Thread-safe.
   void log_event(std::string_view name, std::string_view detail = {},
-                 std::optional<std::uint64_t> task_count = std::nullopt);
+                 std::optional<NodeStatistics> statistics = std::nullopt);
 
   /// Returns the message of the first exception that a task threw since the last call.
   std::optional<std::string> take_task_exception();

@@ -7,6 +7,8 @@
 #include "runtime/console.hpp"
 #include "runtime/exit_code.hpp"
 #include "runtime/json_text.hpp"
+#include "runtime/statistics_json.hpp"
+#include "runtime/system.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -22,8 +24,16 @@ std::string format_event(const Event& event) {
   if (!event.detail.empty()) {
     line["detail"] = event.detail;
   }
-  if (event.task_count) {
-    line["task_count"] = *event.task_count;
+  if (const std::optional<NodeStatistics>& statistics = event.statistics) {
+    const NodeStatus& status = statistics->status;
+    line["task_count"] = status.task_count;
+    line["statistics"] = make_statistics_json(status.own_statistics);
+    line["statistics"].update(
+        {{"steal_request_count", status.steal_request_count},
+         {"rejected_message_count", status.rejected_message_count},
+         {"peak_connection_count", statistics->peak_connection_count},
+         {"peak_resident_bytes", statistics->peak_resident_bytes},
+         {"network_thread_cpu_seconds", to_seconds(statistics->network_thread_cpu_time)}});
   }
   return format_json(line) + '\n';
 }

@@ -5,11 +5,20 @@
 #include <string>
 #include <string_view>
 
+#include "node/node.hpp"
 #include "runtime/background_thread.hpp"
 #include "runtime/files.hpp"
 #include "wire/types.hpp"
 
 namespace lifeline::detail {
+
+/// What a node reports when it gives up its id. The last two values cover the whole process so far.
+struct NodeStatistics {
+  NodeStatus status;
+  std::uint64_t peak_connection_count = 0;
+  std::uint64_t peak_resident_bytes = 0;
+  Duration network_thread_cpu_time{};
+};
 
 struct Event {
   std::string name;
@@ -17,7 +26,7 @@ struct Event {
   NodeId node_id = NodeId::none;
   Epoch epoch = 0;
   std::uint64_t unix_time_ns = 0;
-  std::optional<std::uint64_t> task_count;
+  std::optional<NodeStatistics> statistics;
 };
 
 /// A node's event log and standard error. Each has its own thread, so a full pipe or a stalled disk blocks no

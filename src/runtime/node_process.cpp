@@ -90,7 +90,7 @@ class NodeProcess {
       }
     }
     if (is_leave_requested()) {
-      context_.log_event("left", "while not a member", task_count_);
+      context_.log_event("left", "while not a member", statistics_);
       return ExitCode::success;
     }
     return get_interrupt_count() > 0 ? NextStep(report_suspension(interrupt_cause)) : std::nullopt;
@@ -205,7 +205,7 @@ class NodeProcess {
     const SessionEnd end = session.run_node();
     if (end.last_node_id != NodeId::none) {
       context_.get_workers().stop();
-      task_count_ = end.task_count;
+      statistics_ = end.statistics;
       served_job_ = end.job;
       address_ = session.get_address();
       join_deadline_ = get_monotonic_time() + settings_.join_timeout;
@@ -265,7 +265,7 @@ class NodeProcess {
   NextStep conclude_run(const SessionEnd& end, std::uint32_t run_number) {
     const View& view = *end.view;
     const RunEnd run_end = make_run_end(view);
-    context_.log_event("run_ended", run_end.cause, task_count_);
+    context_.log_event("run_ended", run_end.cause, statistics_);
     if (settings_.has_shared_directory()) {
       store_run_end(directory_, run_number, view, end.last_node_id);
       // A node that arrived too late to be a member resumes the job.
@@ -285,7 +285,7 @@ class NodeProcess {
 
   void log_end(const ResultDocument& result) {
     if (!std::exchange(has_logged_end_, true)) {
-      context_.log_event("finished", get_state_name(result.state), task_count_);
+      context_.log_event("finished", get_state_name(result.state), statistics_);
     }
   }
 
@@ -349,7 +349,7 @@ class NodeProcess {
   // From the latest run of which this process was a member.
   std::optional<JobDefinition> served_job_;
   std::optional<Address> address_;
-  std::uint64_t task_count_ = 0;
+  NodeStatistics statistics_;
   bool is_private_founder_ = false;
   std::set<ProcessNonce> crashed_processes_;
 };

@@ -6,31 +6,20 @@
 
 #include "runtime/console.hpp"
 #include "runtime/json_text.hpp"
+#include "runtime/statistics_json.hpp"
+#include "runtime/system.hpp"
 
 namespace lifeline::detail {
 namespace {
 
-double convert_to_seconds(std::uint64_t time_ns) {
-  return static_cast<double>(time_ns) / std::nano::den;
-}
-
 nlohmann::ordered_json make_statistics(const View& view, const JobDefinition& job,
                                        std::uint64_t unix_time_ns) {
-  const WorkStatistics& work = view.outcome.statistics;
   const std::uint64_t elapsed_ns = unix_time_ns - std::min(job.start_unix_time_ns, unix_time_ns);
-  return {{"elapsed_seconds", convert_to_seconds(elapsed_ns)},
-          {"task_count", work.task_count},
-          {"run_count", job.run_number},
-          {"epoch", view.epoch},
-          {"granted_worker_seconds", convert_to_seconds(work.granted_worker_ns)},
-          {"busy_worker_seconds", convert_to_seconds(work.busy_worker_ns)},
-          {"joining_worker_seconds", convert_to_seconds(work.joining_worker_ns)},
-          {"waiting_worker_seconds", convert_to_seconds(work.waiting_worker_ns)},
-          {"object_wait_worker_seconds", convert_to_seconds(work.object_wait_worker_ns)},
-          {"publishing_worker_seconds", convert_to_seconds(work.publishing_worker_ns)},
-          {"leaving_worker_seconds", convert_to_seconds(work.leaving_worker_ns)},
-          {"publication_count", work.publication_count},
-          {"last_task_unix_time_ns", work.last_task_unix_time_ns}};
+  nlohmann::ordered_json statistics{{"elapsed_seconds", to_seconds(Duration(elapsed_ns))},
+                                    {"run_count", job.run_number},
+                                    {"epoch", view.epoch}};
+  statistics.update(make_statistics_json(view.outcome.statistics));
+  return statistics;
 }
 
 }  // namespace

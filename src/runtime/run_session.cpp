@@ -159,8 +159,16 @@ void RunSession::send(const Address& address, Bytes message, Lane lane) {
 
 void RunSession::log_event(std::string_view event, std::string_view detail) {
   update_identity();
-  context_->log_event(event, detail,
-                      event == "left" ? std::optional(node_.get_status().task_count) : std::nullopt);
+  context_->log_event(
+      event, detail,
+      event == "left" || event == "fenced" ? std::optional(collect_statistics()) : std::nullopt);
+}
+
+NodeStatistics RunSession::collect_statistics() const {
+  return {.status = node_.get_status(),
+          .peak_connection_count = peak_connection_count_,
+          .peak_resident_bytes = get_peak_resident_bytes(),
+          .network_thread_cpu_time = get_thread_cpu_time()};
 }
 
 /// A node that has lost its id keeps it in the event log until it has a new one.
@@ -252,6 +260,7 @@ Time RunSession::poll() {
     on_view_change(*view);
   }
   transport_.flush();
+  peak_connection_count_ = std::max(peak_connection_count_, transport_.get_counters().open_connection_count);
   if (directory_agent_ && !end_) {
     if (const std::optional<DirectoryObservation> observation = directory_agent_->take_observation()) {
       on_observation(*observation, now);
@@ -342,7 +351,7 @@ void RunSession::end_session(SessionEnd::Reason reason, std::string cause) {
     end_ = {.reason = reason,
             .cause = std::move(cause),
             .last_node_id = last_node_id_,
-            .task_count = node_.get_status().task_count,
+            .statistics = collect_statistics(),
             .view = node_.get_view(),
             .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{}};
     is_lingering_ = reason == SessionEnd::Reason::run_ended && !node_.get_exit();

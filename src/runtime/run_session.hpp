@@ -42,7 +42,7 @@ struct SessionEnd {
   Reason reason = Reason::run_ended;
   std::string cause;
   NodeId last_node_id = NodeId::none;  ///< `none` if the process never became a member.
-  std::uint64_t task_count = 0;
+  NodeStatistics statistics;
   ViewPointer view;  ///< The latest one, if any.
   JobDefinition job;
 };
@@ -73,6 +73,7 @@ class RunSession final : private Environment {
 
   TransportCallbacks make_transport_callbacks();
   [[nodiscard]] NodeOptions make_node_options() const;
+  [[nodiscard]] NodeStatistics collect_statistics() const;
   void on_message(const Address& source, BytesView message);
   void on_connection_refused(const Address& address);
   void on_contact_reply(const Address& source, const std::optional<RunSummary>& summary);
@@ -102,6 +103,7 @@ class RunSession final : private Environment {
   RunLiveness liveness_;
   NodeId last_node_id_ = NodeId::none;
   Epoch published_epoch_ = 0;
+  std::uint64_t peak_connection_count_ = 0;
   bool has_started_node_ = false;  ///< Node::found or Node::join was called.
   bool has_requested_leave_ = false;
   bool has_requested_suspension_ = false;

@@ -5,6 +5,7 @@
 
 #include "runtime/job_status.hpp"
 #include "runtime/json_text.hpp"
+#include "runtime/statistics_json.hpp"
 #include "runtime/system.hpp"
 #include "topology/topology.hpp"
 
@@ -31,7 +32,8 @@ nlohmann::ordered_json make_member_json(const MemberStatus& status, const RunDes
           {"rejected_message_count", node.rejected_message_count},
           {"steal_request_count", node.steal_request_count},
           {"sent_transfer_count", node.sent_transfer_count},
-          {"received_transfer_count", node.received_transfer_count}};
+          {"received_transfer_count", node.received_transfer_count},
+          {"statistics", make_statistics_json(node.own_statistics)}};
 }
 
 /// Returns three significant digits and a decimal prefix, such as "12.3 M".

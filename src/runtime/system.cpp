@@ -37,6 +37,20 @@ std::uint64_t get_unix_time_ns() {
   return static_cast<std::uint64_t>(Duration(std::chrono::system_clock::now().time_since_epoch()).count());
 }
 
+Duration get_thread_cpu_time() {
+  timespec time{};
+  check_system_call(::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0, "clock_gettime");
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+std::uint64_t get_peak_resident_bytes() {
+  // getrusage() would include the peak of the parent process before exec.
+  constexpr std::string_view label = "VmHWM:";
+  const std::string status = read_file("/proc/self/status");
+  const std::size_t offset = status.find(label);
+  return offset == std::string::npos ? 0 : std::stoull(status.substr(offset + label.size())) * 1024;
+}
+
 std::uint64_t generate_random_number() {
   std::uint64_t number = 0;
   check_system_call(::getentropy(&number, sizeof(number)) == 0, "getentropy");

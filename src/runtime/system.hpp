@@ -14,6 +14,8 @@ inline constexpr std::size_t max_cpu_count = 8192;
 
 Time get_monotonic_time();
 std::uint64_t get_unix_time_ns();
+Duration get_thread_cpu_time();
+std::uint64_t get_peak_resident_bytes();
 
 inline double to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();

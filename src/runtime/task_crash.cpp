@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
@@ -19,7 +20,12 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr std::array fatal_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP};
+constexpr std::array<std::pair<int, const char*>, 6> fatal_signals{{{SIGSEGV, "SIGSEGV"},
+                                                                    {SIGBUS, "SIGBUS"},
+                                                                    {SIGFPE, "SIGFPE"},
+                                                                    {SIGILL, "SIGILL"},
+                                                                    {SIGABRT, "SIGABRT"},
+                                                                    {SIGTRAP, "SIGTRAP"}}};
 constexpr std::size_t signal_stack_bytes = std::size_t{64} << 10U;
 constexpr int report_timeout_ms = 2000;
 constexpr int exit_call = -1;  ///< The value of `crash_signal` after a task has called exit().
@@ -64,7 +70,7 @@ void on_fatal_signal(int signal_number, siginfo_t* information, void* /*context*
 }
 
 void install_fatal_signal_handlers() {
-  for (const int signal_number : fatal_signals) {
+  for (const auto& [signal_number, name] : fatal_signals) {
     struct sigaction action{};
     action.sa_sigaction = on_fatal_signal;
     action.sa_flags = SA_SIGINFO | SA_ONSTACK;
@@ -103,7 +109,8 @@ std::optional<std::string> get_task_crash() {
   if (signal_number == exit_call) {
     return "a call of exit()";
   }
-  return fmt::format("signal SIG{} ({})", ::sigabbrev_np(signal_number), ::sigdescr_np(signal_number));
+  const auto* signal = std::ranges::find(fatal_signals, signal_number, &std::pair<int, const char*>::first);
+  return fmt::format("signal {} ({})", signal->second, ::strsignal(signal_number));
 }
 
 void release_crashed_thread() {

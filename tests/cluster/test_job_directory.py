@@ -50,7 +50,12 @@ def test_joiner_without_problem_waits_for_the_founder(cluster):
     founder = cluster.start_node(*SMALL_TREE.get_timed_arguments(2, 4))
     cluster.assert_finished(SMALL_TREE.get_result())
     assert founder.read_events("founded")
-    assert joiner.read_events("finished")[0]["task_count"] > 0
+    [event] = joiner.read_events("finished")
+    statistics = event["statistics"]
+    assert statistics["task_count"] == event["task_count"] > 0
+    assert 0 < statistics["busy_worker_seconds"] <= statistics["granted_worker_seconds"]
+    for name in ("peak_connection_count", "peak_resident_bytes", "network_thread_cpu_seconds"):
+        assert statistics[name] > 0
 
 
 def test_node_that_finds_no_job_exits_after_the_join_timeout(cluster):
