@@ -55,3 +55,10 @@ The price: a crash is noticed up to 417 ms after the lease instead of 250 ms, an
 neighbors crash too.
 
 A peer that has never answered gets a second lease, since the first packet to a peer can take seconds on such a network.
+
+## The coordinator as the only witness
+
+A test on real processes cut the coordinator off from three of its six peers. It kept its majority, took its own
+accusation and its own probe for two witnesses, and evicted three healthy nodes, again after each return. Now two other
+voters probe a node that the coordinator itself suspects. If they reach it, the case is a broken link, and the
+coordinator is an endpoint like any other: at its second broken link it proposes its own eviction.

@@ -27,7 +27,7 @@ Coordinator::Coordinator(MemberContext& context, Messenger& messenger, FailureDe
       detector_(detector),
       consensus_(consensus),
       planner_(planner),
-      eviction_policy_(context, detector),
+      eviction_policy_(context, messenger, detector),
       sampled_last_node_id_(context.get_self()) {
   messenger.subscribe(this, &Coordinator::on_report);
 }

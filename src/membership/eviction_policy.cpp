@@ -4,15 +4,52 @@
 
 namespace lifeline::detail {
 
+EvictionPolicy::EvictionPolicy(MemberContext& context, Messenger& messenger, FailureDetector& detector)
+    : context_(context), messenger_(messenger), detector_(detector) {
+  messenger.subscribe(this, &EvictionPolicy::on_probe_request);
+  messenger.subscribe(this, &EvictionPolicy::on_probe_reply);
+}
+
+void EvictionPolicy::request_probes(NodeId suspect) {
+  constexpr std::size_t prober_count = 2;
+  const auto can_probe = [&](NodeId voter) {
+    return voter != context_.get_self() && voter != suspect && detector_.is_responsive(voter);
+  };
+  for (const NodeId voter :
+       context_.get_view().voters | std::views::filter(can_probe) | std::views::take(prober_count)) {
+    messenger_.send(voter, ProbeRequest{.suspect = suspect});
+  }
+}
+
+void EvictionPolicy::on_probe_request(const Sender& sender, const ProbeRequest& request) {
+  detector_.watch_node(request.suspect);
+  if (detector_.is_responsive(request.suspect)) {
+    messenger_.send(sender.id, ProbeReply{.suspect = request.suspect});
+  }
+}
+
+void EvictionPolicy::on_probe_reply(const Sender& /*sender*/, const ProbeReply& reply) {
+  probe_reply_times_[reply.suspect] = context_.get_time();
+}
+
+bool EvictionPolicy::is_reached_by_others(const Link& link) const {
+  const auto entry = probe_reply_times_.find(link.second);
+  return link.first == context_.get_self() && entry != probe_reply_times_.end() &&
+         context_.get_time() - entry->second < context_.get_settings().get_retry_interval() * 3;
+}
+
 void EvictionPolicy::record_suspicion(const Suspicion& suspicion) {
   detector_.watch_node(suspicion.suspect);
   const Link link(suspicion.observer, suspicion.suspect);
+  if (suspicion.observer == context_.get_self()) {
+    request_probes(suspicion.suspect);
+  }
   if (!suspicion.is_accusation) {
     return;
   }
   Accusation& accusation = accusations_[link];
   accusation.last_report_time = context_.get_time();
-  if (!detector_.is_responsive(suspicion.suspect)) {
+  if (!detector_.is_responsive(suspicion.suspect) && !is_reached_by_others(link)) {
     accusation.confirmed_since = never;
     return;
   }
@@ -27,7 +64,8 @@ std::vector<Eviction> EvictionPolicy::find_evictions() {
   remove_obsolete_entries();
   std::set<NodeId> silent_nodes;
   for (const auto& [link, accusation] : accusations_) {
-    if (detector_.get_silence(link.second) >= context_.get_settings().lease / 4) {
+    if (detector_.get_silence(link.second) >= context_.get_settings().lease / 4 &&
+        !is_reached_by_others(link)) {
       silent_nodes.insert(link.second);
     }
   }
@@ -52,6 +90,7 @@ void EvictionPolicy::remove_obsolete_entries() {
     return accusation.last_report_time < oldest_time || view.find_member(link.first) == nullptr ||
            view.find_member(link.second) == nullptr;
   });
+  std::erase_if(probe_reply_times_, [&](const auto& entry) { return entry.second < oldest_time; });
   std::erase_if(evicted_peers_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
 }
 
@@ -82,7 +121,7 @@ NodeId EvictionPolicy::choose_endpoint(const std::vector<Link>& broken_links) {
     const NodeId node = entry.first;
     const auto past_count = std::ranges::count_if(
         evicted_peers_[node], [&](NodeId peer) { return view.find_member(peer) == nullptr; });
-    return std::tuple(node != context_.get_self(), std::ssize(entry.second) + past_count,
+    return std::tuple(std::ssize(entry.second) + past_count, node != context_.get_self(),
                       !leaves_single_replica(node), !view.is_voter(node), node);
   };
   const auto& [node, peers] = *std::ranges::max_element(broken_peers, {}, get_rank);

@@ -10,11 +10,11 @@
 namespace lifeline::detail {
 
 /// The coordinator's judgment of suspicions. It evicts an accused node whose own probe fails too (R3), and
-/// one endpoint of a link that stays broken while both endpoints answer (R4).
+/// one endpoint of a link that stays broken while both endpoints answer (R4). Other voters probe for it when
+/// it is the accuser, so the endpoint can be the coordinator itself.
 class EvictionPolicy {
  public:
-  EvictionPolicy(MemberContext& context, FailureDetector& detector)
-      : context_(context), detector_(detector) {}
+  EvictionPolicy(MemberContext& context, Messenger& messenger, FailureDetector& detector);
 
   void record_suspicion(const Suspicion& suspicion);
   std::vector<Eviction> find_evictions();
@@ -27,14 +27,20 @@ class EvictionPolicy {
     Time confirmed_since = never;  ///< Start of the reports during which both endpoints answered.
   };
 
+  void request_probes(NodeId suspect);
+  void on_probe_request(const Sender& sender, const ProbeRequest& request);
+  void on_probe_reply(const Sender& sender, const ProbeReply& reply);
+  [[nodiscard]] bool is_reached_by_others(const Link& link) const;
   void remove_obsolete_entries();
   [[nodiscard]] std::vector<Link> find_broken_links() const;
   NodeId choose_endpoint(const std::vector<Link>& broken_links);
   [[nodiscard]] bool leaves_single_replica(NodeId node) const;
 
   MemberContext& context_;
+  Messenger& messenger_;
   FailureDetector& detector_;
   std::map<Link, Accusation> accusations_;
+  std::map<NodeId, Time> probe_reply_times_;
   /// For each member, the peers that were evicted because their link to it was broken.
   std::map<NodeId, std::set<NodeId>> evicted_peers_;
 };

@@ -173,7 +173,9 @@ void Membership::on_install(const View& previous, NodeId source) {
   notify_removed_nodes(previous);
   is_removed_ = view.find_member(self) == nullptr;
   if (is_removed_) {
-    // The other voters finish the instance, if this node was the only one to learn its decision.
+    for (const NodeId voter : source == self ? view.voters : std::vector<NodeId>()) {
+      view_log_.push_views(voter, previous.epoch);
+    }
     return;
   }
   has_new_view_ = true;

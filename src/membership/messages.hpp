@@ -121,6 +121,20 @@ struct Report {
   friend bool operator==(const Report&, const Report&) = default;
 };
 
+/// The coordinator asks another voter about a node that only the coordinator suspects.
+struct ProbeRequest {
+  static constexpr MessageType type = MessageType::probe_request;
+  static constexpr Lane lane = Lane::control;
+  NodeId suspect = NodeId::none;
+};
+
+/// Sent only if the suspect answers.
+struct ProbeReply {
+  static constexpr MessageType type = MessageType::probe_reply;
+  static constexpr Lane lane = Lane::control;
+  NodeId suspect = NodeId::none;
+};
+
 struct LeaveCommand {
   static constexpr MessageType type = MessageType::leave_command;
   static constexpr Lane lane = Lane::control;

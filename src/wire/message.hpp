@@ -22,6 +22,8 @@ enum class MessageType : std::uint8_t {
   accept,
   accepted,
   leave_command,
+  probe_request,
+  probe_reply,
   // replication
   sync_request = 32,
   sync_reply,

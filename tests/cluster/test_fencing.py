@@ -114,15 +114,7 @@ def test_cpu_and_disk_load_evict_nobody(cluster):
         ("member", "half_of_the_peers"),
         ("coordinator", "inbound"),
         ("coordinator", "outbound"),
-        pytest.param(
-            "coordinator",
-            "half_of_the_peers",
-            marks=pytest.mark.xfail(
-                raises=pytest.fail.Exception,
-                strict=True,
-                reason="a coordinator that keeps its majority evicts every node that it cannot reach",
-            ),
-        ),
+        ("coordinator", "half_of_the_peers"),
     ],
 )
 def test_partly_disconnected_node_gets_no_healthy_node_evicted(cluster, search, role, fault):
