@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <map>
 #include <string>
 
@@ -18,6 +19,16 @@ int main(int argc, char** argv) {
   add_command("restart", "Let a blocked, failed or cancelled job resume from its last snapshot",
               define_restart_command);
   add_command("cancel", "End the job without a result", define_cancel_command);
+  add_command("report", "Write an HTML timeline of the job", define_report_command);
+  // CLI11 would interpret some arguments of the submitted program, such as "[1,2]" and "++".
+  std::vector<std::string> program_command;
+  if (argc > 1 && std::string_view(argv[1]) == "submit") {
+    char** separator = std::find(argv, argv + argc, std::string_view("--"));
+    program_command.assign(std::min(separator + 1, argv + argc), argv + argc);
+    argc = static_cast<int>(separator - argv);
+  }
+  add_command("submit", "Run a search on Slurm, and replace the nodes that it reclaims",
+              [&](CLI::App& command) { return define_submit_command(command, program_command); });
   raise_descriptor_limit();
   return run_command_line(application, argc, argv,
                           [&actions](const CLI::App& command) { return actions.at(command.get_name())(); });

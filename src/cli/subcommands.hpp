@@ -16,5 +16,9 @@ CommandAction define_leave_command(CLI::App& command);
 CommandAction define_snapshot_command(CLI::App& command);
 CommandAction define_restart_command(CLI::App& command);
 CommandAction define_cancel_command(CLI::App& command);
+CommandAction define_report_command(CLI::App& command);
+
+/// `program_command` holds the arguments after "--".
+CommandAction define_submit_command(CLI::App& command, std::vector<std::string> program_command);
 
 }  // namespace lifeline::detail

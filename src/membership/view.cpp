@@ -77,6 +77,8 @@ View apply_delta(const View& view, const ViewDelta& delta) {
   View next = view;
   next.epoch = delta.epoch;
   const std::unordered_set<NodeId> removed(delta.removed_members.begin(), delta.removed_members.end());
+  next.crash_count += std::ranges::count_if(
+      view.members, [&](const Member& member) { return !member.is_leaving && removed.contains(member.id); });
   std::erase_if(next.members, [&](const Member& member) { return removed.contains(member.id); });
   for (const Member& member : delta.changed_members) {
     const auto position = std::ranges::lower_bound(next.members, member.id, {}, &Member::id);

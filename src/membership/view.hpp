@@ -115,6 +115,7 @@ struct View {
   RunOutcome outcome;
   RecoveryState recovery;
   SnapshotOrigin snapshot_origin;
+  std::uint32_t crash_count = 0;  ///< Members that were removed without having announced a leave.
 
   [[nodiscard]] const Member* find_member(NodeId id) const;
   [[nodiscard]] const Member* find_process(ProcessNonce nonce) const;

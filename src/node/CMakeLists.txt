@@ -1,1 +1,1 @@
-lifeline_add_layer(node SOURCES lifecycle.cpp member_stack.cpp node.cpp DEPENDS lifeline_balancer lifeline_snapshots)
+lifeline_add_layer(node SOURCES lifecycle.cpp member_stack.cpp node.cpp timeline_sampler.cpp DEPENDS lifeline_balancer lifeline_snapshots)

@@ -32,7 +32,8 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       thief_(context_, messenger_, tasks_, workers_),
       victim_(context_, messenger_, tasks_, workers_),
       termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(), tasks_,
-                   *dependencies.application) {
+                   *dependencies.application),
+      timeline_(context_, messenger_, tasks_, workers_, dependencies.timeline_observer) {
   messenger_.subscribe(this, &MemberStack::on_leave_command);
   membership_.start();
 }
@@ -46,6 +47,7 @@ Neighborhood MemberStack::on_view() {
   thief_.on_view();
   victim_.on_view();
   termination_.on_view(tree);
+  timeline_.on_view(tree);
   return {.tree_root = get_tree_root(view),
           .tree_children = tree.children,
           .watched_nodes = get_watched_nodes(view, context_.get_self(), tree)};
@@ -121,6 +123,7 @@ void MemberStack::poll_layers(Report report) {
   }
   membership_.poll(std::move(report));
   termination_.poll();
+  timeline_.poll();
 }
 
 bool MemberStack::should_report_leave() {

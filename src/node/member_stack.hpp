@@ -7,6 +7,7 @@
 #include "balancer/victim.hpp"
 #include "membership/membership.hpp"
 #include "node/node.hpp"
+#include "node/timeline_sampler.hpp"
 #include "replication/replication.hpp"
 #include "snapshots/snapshot_service.hpp"
 #include "tasks/task_service.hpp"
@@ -60,6 +61,7 @@ class MemberStack {
   Thief thief_;
   Victim victim_;
   TerminationDetector termination_;
+  TimelineSampler timeline_;
   Time leave_report_time_ = never;
   bool has_leave_command_ = false;
   std::uint64_t received_transfer_count_ = 0;

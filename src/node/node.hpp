@@ -15,6 +15,8 @@
 
 namespace lifeline::detail {
 
+class TimelineObserver;
+
 inline constexpr std::size_t max_task_crash_count = 3;
 
 struct NodeOptions {
@@ -31,7 +33,8 @@ struct NodeDependencies {
   Workers* workers = nullptr;
   Application* application = nullptr;
   ViewFactory* view_factory = nullptr;
-  SnapshotStore* snapshot_store = nullptr;  ///< Null on a node without the job directory.
+  SnapshotStore* snapshot_store = nullptr;        ///< Null on a node without the job directory.
+  TimelineObserver* timeline_observer = nullptr;  ///< May be null.
 };
 
 enum class ExitReason : std::uint8_t {

@@ -33,6 +33,8 @@ lifeline_add_layer(runtime
     status_format.cpp
     system.cpp
     task_crash.cpp
+    timeline_file.cpp
+    timeline_recorder.cpp
     tool_server.cpp
   DEPENDS lifeline_node lifeline_schedule lifeline_transport lifeline_workers CLI11::CLI11 external_asio
           external_xxhash nlohmann_json::nlohmann_json)

@@ -14,6 +14,7 @@
 #include "runtime/console.hpp"
 #include "runtime/job_monitors.hpp"
 #include "runtime/job_status.hpp"
+#include "runtime/shell_quoting.hpp"
 #include "runtime/signals.hpp"
 #include "runtime/system.hpp"
 
@@ -27,20 +28,6 @@ constexpr Duration exit_timeout = 2s;
 constexpr Duration role_query_timeout = 5s;
 constexpr std::size_t seed_count = 6;
 constexpr std::uint32_t initial_seed_fan_out = 10;
-
-std::string quote_for_shell(const std::string& word) {
-  const auto is_plain = [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || std::strchr("_-+=.,:/@%", letter) != nullptr;
-  };
-  if (!word.empty() && std::ranges::all_of(word, is_plain)) {
-    return word;
-  }
-  std::string quoted = "'";
-  for (const char letter : word) {
-    quoted += letter == '\'' ? std::string("'\\''") : std::string(1, letter);
-  }
-  return quoted + "'";
-}
 
 std::string format_resume_command(const LauncherSettings& settings, const JobDirectory& directory) {
   std::string command =

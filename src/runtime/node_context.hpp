@@ -10,6 +10,7 @@
 #include "runtime/job_directory.hpp"
 #include "runtime/node_log.hpp"
 #include "runtime/node_settings.hpp"
+#include "runtime/timeline_recorder.hpp"
 #include "workers/worker_pool.hpp"
 
 namespace lifeline::detail {
@@ -26,6 +27,7 @@ class NodeContext {
   Program& get_program() { return *program_; }
   WorkerPool& get_workers() { return workers_; }
   NodeLog& get_log() { return log_; }
+  TimelineRecorder& get_timeline_recorder() { return timeline_recorder_; }
   BackgroundThread& get_disk_thread() { return disk_thread_; }
   BackgroundThread& get_snapshot_thread() { return snapshot_thread_; }
 
@@ -50,6 +52,7 @@ class NodeContext {
   JobDirectory directory_;
   Fingerprints fingerprints_;
   NodeLog log_;
+  TimelineRecorder timeline_recorder_{directory_, settings_.has_shared_directory(), log_};
   BackgroundThread disk_thread_;
   BackgroundThread snapshot_thread_;
   std::atomic<NodeId> node_id_ = NodeId::none;

@@ -60,8 +60,9 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .workers = &context.get_workers(),
              .application = &application_,
              .view_factory = &view_factory_,
-             .snapshot_store = context.get_settings().has_shared_directory() ? &snapshot_store_ : nullptr}),
-      tool_server_(node_, transport_),
+             .snapshot_store = context.get_settings().has_shared_directory() ? &snapshot_store_ : nullptr,
+             .timeline_observer = &context.get_timeline_recorder()}),
+      tool_server_(node_, transport_, context),
       prober_(
           transport_, address_,
           [this](const Address& member) {

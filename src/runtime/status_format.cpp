@@ -5,6 +5,7 @@
 
 #include "runtime/job_status.hpp"
 #include "runtime/json_text.hpp"
+#include "runtime/quantities.hpp"
 #include "runtime/statistics_json.hpp"
 #include "runtime/system.hpp"
 #include "topology/topology.hpp"
@@ -34,16 +35,6 @@ nlohmann::ordered_json make_member_json(const MemberStatus& status, const RunDes
           {"sent_transfer_count", node.sent_transfer_count},
           {"received_transfer_count", node.received_transfer_count},
           {"statistics", make_statistics_json(node.own_statistics)}};
-}
-
-/// Returns three significant digits and a decimal prefix, such as "12.3 M".
-std::string format_quantity(double value) {
-  constexpr std::array prefixes{"", " k", " M", " G", " T", " P", " E"};
-  std::size_t index = 0;
-  for (; value >= 999.5 && index + 1 < prefixes.size(); ++index) {
-    value /= 1000;
-  }
-  return fmt::format("{:.3g}{}", value, prefixes.at(index));
 }
 
 std::string format_count(std::uint64_t count, std::string_view singular, std::string_view plural) {

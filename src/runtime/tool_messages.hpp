@@ -11,6 +11,7 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "node/node.hpp"
+#include "node/timeline_sampler.hpp"
 #include "runtime/run_end.hpp"
 #include "wire/message.hpp"
 
@@ -21,6 +22,7 @@ enum class ToolMessageType : std::uint8_t {
   summary_request,
   view_request,
   status_request,
+  timeline_request,
   leave_request,
   cancel_request,
   snapshot_request,
@@ -66,6 +68,12 @@ struct MemberReport {
 struct StatusRequest {
   static constexpr ToolMessageType type = ToolMessageType::status_request;
   using Reply = MemberReport;
+};
+
+/// Asks for the samples that the process has seen.
+struct TimelineRequest {
+  static constexpr ToolMessageType type = ToolMessageType::timeline_request;
+  using Reply = std::vector<TimelineSample>;
 };
 
 struct Acknowledgement {};

@@ -9,8 +9,30 @@
 
 namespace lifeline::detail {
 
+<<<<<<< HEAD
 ToolServer::ToolServer(Node& node, Transport& transport)
     : node_(&node), transport_(&transport), random_generator_(generate_random_number()) {}
+=======
+std::vector<Address> sample_contacts(const View& view, std::mt19937_64& random_generator) {
+  constexpr std::size_t max_contact_count = 16;
+  const bool are_all_leaving = std::ranges::all_of(view.members, &Member::is_leaving);
+  std::vector<const Member*> candidates;
+  for (const Member& member : view.members) {
+    if (are_all_leaving || !member.is_leaving) {
+      candidates.push_back(&member);
+    }
+  }
+  std::ranges::shuffle(candidates, random_generator);
+  candidates.resize(std::min(candidates.size(), max_contact_count));
+  std::vector<Address> addresses;
+  std::ranges::transform(candidates, std::back_inserter(addresses),
+                         [](const Member* member) { return member->process.address; });
+  return addresses;
+}
+
+ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context)
+    : node_(&node), transport_(&transport), context_(&context), random_generator_(generate_random_number()) {}
+>>>>>>> 10c3c86 (Add `lifeline submit`, the job's timeline and `lifeline report`)
 
 template <typename Reply>
 void ToolServer::send_reply(const Address& address, std::uint64_t request_id, Reply reply) {
@@ -56,6 +78,8 @@ void ToolServer::on_request(const Address& source, const ToolHeader& header, Byt
     case ToolMessageType::cancel_request:
       node_->request_end(RunState::cancelled, decode<CancelRequest>(body).cause);
       return send_reply(source, header.request_id, Acknowledgement{});
+    case ToolMessageType::timeline_request:
+      return send_reply(source, header.request_id, context_->get_timeline_recorder().get_timeline());
     default:
       throw DecodeError("unknown request type");
   }

@@ -4,6 +4,7 @@
 #include <random>
 #include <vector>
 
+#include "runtime/node_context.hpp"
 #include "runtime/tool_messages.hpp"
 #include "transport/transport.hpp"
 
@@ -12,7 +13,7 @@ namespace lifeline::detail {
 /// Answers the requests of tool_messages.hpp for one node.
 class ToolServer {
  public:
-  ToolServer(Node& node, Transport& transport);
+  ToolServer(Node& node, Transport& transport, NodeContext& context);
 
   /// Throws DecodeError if `body` is malformed or the type is unknown.
   void on_request(const Address& source, const ToolHeader& header, BytesView body);
@@ -31,6 +32,7 @@ class ToolServer {
 
   Node* node_;
   Transport* transport_;
+  NodeContext* context_;
   std::mt19937_64 random_generator_;
   std::map<Address, std::uint64_t> subscriptions_;  ///< The request id of each subscribed client.
   std::optional<SnapshotId> saved_snapshot_;

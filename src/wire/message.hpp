@@ -41,6 +41,9 @@ enum class MessageType : std::uint8_t {
   steal_refusal,
   wave_request,
   wave_reply,
+  // node
+  timeline_request = 80,
+  timeline_reply,
   // Object shards use 96 to 127.
   // Types from here on belong to the runtime and its tools. They have no MessageHeader, and the protocol node
   // never sees them.

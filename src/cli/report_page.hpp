@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "runtime/timeline_file.hpp"
+
+namespace lifeline::detail {
+
+struct ReportData {
+  std::string job_name;
+  Timeline timeline;  ///< Sorted.
+  std::optional<ResultDocument> result;
+  std::optional<RunEnd> run_end;
+};
+
+/// Returns an HTML page that has no scripts and loads nothing.
+std::string format_report_page(const ReportData& data);
+
+}  // namespace lifeline::detail

@@ -1,0 +1,64 @@
+#include "cli/subprocess.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <memory>
+#include <system_error>
+
+#include "runtime/files.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// An unnamed file that receives one output stream of a child process.
+class CapturedStream {
+ public:
+  CapturedStream() : file_(std::tmpfile(), &std::fclose) {
+    if (!file_) {
+      throw std::system_error(errno, std::generic_category(), "cannot create a temporary file");
+    }
+  }
+
+  [[nodiscard]] int get_descriptor() const { return ::fileno(file_.get()); }
+  [[nodiscard]] std::string read_text() const {
+    return read_file(fmt::format("/proc/self/fd/{}", get_descriptor()));
+  }
+
+ private:
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
+};
+
+}  // namespace
+
+std::string run_subprocess(std::vector<std::string> arguments) {
+  const CapturedStream output;
+  const CapturedStream errors;
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(), [](std::string& text) { return text.data(); });
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  ::posix_spawn_file_actions_adddup2(&actions, output.get_descriptor(), STDOUT_FILENO);
+  ::posix_spawn_file_actions_adddup2(&actions, errors.get_descriptor(), STDERR_FILENO);
+  pid_t pid = 0;
+  const int error = ::posix_spawnp(&pid, pointers.front(), &actions, nullptr, pointers.data(), environ);
+  ::posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) {
+    throw std::system_error(error, std::generic_category(), "cannot run " + arguments.front());
+  }
+  int wait_status = 0;
+  if (::waitpid(pid, &wait_status, 0) != pid || wait_status != 0) {
+    const std::string text = errors.read_text();
+    throw std::runtime_error(
+        fmt::format("{} failed: {}", arguments.front(), text.substr(0, text.find_last_not_of('\n') + 1)));
+  }
+  return output.read_text();
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,83 @@
+#include "node/timeline_sampler.hpp"
+
+#include <algorithm>
+
+namespace lifeline::detail {
+namespace {
+
+constexpr Duration min_sample_interval = std::chrono::milliseconds(100);
+constexpr Duration max_sample_interval = std::chrono::seconds(5);
+/// Between those limits, the interval is this fraction of the time for which the initiator has been a member.
+constexpr int samples_per_age = 50;
+
+}  // namespace
+
+TimelineSampler::TimelineSampler(MemberContext& context, Messenger& messenger, const TaskService& tasks,
+                                 const Workers& workers, TimelineObserver* observer)
+    : context_(context),
+      tasks_(tasks),
+      workers_(workers),
+      observer_(observer),
+      wave_(context, messenger, *this),
+      start_time_(context.get_time()) {}
+
+void TimelineSampler::on_view(const TreePosition& position) {
+  wave_.on_view(position);
+  const View& view = context_.get_view();
+  const Member* holder = view.find_directory_holder();
+  is_initiator_ =
+      observer_ != nullptr && (holder != nullptr ? *holder : view.members.front()).id == context_.get_self();
+  if (!last_sample_ || last_sample_->join_count != to_number(view.last_node_id) ||
+      last_sample_->node_count != view.members.size()) {
+    next_wave_time_ = std::min(next_wave_time_, last_sample_time_ + min_sample_interval);
+  }
+}
+
+void TimelineSampler::poll() {
+  if (is_initiator_ && !wave_.is_running() && context_.is_due(next_wave_time_)) {
+    wave_.start_wave({.previous_sample = last_sample_});
+  }
+  wave_.poll();
+}
+
+std::optional<ClusterTotals> TimelineSampler::summarize_node(const Query& query) {
+  if (observer_ != nullptr && query.previous_sample &&
+      (!last_sample_ || last_sample_->unix_time_ns != query.previous_sample->unix_time_ns)) {
+    last_sample_ = query.previous_sample;
+    observer_->on_sample(*last_sample_, false);
+  }
+  ClusterTotals totals{.busy_worker_count = workers_.get_load().busy_worker_count};
+  for (const auto& [shard, statistics] : tasks_.get_committed_statistics()) {
+    totals.work.merge(statistics);
+  }
+  return totals;
+}
+
+ClusterTotals TimelineSampler::combine_summaries(const std::vector<Summary>& summaries) {
+  ClusterTotals totals;
+  for (const ClusterTotals& summary : summaries) {
+    totals.busy_worker_count += summary.busy_worker_count;
+    totals.work.merge(summary.work);
+  }
+  return totals;
+}
+
+void TimelineSampler::on_wave_complete(const Query& /*query*/, const Summary& summary) {
+  const View& view = context_.get_view();
+  TimelineSample sample{.unix_time_ns = observer_->get_unix_time_ns(),
+                        .run_number = context_.get_job().run_number,
+                        .node_count = static_cast<std::uint32_t>(view.members.size()),
+                        .join_count = to_number(view.last_node_id),
+                        .crash_count = view.crash_count,
+                        .totals = summary};
+  for (const Member& member : view.members) {
+    sample.worker_count += member.process.worker_count;
+  }
+  last_sample_ = sample;
+  last_sample_time_ = context_.get_time();
+  next_wave_time_ = context_.schedule_after(std::clamp((last_sample_time_ - start_time_) / samples_per_age,
+                                                       min_sample_interval, max_sample_interval));
+  observer_->on_sample(sample, true);
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "tasks/task_service.hpp"
+#include "topology/tree_wave.hpp"
+
+namespace lifeline::detail {
+
+/// The sums over all members that one wave collects.
+struct ClusterTotals {
+  std::uint64_t busy_worker_count = 0;
+  WorkStatistics work;  ///< Committed. Lacks a shard that has no primary.
+};
+
+/// The state of a run at one time. The counts of membership changes are cumulative in the run, so a timeline
+/// from which samples are dropped still accounts for every change.
+struct TimelineSample {
+  std::uint64_t unix_time_ns = 0;
+  std::uint32_t run_number = 0;
+  std::uint32_t node_count = 0;
+  std::uint32_t worker_count = 0;
+  std::uint32_t join_count = 0;
+  std::uint32_t crash_count = 0;
+  ClusterTotals totals;
+
+  [[nodiscard]] std::uint32_t get_leave_count() const { return join_count - crash_count - node_count; }
+};
+
+/// Receives the samples of a run. No function may wait for a disk.
+class TimelineObserver {
+ public:
+  virtual ~TimelineObserver() = default;
+  [[nodiscard]] virtual std::uint64_t get_unix_time_ns() const = 0;
+
+  /// `is_own` is true on the one node that took the sample. The others receive it with the next wave.
+  virtual void on_sample(const TimelineSample& sample, bool is_own) = 0;
+};
+
+/// Samples the run with waves over the aggregation tree, which cost each node O(log N) messages. One node
+/// starts them: after each change of the membership, and on a timer that slows down as the run gets older.
+class TimelineSampler {
+ public:
+  struct Query {
+    std::optional<TimelineSample> previous_sample;
+  };
+  using Summary = ClusterTotals;
+  static constexpr MessageType request_type = MessageType::timeline_request;
+  static constexpr MessageType reply_type = MessageType::timeline_reply;
+
+  /// Starts no wave if `observer` is null.
+  TimelineSampler(MemberContext& context, Messenger& messenger, const TaskService& tasks,
+                  const Workers& workers, TimelineObserver* observer);
+
+  void on_view(const TreePosition& position);
+  void poll();
+
+  // The policy of the wave.
+  std::optional<Summary> summarize_node(const Query& query);
+  [[nodiscard]] static Summary combine_summaries(const std::vector<Summary>& summaries);
+  void on_wave_complete(const Query& query, const Summary& summary);
+
+ private:
+  MemberContext& context_;
+  const TaskService& tasks_;
+  const Workers& workers_;
+  TimelineObserver* observer_;
+  TreeWave<TimelineSampler> wave_;
+  bool is_initiator_ = false;
+  std::optional<TimelineSample> last_sample_;
+  Time start_time_;
+  Time last_sample_time_{};
+  Time next_wave_time_{};
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "runtime/background_thread.hpp"
+#include "runtime/node_log.hpp"
+#include "runtime/timeline_file.hpp"
+
+namespace lifeline::detail {
+
+/// Keeps the samples that this process has seen, thinned to a fixed number, and stores them. In a shared job
+/// directory the node that took a sample stores it; a node with a private directory stores all that it sees.
+/// The arguments, and the recorder itself, must live until the process exits.
+class TimelineRecorder final : public TimelineObserver {
+ public:
+  TimelineRecorder(const JobDirectory& directory, bool is_directory_shared, NodeLog& log)
+      : directory_(&directory), is_directory_shared_(is_directory_shared), log_(&log) {}
+
+  [[nodiscard]] std::uint64_t get_unix_time_ns() const override;
+  void on_sample(const TimelineSample& sample, bool is_own) override;
+
+  [[nodiscard]] const Timeline& get_timeline() const { return timeline_; }
+
+ private:
+  const JobDirectory* directory_;
+  bool is_directory_shared_;
+  NodeLog* log_;
+  Timeline timeline_;
+  bool has_reported_error_ = false;  ///< Disk thread only.
+  BackgroundThread disk_thread_;     ///< Its own, so that it never delays the contact file.
+};
+
+}  // namespace lifeline::detail
