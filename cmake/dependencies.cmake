@@ -5,12 +5,11 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
+include(${CMAKE_CURRENT_LIST_DIR}/public_dependencies.cmake)
 
 # Defines the target external_NAME for the header-only library that contains `header`.
 function(lifeline_find_header_library name header)
-  find_path(LIFELINE_${name}_INCLUDE_DIRECTORY ${header} REQUIRED)
-  add_library(external_${name} INTERFACE IMPORTED)
-  target_include_directories(external_${name} INTERFACE ${LIFELINE_${name}_INCLUDE_DIRECTORY})
+  lifeline_import_headers(external_${name} ${header})
 endfunction()
 
 lifeline_find_header_library(asio asio.hpp)
@@ -23,5 +22,3 @@ lifeline_find_header_library(xxhash xxhash.h)
 target_compile_definitions(external_xxhash INTERFACE XXH_INLINE_ALL)
 
 set(LIFELINE_HEADER_ONLY_PATTERN "fmt::|nlohmann_json::|CLI11::|external_asio|external_xxhash")
-
-include(${CMAKE_CURRENT_LIST_DIR}/public_dependencies.cmake)

@@ -1,11 +1,18 @@
 # The dependencies that search programs see. Shared by the project's own build and the installed CMake package.
 
-# Some distributions, conda-forge among them, ship the Boost headers without their CMake package.
-find_package(Boost CONFIG QUIET)
+# Defines `target` for the header-only library that contains `header`. The compiler's own prefix is searched before
+# the system's, so that a conda environment uses its own headers.
+function(lifeline_import_headers target header)
+  string(MAKE_C_IDENTIFIER LIFELINE_${target}_INCLUDE_DIRECTORY variable)
+  cmake_path(GET CMAKE_CXX_COMPILER PARENT_PATH compiler_directory)
+  find_path(${variable} ${header} HINTS ${compiler_directory}/../include REQUIRED)
+  add_library(${target} INTERFACE IMPORTED)
+  target_include_directories(${target} INTERFACE ${${variable}})
+endfunction()
+
+# Not find_package, because conda-forge ships the Boost headers without their CMake package.
 if(NOT TARGET Boost::headers)
-  find_path(LIFELINE_BOOST_INCLUDE_DIRECTORY boost/preprocessor.hpp REQUIRED)
-  add_library(Boost::headers INTERFACE IMPORTED)
-  target_include_directories(Boost::headers INTERFACE ${LIFELINE_BOOST_INCLUDE_DIRECTORY})
+  lifeline_import_headers(Boost::headers boost/preprocessor.hpp)
 endif()
 
 # Selects the shared OpenSSL libraries, unless the program that is being linked is portable.

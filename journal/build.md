@@ -15,7 +15,9 @@ only in the `release` preset.
 
 ## What trying conda-forge found
 
-- `libboost-headers` has no CMake package, so the build falls back to `find_path`.
+- `libboost-headers` has no CMake package, so the build uses `find_path`.
+- `find_path` took Asio, Boost and Highway from `/usr/include`, and the build still succeeded. The compiler's prefix is
+  now searched first.
 - With the system's `pkg-config` on the path, CMake chose the system's OpenSSL. The environment now has its own.
 - fmt 12 has `fmt::join` in `fmt/ranges.h`, and glibc 2.28 has no `sigabbrev_np`.
 
