@@ -9,30 +9,8 @@
 
 namespace lifeline::detail {
 
-<<<<<<< HEAD
-ToolServer::ToolServer(Node& node, Transport& transport)
-    : node_(&node), transport_(&transport), random_generator_(generate_random_number()) {}
-=======
-std::vector<Address> sample_contacts(const View& view, std::mt19937_64& random_generator) {
-  constexpr std::size_t max_contact_count = 16;
-  const bool are_all_leaving = std::ranges::all_of(view.members, &Member::is_leaving);
-  std::vector<const Member*> candidates;
-  for (const Member& member : view.members) {
-    if (are_all_leaving || !member.is_leaving) {
-      candidates.push_back(&member);
-    }
-  }
-  std::ranges::shuffle(candidates, random_generator);
-  candidates.resize(std::min(candidates.size(), max_contact_count));
-  std::vector<Address> addresses;
-  std::ranges::transform(candidates, std::back_inserter(addresses),
-                         [](const Member* member) { return member->process.address; });
-  return addresses;
-}
-
 ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context)
     : node_(&node), transport_(&transport), context_(&context), random_generator_(generate_random_number()) {}
->>>>>>> 10c3c86 (Add `lifeline submit`, the job's timeline and `lifeline report`)
 
 template <typename Reply>
 void ToolServer::send_reply(const Address& address, std::uint64_t request_id, Reply reply) {
