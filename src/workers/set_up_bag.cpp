@@ -21,6 +21,10 @@ class SetUpBag final : public WorkerBag {
   [[nodiscard]] bool is_empty() const override { return !is_pending_; }
   void split_shares(std::uint32_t /*share_count*/, std::vector<EncodedBag>& /*output*/) override {}
   void isolate_next_task(std::vector<EncodedBag>& /*output*/) override {}
+  void release_all_tasks(std::vector<EncodedBag>& output) override {
+    output.push_back(spill_and_encode(output));
+    is_pending_ = false;
+  }
   EncodedBag spill_and_encode(std::vector<EncodedBag>& /*output*/) override { return {.bytes = Bytes(1, 0)}; }
   Bytes take_result() override { return std::exchange(result_, {}); }
 

@@ -75,10 +75,12 @@ void Worker::run_assignment(const Assignment& assignment) {
     }
     bag_ = program_->make_bag(*assignment.phase, service_.get());
     phase_ = assignment.phase;
+    pacing_.begin_phase(time_);
   }
   is_isolated_ = false;
   bag_->load_chunk(assignment.chunk.get_view());
   statistics_.publishing_worker_ns += count_nanoseconds(advance_time());
+  pacing_.begin_slice(time_);
   run_bag();
 }
 
@@ -95,10 +97,9 @@ void Worker::run_bag() {
       publish_bag(NextStep::wait_for_chunk);
       return;
     }
-    if (coordinator_->is_halted()) {
-      EncodedBag top = bag_->spill_and_encode(released_bags_);
-      released_bags_.push_back(std::move(top));
-      phase_.reset();
+    // At the end of a time slice, the worker exchanges its bag for the earliest chunk of the pool.
+    if (coordinator_->is_halted() || (bag_->is_ordered() && pacing_.has_slice_ended(time_))) {
+      bag_->release_all_tasks(released_bags_);
       publish_bag(NextStep::wait_for_chunk);
       return;
     }

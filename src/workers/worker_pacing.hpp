@@ -53,12 +53,23 @@ class WorkerPacing {
       isolation_credit_ -= cost;
     }
     // The lower of two costs ignores a preemption or a wake-up that happened to fall into one publication.
-    const Duration typical_cost = std::min(cost, previous_cost_);
+    typical_cost_ = std::min(cost, previous_cost_);
     previous_cost_ = cost;
-    next_share_time_ = now + typical_cost;
-    next_publication_time_ = now + std::max<Duration>(min_publication_interval, 500 * typical_cost);
+    next_share_time_ = now + typical_cost_;
+    next_publication_time_ = now + std::max<Duration>(min_publication_interval, 500 * typical_cost_);
     poll_interval_ = min_poll_interval;
   }
+
+  void begin_phase(Time now) { phase_start_time_ = now; }
+
+  /// Slices grow with the phase, so that a short search stays close to its sequential order, and a long one
+  /// spends almost no time on them.
+  void begin_slice(Time now) {
+    const Duration slice = std::clamp((now - phase_start_time_) / 64, min_slice, max_slice);
+    slice_end_time_ = std::max(now + std::max(slice, 200 * typical_cost_), next_result_time_);
+  }
+
+  [[nodiscard]] bool has_slice_ended(Time now) const { return now >= slice_end_time_; }
 
   void record_failed_split() { poll_interval_ = std::min(2 * poll_interval_, max_poll_interval); }
 
@@ -75,6 +86,8 @@ class WorkerPacing {
   static constexpr Duration long_task_duration = std::chrono::milliseconds(5);
   static constexpr Duration max_isolation_credit = std::chrono::milliseconds(50);
   static constexpr Duration min_publication_interval = std::chrono::milliseconds(50);
+  static constexpr Duration min_slice = std::chrono::milliseconds(2);
+  static constexpr Duration max_slice = std::chrono::milliseconds(250);
   static constexpr Duration min_starvation_timeout = std::chrono::microseconds(50);
   static constexpr Duration max_starvation_timeout = std::chrono::milliseconds(1);
 
@@ -83,6 +96,9 @@ class WorkerPacing {
   Duration poll_interval_ = min_poll_interval;
   Duration isolation_credit_ = std::chrono::milliseconds(1);
   Duration previous_cost_{};
+  Duration typical_cost_{};
+  Time phase_start_time_;
+  Time slice_end_time_;
   Time next_share_time_;
   Time next_publication_time_;
   Time next_result_time_;

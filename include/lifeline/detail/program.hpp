@@ -76,6 +76,12 @@ class WorkerBag {
   /// Removes all tasks but the next one, as far as the bag can be split.
   virtual void isolate_next_task(std::vector<EncodedBag>& output) = 0;
 
+  /// Like isolate_next_task(), and removes the next task too.
+  virtual void release_all_tasks(std::vector<EncodedBag>& output) = 0;
+
+  /// True if the encoded bags have priorities.
+  [[nodiscard]] virtual bool is_ordered() const { return false; }
+
   /// Cuts an oversized bag into chunks of bounded size, keeps the one that runs first, and returns its
   /// encoding. Requires a bag that is not empty.
   virtual EncodedBag spill_and_encode(std::vector<EncodedBag>& output) = 0;

@@ -62,6 +62,14 @@ class SearchBag final : public WorkerBag {
 
   void isolate_next_task(std::vector<EncodedBag>& output) override { isolate_top(bag_, output); }
 
+  void release_all_tasks(std::vector<EncodedBag>& output) override {
+    isolate_top(bag_, output);
+    output.push_back(encode_bag(bag_));
+    bag_ = Bag{};
+  }
+
+  [[nodiscard]] bool is_ordered() const override { return has_priority; }
+
   EncodedBag spill_and_encode(std::vector<EncodedBag>& output) override {
     spill_bag(bag_, output);
     return encode_bag(bag_);
@@ -107,6 +115,7 @@ class SearchBag final : public WorkerBag {
 
  private:
   static constexpr bool is_inspectable = requires { requires !HasBag<Search> && Bag::allows_inspection(); };
+  static constexpr bool has_priority = requires(const Bag& bag) { bag.get_priority(); };
   static constexpr bool can_split_top = requires(Bag bag) { bag.split_top(std::size_t{1}); };
 
   EncodedBag encode_bag(const Bag& bag) {
@@ -114,7 +123,7 @@ class SearchBag final : public WorkerBag {
     encoded.bytes.reserve((bag.size() * entry_size_) + 16);
     Encoder(encoded.bytes).write(std::tuple<ChunkKind, const Bag&>(ChunkKind::bag, bag));
     entry_size_ = std::max<std::size_t>(1, encoded.bytes.size() / bag.size());
-    if constexpr (requires { bag.get_priority(); }) {
+    if constexpr (has_priority) {
       encoded.priority =
           std::min<std::uint64_t>(bag.get_priority(), std::numeric_limits<std::uint64_t>::max() - 1) + 1;
     }

@@ -19,6 +19,11 @@ namespace lifeline::detail {
 /// Returns a bag whose only entry calls `set_up`, and whose result is the outcome that `set_up` returns.
 std::unique_ptr<WorkerBag> make_set_up_bag(std::function<PhaseOutcome()> set_up);
 
+/// Wraps `accumulator` so that large partial results are merged on a temporary thread, in their order of
+/// arrival, and delay no heartbeat or steal.
+std::unique_ptr<ResultAccumulator> make_background_accumulator(
+    std::unique_ptr<ResultAccumulator> accumulator);
+
 template <typename Result>
 class SearchAccumulator final : public ResultAccumulator {
  public:
@@ -139,7 +144,8 @@ class SearchProgram final : public Program {
   }
 
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override {
-    return std::make_unique<SearchAccumulator<typename std::variant_alternative_t<0, Searches>::Result>>();
+    return make_background_accumulator(
+        std::make_unique<SearchAccumulator<typename std::variant_alternative_t<0, Searches>::Result>>());
   }
 
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override {

@@ -18,7 +18,7 @@ struct LargeResult {
 };
 
 /// A binomial tree whose root has many children, with a few long tasks. If `IsSmall`, the task and the result
-/// are trivially copyable.
+/// are trivially copyable; otherwise the search is ordered.
 template <bool IsSmall>
 struct RandomTree {
   std::uint64_t seed = 0;
@@ -27,6 +27,12 @@ struct RandomTree {
     std::uint64_t state = 0;
     std::uint32_t depth = 0;
     std::conditional_t<IsSmall, std::array<char, 2>, std::string> label{};
+
+    [[nodiscard]] std::uint64_t get_priority() const
+      requires(!IsSmall)
+    {
+      return state % 8;
+    }
   };
   using Result = std::conditional_t<IsSmall, std::uint64_t, LargeResult>;
 

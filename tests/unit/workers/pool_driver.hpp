@@ -95,6 +95,11 @@ class PoolDriver {
     return true;
   }
 
+  [[nodiscard]] bool wait_for_event(const std::string& event) {
+    return wait_until(
+        [&](const WorkerLoad& /*load*/) { return std::ranges::count(get_events(), event) > 0; });
+  }
+
   PhaseOutcome finish_phase() {
     EXPECT_TRUE(wait_until(&WorkerLoad::is_idle));
     commit_progress();

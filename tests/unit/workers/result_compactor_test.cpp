@@ -15,6 +15,25 @@ struct MapSearch {
   static void execute(Task /*task*/, Context<MapSearch>& /*context*/) {}
 };
 
+TEST(ResultAccumulator, MergesLargeAndSmallDeltasAndReportsAMalformedOne) {
+  MapSearch::Result large_result;
+  for (std::uint64_t key = 0; key < 50000; ++key) {
+    large_result[key] = 1;
+  }
+  const Bytes large_delta = encode(ResultKind::search, large_result);
+  const std::unique_ptr<ResultAccumulator> total = load_program(MapSearch())->make_accumulator();
+  for (int step = 0; step < 10; ++step) {
+    total->merge(large_delta);
+    total->merge(encode(ResultKind::search, MapSearch::Result{{7, 100}}));
+  }
+  for (auto& [key, count] : large_result) {
+    count = key == 7 ? 1010 : 10;
+  }
+  EXPECT_TRUE(total->encode_result() == encode(ResultKind::search, large_result));
+  total->merge(BytesView(large_delta).substr(0, large_delta.size() - 1));
+  EXPECT_THROW(static_cast<void>(total->encode_result()), DecodeError);
+}
+
 TEST(ResultCompactor, BoundsTheDeltasAndLosesNoneToAConcurrentCollection) {
   const std::shared_ptr<Program> program = load_program(MapSearch());
   const std::unique_ptr<ResultAccumulator> total = program->make_accumulator();

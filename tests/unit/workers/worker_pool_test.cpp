@@ -7,7 +7,6 @@
 namespace lifeline::detail {
 namespace {
 
-using testing::Contains;
 using testing::UnorderedElementsAre;
 
 /// Holds tasks for as long as a test needs, in place of a task of fixed duration.
@@ -186,9 +185,7 @@ struct ThrowingSearch {
 TEST(WorkerPool, ReportsAnExceptionAndNeverBecomesIdle) {
   PoolDriver driver(load_program(ThrowingSearch{}), 3);
   driver.begin_phase();
-  ASSERT_TRUE(driver.wait_until([&driver](const WorkerLoad& /*load*/) {
-    return testing::Value(driver.get_events(), Contains("exception: leaf reached"));
-  }));
+  ASSERT_TRUE(driver.wait_for_event("exception: leaf reached"));
   driver.get_pool().stop();
   ASSERT_TRUE(driver.wait_until(&WorkerLoad::has_published));
   EXPECT_FALSE(driver.get_pool().get_load().is_idle());
@@ -228,6 +225,32 @@ TEST(WorkerPool, CheckpointsOfADeepStackCostWhatChanged) {
   }
   EXPECT_LE(total_size, (2 * sizeof(Caterpillar::Task) * length) + (commit_count * 3 * target_chunk_size));
   EXPECT_EQ(driver.finish_job(), R"({"0":1250001,"1":250000,"2":250000,"3":250000})");
+}
+
+/// An endless chain at the lowest priority. Any other task throws.
+struct OrderedSearch {
+  struct Task {
+    std::uint64_t priority = 0;
+    [[nodiscard]] std::uint64_t get_priority() const { return priority; }
+  };
+  using Result = int;
+
+  static Task make_root() { return {9}; }
+
+  static void execute(const Task& task, Context<OrderedSearch>& context) {
+    if (task.priority < 9) {
+      throw std::runtime_error("earlier task");
+    }
+    context.spawn(task);
+  }
+};
+
+TEST(WorkerPool, BusyWorkerSwitchesToAnEarlierChunk) {
+  PoolDriver driver(load_program(OrderedSearch{}), 1);
+  driver.begin_phase();
+  const Bytes earlier_bag = encode(ChunkKind::bag, std::vector<OrderedSearch::Task>{{1}});
+  driver.get_pool().add_chunks({{.id = {99, 1}, .bytes = SharedBytes(earlier_bag), .priority = 2}});
+  EXPECT_TRUE(driver.wait_for_event("exception: earlier task"));
 }
 
 class CountingService final : public WorkerService {
