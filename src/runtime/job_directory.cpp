@@ -213,8 +213,8 @@ std::optional<ResultDocument> JobDirectory::read_result() const {
 
 ResultDocument JobDirectory::record_result(const ResultDocument& document) const {
   const std::optional<ResultDocument> existing = write_unless_intact(
-      path_ / result_name, document.text, {.is_durable = true}, [this] { return read_result(); });
-  if (!existing) {
+      path_ / result_name, document.text, {.is_durable = !is_temporary_}, [this] { return read_result(); });
+  if (!existing && !is_temporary_) {
     sync_path(path_);
   }
   return existing.value_or(document);

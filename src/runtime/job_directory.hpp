@@ -51,9 +51,12 @@ struct DirectoryState {
 /// Every function may block on the file system, and throws std::system_error if it fails. Thread-safe.
 class JobDirectory {
  public:
-  explicit JobDirectory(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {}
+  /// The result in a temporary directory is not synced, because the launcher prints it and deletes it.
+  explicit JobDirectory(const std::filesystem::path& path, bool is_temporary = false)
+      : path_(std::filesystem::absolute(path)), is_temporary_(is_temporary) {}
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] bool is_temporary() const { return is_temporary_; }
   [[nodiscard]] std::filesystem::path get_run_path(std::uint32_t run_number) const;
 
   /// Creates the directory and its parents if needed. Throws ArgumentError if that fails.
@@ -99,6 +102,7 @@ class JobDirectory {
   [[nodiscard]] std::filesystem::path get_problem_path(const std::string& fingerprint) const;
 
   std::filesystem::path path_;
+  bool is_temporary_;
 };
 
 /// Returns the file's contents without surrounding whitespace. Throws std::runtime_error if nothing remains.

@@ -207,6 +207,9 @@ class Launcher {
                                        "--workers", std::to_string(settings_.node.worker_count),
                                        "--listen",  format_address(listen_address)};
     arguments.insert(arguments.end(), settings_.node_arguments.begin(), settings_.node_arguments.end());
+    if (directory_.is_temporary()) {
+      arguments.emplace_back("--temporary-job-dir");
+    }
     if (settings_.machine && instance.number > 0) {
       // The initial nodes form a tree, so that the founder is not the seed of all. Later ones ask nodes that
       // have had time to join.
@@ -350,7 +353,7 @@ ExitCode run_launcher(const LauncherSettings& settings) {
   if (!settings.node.job_directory.empty()) {
     return run_job(settings, JobDirectory(settings.node.job_directory));
   }
-  const JobDirectory directory(create_temporary_directory("lifeline-job-"));
+  const JobDirectory directory(create_temporary_directory("lifeline-job-"), true);
   std::error_code ignored_error;
   try {
     const ExitCode exit_code = run_job(settings, directory);

@@ -11,7 +11,7 @@ namespace lifeline::detail {
 NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings, Time start_time)
     : program_(std::move(program)),
       settings_(std::move(settings)),
-      directory_(settings_.job_directory),
+      directory_(settings_.job_directory, settings_.is_job_directory_temporary),
       fingerprints_{.program = compute_program_fingerprint(),
                     .problem = settings_.problem ? compute_fingerprint(*settings_.problem) : ""},
       log_(settings_.event_log_path),

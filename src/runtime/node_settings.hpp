@@ -21,6 +21,7 @@ inline std::string get_wildcard_host(const std::string& host) {
 /// The command line of `APP node`.
 struct NodeSettings {
   std::filesystem::path job_directory;
+  bool is_job_directory_temporary = false;
   std::vector<Address> seeds;
   std::optional<std::string> token;
   std::optional<Bytes> problem;

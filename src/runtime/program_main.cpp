@@ -170,6 +170,8 @@ class ProgramCommands {
     command.add_flag("--default-problem", uses_default_problem_,
                      "Found the job with the default problem if no problem argument is given");
     command.add_flag("--quiet", node_.is_quiet, "Do not print how the job ended");
+    command.add_flag("--temporary-job-dir", node_.is_job_directory_temporary)
+        ->group("");  // For the launcher.
   }
 
   void add_run_options(CLI::App& command) {
