@@ -42,6 +42,7 @@ ExitCode remove_nodes(const JobOptions& job, const std::set<NodeId>& node_ids) {
                                            to_number(members.front()->id), to_seconds(job.timeout)));
     }
     std::vector<Address> addresses;
+    addresses.reserve(members.size());
     for (const Member* member : members) {
       addresses.push_back(member->process.address);
     }

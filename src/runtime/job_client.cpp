@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t subscription_id = 0;
 constexpr std::size_t subscription_count = 3;
 constexpr Duration subscription_check_interval = 1s;
+/// The handshakes with many members advance together, so the first answer comes late on a busy client.
+constexpr Duration handshake_allowance = 10ms;
 constexpr Duration next_contact_delay = 100ms;
 /// The time in which the members store the end of a run, and in which a starting node founds the next.
 constexpr Duration directory_update_timeout = 2s;
@@ -173,7 +175,9 @@ void JobClient::send_to_all(const std::vector<Address>& addresses, const Bytes& 
   const auto count_outcomes = [this] { return replies_.size() + failed_addresses_.size(); };
   while (!pending_addresses.empty()) {
     const std::size_t outcome_count = count_outcomes();
-    if (!run_until([&] { return count_outcomes() != outcome_count; }, get_monotonic_time() + timeout)) {
+    const std::size_t missing_count = addresses.size() - std::min(outcome_count, addresses.size());
+    const Time deadline = get_monotonic_time() + timeout + handshake_allowance * missing_count;
+    if (!run_until([&] { return count_outcomes() != outcome_count; }, deadline)) {
       return;
     }
     while (!pending_addresses.empty() && (replies_.contains(*pending_addresses.begin()) ||

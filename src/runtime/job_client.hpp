@@ -56,7 +56,7 @@ class JobClient {
   }
 
   /// Sends `request` to all `addresses` at once. Returns when each has answered or failed, or when no answer
-  /// has arrived for `timeout`.
+  /// has arrived for `timeout` plus 10 ms for each missing one.
   template <typename Request>
   std::map<Address, typename Request::Reply> ask_members(const std::vector<Address>& addresses,
                                                          const Request& request, Duration timeout) {

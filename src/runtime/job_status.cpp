@@ -105,6 +105,7 @@ JobStatus StatusCollector::collect_once(Duration timeout) {
     recent_task_counts_.clear();
   }
   std::vector<Address> addresses;
+  addresses.reserve(view.members.size());
   for (const Member& member : view.members) {
     addresses.push_back(member.process.address);
   }

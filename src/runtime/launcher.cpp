@@ -220,6 +220,7 @@ class Launcher {
     }
     std::vector<unsigned> cpus;
     const std::size_t cpu_count = settings_.pins_nodes ? std::max(settings_.node.worker_count, 1U) : 0;
+    cpus.reserve(cpu_count);
     for (std::size_t index = 0; index < cpu_count; ++index) {
       cpus.push_back(allowed_cpus_[((local_index * cpu_count) + index) % allowed_cpus_.size()]);
     }
@@ -231,6 +232,7 @@ class Launcher {
     std::ranges::shuffle(instances, random_generator_);
     instances.resize(std::clamp<std::size_t>(instances.size(), 1, seed_count));
     std::vector<Address> addresses;
+    addresses.reserve(instances.size());
     for (const NodeInstance& instance : instances) {
       addresses.push_back(format_address(
           {.host = machine.hosts[instance.slot % machine.hosts.size()],

@@ -9,6 +9,7 @@
 #include <future>
 #include <utility>
 
+#include "runtime/job_client.hpp"
 #include "runtime/run_session.hpp"
 #include "runtime/run_storage.hpp"
 #include "runtime/signals.hpp"
@@ -21,6 +22,20 @@ using namespace std::chrono_literals;
 
 /// Empty means: go through start-up again.
 using NextStep = std::optional<ExitCode>;
+
+/// A private directory may be left from an earlier job, whose result must not pass for that of the seeds'
+/// job.
+void check_result_is_current(const JobDirectory& directory, JobLocation seeds) {
+  constexpr Duration timeout = 200ms;
+  try {
+    if (directory.read_result() && !JobClient(std::move(seeds)).follow_job(2s, timeout)) {
+      throw std::runtime_error(
+          fmt::format("refused: the job of the seeds is running, but {} holds the result of an earlier one",
+                      directory.get_path().string()));
+    }
+  } catch (const JobUnreachableError&) {  // NOLINT(bugprone-empty-catch): the job has ended.
+  }
+}
 
 class NodeProcess {
  public:
@@ -36,6 +51,9 @@ class NodeProcess {
     try {
       context_.log_event("started");
       directory_.create_directory();
+      if (!settings_.has_shared_directory()) {
+        check_result_is_current(directory_, {.seeds = seeds_, .token = settings_.token});
+      }
       NextStep step;
       while (!step) {
         step = start_up();
@@ -358,6 +376,8 @@ class NodeProcess {
 
 void run_node_process(std::shared_ptr<Program> program, NodeSettings settings, Time start_time) {
   NodeProcess process(std::move(program), std::move(settings), start_time);
+  // After the workers have started, since threads inherit it. They keep every CPU of the node busy.
+  request_short_time_slice();
   const ExitCode exit_code = process.run_until_exit();
   std::fflush(nullptr);
   std::_Exit(to_number(exit_code));

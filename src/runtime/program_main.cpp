@@ -271,6 +271,7 @@ class ProgramCommands {
     set_default_worker_count(command, local_node_count);
     launcher_.node = node_;
     launcher_.node.listen_address = node_.listen_address.value_or(HostAndPort{.host = "127.0.0.1"});
+    install_signal_handlers();
     return run_launcher(launcher_);
   }
 
@@ -309,7 +310,7 @@ class ProgramCommands {
 int run_program(std::shared_ptr<Program> program, int argc, const char* const* argv) {
   const Time start_time = get_monotonic_time();
   const std::string_view command_name = argc > 1 ? argv[1] : "";
-  if (command_name == "node" || command_name == "run") {
+  if (command_name == "node") {
     install_signal_handlers();
   }
   CLI::App application("A search that runs on an elastic cluster. Each subcommand has its own --help.");

@@ -52,7 +52,11 @@ ResultDocument make_result_document(const View& view, const JobDefinition& job, 
 
 std::optional<ResultDocument> parse_result_document(std::string text) {
   try {
-    const auto json = nlohmann::json::parse(text);
+    // The result, which may be large, is checked but not stored.
+    const auto json = nlohmann::json::parse(
+        text, [](int depth, nlohmann::json::parse_event_t event, const nlohmann::json& value) {
+          return depth != 1 || event != nlohmann::json::parse_event_t::key || value != "result";
+        });
     for (const RunState state : {RunState::finished, RunState::failed, RunState::cancelled}) {
       if (json.at("state").get<std::string>() == get_state_name(state)) {
         return ResultDocument{

@@ -15,6 +15,8 @@ namespace lifeline::detail {
 namespace {
 
 constexpr Duration close_timeout = std::chrono::milliseconds(250);
+/// Reading the transport's counters takes time in proportion to its peers, so not every poll does it.
+constexpr Duration connection_sample_interval = std::chrono::milliseconds(10);
 
 SessionEnd::Reason get_end_reason(ExitReason reason) {
   switch (reason) {
@@ -261,7 +263,11 @@ Time RunSession::poll() {
     on_view_change(*view);
   }
   transport_.flush();
-  peak_connection_count_ = std::max(peak_connection_count_, transport_.get_counters().open_connection_count);
+  if (now >= next_connection_sample_time_) {
+    next_connection_sample_time_ = now + connection_sample_interval;
+    peak_connection_count_ =
+        std::max(peak_connection_count_, transport_.get_counters().open_connection_count);
+  }
   if (directory_agent_ && !end_) {
     if (const std::optional<DirectoryObservation> observation = directory_agent_->take_observation()) {
       on_observation(*observation, now);

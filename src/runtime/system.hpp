@@ -34,6 +34,10 @@ std::vector<unsigned> get_allowed_cpus();
 /// Raises the soft limit on open descriptors to the hard limit.
 void raise_descriptor_limit();
 
+/// Lets the calling thread preempt a running thread as soon as it wakes, without a larger share of the CPU.
+/// Needs no privilege. Has no effect before Linux 6.12.
+void request_short_time_slice();
+
 std::string get_host_name();
 
 /// Returns SLURM_TOPOLOGY_ADDR without its last component, which is the node. Empty if that is not set.

@@ -197,6 +197,17 @@ def test_nodes_with_seeds_finish_the_job_without_the_founder(cluster):
         assert not list((cluster.directory / name).glob("run-*"))
 
 
+def test_node_with_a_seed_does_not_report_the_result_of_an_earlier_job(cluster):
+    cluster.start_node("--job-dir", cluster.directory / "private", *T1.get_arguments()).assert_exit_code(0)
+    [founder] = cluster.start_busy_nodes(1, *LONG_JOB)
+    arguments = get_seed_arguments(cluster, founder)
+    node = cluster.start_node(*arguments)
+    node.assert_exit_code(1)
+    assert "earlier" in node.read_stderr() and node.read_stdout() == ""
+    kill_job(cluster, [founder])
+    cluster.start_node(*arguments).assert_exit_code(0)
+
+
 def test_node_with_a_dead_seed_never_founds_a_job(cluster):
     [founder] = cluster.start_busy_nodes(1, *LONG_JOB)
     arguments = get_seed_arguments(cluster, founder)

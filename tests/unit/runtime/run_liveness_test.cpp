@@ -67,5 +67,26 @@ TEST(ContactWriter, IsTheFirstStayingVoterThatSharesTheDirectory) {
   EXPECT_EQ(get_contact_writer(view), NodeId{1});
 }
 
+TEST(RunEnd, FollowsFromTheLastView) {
+  View view{.members = {{.id = NodeId{1}}, {.id = NodeId{2}}, {.id = NodeId{3}}},
+            .voters = {NodeId{3}},
+            .outcome = {.state = RunState::suspended}};
+  EXPECT_EQ(make_run_end(view).kind, RunEndKind::suspended);
+  view.outcome = {.state = RunState::lost, .may_continue = true};
+  view.recovery.requested_marker = 0;
+  EXPECT_TRUE(is_restarting(view)) << "with a shared directory, the next founder checks the marker";
+  view.members[1].process.has_shared_directory = false;
+  view.members[2].process.has_shared_directory = false;
+  EXPECT_EQ(make_run_end(view).kind, RunEndKind::blocked);
+  view.recovery.requested_marker.reset();
+  EXPECT_EQ(find_private_founder(view), NodeId::none);
+  view.members[0].is_leaving = true;
+  EXPECT_EQ(find_private_founder(view), NodeId{3});
+  view.members[1].is_leaving = true;
+  view.members[2].is_leaving = true;
+  EXPECT_EQ(make_run_end(view).kind, RunEndKind::vacated);
+  EXPECT_EQ(find_private_founder(view), NodeId::none);
+}
+
 }  // namespace
 }  // namespace lifeline::detail

@@ -1,0 +1,65 @@
+# The node process and the launcher
+
+Problem: start-up and exit count fully against elastic efficiency and whole-process time, and the network thread must never
+wait (invariant 7). All figures are from a shared machine with 32 vCPUs and a load average of 60 to 240, so they are upper
+bounds and differences under 15% are noise.
+
+## Where the start goes
+
+Four nodes of two workers with a churn step every 50 ms, 54 processes, in ms from `fork`:
+
+| Until | p50 | max |
+|---|---|---|
+| `started` (exec, arguments, program fingerprint, worker threads) | 5.1 | 7.1 |
+| `listening` (directory, TLS context) | 8.7 | 17.9 |
+| `joined` | 15.8 | 22.8 |
+| `all_workers_busy` | 19.4 | 32.7 |
+| Notice to exit, 48 leavers | 8.3 | 12.1 |
+
+With 200 one-worker joiners at once, `all_workers_busy` had p50 471 ms and max 1,011 ms. They were listening after 39 ms
+(p50), so the time is in admission, where four members served 400 handshakes while competing with all the workers for CPUs.
+With 1,000 busy processes the load average reached 577: the answer was exact in one run, but the last join took 18 s and
+6 nodes were evicted.
+
+The program fingerprint hashes the 11 MB executable in about 1 ms. The GNU build id would be free, but not every link has one.
+
+## Decisions
+
+- **Reachability is probed before the join.** It doubles a joiner's handshakes. Beside the join it would cost no latency,
+  but an unreachable node would be a member meanwhile, and its broken links can get a healthy node evicted.
+- **One eventfd wakes the network thread**, for signals, workers and disk threads. It is async-signal-safe, coalesces, and
+  outlives every session, so a thread stuck in a write holds no pointer into one. `signalfd` was rejected because a thread
+  that a library starts before `main` has the signals unblocked, and would die of SIGTERM.
+- **One poll for all ready sockets**, posted behind their handlers, not one for each socket. A coordinator then sees a burst
+  of joins as one batch. Not measured against the alternative.
+- **The launcher forks and executes.** A fork alone would save about 3 ms, but breaks programs that start threads before
+  `main`. The problem reaches the nodes through the job directory, so an input file is parsed once and may be a pipe.
+- **No logging library.** The event log and standard error need a bounded queue and a flush with a timeout. spdlog's
+  asynchronous logger joins its thread without one, so a full pipe would block the exit.
+
+## Short time slice for the network thread
+
+When workers occupy every CPU, a woken network thread waits for the end of a worker's slice. Since Linux 6.12 a thread can
+ask for a shorter slice, which makes it preempt without a larger share. Lowering the workers' priority would do that too, but
+would give their CPU to other users' processes. Median ms of 7 alternating runs, pinned, in two sittings:
+
+| | Default slice | 500 µs | 100 µs (chosen) |
+|---|---|---|---|
+| T3L, 8 × 1 | 474, 280 | 425, 266 | 424, 259 |
+| T1L, 8 × 1 | 268, 175 | 270, 174 | 257, 154 |
+| T3L, 2 × 4 | 291, 156 | 277, 163 | 300, 157 |
+
+It gains 4% to 12% with one worker on each node, and nothing with four. That is within the noise of one sitting, but has the
+same sign in all four comparisons.
+
+## No sync in a temporary job directory
+
+`strace` showed two `fsync` calls of 3 to 4 ms for `result.json`, and 3 ms for each deletion of a synced file. The launcher
+prints that result and deletes it. Mean ms of an almost empty search as 1 × 16, three alternating sittings: 45, 23, 26 with
+the syncs, and 34, 21, 20 without.
+
+## Status of many nodes
+
+The first version gave up after 1 s without any answer. At 600 nodes on the overloaded machine it reported 579 as unreachable.
+The probable cause is that the client's handshakes advance together, so none completes early. The timeout now grows by 10 ms
+for each missing answer. That run was not repeated.
