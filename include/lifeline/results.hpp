@@ -25,8 +25,12 @@ namespace lifeline {
 
 namespace detail {
 
+/// A `combine` that returns its result instead of storing it does not qualify.
 template <typename T>
-concept HasCombine = requires(T& target, T&& source) { target.combine(std::move(source)); };
+concept HasCombine = requires(T& target, T&& source) {
+  requires std::is_void_v<decltype(target.combine(std::move(source)))> ||
+               std::is_same_v<decltype(target.combine(std::move(source))), T&>;
+};
 
 template <typename T>
 concept SetLike = std::ranges::range<T> && !MapLike<T> && requires { typename T::key_type; };
@@ -35,6 +39,8 @@ template <typename T>
 consteval bool is_combinable() {
   if constexpr (HasCombine<T> || Number<T> || SetLike<T>) {
     return true;
+  } else if constexpr (requires { &T::combine; }) {
+    return false;
   } else if constexpr (MapLike<T>) {
     return requires(T map) { map[map.begin()->first]; } && is_combinable<typename T::mapped_type>();
   } else if constexpr (FixedArray<T>) {

@@ -55,7 +55,7 @@ class WorkerPacing {
     // The lower of two costs ignores a preemption or a wake-up that happened to fall into one publication.
     typical_cost_ = std::min(cost, previous_cost_);
     previous_cost_ = cost;
-    next_share_time_ = now + typical_cost_;
+    next_share_time_ = now + std::min(4 * typical_cost_, max_share_interval);
     next_publication_time_ = now + std::max<Duration>(min_publication_interval, 500 * typical_cost_);
     poll_interval_ = min_poll_interval;
   }
@@ -83,6 +83,7 @@ class WorkerPacing {
   static constexpr Duration batch_duration = std::chrono::microseconds(200);
   static constexpr Duration min_poll_interval = std::chrono::microseconds(1);
   static constexpr Duration max_poll_interval = std::chrono::microseconds(8);
+  static constexpr Duration max_share_interval = std::chrono::milliseconds(1);
   static constexpr Duration long_task_duration = std::chrono::milliseconds(5);
   static constexpr Duration max_isolation_credit = std::chrono::milliseconds(50);
   static constexpr Duration min_publication_interval = std::chrono::milliseconds(50);

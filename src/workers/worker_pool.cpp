@@ -14,7 +14,7 @@ constexpr auto shutdown_timeout = std::chrono::milliseconds(20);
 
 }  // namespace
 
-WorkerPool::WorkerPool(std::shared_ptr<const Program> program, WorkerPoolOptions options)
+WorkerPool::WorkerPool(std::shared_ptr<const Program> program, const WorkerPoolOptions& options)
     : coordinator_(std::make_shared<WorkerCoordinator>(options)) {
   try {
     std::vector<std::shared_ptr<Worker>> workers;

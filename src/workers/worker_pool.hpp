@@ -39,7 +39,7 @@ class WorkerCoordinator;
 class WorkerPool final : public Workers {
  public:
   /// `program` must have loaded its problem before the first add_chunks().
-  WorkerPool(std::shared_ptr<const Program> program, WorkerPoolOptions options);
+  WorkerPool(std::shared_ptr<const Program> program, const WorkerPoolOptions& options);
 
   /// Does not wait for a long task: its thread is detached, and keeps the program alive. A process should
   /// therefore end with std::_Exit, which destroys no static object that the task may use.

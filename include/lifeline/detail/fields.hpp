@@ -53,7 +53,8 @@ consteval std::size_t count_fields() {
 
 /// A struct with public fields, no constructor, and no field that is a reference.
 template <typename T>
-concept Aggregate = std::is_class_v<T> && std::is_aggregate_v<T> && std::is_default_constructible_v<T>;
+concept Aggregate = std::is_class_v<T> && std::is_aggregate_v<T> && std::is_default_constructible_v<T> &&
+                    (std::is_empty_v<T> || count_fields<T>() > 0);
 
 /// Returns a tuple of references to the fields of `value`.
 template <typename T>

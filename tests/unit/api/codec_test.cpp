@@ -89,6 +89,16 @@ struct Tree {
   bool operator==(const Tree&) const = default;
 };
 
+struct ExplicitLabel {
+  explicit ExplicitLabel() = default;
+  std::string text;
+};
+
+struct Uncountable {
+  ExplicitLabel label = ExplicitLabel();
+};
+
+static_assert(!Serializable<Uncountable>);
 static_assert(is_raw<Packed>() && !is_raw<Padded>() && !is_raw<bool>());
 static_assert(Serializable<Tree> && Serializable<WithArrays> && Serializable<ForeignLabel>);
 static_assert(!Serializable<int*> && !Serializable<std::span<int>> && !Serializable<std::string_view>);

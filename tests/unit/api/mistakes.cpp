@@ -18,6 +18,11 @@ struct Search {
   struct Result {
     int max_depth = 0;
   };
+#elif defined(COMBINE_RETURNS_A_COPY)
+  struct Result {
+    lifeline::Sum<> count;
+    Result combine(const Result& other) const { return {count.value + other.count.value}; }
+  };
 #elif !defined(NO_RESULT)
   using Result = int;
 #endif

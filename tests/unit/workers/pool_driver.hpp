@@ -32,7 +32,7 @@ class PoolDriver {
         .on_first_task = [this] { record_event("first_task"); },
         .on_all_workers_busy = [this] { record_event("all_workers_busy"); },
         .on_task_exception = [this](const std::string& message) { record_event("exception: " + message); }};
-    pool_ = std::make_unique<WorkerPool>(program_, std::move(options));
+    pool_ = std::make_unique<WorkerPool>(program_, options);
     pool_->reset(next_origin_++);
   }
 

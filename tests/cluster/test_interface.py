@@ -1,0 +1,59 @@
+"""The examples, and the features of the programming interface on real nodes."""
+
+import json
+import signal
+from pathlib import Path
+
+import pytest
+
+REPOSITORY = Path(__file__).parents[2]
+
+
+def run_for_result(cluster, program, *arguments):
+    process = cluster.run_process(program, *arguments, "--json")
+    process.assert_exit_code(0)
+    return json.loads(process.read_stdout())["result"]
+
+
+def test_manual_quotes_the_example_unchanged():
+    assert (REPOSITORY / "examples/n_queens.cpp").read_text() in (REPOSITORY / "docs/api.md").read_text()
+
+
+@pytest.mark.parametrize("command", [["sequential"], ["run", "--nodes", 3, "--workers", 2]])
+def test_examples_print_the_known_answers(cluster, command):
+    for size, solution_count in [(1, 1), (3, 0), (12, 14200)]:
+        assert run_for_result(cluster, "n_queens", *command, size) == solution_count
+    assert run_for_result(cluster, "iterative_deepening", *command, 191)["length"] == 11
+
+
+@pytest.mark.parametrize("arguments", [[], ["0"], ["33"], ["eight"]])
+def test_bad_board_size_is_refused(cluster, arguments):
+    process = cluster.run_process("n_queens", "run", *arguments)
+    process.assert_exit_code(2)
+    assert "size" in process.read_stderr()
+
+
+@pytest.mark.parametrize(
+    ("task_count", "round_count", "key_count", "options"),
+    [
+        pytest.param(100, 600, 7, ["--task-ns", 500_000], id="rounds"),
+        pytest.param(3_000_000, 1, 100_000, ["--task-ns", 10_000], id="large_map"),
+        pytest.param(
+            20_000_000, 1, 0, ["--long-task-period", 200_000, "--long-task-ns", 300_000_000], id="long_tasks"
+        ),
+    ],
+)
+def test_search_survives_the_founder(cluster, task_count, round_count, key_count, options):
+    cluster.program = "synthetic-search"
+    options = [*options, "--task-count", task_count, "--round-count", round_count, "--key-count", key_count]
+    (founder,) = cluster.start_busy_nodes(1, *options, worker_count=1)
+    joiners = cluster.start_busy_nodes(3, worker_count=1)
+    cluster.wait_for_stable_members([founder, *joiners])
+    cluster.signal_nodes([founder], signal.SIGKILL)
+    cluster.start_nodes(1, worker_count=8)
+    expected_result = {
+        "index_sum": task_count * (task_count - 1) // 2,
+        "key_count": key_count,
+        "total_count": task_count if key_count else 0,
+    }
+    assert cluster.assert_finished(expected_result)["statistics"]["task_count"] == task_count * round_count
