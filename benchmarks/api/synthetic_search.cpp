@@ -1,6 +1,7 @@
 // A search with adjustable task durations, tree shape, result size and round count.
 #include <chrono>
 #include <lifeline/lifeline.hpp>
+#include <thread>
 #include <unordered_map>
 
 namespace {
@@ -24,6 +25,7 @@ struct SyntheticSearch {
   std::uint64_t long_task_ns = 0;
   std::uint64_t child_count = 2;
   bool is_deep = false;
+  bool sleeps = false;
   std::uint64_t key_count = 0;
   std::uint64_t round_count = 1;
 
@@ -47,6 +49,7 @@ struct SyntheticSearch {
     arguments.add("--long-task-ns", "Duration of a long task", long_task_ns);
     arguments.add("--child-count", "Maximum number of children of a task", child_count, 1);
     arguments.add_flag("--deep", "Draw subtree sizes as in a critical binomial tree", is_deep);
+    arguments.add_flag("--sleep", "Short tasks sleep, so that one host can run many nodes", sleeps);
     arguments.add("--key-count", "Keys of the map in the result; 0 for none", key_count);
     arguments.add("--round-count", "Number of rounds", round_count, 1);
   }
@@ -57,6 +60,8 @@ struct SyntheticSearch {
     const std::uint64_t hash = mix_bits(task.first_index + 1);
     if (long_task_period > 0 && task.first_index % long_task_period == long_task_period - 1) {
       spin_for(long_task_ns);
+    } else if (sleeps) {
+      std::this_thread::sleep_for(std::chrono::nanoseconds(task_ns));
     } else if (task_ns > 0) {
       spin_for(task_ns);
     }

@@ -150,7 +150,8 @@ void FailureDetector::poll() {
   const Time now = context_.get_time();
   if (has_quorum()) {
     last_quorum_time_ = now;
-  } else if (now - last_quorum_time_ >= get_voter_probe_age()) {
+  } else if (!suspicions_.empty() && now - last_quorum_time_ >= get_voter_probe_age()) {
+    // The other nodes wait for their neighbors' verdict, since pings from all would overload slow voters.
     for (const NodeId voter : context_.get_view().voters) {
       watch_node(voter);
     }

@@ -17,7 +17,11 @@ void Reporter::submit_report(Report report) {
   last_recipient_ = choose_recipient();
   send_report(report);
   last_report_ = std::move(report);
-  retry_time_ = context_.schedule_after(context_.get_settings().get_retry_interval());
+  // Retries slow down, so that hundreds of reporters do not add to the load of a slow coordinator. They stay
+  // frequent enough to keep an accusation current.
+  const bool is_remote = last_recipient_ != context_.get_self();
+  const std::size_t delay_factor = is_remote ? std::min<std::size_t>(2 + voter_index_, 3) : 1;
+  retry_time_ = context_.schedule_after(context_.get_settings().get_retry_interval() * delay_factor);
 }
 
 void Reporter::send_report(const Report& report) {
