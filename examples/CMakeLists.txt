@@ -3,3 +3,4 @@ lifeline_add_program(iterative_deepening NO_INSTALL SOURCES iterative_deepening.
 lifeline_add_program(langford NO_INSTALL SOURCES langford.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(golomb_ruler NO_INSTALL SOURCES golomb_ruler.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(queens_placement NO_INSTALL SOURCES queens_placement.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(queens_solutions NO_INSTALL SOURCES queens_solutions.cpp DEPENDS lifeline::lifeline)

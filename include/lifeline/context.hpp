@@ -98,6 +98,11 @@ class Context {
     return *result_;
   }
 
+  /// Adds `solution`, as a line of JSON, to the file of `--solutions`, exactly once. Does nothing without
+  /// one.
+  void emit(const auto& solution) const { detail::emit_solution<Search>(solutions_, solution); }
+  [[nodiscard]] bool has_solution_file() const { return solutions_ != nullptr; }
+
   [[nodiscard]] const Round& get_round() const { return *round_; }
 
   /// For the implementation of global references.
@@ -113,7 +118,8 @@ class Context {
         storage_(&storage),
         result_(&result),
         round_(&bag_context.get_round()),
-        service_(bag_context.get_service()) {}
+        service_(bag_context.get_service()),
+        solutions_(bag_context.solutions_) {}
 
   Task* top_;
   Task* end_;
@@ -121,6 +127,7 @@ class Context {
   Result* result_;
   const Round* round_;
   detail::WorkerService* service_;
+  detail::Bytes* solutions_;
 };
 
 }  // namespace lifeline

@@ -11,11 +11,15 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "lifeline/detail/json.hpp"
 #include "lifeline/detail/program.hpp"
 #include "lifeline/results.hpp"
 #include "lifeline/serialization.hpp"
 
 namespace lifeline {
+
+template <typename Search>
+class Context;
 
 namespace detail {
 
@@ -37,6 +41,19 @@ class TaskStack;
 
 template <typename Search>
 using RoundOf = typename RoundSelector<Search>::Type;
+
+template <typename Search>
+concept EmitsSolutions = requires { requires Search::emits_solutions; };
+
+/// Appends a JSON line, unless `lines` is null.
+template <typename Search, typename Value>
+void emit_solution(Bytes* lines, const Value& solution) {
+  static_assert(EmitsSolutions<Search>,
+                "lifeline: `emit` needs `static constexpr bool emits_solutions = true;` in the search");
+  if (lines != nullptr) {
+    lines->append(format_json(solution)).push_back('\n');
+  }
+}
 
 }  // namespace detail
 
@@ -60,8 +77,8 @@ class BagContext {
   using Round = detail::RoundOf<Search>;
 
   BagContext(const detail::YieldCondition& condition, Result& result, const Round& round,
-             detail::WorkerService* service)
-      : condition_(condition), result_(&result), round_(&round), service_(service) {}
+             detail::WorkerService* service, detail::Bytes* solutions = nullptr)
+      : condition_(condition), result_(&result), round_(&round), service_(service), solutions_(solutions) {}
 
   /// True if `process` should return, given that this call has completed `task_count` tasks. Costs one
   /// relaxed load, which suffices because the signal carries no data.
@@ -73,6 +90,11 @@ class BagContext {
   /// This worker's partial result. It restarts from `Result{}` between calls of `process` at any time.
   [[nodiscard]] Result& get_result() const { return *result_; }
 
+  /// Adds `solution`, as a line of JSON, to the file of `--solutions`, exactly once. Does nothing without
+  /// one.
+  void emit(const auto& solution) const { detail::emit_solution<Search>(solutions_, solution); }
+  [[nodiscard]] bool has_solution_file() const { return solutions_ != nullptr; }
+
   [[nodiscard]] const Round& get_round() const { return *round_; }
 
   /// For the implementation of global references.
@@ -80,11 +102,13 @@ class BagContext {
 
  private:
   friend class detail::TaskStack<Search>;
+  friend class Context<Search>;
 
   detail::YieldCondition condition_;
   Result* result_;
   const Round* round_;
   detail::WorkerService* service_;
+  detail::Bytes* solutions_;
 };
 
 /// A serializable, movable set of pending tasks. A default-constructed bag is empty, and should be cheap.

@@ -28,7 +28,8 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
                    [dependencies](ShardKind kind) { return make_shard_machine(dependencies, kind); }),
       snapshots_(context_, messenger_, membership_.get_coordinator(), replication_,
                  dependencies.snapshot_store),
-      tasks_(context_, replication_, replicas, workers_),
+      solutions_(context_, replication_, workers_, dependencies.solution_store),
+      tasks_(context_, replication_, replicas, workers_, solutions_),
       thief_(context_, messenger_, tasks_, workers_),
       victim_(context_, messenger_, tasks_, workers_),
       termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(), tasks_,
@@ -111,6 +112,7 @@ void MemberStack::poll_layers(Report report) {
   received_transfer_count_ += std::ranges::count_if(sources, [](ShardId id) { return id != ShardId::none; });
   victim_.poll();
   thief_.poll(sources);
+  solutions_.poll(report);
   replication_.poll();
   report.promotions = replication_.get_promotions();
   const RecoveryState& decided_recovery = context_.get_view().recovery;

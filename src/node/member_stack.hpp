@@ -57,6 +57,7 @@ class MemberStack {
   Membership membership_;
   Replication replication_;
   SnapshotService snapshots_;
+  SolutionService solutions_;
   TaskService tasks_;
   Thief thief_;
   Victim victim_;

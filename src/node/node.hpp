@@ -10,6 +10,7 @@
 #include "membership/view.hpp"
 #include "replication/replica.hpp"
 #include "snapshots/snapshot_store.hpp"
+#include "tasks/solution_store.hpp"
 #include "tasks/workers.hpp"
 #include "wire/environment.hpp"
 
@@ -35,6 +36,7 @@ struct NodeDependencies {
   ViewFactory* view_factory = nullptr;
   SnapshotStore* snapshot_store = nullptr;        ///< Null on a node without the job directory.
   TimelineObserver* timeline_observer = nullptr;  ///< May be null.
+  SolutionStore* solution_store = nullptr;        ///< May be null.
 };
 
 enum class ExitReason : std::uint8_t {

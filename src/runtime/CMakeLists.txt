@@ -22,13 +22,16 @@ lifeline_add_layer(runtime
     program_main.cpp
     record_file.cpp
     recovery_files.cpp
+    result_comparison.cpp
     result_document.cpp
     result_fields.cpp
     run_end.cpp
     run_liveness.cpp
     run_session.cpp
     run_storage.cpp
+    search_check.cpp
     signals.cpp
+    solution_file.cpp
     statistics_json.cpp
     status_format.cpp
     system.cpp

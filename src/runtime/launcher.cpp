@@ -333,11 +333,15 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
     state = directory.read_state();
   }
   if (state.result) {
-    return report_result(*state.result, settings.node.prints_json);
+    return settings.node.is_quiet ? state.result->get_exit_code()
+                                  : report_result(*state.result, settings.node.prints_json);
   }
   if (!have_nodes_succeeded && get_interrupt_count() == 0) {
     print_diagnostic("no node remains, and the job has no result");
     return ExitCode::failure;
+  }
+  if (settings.node.is_quiet) {
+    return ExitCode::suspended;
   }
   if (settings.machine) {
     print_diagnostic("this machine has no node left, and the job has no result");

@@ -10,6 +10,7 @@
 #include "runtime/job_directory.hpp"
 #include "runtime/node_log.hpp"
 #include "runtime/node_settings.hpp"
+#include "runtime/solution_file.hpp"
 #include "runtime/timeline_recorder.hpp"
 #include "workers/worker_pool.hpp"
 
@@ -27,6 +28,7 @@ class NodeContext {
   Program& get_program() { return *program_; }
   WorkerPool& get_workers() { return workers_; }
   NodeLog& get_log() { return log_; }
+  SolutionStore& get_solution_store() { return solution_store_; }
   TimelineRecorder& get_timeline_recorder() { return timeline_recorder_; }
   BackgroundThread& get_disk_thread() { return disk_thread_; }
   BackgroundThread& get_snapshot_thread() { return snapshot_thread_; }
@@ -52,6 +54,7 @@ class NodeContext {
   JobDirectory directory_;
   Fingerprints fingerprints_;
   NodeLog log_;
+  DiskSolutionStore solution_store_{*program_};
   TimelineRecorder timeline_recorder_{directory_, settings_.has_shared_directory(), log_};
   BackgroundThread disk_thread_;
   BackgroundThread snapshot_thread_;

@@ -272,10 +272,19 @@ class NodeProcess {
   NextStep conclude_job(const SessionEnd& end, std::uint32_t run_number) {
     const ResultDocument result = make_result_document(*end.view, end.job, get_unix_time_ns());
     log_end(result);
-    if (!settings_.has_shared_directory()) {
-      return report_result(directory_.record_result(result));
+    // The solution file is complete before result.json appears.
+    std::optional<SolutionFile> solutions;
+    if (const std::string path = context_.get_program().get_solution_path();
+        !path.empty() && result.state == RunState::finished) {
+      solutions.emplace(path, end.job).publish_file();
     }
-    const auto stored_result = store_result(directory_, run_number, *end.view, end.last_node_id, result);
+    const std::optional<ResultDocument> stored_result =
+        settings_.has_shared_directory()
+            ? store_result(directory_, run_number, *end.view, end.last_node_id, result)
+            : directory_.record_result(result);
+    if (solutions) {
+      solutions->remove_parts();
+    }
     has_logged_end_ = stored_result.has_value();
     return stored_result ? NextStep(report_result(*stored_result)) : std::nullopt;
   }

@@ -10,7 +10,9 @@
 #include "runtime/job_directory.hpp"
 #include "runtime/launcher.hpp"
 #include "runtime/node_process.hpp"
+#include "runtime/search_check.hpp"
 #include "runtime/signals.hpp"
+#include "runtime/solution_file.hpp"
 #include "runtime/system.hpp"
 
 namespace lifeline::detail {
@@ -52,8 +54,13 @@ class ProgramCommands {
         application.add_subcommand("sequential", "Run the search in one thread, with no runtime");
     CLI::App* run = application.add_subcommand("run", "Run the search on node processes of this machine");
     CLI::App* node = application.add_subcommand("node", "Run one node, which founds, joins or resumes a job");
+    CLI::App* check =
+        application.add_subcommand("check", "Compare runs under random crashes and leaves with `sequential`");
     if (selected_name == "sequential") {
       add_common_options(*sequential);
+    } else if (selected_name == "check") {
+      add_check_options(*check, check_);
+      add_problem_options(*check);
     } else if (selected_name == "run") {
       add_run_options(*run);
     } else if (selected_name == "node") {
@@ -63,7 +70,12 @@ class ProgramCommands {
 
   ExitCode run_command(const CLI::App& command) {
     if (command.get_name() == "sequential") {
-      return run_sequential_command();
+      return report_result(run_sequential_search(program_->parse_problem(problem_values_)),
+                           node_.prints_json);
+    }
+    if (command.get_name() == "check") {
+      return run_check(check_, *program_, problem_values_,
+                       [this](const Bytes& problem) { return run_sequential_search(problem); });
     }
     raise_descriptor_limit();
     if (node_.job.snapshot_interval == Duration{}) {
@@ -82,6 +94,10 @@ class ProgramCommands {
  private:
   void add_common_options(CLI::App& command) {
     command.add_flag("--json", node_.prints_json, "Print the result document on standard output");
+    add_problem_options(command);
+  }
+
+  void add_problem_options(CLI::App& command) {
     const std::vector<ArgumentDescription> arguments = program_->describe_arguments();
     problem_values_.resize(arguments.size());
     for (std::size_t index = 0; index < arguments.size(); ++index) {
@@ -220,14 +236,13 @@ class ProgramCommands {
     }
   }
 
-  ExitCode run_sequential_command() {
-    const Bytes problem = program_->parse_problem(problem_values_);
+  ResultDocument run_sequential_search(const Bytes& problem) {
     const JobDefinition job{.fingerprints = {compute_program_fingerprint(), compute_fingerprint(problem)},
                             .start_unix_time_ns = get_unix_time_ns()};
     program_->load_problem(problem);
     View view;
     try {
-      SequentialOutcome outcome = run_sequential(*program_);
+      SequentialOutcome outcome = run_sequential_with_solutions(*program_, job);
       view.outcome = {.state = RunState::finished,
                       .text = SharedBytes(std::move(outcome.result_json)),
                       .statistics = {.task_count = outcome.task_count}};
@@ -238,8 +253,7 @@ class ProgramCommands {
     statistics.last_task_unix_time_ns = get_unix_time_ns();
     statistics.granted_worker_ns = statistics.last_task_unix_time_ns - job.start_unix_time_ns;
     statistics.busy_worker_ns = statistics.granted_worker_ns;
-    return report_result(make_result_document(view, job, statistics.last_task_unix_time_ns),
-                         node_.prints_json);
+    return make_result_document(view, job, statistics.last_task_unix_time_ns);
   }
 
   ExitCode run_launcher_command(const CLI::App& command) {
@@ -302,6 +316,7 @@ class ProgramCommands {
   bool uses_default_problem_ = false;
   NodeSettings node_;
   LauncherSettings launcher_;
+  CheckSettings check_;
   MachineShare machine_{.base_port = default_base_port};
 };
 

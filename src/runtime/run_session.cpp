@@ -63,7 +63,8 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .application = &application_,
              .view_factory = &view_factory_,
              .snapshot_store = context.get_settings().has_shared_directory() ? &snapshot_store_ : nullptr,
-             .timeline_observer = &context.get_timeline_recorder()}),
+             .timeline_observer = &context.get_timeline_recorder(),
+             .solution_store = &context.get_solution_store()}),
       tool_server_(node_, transport_, context),
       prober_(
           transport_, address_,

@@ -28,22 +28,23 @@ std::vector<Chunk> take_piece(std::vector<Chunk>& chunks) {
   return piece;
 }
 
-/// The first piece holds the summary and the result, and the others hold chunks.
+/// The first piece holds the summary and the result, and the others hold chunks and then solutions.
 class TaskCapture final : public StateCapture {
  public:
-  TaskCapture(Bytes first_piece, std::vector<Chunk> chunks)
-      : first_piece_(std::move(first_piece)), chunks_(std::move(chunks)) {}
+  TaskCapture(Bytes first_piece, std::vector<Chunk> chunks, std::unique_ptr<StateCapture> solutions)
+      : first_piece_(std::move(first_piece)), chunks_(std::move(chunks)), solutions_(std::move(solutions)) {}
 
   std::optional<Bytes> read_piece() override {
-    if (first_piece_ || chunks_.empty()) {
+    if (first_piece_) {
       return std::exchange(first_piece_, std::nullopt);
     }
-    return encode(take_piece(chunks_));
+    return chunks_.empty() ? solutions_->read_piece() : encode(take_piece(chunks_));
   }
 
  private:
   std::optional<Bytes> first_piece_;
   std::vector<Chunk> chunks_;
+  std::unique_ptr<StateCapture> solutions_;
 };
 
 }  // namespace
@@ -76,6 +77,8 @@ void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
     result_->merge(delta);
   }
   summary_.statistics.merge(progress.statistics);
+  solutions_.add_blocks(std::move(progress.solutions));
+  solutions_.apply_command(checkpoint.solution_command, channels);
   for (const Transfer& transfer : checkpoint.transfers) {
     send_transfer(transfer, channels);
   }
@@ -95,6 +98,9 @@ void TaskMachine::send_transfer(const Transfer& transfer, ChannelWriter& channel
 }
 
 void TaskMachine::apply_delivery(ShardId source, BytesView payload, ChannelWriter& /*channels*/) {
+  if (SolutionLog::is_own_encoding(payload)) {
+    return solutions_.apply_delivery(source, payload);
+  }
   auto chunks = decode<std::vector<Chunk>>(payload);
   ++summary_.counters.received_count;
   summary_.counters.received_hash += hash_chunks(chunks);
@@ -124,11 +130,14 @@ Chunk TaskMachine::remove_chunk(ChunkId id) {
 std::unique_ptr<StateCapture> TaskMachine::capture_state() const {
   const auto chunks = std::views::values(chunks_);
   return std::make_unique<TaskCapture>(encode(summary_, result_->encode_result()),
-                                       std::vector<Chunk>(chunks.begin(), chunks.end()));
+                                       std::vector<Chunk>(chunks.begin(), chunks.end()),
+                                       solutions_.capture_state());
 }
 
 void TaskMachine::restore_piece(BytesView piece) {
-  if (std::exchange(has_restored_summary_, true)) {
+  if (has_restored_summary_ && SolutionLog::is_own_encoding(piece)) {
+    solutions_.restore_piece(piece);
+  } else if (std::exchange(has_restored_summary_, true)) {
     receive_chunks(ShardId::none, decode<std::vector<Chunk>>(piece));
   } else {
     const auto [summary, result] = decode<std::pair<Summary, BytesView>>(piece);

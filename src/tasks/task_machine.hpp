@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replication/shard_machine.hpp"
+#include "tasks/solution_log.hpp"
 #include "tasks/workers.hpp"
 
 namespace lifeline::detail {
@@ -21,6 +22,7 @@ struct Checkpoint {
   bool adds_root_chunk = false;
   Progress progress;
   std::vector<Transfer> transfers;
+  SolutionCommand solution_command;
 };
 
 /// Counts the payloads of chunks between task shards, and sums the hashes of the chunks' ids.
@@ -41,7 +43,7 @@ struct Arrival {
 };
 
 /// The state of a task shard: pending chunks, and the partial result of the tasks that were completed for it.
-/// A channel payload between task shards is an encoded std::vector<Chunk>.
+/// A channel payload between task shards is an encoded std::vector<Chunk>, or belongs to the SolutionLog.
 class TaskMachine final : public ShardMachine {
  public:
   /// The part of the state whose size is constant.
@@ -62,6 +64,7 @@ class TaskMachine final : public ShardMachine {
 
   [[nodiscard]] const std::map<ChunkId, Chunk>& get_chunks() const { return chunks_; }
   [[nodiscard]] const Summary& get_summary() const { return summary_; }
+  [[nodiscard]] const SolutionLog& get_solutions() const { return solutions_; }
 
   /// Returns the partial result of phase `phase_index`.
   [[nodiscard]] Bytes encode_result(std::uint64_t phase_index) const;
@@ -80,6 +83,7 @@ class TaskMachine final : public ShardMachine {
   std::map<ChunkId, Chunk> chunks_;
   std::unique_ptr<ResultAccumulator> result_;
   Summary summary_;
+  SolutionLog solutions_;
   bool has_restored_summary_ = false;
   std::optional<std::vector<Arrival>> arrivals_;
 };

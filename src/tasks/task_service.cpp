@@ -20,8 +20,12 @@ TaskMachine& get_machine(const Primary& primary) {
 }  // namespace
 
 TaskService::TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas,
-                         Workers& workers)
-    : context_(context), replication_(replication), replicas_(replicas), workers_(workers) {
+                         Workers& workers, const SolutionService& solutions)
+    : context_(context),
+      replication_(replication),
+      replicas_(replicas),
+      workers_(workers),
+      solutions_(solutions) {
   workers_.reset(context_.draw_number());
 }
 
@@ -120,6 +124,9 @@ void TaskService::poll_checkpoint() {
   if (load.is_idle()) {
     submit_checkpoint({}, Urgency::deferred);
     context_.wake_at(context_.get_time());
+  } else if (load.has_solution_batch) {
+    submit_checkpoint({}, Urgency::immediate);
+    context_.wake_at(context_.get_time());
   } else if (checkpoint_deadline_ != never) {
     if (load.has_published || context_.is_due(checkpoint_deadline_)) {
       if (!load.has_published) {
@@ -171,7 +178,8 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
     const bool awaits_root =
         primary->get_config().id == root_shard && machine.get_summary().started_phase_count <= phase_index_;
     return machine.get_chunks().empty() && primary->is_fully_committed() &&
-           primary->get_replica().get_channels().outboxes.empty() && !awaits_root;
+           primary->get_replica().get_channels().outboxes.empty() && !awaits_root &&
+           solutions_.is_drained(*primary);
   };
   if (!std::ranges::all_of(primaries, is_idle)) {
     return std::nullopt;

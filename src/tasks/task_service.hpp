@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replication/replication.hpp"
+#include "tasks/solution_service.hpp"
 #include "tasks/task_machine.hpp"
 #include "tasks/workers.hpp"
 
@@ -20,7 +21,8 @@ struct IdleSummary {
 /// Connects this node's workers to its active task shard, and drains the spare shards of which it is primary.
 class TaskService {
  public:
-  TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas, Workers& workers);
+  TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas, Workers& workers,
+              const SolutionService& solutions);
   ~TaskService();
   TaskService(const TaskService&) = delete;
   TaskService& operator=(const TaskService&) = delete;
@@ -58,6 +60,7 @@ class TaskService {
   Replication& replication_;
   ReplicaStore& replicas_;
   Workers& workers_;
+  const SolutionService& solutions_;
   ShardId own_shard_ = ShardId::none;
   Primary* active_ = nullptr;  ///< The primary of `own_shard_`, once it serves on this node.
   Epoch active_term_ = 0;

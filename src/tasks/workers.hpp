@@ -19,6 +19,9 @@
 
 namespace lifeline::detail {
 
+/// Workers pause while this many bytes of solutions wait in their pool, or in their node's task shards.
+inline constexpr std::size_t max_solution_backlog_size = std::size_t{2} << 20U;
+
 /// Unique in a job. A chunk keeps its id when it moves between shards.
 struct ChunkId {
   std::uint64_t origin = 0;
@@ -42,6 +45,7 @@ struct Progress {
   std::vector<Bytes> result_deltas;     ///< Inputs of ResultAccumulator::merge.
   std::vector<Bytes> deferred_updates;  ///< Outputs of WorkerService::take_deferred_updates.
   WorkStatistics statistics;
+  std::vector<SharedBytes> solutions;  ///< Blocks of whole lines.
 };
 
 struct WorkerLoad {
@@ -51,6 +55,8 @@ struct WorkerLoad {
   bool needs_work = true;
   /// No request of request_publication() or stop() is still unanswered.
   bool has_published = true;
+  /// Enough solutions wait for a checkpoint that it should not wait for its timer.
+  bool has_solution_batch = false;
 
   [[nodiscard]] bool is_idle() const { return busy_worker_count == 0 && available_chunk_count == 0; }
 };
@@ -91,6 +97,9 @@ class Workers {
 
   /// Asks every worker to publish after its current task and to start no other.
   virtual void stop() = 0;
+
+  /// While paused, workers start no task, but still publish and share. reset() ends a pause.
+  virtual void set_paused(bool /*is_paused*/) {}
 
   /// If the result is idle, the next collect_progress() removes every chunk that the workers were given.
   [[nodiscard]] virtual WorkerLoad get_load() const = 0;

@@ -75,6 +75,10 @@ void ChunkLedger::publish(std::uint32_t worker_index, Publication publication) {
   if (!publication.deferred_updates.empty()) {
     progress_.deferred_updates.push_back(std::move(publication.deferred_updates));
   }
+  if (!publication.solutions.empty()) {
+    solution_size_ += publication.solutions.size();
+    progress_.solutions.emplace_back(std::move(publication.solutions));
+  }
   progress_.statistics.merge(publication.statistics);
 }
 
@@ -100,6 +104,7 @@ std::vector<ChunkId> ChunkLedger::withdraw_chunks(std::uint32_t thief_worker_cou
 
 Progress ChunkLedger::collect_progress() {
   Progress progress = std::exchange(progress_, {});
+  solution_size_ = 0;
   for (auto& [id, chunk] : new_chunks_) {
     progress.added_chunks.push_back(std::move(chunk));
   }

@@ -23,6 +23,7 @@ struct Publication {
   Bytes result_delta;
   std::optional<CombinedResult> combined_result;
   Bytes deferred_updates;
+  Bytes solutions;
   WorkStatistics statistics;
 };
 
@@ -56,6 +57,8 @@ class ChunkLedger {
   [[nodiscard]] std::uint32_t get_available_count() const { return available_count_; }
   [[nodiscard]] std::uint32_t get_held_count() const { return held_count_; }
 
+  [[nodiscard]] std::size_t get_solution_size() const { return solution_size_; }
+
   /// The number of calls of collect_progress() and reset().
   [[nodiscard]] std::uint64_t get_collection_count() const { return collection_count_; }
 
@@ -80,6 +83,7 @@ class ChunkLedger {
   ChunkId next_id_;
   std::map<ChunkId, Chunk> new_chunks_;  ///< Created since the last collection, and not yet consumed.
   Progress progress_;
+  std::size_t solution_size_ = 0;  ///< In `progress_`.
   std::uint64_t collection_count_ = 0;
 };
 

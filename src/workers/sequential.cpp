@@ -4,12 +4,15 @@
 
 namespace lifeline::detail {
 
-SequentialOutcome run_sequential(const Program& program, WorkerService* service) {
+SequentialOutcome run_sequential(const Program& program, WorkerService* service,
+                                 const std::function<void(Bytes)>& write_solutions) {
+  constexpr std::uint64_t tasks_per_write = 1024;
   const std::atomic<std::uint32_t> signal = 0;
   std::mutex inspection_mutex;
-  const YieldCondition never{.signal = &signal,
-                             .task_limit = std::numeric_limits<std::uint64_t>::max(),
-                             .inspection_mutex = &inspection_mutex};
+  const YieldCondition condition{
+      .signal = &signal,
+      .task_limit = write_solutions ? tasks_per_write : std::numeric_limits<std::uint64_t>::max(),
+      .inspection_mutex = &inspection_mutex};
   std::uint64_t task_count = 0;
   for (Phase phase;; ++phase.index) {
     if (service != nullptr) {
@@ -18,7 +21,10 @@ SequentialOutcome run_sequential(const Program& program, WorkerService* service)
     const std::unique_ptr<WorkerBag> bag = program.make_bag(phase, service);
     bag->load_chunk({});
     while (!bag->is_empty()) {
-      task_count += bag->process_tasks(never);
+      task_count += bag->process_tasks(condition);
+      if (write_solutions && bag->get_solution_size() > 0) {
+        write_solutions(bag->take_solutions());
+      }
     }
     PhaseOutcome outcome = program.finish_phase(phase, bag->take_result());
     if (outcome.is_final) {

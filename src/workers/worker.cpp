@@ -1,10 +1,15 @@
 #include "workers/worker.hpp"
 
 #include <exception>
+#include <thread>
 #include <utility>
 
 namespace lifeline::detail {
 namespace {
+
+/// A worker publishes once its tasks have emitted this many bytes.
+constexpr std::size_t solution_block_size = std::size_t{32} << 10U;
+constexpr auto pause_poll_interval = std::chrono::milliseconds(1);
 
 Chunk make_chunk(EncodedBag bag) {
   return {.bytes = SharedBytes(std::move(bag.bytes)), .priority = bag.priority};
@@ -104,7 +109,10 @@ void Worker::run_bag() {
       return;
     }
     serve_requests();
-    if (!coordinator_->is_halted()) {
+    if (coordinator_->is_paused()) {
+      std::this_thread::sleep_for(pause_poll_interval);
+      statistics_.waiting_worker_ns += count_nanoseconds(advance_time());
+    } else if (!coordinator_->is_halted()) {
       run_batch(signal);
     }
   }
@@ -135,7 +143,7 @@ void Worker::serve_requests() {
   if (pacing_.should_isolate()) {
     bag_->isolate_next_task(released_bags_);
     publish_bag(NextStep::run_isolated_task);
-  } else if (is_isolated_ || !released_bags_.empty() ||
+  } else if (is_isolated_ || !released_bags_.empty() || bag_->get_solution_size() >= solution_block_size ||
              pacing_.is_publication_due(time_, coordinator_->owes_publication(index_))) {
     publish_bag(NextStep::continue_chunk);
   }
@@ -189,6 +197,7 @@ void Worker::publish_bag(NextStep next_step) {
   Publication publication = start_publication();
   publication.held_chunk = std::move(held_chunk);
   publication.result_delta = bag_->take_result();
+  publication.solutions = bag_->take_solutions();
   pacing_.record_result_delta(time_, publication.result_delta.size(), coordinator_->get_worker_count());
   compactor_.prepare_publication(*program_, coordinator_->get_collection_count(), publication);
   if (service_) {

@@ -35,9 +35,14 @@ class WorkerCoordinator::Transaction {
     }
     const WorkerLoad load = self.compute_load();
     update_demand(load);
+    if (load.has_solution_batch) {
+      self.is_backlog_full_.store(self.ledger_.get_solution_size() >= max_solution_backlog_size,
+                                  std::memory_order_relaxed);
+    }
     const bool has_news =
         load.needs_work != old_load_.needs_work || load.is_idle() != old_load_.is_idle() ||
         (load.has_published && !old_load_.has_published) ||
+        (load.has_solution_batch && !old_load_.has_solution_batch) ||
         (self.thief_worker_count_ > 0 && load.available_chunk_count > old_load_.available_chunk_count);
     const bool wakes_monitor = self.has_pending_request() && std::exchange(self.is_monitor_waiting_, false);
     lock_.unlock();
@@ -94,6 +99,8 @@ void WorkerCoordinator::reset(std::uint64_t chunk_origin) {
   const Transaction transaction(*this);
   account_all_idle_time(transaction.get_time());
   ledger_.reset(chunk_origin);
+  is_backlog_full_.store(false, std::memory_order_relaxed);
+  set_paused(false);
   collection_count_.store(ledger_.get_collection_count(), std::memory_order_relaxed);
   phase_ = std::make_shared<const Phase>(*phase_);
   thief_worker_count_ = 0;
@@ -135,6 +142,7 @@ Progress WorkerCoordinator::collect_progress() {
   idle_statistics_.granted_worker_ns = slots_.size() * count_nanoseconds(now - collection_time_);
   collection_time_ = now;
   Progress progress = ledger_.collect_progress();
+  is_backlog_full_.store(false, std::memory_order_relaxed);
   collection_count_.store(ledger_.get_collection_count(), std::memory_order_relaxed);
   progress.statistics.merge(std::exchange(idle_statistics_, {}));
   return progress;
@@ -283,7 +291,8 @@ std::unique_lock<std::mutex> WorkerCoordinator::lock_state() const {
 WorkerLoad WorkerCoordinator::compute_load() const {
   WorkerLoad load{.busy_worker_count = ledger_.get_held_count(),
                   .available_chunk_count = ledger_.get_available_count(),
-                  .has_published = owed_publication_count_ == 0};
+                  .has_published = owed_publication_count_ == 0,
+                  .has_solution_batch = ledger_.get_solution_size() >= max_solution_backlog_size / 8};
   load.needs_work = !is_halted() && !idle_workers_.empty() && (load.is_idle() || starving_count_ > 0);
   return load;
 }

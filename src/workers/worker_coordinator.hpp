@@ -50,6 +50,7 @@ class WorkerCoordinator final : public Workers {
                                        std::uint32_t waiting_worker_count) override;
   Progress collect_progress() override;
   void stop() override;
+  void set_paused(bool is_paused) override { is_paused_.store(is_paused, std::memory_order_relaxed); }
   [[nodiscard]] WorkerLoad get_load() const override;
 
   /// Ends the callbacks and tells the workers to exit. Returns, for each worker, whether it has left user
@@ -90,6 +91,9 @@ class WorkerCoordinator final : public Workers {
     return slots_[worker_index].owes_publication.load(std::memory_order_relaxed);
   }
   [[nodiscard]] bool is_halted() const { return is_halted_.load(std::memory_order_relaxed); }
+  [[nodiscard]] bool is_paused() const {
+    return is_paused_.load(std::memory_order_relaxed) || is_backlog_full_.load(std::memory_order_relaxed);
+  }
   [[nodiscard]] bool has_demand() const { return demand_.load(std::memory_order_relaxed) > 0; }
   [[nodiscard]] std::uint64_t get_collection_count() const {
     return collection_count_.load(std::memory_order_relaxed);
@@ -145,6 +149,8 @@ class WorkerCoordinator final : public Workers {
   alignas(cache_line_size) std::atomic<std::uint32_t> demand_ = 0;  ///< Chunks that the pool lacks.
   std::atomic<std::uint32_t> shares_per_worker_ = 0;
   std::atomic<std::uint32_t> claimed_share_count_ = 0;
+  std::atomic<bool> is_paused_ = false;
+  std::atomic<bool> is_backlog_full_ = false;  ///< Of the solutions in the ledger.
 
   alignas(cache_line_size) mutable std::mutex mutex_;
   ChunkLedger ledger_;

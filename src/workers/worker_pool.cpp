@@ -87,6 +87,10 @@ void WorkerPool::stop() {
   coordinator_->stop();
 }
 
+void WorkerPool::set_paused(bool is_paused) {
+  coordinator_->set_paused(is_paused);
+}
+
 WorkerLoad WorkerPool::get_load() const {
   return coordinator_->get_load();
 }

@@ -57,6 +57,7 @@ class WorkerPool final : public Workers {
                                        std::uint32_t waiting_worker_count) override;
   Progress collect_progress() override;
   void stop() override;
+  void set_paused(bool is_paused) override;
   [[nodiscard]] WorkerLoad get_load() const override;
 
  private:

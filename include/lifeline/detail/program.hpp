@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -89,6 +90,10 @@ class WorkerBag {
   /// Returns the encoded result of the tasks since the last call. It is empty for the identity.
   virtual Bytes take_result() = 0;
 
+  /// Returns the lines that tasks have emitted since the last call.
+  virtual Bytes take_solutions() { return {}; }
+  [[nodiscard]] virtual std::size_t get_solution_size() const { return 0; }
+
   [[nodiscard]] virtual bool allows_inspection() const { return false; }
 
   /// Called by another thread during process_tasks(), at most once per call of that. The caller holds
@@ -112,10 +117,21 @@ class Program : public Application {
   /// problem. Throws InputError, also for a missing positional argument. The message names the argument.
   [[nodiscard]] virtual Bytes parse_problem(const ArgumentValues& values) const = 0;
 
+  /// Whether describe_arguments() includes `solutions_option`.
+  [[nodiscard]] virtual bool can_emit_solutions() const { return false; }
+
+  /// Returns the absolute path of the loaded problem's solution file, or an empty string if it has none.
+  [[nodiscard]] virtual std::string get_solution_path() const { return {}; }
+
   /// `service` may be null, and must outlive the bag.
   [[nodiscard]] virtual std::unique_ptr<WorkerBag> make_bag(const Phase& phase,
                                                             WorkerService* service) const = 0;
 };
+
+inline constexpr const char* solutions_option = "--solutions";
+
+/// Returns the absolute path. Throws InputError unless a regular file can be created there.
+std::string parse_solution_path(std::string_view text);
 
 struct SequentialOutcome {
   std::string result_json;
@@ -123,7 +139,8 @@ struct SequentialOutcome {
 };
 
 /// Runs all phases of the loaded problem on the calling thread. Propagates the exception of a task.
-SequentialOutcome run_sequential(const Program& program, WorkerService* service = nullptr);
+SequentialOutcome run_sequential(const Program& program, WorkerService* service = nullptr,
+                                 const std::function<void(Bytes)>& write_solutions = {});
 
 /// Implements the subcommands of a search program, and returns its exit code.
 int run_program(std::shared_ptr<Program> program, int argc, const char* const* argv);

@@ -27,8 +27,12 @@ class SearchBag final : public WorkerBag {
   using Result = typename Search::Result;
   using Round = RoundOf<Search>;
 
-  SearchBag(const Search& search, std::shared_ptr<const Round> round, WorkerService* service)
-      : search_(&search), round_(std::move(round)), service_(service) {}
+  SearchBag(const Search& search, std::shared_ptr<const Round> round, WorkerService* service,
+            bool has_solution_file = false)
+      : search_(&search),
+        round_(std::move(round)),
+        service_(service),
+        has_solution_file_(has_solution_file) {}
 
   void load_chunk(BytesView chunk) override {
     if (chunk.empty()) {
@@ -47,7 +51,8 @@ class SearchBag final : public WorkerBag {
   }
 
   std::uint64_t process_tasks(const YieldCondition& condition) override {
-    BagContext<Search> context(condition, *result_, *round_, service_);
+    BagContext<Search> context(condition, *result_, *round_, service_,
+                               has_solution_file_ ? &solutions_ : nullptr);
     return bag_.process(*search_, context);
   }
 
@@ -90,7 +95,11 @@ class SearchBag final : public WorkerBag {
     }
   }
 
-  [[nodiscard]] bool allows_inspection() const override { return is_inspectable; }
+  Bytes take_solutions() override { return std::exchange(solutions_, {}); }
+  [[nodiscard]] std::size_t get_solution_size() const override { return solutions_.size(); }
+
+  /// Another thread cannot take the solutions of the completed tasks while a task may be adding to them.
+  [[nodiscard]] bool allows_inspection() const override { return is_inspectable && !has_solution_file_; }
 
   /// The held chunk carries the unpublished result, because the worker's later delta will contain it too.
   std::optional<RunningTask> isolate_running_task(std::vector<EncodedBag>& output) override {
@@ -196,6 +205,8 @@ class SearchBag final : public WorkerBag {
   const Search* search_;
   std::shared_ptr<const Round> round_;
   WorkerService* service_;
+  bool has_solution_file_;
+  Bytes solutions_;
   Bag bag_{};
   std::unique_ptr<Result> result_ = std::make_unique<Result>();
   Bytes encoded_identity_ = encode(ResultKind::search, *result_);

@@ -125,23 +125,30 @@ class SearchProgram final : public Program {
  public:
   [[nodiscard]] std::vector<ArgumentDescription> describe_arguments() const override {
     Problem problem{};
-    return declare_arguments(problem).get_descriptions();
+    std::string solution_path;
+    return declare_arguments(problem, solution_path).get_descriptions();
   }
 
   [[nodiscard]] Bytes parse_problem(const ArgumentValues& values) const override {
     Problem problem{};
-    declare_arguments(problem).parse_values(values);
+    std::string solution_path;
+    declare_arguments(problem, solution_path).parse_values(values);
     if constexpr (requires { &Problem::validate; }) {
       problem.validate();
     }
-    return encode(problem);
+    return emits_solutions ? encode(solution_path, problem) : encode(problem);
   }
 
   void load_problem(BytesView problem) override {
     if (!encoded_problem_) {
-      encoded_problem_ = problem;
+      Decoder decoder(problem);
+      solution_path_ = emits_solutions ? decoder.read<std::string>() : "";
+      encoded_problem_ = decoder.get_remainder();
     }
   }
+
+  [[nodiscard]] bool can_emit_solutions() const override { return emits_solutions; }
+  [[nodiscard]] std::string get_solution_path() const override { return solution_path_; }
 
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override {
     return make_background_accumulator(
@@ -165,8 +172,8 @@ class SearchProgram final : public Program {
               return SearchPhases<Search>::run_set_up(search, phase, service);
             });
           }
-          return std::make_unique<SearchBag<Search>>(search, this->template get_round<Search>(phase),
-                                                     service);
+          return std::make_unique<SearchBag<Search>>(search, this->template get_round<Search>(phase), service,
+                                                     !solution_path_.empty());
         },
         get_searches());
   }
@@ -174,11 +181,21 @@ class SearchProgram final : public Program {
  private:
   using Searches = SearchesOf<Problem>;
 
-  static Arguments declare_arguments(Problem& problem) {
+  /// If true, the path of the solution file precedes the encoded problem.
+  static constexpr bool emits_solutions = []<typename... Search>(std::variant<Search...>*) {
+    return (EmitsSolutions<Search> || ...);
+  }(static_cast<Searches*>(nullptr));
+
+  static Arguments declare_arguments(Problem& problem, std::string& solution_path) {
     Arguments arguments;
     if constexpr (
         requires { &Problem::declare_arguments; } || requires { problem.declare_arguments(arguments); }) {
       problem.declare_arguments(arguments);
+    }
+    if constexpr (emits_solutions) {
+      arguments.add_parser(
+          solutions_option, "Write each solution to this file, as a line of JSON",
+          [&solution_path](std::string_view text) { solution_path = parse_solution_path(text); });
     }
     return arguments;
   }
@@ -210,6 +227,7 @@ class SearchProgram final : public Program {
   }
 
   std::optional<Bytes> encoded_problem_;
+  std::string solution_path_;
   mutable std::mutex search_mutex_;
   mutable std::optional<Problem> problem_;  ///< The search may point into it.
   mutable std::optional<Searches> searches_;

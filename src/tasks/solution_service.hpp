@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/replication.hpp"
+#include "tasks/solution_store.hpp"
+#include "tasks/task_machine.hpp"
+
+namespace lifeline::detail {
+
+/// Moves the solutions of the task shards of which this node is primary towards the file, and pauses the
+/// workers while too many wait.
+class SolutionService {
+ public:
+  /// Does nothing if `store` is null or disabled.
+  SolutionService(MemberContext& context, Replication& replication, Workers& workers, SolutionStore* store)
+      : context_(context),
+        replication_(replication),
+        workers_(workers),
+        store_(store != nullptr && store->is_enabled() ? store : nullptr) {}
+
+  /// Asks in `report` for the failure of the job if a write has failed.
+  void poll(Report& report);
+
+  /// Whether the file of this run holds all solutions of the shard.
+  [[nodiscard]] bool is_drained(const Primary& primary) const;
+
+ private:
+  struct PendingWrite {
+    Epoch term = 0;
+    std::uint32_t block_count = 0;
+    bool is_committed = false;
+    bool is_started = false;
+  };
+
+  void send_blocks(Primary& primary);
+  void poll_write(Primary& root);
+  void submit_command(Primary& primary, const SolutionCommand& command);
+
+  MemberContext& context_;
+  Replication& replication_;
+  Workers& workers_;
+  SolutionStore* store_;
+  std::optional<PendingWrite> write_;
+  /// Of the latest write. A new primary writes even if no block waits, which checks that it sees the file.
+  std::optional<Epoch> written_term_;
+  std::optional<std::string> error_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,172 @@
+"""The solution file holds each emitted solution exactly once."""
+
+import json
+import random
+import shutil
+import signal
+
+import pytest
+
+from processes import BIN_DIRECTORY, wait_until
+
+PROGRAM = "lifeline-leaf-search"
+LEAF_COUNT = 200_000
+
+
+@pytest.fixture(name="solution_path")
+def choose_solution_path(cluster):
+    cluster.program = PROGRAM
+    (cluster.directory / "output").mkdir()
+    return cluster.directory / "output" / "leaves.jsonl"
+
+
+def make_arguments(solution_path, duration_s, worker_count):
+    """The leaves sleep, so the duration is a lower bound on any number of cores."""
+    sleep_us = round(duration_s * worker_count * 1e6 * 64 / LEAF_COUNT)
+    return [LEAF_COUNT, "--sleep-us", sleep_us, "--padding", 40, "--solutions", solution_path]
+
+
+def assert_each_leaf_once(solution_path, leaf_count=LEAF_COUNT):
+    leaves = [leaf for leaf, _ in map(json.loads, solution_path.read_text().splitlines())]
+    assert sorted(leaves) == list(range(leaf_count))
+    wait_until(lambda: list(solution_path.parent.iterdir()) == [solution_path], "the removal of partial files")
+
+
+def get_part_size(solution_path, run_number=1):
+    return sum(path.stat().st_size for path in solution_path.parent.glob(f"*.part-*-{run_number}"))
+
+
+def wait_for_growth(solution_path, run_number=1):
+    size = get_part_size(solution_path, run_number)
+    wait_until(lambda: get_part_size(solution_path, run_number) > size, "more solutions in the partial file")
+
+
+@pytest.mark.parametrize("lines", [[0, 1], [0, 1, 2, 2], [0, 1, 1]])
+def test_checker_detects_missing_and_repeated_solutions(solution_path, lines):
+    solution_path.write_text("".join(f'[{leaf},""]\n' for leaf in lines))
+    with pytest.raises(AssertionError):
+        assert_each_leaf_once(solution_path, 3)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("command", [["sequential"], ["run", "--nodes", 3, "--workers", 2]])
+def test_file_is_replaced_by_all_solutions(cluster, solution_path, command):
+    solution_path.write_text("an older file\n")
+    cluster.run_process(PROGRAM, *command, LEAF_COUNT, "--solutions", solution_path).assert_exit_code(0)
+    assert_each_leaf_once(solution_path)
+
+
+@pytest.mark.parametrize("command", ["sequential", "run"])
+def test_search_without_solutions_gives_an_empty_file(cluster, solution_path, command):
+    process = cluster.run_process(PROGRAM, command, 10, "--defect", "silent", "--solutions", solution_path)
+    process.assert_exit_code(0)
+    assert_each_leaf_once(solution_path, 0)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("seed", [1, 2])
+def test_crashes_leaves_and_a_fenced_writer_lose_and_repeat_nothing(cluster, solution_path, seed):
+    generator = random.Random(seed)
+    arguments = [*make_arguments(solution_path, 15, 8), "--checkpoint-interval-ms", 20]
+    nodes = cluster.start_busy_nodes(1, *arguments) + cluster.start_busy_nodes(3, *arguments)
+    # The founder writes first. It is evicted while it is paused, and then continues as a stale primary.
+    wait_for_growth(solution_path)
+    cluster.signal_nodes(nodes[:1], signal.SIGSTOP)
+    cluster.wait_for_members(nodes[1:])
+    wait_for_growth(solution_path)
+    cluster.signal_nodes(nodes[:1], signal.SIGCONT)
+    for _ in range(8):
+        cluster.wait_for_status(lambda status: status["tolerated_crash_count"] > 0, "restored replicas")
+        cluster.wait_for_members(nodes)
+        wait_for_growth(solution_path)
+        cluster.signal_nodes([nodes.pop(0)], generator.choice([signal.SIGKILL] * 2 + [signal.SIGTERM]))
+        nodes.append(cluster.start_node(*arguments))
+    assert not solution_path.exists()
+    document = cluster.wait_for_result()
+    assert (document["result"]["leaf_count"], document["statistics"]["run_count"]) == (LEAF_COUNT, 1)
+    assert_each_leaf_once(solution_path)
+
+
+@pytest.mark.parametrize("has_snapshot", [True, False])
+def test_restart_takes_back_the_solutions_after_the_snapshot(cluster, solution_path, has_snapshot):
+    arguments = [*make_arguments(solution_path, 5, 6), "--checkpoint-interval-ms", 20]
+    for run_number in (1, 2):
+        nodes = cluster.start_busy_nodes(3, *arguments)
+        wait_for_growth(solution_path, run_number)
+        if has_snapshot:
+            cluster.run_tool("snapshot").assert_exit_code(0)
+        wait_for_growth(solution_path, run_number)
+        wait_for_growth(solution_path, run_number)
+        cluster.signal_nodes(nodes, signal.SIGKILL)
+    process = cluster.run_process(PROGRAM, "run", "--workers", 16, "--json", "--job-dir", cluster.job_directory)
+    process.assert_exit_code(0)
+    assert json.loads(process.read_stdout())["statistics"]["run_count"] == 3
+    assert ("snapshot" in process.read_stderr()) == has_snapshot
+    assert_each_leaf_once(solution_path)
+
+
+def test_superseded_run_does_not_damage_the_file(cluster, solution_path):
+    arguments = [*make_arguments(solution_path, 6, 4), "--recovery-timeout-s", 1, "--lease-ms", 500]
+    old_nodes = cluster.start_busy_nodes(1, *arguments, worker_count=4)
+    wait_for_growth(solution_path)
+    cluster.run_tool("snapshot").assert_exit_code(0)
+    cluster.signal_nodes(old_nodes, signal.SIGSTOP)
+    cluster.start_node(*arguments, worker_count=3)
+    wait_for_growth(solution_path, 2)
+    cluster.signal_nodes(old_nodes, signal.SIGCONT)
+    assert cluster.wait_for_result()["state"] == "finished"
+    for node in cluster.nodes:
+        node.assert_exit_code(0)
+    assert_each_leaf_once(solution_path)
+
+
+def test_blocked_writer_pauses_the_workers_in_bounded_memory(cluster, solution_path):
+    """The search would emit 20 GB. A stopped writer, with a long lease, stands for a blocked disk."""
+    arguments = [20_000_000, "--padding", 1000, "--solutions", solution_path, "--lease-ms", 60_000]
+    writer = cluster.start_node(*arguments, "--replicas", 1, worker_count=1)
+    writer.wait_for_event("first_task")
+    (node,) = cluster.start_busy_nodes(1, *arguments)
+    cluster.signal_nodes([writer], signal.SIGSTOP)
+    task_counts = []
+
+    def has_paused():
+        members = cluster.get_status()["nodes"]
+        task_counts.append(next(member["task_count"] for member in members if member["pid"] == node.pid))
+        return len(task_counts) > 2 and task_counts[-1] == task_counts[-3]
+
+    wait_until(has_paused, "a constant task count")
+    (peak_line,) = (line for line in open(f"/proc/{node.pid}/status") if line.startswith("VmHWM"))
+    assert int(peak_line.split()[1]) < 96 * 1024
+    cluster.signal_nodes([writer], signal.SIGCONT)
+    wait_until(lambda: not has_paused(), "a growing task count")
+    cluster.kill_processes()
+
+
+@pytest.mark.parametrize("removes_directory", [True, False])
+def test_lost_partial_file_fails_the_job(cluster, solution_path, removes_directory):
+    (node,) = cluster.start_busy_nodes(1, *make_arguments(solution_path, 30, 2))
+    wait_for_growth(solution_path)
+    if removes_directory:
+        shutil.rmtree(solution_path.parent)
+    else:
+        next(solution_path.parent.iterdir()).unlink()
+    node.assert_exit_code(1)
+    assert cluster.read_result()["error"].startswith("--solutions: ")
+    assert not solution_path.exists()
+
+
+@pytest.mark.parametrize("name", ["", ".", "absent/file", "directory/"])
+def test_unusable_path_is_refused(cluster, name):
+    process = cluster.run_process(PROGRAM, "run", 10, "--solutions", name)
+    process.assert_exit_code(2)
+    assert "--solutions" in process.read_stderr()
+
+
+def test_example_lists_the_queens_placements(cluster, solution_path):
+    command = [BIN_DIRECTORY / "queens_solutions", "run", "--nodes", 2, "--solutions", solution_path, 8]
+    cluster.run_process(*command).assert_exit_code(0)
+    placements = [tuple(json.loads(line)) for line in solution_path.read_text().splitlines()]
+    assert len(set(placements)) == len(placements) == 92
+    for columns in placements:
+        for slope in (-1, 0, 1):
+            assert len({column + slope * row for row, column in enumerate(columns)}) == 8
