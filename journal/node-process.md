@@ -62,4 +62,5 @@ the syncs, and 34, 21, 20 without.
 
 The first version gave up after 1 s without any answer. At 600 nodes on the overloaded machine it reported 579 as unreachable.
 The probable cause is that the client's handshakes advance together, so none completes early. The timeout now grows by 10 ms
-for each missing answer. That run was not repeated.
+for each missing answer. That run was not repeated; with 600 nodes of which one had a worker, `status` took 0.7 to 0.8 s
+and all answered.

@@ -36,7 +36,8 @@ for depth in "${!task_counts[@]}"; do
   ((duration_ms < min_duration_ms)) || break
 done
 
-step_ms=$((duration_ms / 10))
+# The cap keeps the whole schedule inside the run if the estimate is too high.
+step_ms=$((duration_ms < 7000 ? duration_ms / 10 : 700))
 cat >"$work_directory/schedule" <<SCHEDULE
 $((step_ms * 1))ms join 3
 $((step_ms * 2))ms leave 2 oldest
