@@ -1,0 +1,106 @@
+// The first parameter of every operation on a global reference. Each class converts implicitly from the
+// contexts that may invoke the operation, and explains at compile time why the others may not (R10). The
+// conversion is inline, so a task's Context stays in registers.
+#pragma once
+
+#include <type_traits>
+
+#include "lifeline/detail/object_access.hpp"
+#include "lifeline/objects/future.hpp"
+#include "lifeline/task_bag.hpp"
+
+namespace lifeline::detail {
+
+template <typename Context>
+concept WorkerContext = requires(const Context& context) { context.get_service(); };
+
+template <typename Context>
+concept ClientContext = requires(Context& context) { context.get_executor(); };
+
+template <typename Context>
+concept AnyContext = WorkerContext<Context> || ClientContext<Context>;
+
+template <typename Context>
+inline constexpr bool is_set_up_context = std::is_same_v<std::remove_const_t<Context>, SetupContext>;
+
+template <typename Context>
+inline constexpr bool is_task_context = WorkerContext<Context> && !is_set_up_context<Context>;
+
+// NOLINTBEGIN(google-explicit-constructor, hicpp-explicit-conversions)
+
+/// A task, set-up code or a client.
+class Caller {
+ public:
+  template <WorkerContext Context>
+  Caller(Context& context)
+      : executor_(static_cast<ObjectAccess*>(context.get_service())),
+        is_set_up_(is_set_up_context<Context>) {}
+
+  template <ClientContext Context>
+  Caller(Context& client) : executor_(&client.get_executor()) {}
+
+  template <typename T>
+  Future<T> start_call(CallPointer call, T (*convert)(const Call&)) const {
+    executor_->start_call(call, is_set_up_);
+    return {*executor_, std::move(call), convert};
+  }
+
+ private:
+  CallExecutor* executor_;
+  bool is_set_up_ = false;
+};
+
+/// Set-up code or a client, whose operations take effect once.
+struct OnceCaller : Caller {
+  template <AnyContext Context>
+  OnceCaller(Context& context) : Caller(context) {
+    static_assert(!is_task_context<Context>,
+                  "lifeline: a task may run twice after a crash, so it cannot use write, fetch_add, "
+                  "compare_exchange or an operation that is not idempotent. Use `add` on an Accumulator, "
+                  "`update` on a record, or `get_or_insert` or `claim` on a Table");
+  }
+};
+
+struct SetupCaller : Caller {
+  template <AnyContext Context>
+  SetupCaller(Context& context) : Caller(context) {
+    static_assert(is_set_up_context<Context>,
+                  "lifeline: only set-up code can create constants and destroy objects, between rounds");
+  }
+};
+
+struct TaskCaller {
+  template <AnyContext Context>
+  TaskCaller(Context& context) {
+    static_assert(is_task_context<Context>,
+                  "lifeline: only tasks have local copies; use `read` in set-up code and in a client");
+    if constexpr (is_task_context<Context>) {
+      access = static_cast<ObjectAccess*>(context.get_service());
+    }
+  }
+
+  ObjectAccess* access = nullptr;
+};
+
+// NOLINTEND(google-explicit-constructor, hicpp-explicit-conversions)
+
+/// Throws ObjectError for a null reference or an oversized argument.
+CallPointer make_call(const ObjectKey& key, TypeId type, Opcode opcode, Bytes argument = {});
+
+/// Returns the result of a completed call, or throws ObjectError.
+inline BytesView get_call_result(const Call& call) {
+  if (call.status != CallStatus::ok) {
+    throw_object_error(call.status, call.result);
+  }
+  return call.result;
+}
+
+template <typename T>
+T decode_call_result(const Call& call) {
+  [[maybe_unused]] const BytesView result = get_call_result(call);
+  if constexpr (!std::is_void_v<T>) {
+    return decode<T>(result);
+  }
+}
+
+}  // namespace lifeline::detail

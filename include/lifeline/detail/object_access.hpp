@@ -1,0 +1,151 @@
+// A worker's access to global references. The operations that run once per task are inline.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "lifeline/detail/object_types.hpp"
+#include "lifeline/detail/program.hpp"
+
+namespace lifeline::detail {
+
+/// Appends a `combine` operation to a batch.
+void append_deferred_update(Bytes& batch, const ObjectAddress& address, TypeId type, BytesView operand);
+
+std::size_t allocate_buffer_index() noexcept;
+
+class DeferredBuffer {
+ public:
+  virtual ~DeferredBuffer() = default;
+
+  /// Appends the updates to `batch`, and forgets them.
+  virtual void take_updates(Bytes& batch) = 0;
+};
+
+/// One worker's unpublished additions to the accumulators of one type: a hash table with linear probing.
+template <TypeId Type, typename State>
+class TypedDeferredBuffer final : public DeferredBuffer {
+ public:
+  static inline const std::size_t buffer_index = allocate_buffer_index();
+
+  State& get_operand(const ObjectAddress& address) {
+    Slot& slot = find_slot(address);
+    return slot.address.id_high != 0 ? slot.operand : insert_slot(address).operand;
+  }
+
+  void take_updates(Bytes& batch) override {
+    Bytes operand;
+    for (const std::size_t index : used_indices_) {
+      operand.clear();
+      Encoder(operand).write(slots_[index].operand);
+      append_deferred_update(batch, slots_[index].address, Type, operand);
+      slots_[index] = {};
+    }
+    used_indices_.clear();
+  }
+
+ private:
+  struct Slot {
+    ObjectAddress address;
+    State operand{};
+  };
+
+  /// Returns the slot of `address`, or the empty slot where it belongs.
+  Slot& find_slot(const ObjectAddress& address) {
+    for (std::size_t index = address.id_low;; ++index) {
+      Slot& slot = slots_[index & index_mask_];
+      if (slot.address == address || slot.address.id_high == 0) [[likely]] {
+        return slot;
+      }
+    }
+  }
+
+  [[gnu::noinline]] Slot& insert_slot(ObjectAddress address) {
+    if (address.id_high == 0) {
+      throw_object_error(CallStatus::null_reference);
+    }
+    if (used_indices_.size() * 4 > slots_.size()) {
+      std::vector<Slot> old_slots = std::exchange(slots_, std::vector<Slot>(slots_.size() * 2));
+      index_mask_ = slots_.size() - 1;
+      for (std::size_t& index : used_indices_) {
+        Slot& slot = find_slot(old_slots[index].address);
+        slot = std::move(old_slots[index]);
+        index = static_cast<std::size_t>(&slot - slots_.data());
+      }
+    }
+    Slot& slot = find_slot(address);
+    slot.address = address;
+    used_indices_.push_back(static_cast<std::size_t>(&slot - slots_.data()));
+    return slot;
+  }
+
+  std::vector<Slot> slots_ = std::vector<Slot>(4);
+  std::size_t index_mask_ = 3;
+  std::vector<std::size_t> used_indices_;
+};
+
+/// The bytes of the best value that a node knows for one record, padded with zeros.
+using BoundCell = std::atomic<std::uint64_t>;
+
+using ConstantDecoder = std::shared_ptr<const void> (*)(BytesView);
+
+class ObjectAccess : public WorkerService, public CallExecutor {
+ public:
+  template <TypeId Type, typename State>
+  State& get_deferred_operand(const ObjectAddress& address) {
+    using Buffer = TypedDeferredBuffer<Type, State>;
+    const std::size_t index = Buffer::buffer_index;
+    if (index >= buffers_.size() || !buffers_[index]) [[unlikely]] {
+      add_buffer(index, [] { return std::unique_ptr<DeferredBuffer>(std::make_unique<Buffer>()); });
+    }
+    // Relaxed: the reader is ordered after this store by the end of the batch of tasks.
+    has_deferred_updates_.store(true, std::memory_order_relaxed);
+    return static_cast<Buffer&>(*buffers_[index]).get_operand(address);
+  }
+
+  /// Returns the BoundCell or the constant of `address`, which `load` supplies once per phase. `load` returns
+  /// an address that stays valid until the phase ends.
+  template <typename Loader>
+  const void* get_local_copy(const ObjectAddress& address, Loader load) {
+    CacheLine& line = cache_[address.id_low % cache_line_count];
+    if (line.id_high != address.id_high) [[unlikely]] {
+      line = {.id_high = address.id_high, .copy = load()};
+    }
+    return line.copy;
+  }
+
+  virtual const BoundCell* load_bound(ObjectAddress address, TypeId type) = 0;
+  virtual Bytes get_cached_record(ObjectAddress address, TypeId type) = 0;
+  virtual void propose_record(ObjectAddress address, TypeId type, BytesView record) = 0;
+  virtual const void* load_constant(ObjectAddress address, std::uint32_t chunk_count,
+                                    ConstantDecoder decode_constant) = 0;
+
+  Bytes take_deferred_updates() final;
+  [[nodiscard]] bool may_have_deferred_updates() const final {
+    return has_deferred_updates_.load(std::memory_order_relaxed);
+  }
+
+ protected:
+  /// Discards the deferred updates and the local copies.
+  void clear_caches();
+
+ private:
+  static constexpr std::size_t cache_line_count = 64;
+
+  struct CacheLine {
+    std::uint64_t id_high = 2;  ///< Matches no address: a null one has 0, and the others are odd.
+    const void* copy = nullptr;
+  };
+
+  void add_buffer(std::size_t index, std::unique_ptr<DeferredBuffer> (*make_buffer)());
+
+  std::array<CacheLine, cache_line_count> cache_{};
+  std::vector<std::unique_ptr<DeferredBuffer>> buffers_;
+  std::atomic<bool> has_deferred_updates_ = false;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,128 @@
+// The type-erased form of an operation on a global reference.
+#pragma once
+
+#include <atomic>
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "lifeline/detail/bytes.hpp"
+
+namespace lifeline::detail {
+
+/// A 96-bit hash of the object's name, and its shard. All zero in a null reference.
+struct ObjectAddress {
+  std::uint64_t id_high = 0;
+  std::uint32_t id_low = 0;
+  /// 0 for the shard of the pool that the id selects; k for the k-th shard that serves a chosen home.
+  std::uint32_t home_index = 0;
+
+  friend auto operator<=>(const ObjectAddress&, const ObjectAddress&) = default;
+};
+
+ObjectAddress make_address(BytesView name, std::uint64_t seed = 0);
+
+struct ObjectKey {
+  ObjectAddress address;
+  std::uint64_t group = 0;  ///< The `id_high` of the table to which the object belongs; otherwise 0.
+
+  friend auto operator<=>(const ObjectKey&, const ObjectKey&) = default;
+};
+
+/// Returns the key of entry `key` of the table at `table`. Throws ObjectError for a null reference.
+ObjectKey make_entry_key(const ObjectAddress& table, BytesView key);
+
+/// A hash of a type's name and encoding. Snapshots store it, so it does not depend on the compiler.
+using TypeId = std::uint64_t;
+
+/// Snapshots store these numbers.
+enum class Opcode : std::uint32_t {
+  // The shard implements these on the encoded state.
+  read = 1,
+  read_constant = 2,  ///< A read that any node with a copy can answer.
+  create = 3,
+  write = 4,
+  compare_exchange = 5,
+  get_or_insert = 6,
+  destroy = 7,
+  destroy_group = 8,
+  bind = 9,    ///< Assigns a home index to an unused id. Returns the id's home index.
+  watch = 10,  ///< A read after which the home announces every change.
+  // The object's type registers these.
+  describe = 32,   ///< Returns the JSON members that `lifeline client` prints.
+  get_bound = 33,  ///< Returns the value of a record.
+  combine = 34,
+  fetch_add = 35,
+  update_min = 36,
+  update_max = 37,
+  first_user_opcode = 256,
+};
+
+enum class CallStatus : std::uint8_t {
+  ok,
+  not_found,
+  already_exists,
+  type_mismatch,
+  unknown_operation,
+  operation_failed,
+  too_large,
+  nondeterministic_set_up,
+  unknown_node,
+  unknown_session,
+  read_only,
+  job_ended,
+  unreachable,
+  cancelled,
+  null_reference,
+  // The router handles these.
+  has_home,    ///< The result is the home index of the object.
+  reply_full,  ///< The read was not executed.
+};
+
+std::string_view get_status_name(CallStatus status);
+
+/// Throws ObjectError. `detail` may be empty.
+[[noreturn]] void throw_object_error(CallStatus status, std::string_view detail = {});
+
+inline constexpr std::size_t max_object_size = std::size_t{16} << 20U;
+
+/// As a chosen home: the node that runs the caller.
+inline constexpr std::uint32_t own_node_id = UINT32_MAX;
+
+/// One invocation. From its start until `is_done`, the caller reads and writes no other field.
+struct Call {
+  ObjectKey key;
+  TypeId type = 0;  ///< 0 matches any type.
+  Opcode opcode = Opcode::read;
+  bool is_read_only = false;
+  std::uint32_t home_node_id = 0;  ///< For `create`; 0 leaves the choice to the id.
+  std::uint64_t set_up_step = 0;   ///< Numbers the calls of set-up code from 1; otherwise 0.
+  Bytes argument;
+
+  CallStatus status = CallStatus::ok;
+  Bytes result;
+  std::atomic<std::uint32_t> is_done = 0;
+  std::function<void(Call&)> on_done;  ///< Runs on the thread that completes the call.
+};
+
+using CallPointer = std::shared_ptr<Call>;
+
+/// A worker or an external client.
+class CallExecutor {
+ public:
+  virtual ~CallExecutor() = default;
+  virtual void start_call(const CallPointer& call, bool is_set_up) = 0;
+  virtual void wait_for_call(const Call& call) = 0;
+};
+
+/// Applies an operation to `state`, which is null for an absent object, and appends the result to `result`.
+/// Returns whether it has appended a new state to `new_state`.
+using OperationFunction = bool (*)(const BytesView* state, BytesView argument, Bytes& new_state,
+                                   Bytes& result);
+
+/// Called during static initialization only. Returns true.
+bool register_operation(TypeId type, Opcode opcode, OperationFunction function) noexcept;
+
+}  // namespace lifeline::detail

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <functional>
+#include <vector>
+
+#include "lifeline/objects/reference.hpp"
+
+namespace lifeline {
+
+/// A value of any type that can be a search's Result (results.hpp), such as a number, a Histogram or a TopK.
+template <typename T>
+struct Accumulator;
+
+/// The first `Count` of all added items in the order `Compare`, with duplicates.
+template <typename T, std::size_t Count, typename Compare = std::greater<>>
+struct TopK {
+  static_assert(Count > 0);
+  std::vector<T> items;  ///< Sorted.
+
+  void add(T item) {
+    if (items.size() < Count || Compare()(item, items.back())) {
+      const auto position = std::upper_bound(items.begin(), items.end(), item, Compare());
+      items.insert(position, std::move(item));
+      items.resize(std::min(items.size(), Count));
+    }
+  }
+  void combine(TopK other) {
+    for (T& item : other.items) {
+      add(std::move(item));
+    }
+  }
+  [[nodiscard]] const std::vector<T>& report() const { return items; }
+  friend bool operator==(const TopK&, const TopK&) = default;
+};
+
+template <typename T>
+class GlobalRef<Accumulator<T>> : public detail::ObjectRef<GlobalRef<Accumulator<T>>, T,
+                                                           detail::make_type_id<T>("lifeline.accumulator")> {
+  static_assert(Combinable<T>, "lifeline: the value of an Accumulator needs `void combine(const T&)`");
+
+ public:
+  using GlobalRef::ObjectRef::ObjectRef;
+
+  /// Calls the value's `add(arguments...)`, or combines one T into it, exactly once. In a task this returns
+  /// at once, and reads include the update some seconds later, or when the round ends.
+  template <detail::AnyContext Context, typename... Arguments>
+  void add(Context& context, Arguments&&... arguments) const {
+    if constexpr (detail::is_task_context<Context>) {
+      detail::require_operations<GlobalRef::type_id, T, detail::CombineOperation<T>,
+                                 detail::DescribeOperation<T>>();
+      detail::ObjectAccess& access = *detail::TaskCaller(context).access;
+      add_to(access.get_deferred_operand<GlobalRef::type_id, T>(this->get_address()),
+             std::forward<Arguments>(arguments)...);
+    } else {
+      add_async(context, std::forward<Arguments>(arguments)...).get_result();
+    }
+  }
+
+  template <typename... Arguments>
+  Future<void> add_async(detail::OnceCaller caller, Arguments&&... arguments) const {
+    detail::CombineOperation<T> operation{};
+    add_to(operation.operand, std::forward<Arguments>(arguments)...);
+    return this->start_operation(caller, operation);
+  }
+
+ private:
+  template <typename... Arguments>
+  static void add_to(T& value, Arguments&&... arguments) {
+    if constexpr (requires { value.add(std::forward<Arguments>(arguments)...); }) {
+      value.add(std::forward<Arguments>(arguments)...);
+    } else {
+      lifeline::combine(value, T(std::forward<Arguments>(arguments)...));
+    }
+  }
+};
+
+}  // namespace lifeline

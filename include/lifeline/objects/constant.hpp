@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+
+#include "lifeline/objects/reference.hpp"
+
+namespace lifeline {
+
+/// An immutable value of any size, such as a lookup table, that tasks read from their node's memory.
+template <typename T>
+struct Constant;
+
+namespace detail {
+
+/// A constant is a group of chunks. Its address is a hash of its type and content, so no copy is ever stale.
+struct ConstantHandle {
+  std::uint64_t id_high = 0;
+  std::uint32_t id_low = 0;
+  std::uint32_t chunk_count = 0;
+
+  [[nodiscard]] ObjectAddress get_address() const { return {.id_high = id_high, .id_low = id_low}; }
+};
+
+ConstantHandle store_constant(Caller caller, TypeId type, BytesView bytes);
+Bytes fetch_constant(Caller caller, ConstantHandle handle, Opcode opcode);
+void destroy_constant(Caller caller, ConstantHandle handle);
+
+}  // namespace detail
+
+template <typename T>
+class GlobalRef<Constant<T>> {
+  static_assert(Serializable<T>, "lifeline: the value of a Constant must be serializable");
+
+ public:
+  /// A null reference.
+  GlobalRef() = default;
+
+  /// Stores `value`. Equal values are one constant.
+  GlobalRef(detail::SetupCaller caller, const T& value)
+      : handle_(detail::store_constant(caller, detail::make_type_id<T>("lifeline.constant"),
+                                       detail::encode(value))) {}
+
+  /// Returns the node's copy, which is valid until the task returns. The first call on a node fetches it.
+  [[nodiscard]] const T& get_value(detail::TaskCaller caller) const {
+    const detail::ObjectAddress address = handle_.get_address();
+    return *static_cast<const T*>(caller.access->get_local_copy(address, [&] {
+      return caller.access->load_constant(address, handle_.chunk_count,
+                                          [](detail::BytesView bytes) -> std::shared_ptr<const void> {
+                                            return std::make_shared<const T>(detail::decode<T>(bytes));
+                                          });
+    }));
+  }
+
+  /// Fetches the value from its homes.
+  [[nodiscard]] T read(detail::Caller caller) const {
+    return detail::decode<T>(detail::fetch_constant(caller, handle_, detail::Opcode::read));
+  }
+
+  void destroy(detail::SetupCaller caller) const { detail::destroy_constant(caller, handle_); }
+
+ private:
+  detail::ConstantHandle handle_;
+};
+
+}  // namespace lifeline

@@ -1,0 +1,140 @@
+// The best solution that is known, with its witness: the shared bound of a branch-and-bound search.
+#pragma once
+
+#include <cstring>
+#include <limits>
+#include <optional>
+#include <type_traits>
+
+#include "lifeline/objects/reference.hpp"
+
+namespace lifeline {
+
+struct NoWitness {};
+
+/// Among solutions of equal value, the first one stays.
+template <typename Value, typename Witness, bool IsMaximum>
+struct Record {
+  static_assert(std::is_arithmetic_v<Value> && sizeof(Value) <= sizeof(std::uint64_t),
+                "lifeline: the value of a record must be a number of at most 64 bits");
+
+  /// The bound while there is no solution.
+  static constexpr Value worst_value = [] {
+    using Limits = std::numeric_limits<Value>;
+    if constexpr (Limits::has_infinity) {
+      return IsMaximum ? -Limits::infinity() : Limits::infinity();
+    } else {
+      return IsMaximum ? Limits::lowest() : Limits::max();
+    }
+  }();
+
+  std::optional<Value> value;  ///< Empty until the first solution.
+  Witness witness{};
+
+  static constexpr bool is_better(Value left, Value right) { return IsMaximum ? left > right : left < right; }
+
+  /// Ignores a NaN.
+  void combine(Record other) {
+    if (other.value &&
+        (is_better(*other.value, value.value_or(worst_value)) || (!value && other.value == worst_value))) {
+      *this = std::move(other);
+    }
+  }
+
+  [[nodiscard]] std::string format_json_members() const {
+    return "\"value\":" + detail::format_json(value) +
+           ",\"witness\":" + (value ? detail::format_json_if_printable(witness) : "null");
+  }
+};
+
+template <typename Value, typename Witness = NoWitness>
+using MinimumRecord = Record<Value, Witness, false>;
+
+template <typename Value, typename Witness = NoWitness>
+using MaximumRecord = Record<Value, Witness, true>;
+
+/// The best value that this node knows. Valid until the task, or the bag's `process`, returns.
+template <typename Value>
+class CachedBound {
+ public:
+  explicit CachedBound(const detail::BoundCell& cell) : cell_(&cell) {}
+
+  /// One load. Relaxed: the witness is read under a lock, if at all.
+  [[nodiscard]] Value get_value() const {
+    const std::uint64_t bits = cell_->load(std::memory_order_relaxed);
+    Value value;
+    std::memcpy(&value, &bits, sizeof(Value));
+    return value;
+  }
+
+ private:
+  const detail::BoundCell* cell_;
+};
+
+template <typename Value, typename Witness, bool IsMaximum>
+class GlobalRef<Record<Value, Witness, IsMaximum>>
+    : public detail::ObjectRef<GlobalRef<Record<Value, Witness, IsMaximum>>,
+                               Record<Value, Witness, IsMaximum>,
+                               detail::make_type_id<Record<Value, Witness, IsMaximum>>(
+                                   IsMaximum ? "lifeline.maximum" : "lifeline.minimum")> {
+  using State = Record<Value, Witness, IsMaximum>;
+
+ public:
+  using GlobalRef::ObjectRef::ObjectRef;
+
+  /// Stores the solution if it is better. Returns once that is committed.
+  void update(detail::Caller caller, Value value, Witness witness = {}) const {
+    update_async(caller, value, std::move(witness)).get_result();
+  }
+
+  Future<void> update_async(detail::Caller caller, Value value, Witness witness = {}) const {
+    return this->start_operation(caller, detail::CombineOperation<State>{{value, std::move(witness)}});
+  }
+
+  /// Like update(), but in a task it returns at once. The node's cached bound improves immediately, and the
+  /// record holds this solution or a better one when the round ends.
+  template <detail::AnyContext Context>
+  void propose(Context& context, Value value, Witness witness = {}) const {
+    if constexpr (detail::is_task_context<Context>) {
+      propose_locally(context, value, std::move(witness));
+    } else {
+      update(context, value, std::move(witness));
+    }
+  }
+
+  /// Returns the best value that this node knows, or `worst_value`. It may lag behind the record.
+  [[nodiscard]] Value get_cached_bound(detail::TaskCaller caller) const {
+    return watch_bound(caller).get_value();
+  }
+
+  /// For a loop that reads the cached bound many times.
+  [[nodiscard]] CachedBound<Value> watch_bound(detail::TaskCaller caller) const {
+    detail::require_operations<GlobalRef::type_id, State, GetBound, detail::CombineOperation<State>,
+                               detail::DescribeOperation<State>>();
+    const void* cell = caller.access->get_local_copy(this->get_address(), [&] {
+      return caller.access->load_bound(this->get_address(), GlobalRef::type_id);
+    });
+    return CachedBound<Value>(*static_cast<const detail::BoundCell*>(cell));
+  }
+
+  /// Returns a local copy that is at least as good as every bound that this node has returned in this round.
+  [[nodiscard]] State get_cached_record(detail::TaskCaller caller) const {
+    static_cast<void>(watch_bound(caller));
+    return detail::decode<State>(caller.access->get_cached_record(this->get_address(), GlobalRef::type_id));
+  }
+
+ private:
+  struct GetBound {
+    static constexpr detail::Opcode opcode = detail::Opcode::get_bound;
+    [[nodiscard]] Value apply(const State& state) const { return state.value.value_or(State::worst_value); }
+  };
+
+  void propose_locally(detail::TaskCaller caller, Value value, Witness witness) const {
+    if (State::is_better(value, get_cached_bound(caller)) || value == State::worst_value) {
+      caller.access->propose_record(this->get_address(), GlobalRef::type_id,
+                                    detail::encode(State{value, std::move(witness)}));
+    }
+  }
+};
+
+}  // namespace lifeline

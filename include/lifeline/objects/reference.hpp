@@ -1,0 +1,161 @@
+// GlobalRef<T> for user-defined object types, and the members that all references share.
+#pragma once
+
+#include <concepts>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "lifeline/detail/callers.hpp"
+
+namespace lifeline {
+
+/// The id of a node, as `lifeline status` shows it, on which a new object is to have its home.
+struct Home {
+  std::uint32_t node_id = 0;
+};
+
+/// In set-up code: the node that runs it.
+inline constexpr Home this_node{detail::own_node_id};
+
+namespace detail {
+
+/// Returns "NAME/KEY", with an integer in decimal, so that `lifeline client` can name the object too.
+template <typename Key>
+std::string make_keyed_name(std::string_view name, const Key& key) {
+  std::string text = std::string(name) + '/';
+  if constexpr (std::integral<Key>) {
+    return text.append(std::to_string(key));
+  } else if constexpr (std::convertible_to<Key, std::string_view>) {
+    return text.append(key);
+  } else {
+    return text.append(encode(key));
+  }
+}
+
+/// A reference is a pure function of its name, so making one involves no other node.
+class NamedRef {
+ public:
+  /// A null reference.
+  NamedRef() = default;
+  explicit NamedRef(std::string_view name) : address_(make_address(name)) {}
+
+  /// Refers to one object of the family `name`.
+  template <Serializable Key>
+  NamedRef(std::string_view name, const Key& key) : NamedRef(make_keyed_name(name, key)) {}
+
+  friend bool operator==(const NamedRef& left, const NamedRef& right) {
+    return left.address_.id_high == right.address_.id_high && left.address_.id_low == right.address_.id_low;
+  }
+
+ protected:
+  [[nodiscard]] const ObjectAddress& get_address() const { return address_; }
+  void set_address(const ObjectAddress& address) { address_ = address; }
+
+ private:
+  ObjectAddress address_;
+};
+
+/// A reference to one object. If `IsImplicit`, an object that was never created has the state `State{}`.
+template <typename Ref, typename State, TypeId Type, bool IsImplicit = true>
+class ObjectRef : public NamedRef {
+  static_assert(Serializable<State>, "lifeline: the state of an object must be serializable");
+
+ public:
+  using NamedRef::NamedRef;
+
+  /// Creates the object unless it exists, and returns a reference that leads to its home directly.
+  Ref create(Caller caller, const State& state, Home home = {}) const {  // NOLINT(modernize-use-nodiscard)
+    return create_async(caller, state, home).get_result();
+  }
+
+  Future<Ref> create_async(Caller caller, const State& state, Home home = {}) const {
+    CallPointer call = make_object_call(Opcode::create, encode(state));
+    call->home_node_id = home.node_id;
+    return caller.start_call<Ref>(std::move(call), [](const Call& completed) {
+      if (completed.status != CallStatus::already_exists) {
+        get_call_result(completed);
+      }
+      Ref reference;
+      reference.set_address(completed.key.address);
+      return reference;
+    });
+  }
+
+  [[nodiscard]] State read(Caller caller) const { return read_async(caller).get_result(); }
+
+  Future<State> read_async(Caller caller) const {
+    return caller.start_call<State>(make_object_call(Opcode::read), [](const Call& call) {
+      return IsImplicit && call.status == CallStatus::not_found ? State{} : decode_call_result<State>(call);
+    });
+  }
+
+  void destroy(SetupCaller caller) const { destroy_async(caller).get_result(); }
+
+  Future<void> destroy_async(SetupCaller caller) const {
+    return caller.start_call(make_object_call(Opcode::destroy), &decode_call_result<void>);
+  }
+
+ protected:
+  static constexpr TypeId type_id = Type;
+
+  [[nodiscard]] CallPointer make_object_call(Opcode opcode, Bytes argument = {}) const {
+    require_operations<Type, State, DescribeOperation<State>>();
+    return make_call({.address = get_address()}, Type, opcode, std::move(argument));
+  }
+
+  template <typename Operation>
+  auto start_operation(Caller caller, const Operation& operation) const {
+    require_operations<Type, State, Operation>();
+    CallPointer call = make_object_call(get_opcode<Operation>(), encode(operation));
+    call->is_read_only = ReadOnlyOperation<Operation, State>;
+    return caller.start_call(std::move(call), &decode_call_result<ResultOf<Operation, State>>);
+  }
+};
+
+template <typename Operation, typename State>
+concept RepeatableOperation = ReadOnlyOperation<Operation, State> || Operation::is_idempotent;
+
+template <typename Operation, typename State>
+using CallerOf = std::conditional_t<RepeatableOperation<Operation, State>, Caller, OnceCaller>;
+
+}  // namespace detail
+
+/// A trivially copyable reference to a replicated object of a user-defined, serializable type:
+///
+///   struct Queue {
+///     static constexpr std::string_view name = "queue";   // Identifies the type in snapshots.
+///     std::vector<int> items;
+///   };
+///   struct Push {
+///     static constexpr std::string_view name = "push";
+///     static constexpr bool is_idempotent = false;         // The default.
+///     int item;
+///     std::size_t apply(Queue& queue) const;               // Deterministic and quick. Runs on each replica.
+///   };
+///
+/// A task may apply an operation that takes `const T&`, or one that is idempotent: applying it again, at any
+/// later time, changes nothing.
+template <typename T>
+class GlobalRef : public detail::ObjectRef<GlobalRef<T>, T, detail::make_type_id<T>(T::name)> {
+ public:
+  using GlobalRef::ObjectRef::ObjectRef;
+
+  template <Serializable Operation>
+  auto apply(detail::CallerOf<Operation, T> caller, const Operation& operation) const {
+    return this->start_operation(caller, operation).get_result();
+  }
+
+  template <Serializable Operation>
+  auto apply_async(detail::CallerOf<Operation, T> caller, const Operation& operation) const {
+    return this->start_operation(caller, operation);
+  }
+};
+
+/// Reads a range of references in one batch.
+template <typename Range>
+auto read_all(detail::Caller caller, const Range& references) {
+  return run_batch(references, [&](const auto& reference) { return reference.read_async(caller); });
+}
+
+}  // namespace lifeline

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <algorithm>
+#include <type_traits>
+
+#include "lifeline/objects/reference.hpp"
+
+namespace lifeline {
+
+/// One value, which must be created before use. `lifeline client` operates on Register<std::int64_t>.
+template <typename T>
+struct Register;
+
+namespace detail {
+
+template <typename T>
+inline constexpr TypeId register_type_id = make_type_id<T>("lifeline.register");
+
+/// Returns the previous value.
+template <typename T, Opcode Code>
+struct ArithmeticOperation {
+  static constexpr Opcode opcode = Code;
+  T operand;
+
+  T apply(T& value) const {
+    const T previous = value;
+    if constexpr (Code == Opcode::update_min) {
+      value = std::min(value, operand);
+    } else if constexpr (Code == Opcode::update_max) {
+      value = std::max(value, operand);
+    } else if constexpr (std::is_integral_v<T>) {
+      static_cast<void>(__builtin_add_overflow(previous, operand, &value));
+    } else {
+      value += operand;
+    }
+    return previous;
+  }
+};
+
+}  // namespace detail
+
+template <typename T>
+class GlobalRef<Register<T>>
+    : public detail::ObjectRef<GlobalRef<Register<T>>, T, detail::register_type_id<T>, false> {
+  using Opcode = detail::Opcode;
+
+ public:
+  using GlobalRef::ObjectRef::ObjectRef;
+
+  // NOLINTBEGIN(modernize-use-nodiscard): the previous value is often of no interest.
+
+  void write(detail::OnceCaller caller, const T& value) const { write_async(caller, value).get_result(); }
+
+  Future<void> write_async(detail::OnceCaller caller, const T& value) const {
+    return caller.start_call(this->make_object_call(Opcode::write, detail::encode(value)),
+                             &detail::decode_call_result<void>);
+  }
+
+  /// Writes `desired` if the encoding of the value equals that of `expected`. Returns the previous value.
+  T compare_exchange(detail::OnceCaller caller, const T& expected, const T& desired) const {
+    return compare_exchange_async(caller, expected, desired).get_result();
+  }
+
+  Future<T> compare_exchange_async(detail::OnceCaller caller, const T& expected, const T& desired) const {
+    return caller.start_call(
+        this->make_object_call(Opcode::compare_exchange, detail::encode(detail::encode(expected), desired)),
+        &detail::decode_call_result<T>);
+  }
+
+  /// Returns the previous value. Integers wrap around.
+  T fetch_add(detail::OnceCaller caller, const T& addend) const {
+    return fetch_add_async(caller, addend).get_result();
+  }
+
+  Future<T> fetch_add_async(detail::OnceCaller caller, const T& addend) const {
+    return this->start_operation(caller, detail::ArithmeticOperation<T, Opcode::fetch_add>{addend});
+  }
+
+  /// Writes `value` if it is less. Returns the previous value.
+  T update_min(detail::Caller caller, const T& value) const {
+    return update_min_async(caller, value).get_result();
+  }
+
+  Future<T> update_min_async(detail::Caller caller, const T& value) const {
+    return this->start_operation(caller, detail::ArithmeticOperation<T, Opcode::update_min>{value});
+  }
+
+  /// Writes `value` if it is greater. Returns the previous value.
+  T update_max(detail::Caller caller, const T& value) const {
+    return update_max_async(caller, value).get_result();
+  }
+
+  Future<T> update_max_async(detail::Caller caller, const T& value) const {
+    return this->start_operation(caller, detail::ArithmeticOperation<T, Opcode::update_max>{value});
+  }
+
+  // NOLINTEND(modernize-use-nodiscard)
+};
+
+}  // namespace lifeline
