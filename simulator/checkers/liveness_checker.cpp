@@ -1,0 +1,125 @@
+#include "checkers/liveness_checker.hpp"
+
+#include "core/check.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+constexpr Duration check_interval = 200ms;
+constexpr Duration done_timeout = 5s;
+constexpr Duration work_timeout = 2s;
+constexpr Duration leave_timeout = 2s;
+constexpr Duration admission_timeout = 2s;
+
+/// A process that was fenced repeatedly waits up to this many leases before it joins again.
+constexpr int rejoin_backoff_lease_count = 4;
+
+}  // namespace
+
+LivenessChecker::LivenessChecker(Cluster& cluster, const FaultBudget& budget)
+    : cluster_(&cluster), budget_(&budget) {
+  cluster.get_events().schedule_periodically(check_interval, [this] { check_deadlines(); });
+}
+
+void LivenessChecker::on_step(const Process& process) {
+  const Time now = cluster_->get_time();
+  if (process.get_index() >= activities_.size()) {
+    activities_.resize(process.get_index() + 1, {.last_member_time = now, .last_busy_time = now});
+  }
+  ProcessActivity& activity = activities_[process.get_index()];
+  const bool is_member = process.get_id() != NodeId::none;
+  const bool is_busy = process.get_workers().get_load().busy_worker_count > 0;
+  activity.last_member_time = is_member ? now : activity.last_member_time;
+  activity.last_busy_time = is_busy || !is_member ? now : activity.last_busy_time;
+  last_progress_time_ = is_busy ? now : last_progress_time_;
+}
+
+void LivenessChecker::on_end(const Process& process) {
+  const ProcessHistory& history = process.get_history();
+  if (process.get_state() == ProcessState::exited && !history.exit && process.get_id() != NodeId::none) {
+    check_property(!is_undisturbed_since(end_time_), "liveness",
+                   "p{} learned the outcome only from the job directory", process.get_index());
+  }
+}
+
+void LivenessChecker::check_deadlines() {
+  const View& view = cluster_->get_latest_view();
+  if (view.has_ended()) {
+    end_time_ = std::min(end_time_, cluster_->get_time());
+  }
+  if (cluster_->get_live_processes().empty()) {
+    return;
+  }
+  check_progress();
+  if (view.has_ended() || budget_->is_exceeded() || view.recovery.suspension) {
+    return;
+  }
+  update_surplus();
+  for (const Process* process : cluster_->get_live_processes()) {
+    check_process(*process);
+  }
+}
+
+void LivenessChecker::check_progress() {
+  const View& view = cluster_->get_latest_view();
+  const JobSettings& job = cluster_->get_settings().job;
+  Duration timeout = done_timeout;
+  if (budget_->is_exceeded()) {
+    timeout += job.recovery_timeout + NodeOptions().join_timeout;
+  } else if (view.has_ended()) {
+    timeout += done_timeout;
+  } else if (view.slots.empty() || view.recovery.suspension) {
+    return;  // The run waits for workers or for the disk. Simulation::finish bounds that.
+  } else if (std::ranges::any_of(view.shards,
+                                 [](const ShardConfig& shard) { return shard.replicas.empty(); })) {
+    timeout += rejoin_backoff_lease_count * job.lease;
+  }
+  const Time last_start_time = cluster_->get_processes().back().get_history().start_time;
+  const Duration idle_time = get_fault_free_time(std::max(last_progress_time_, last_start_time));
+  check_property(idle_time < timeout || view.recovery.suspension, "liveness",
+                 "no task has run for {:.1f} s, and {}", to_seconds(idle_time),
+                 view.has_ended() ? "a process has not exited" : "the run has not ended");
+}
+
+void LivenessChecker::check_process(const Process& process) {
+  const ProcessHistory& history = process.get_history();
+  const ProcessActivity& activity = activities_.at(process.get_index());
+  const Duration repair_time = budget_->get_repair_time();
+  const auto is_overdue = [&](Time start_time, Duration timeout) {
+    return get_fault_free_time(start_time) >
+           (is_undisturbed_since(start_time) ? timeout : timeout + repair_time);
+  };
+  if (process.is_leaving()) {
+    check_property(!is_overdue(history.leave_time, leave_timeout), "liveness", "leaver p{} has not exited",
+                   process.get_index());
+  } else if (process.get_id() == NodeId::none) {
+    const Duration backoff =
+        history.fencing_count > 1 ? rejoin_backoff_lease_count * cluster_->get_settings().job.lease : 0s;
+    check_property(!is_overdue(activity.last_member_time, admission_timeout + backoff), "liveness",
+                   "p{} has not been admitted", process.get_index());
+  } else if (process.get_spec().worker_count > 0 && surplus_start_time_ != never) {
+    check_property(!is_overdue(std::max(activity.last_busy_time, surplus_start_time_), work_timeout),
+                   "liveness", "p{} stays idle while another node has a surplus", process.get_index());
+  }
+}
+
+void LivenessChecker::update_surplus() {
+  const Workload& workload = cluster_->get_settings().workload;
+  const auto has_surplus = [&](const Process* process) {
+    return process->get_workers().get_remaining_work() > 1000 * workload.task_duration;
+  };
+  // A worker cannot share its bag during a long task.
+  const bool is_shareable =
+      workload.long_task_period == 0 && std::ranges::any_of(cluster_->get_live_processes(), has_surplus);
+  surplus_start_time_ = is_shareable ? std::min(surplus_start_time_, cluster_->get_time()) : never;
+}
+
+Duration LivenessChecker::get_fault_free_time(Time start_time) const {
+  return cluster_->get_time() - std::max(start_time, budget_->get_last_fault_end_time());
+}
+
+bool LivenessChecker::is_undisturbed_since(Time time) const {
+  return budget_->get_last_fault_end_time() + budget_->get_repair_time() < time;
+}
+
+}  // namespace lifeline::detail::simulator

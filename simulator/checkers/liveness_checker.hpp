@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "faults/fault_injector.hpp"
+
+namespace lifeline::detail::simulator {
+
+/// Checks deadlines, each counted from the end of the latest fault if that is later:
+/// - the run ends within 5 s of the last task, and all processes exit;
+/// - a joiner or a fenced node is admitted, and a leaver exits;
+/// - an idle node gets work while another has a surplus.
+/// If the faults exceeded the budget, it only requires that no process hangs.
+class LivenessChecker final : public Observer {
+ public:
+  LivenessChecker(Cluster& cluster, const FaultBudget& budget);
+
+  void on_step(const Process& process) override;
+  void on_end(const Process& process) override;
+
+ private:
+  void check_deadlines();
+  void check_progress();
+  void check_process(const Process& process);
+  void update_surplus();
+
+  /// Returns the time since `start_time` during which no fault was in effect.
+  [[nodiscard]] Duration get_fault_free_time(Time start_time) const;
+
+  /// True if the latest fault was repaired before `time`.
+  [[nodiscard]] bool is_undisturbed_since(Time time) const;
+
+  struct ProcessActivity {
+    Time last_member_time{};  ///< Or the start time.
+    Time last_busy_time{};    ///< Or the time at which it was last no member.
+  };
+
+  Cluster* cluster_;
+  const FaultBudget* budget_;
+  std::vector<ProcessActivity> activities_;  ///< By process index.
+  Time last_progress_time_{};
+  Time end_time_ = never;  ///< Of the run.
+  Time surplus_start_time_ = never;
+};
+
+}  // namespace lifeline::detail::simulator

@@ -1,0 +1,128 @@
+#include "checkers/membership_checker.hpp"
+
+#include "core/check.hpp"
+#include "core/trace.hpp"
+
+namespace lifeline::detail::simulator {
+
+void MembershipChecker::on_view(const View& view) {
+  check_property(view.epoch == previous_view_.epoch + 1 && !previous_view_.has_ended(), "view structure",
+                 "view {} follows view {}, which is {}", view.epoch, previous_view_.epoch,
+                 get_name(previous_view_.outcome.state));
+  check_property(!view.voters.empty(), "view structure", "view {} has no voters", view.epoch);
+  for (const NodeId voter : view.voters) {
+    check_property(view.find_member(voter) != nullptr, "view structure", "voter n{} is no member of view {}",
+                   to_number(voter), view.epoch);
+  }
+  for (const ShardConfig& shard : view.shards) {
+    if (shard.version == view.epoch || view.members.size() != previous_view_.members.size()) {
+      check_shard(view, shard);
+    }
+  }
+  check_evictions(view);
+  check_outcome(view);
+  const JobDirectory& directory = cluster_->get_directory();
+  check_property(view.recovery.saved_snapshot <= directory.get_latest_snapshot_id(), "snapshot",
+                 "view {} records snapshot {} as saved, but it has no manifest", view.epoch,
+                 view.recovery.saved_snapshot);
+  check_property(view.recovery.synced_marker <= directory.get_marker(), "restart marker",
+                 "view {} records marker {} as synced, but the job directory lacks it", view.epoch,
+                 view.recovery.synced_marker.value_or(0));
+  previous_view_ = view;
+}
+
+void MembershipChecker::check_shard(const View& view, const ShardConfig& shard) const {
+  std::vector<NodeId> holders = shard.replicas;
+  for (const Learner& learner : shard.learners) {
+    holders.push_back(learner.node);
+  }
+  for (const NodeId holder : holders) {
+    check_property(view.find_member(holder) != nullptr && std::ranges::count(holders, holder) == 1,
+                   "view structure", "n{} is no member of view {}, or holds shard {} twice",
+                   to_number(holder), view.epoch, to_number(shard.id));
+  }
+}
+
+void MembershipChecker::check_evictions(const View& view) const {
+  for (const Member& member : previous_view_.members) {
+    const Process& process = cluster_->get_process(member.id);
+    if (view.find_member(member.id) == nullptr && process.is_alive() && !process.is_leaving()) {
+      // If the voters are on the isolated side of a partition, they rightly evict the other side.
+      check_property(faults_->get_budget().is_impaired(process) || is_quorum_impaired(previous_view_),
+                     "false eviction", "view {} evicts n{}, which had no fault", view.epoch,
+                     to_number(member.id));
+    }
+  }
+}
+
+void MembershipChecker::check_outcome(const View& view) const {
+  const bool is_budget_exceeded = faults_->get_budget().is_exceeded();
+  const BytesView text = view.outcome.text.get_view();
+  bool is_justified = false;
+  switch (view.outcome.state) {
+    case RunState::running:
+      return;
+    case RunState::finished: {
+      const std::string expected = cluster_->get_settings().workload.get_expected_result();
+      check_property(text == expected, "exact result", "the result is {}, expected {}", text, expected);
+      return;
+    }
+    case RunState::lost:
+      is_justified = is_budget_exceeded && std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
+                       return shard.replicas.empty();
+                     });
+      break;
+    case RunState::suspended:
+      is_justified = is_budget_exceeded || faults_->has_requested_suspension();
+      break;
+    default:
+      break;
+  }
+  check_property(is_justified, "unjustified outcome", "the run ends as {}: {}", get_name(view.outcome.state),
+                 text);
+}
+
+void MembershipChecker::on_end(const Process& process) {
+  const std::optional<NodeExit>& exit = process.get_history().exit;
+  if (!exit) {
+    return;
+  }
+  const FaultBudget& budget = faults_->get_budget();
+  const View& latest_view = cluster_->get_latest_view();
+  const bool has_had_fault = budget.get_last_fault_end_time() != Time::min();
+  bool is_justified = false;
+  switch (exit->reason) {
+    case ExitReason::run_ended:
+      is_justified = process.get_node().get_view()->has_ended();
+      break;
+    case ExitReason::left:
+      is_justified = process.is_leaving();
+      break;
+    case ExitReason::leave_timeout:  // LivenessChecker has an earlier deadline for a leaver without excuse.
+    case ExitReason::join_timeout:
+      is_justified = has_had_fault || budget.is_exceeded();
+      break;
+    case ExitReason::quorum_lost:
+      // A process that missed its own eviction or the end of the run finds that its voters have exited.
+      is_justified =
+          (budget.is_exceeded() && (is_quorum_impaired(latest_view) || budget.is_impaired(process) ||
+                                    is_quorum_impaired(*process.get_node().get_view()))) ||
+          (has_had_fault &&
+           (latest_view.has_ended() || latest_view.find_member(process.get_id()) == nullptr));
+      break;
+    case ExitReason::join_refused:
+      break;
+  }
+  check_property(is_justified, "unjustified exit", "p{} exits with {}", process.get_index(),
+                 describe_exit(*exit));
+}
+
+bool MembershipChecker::is_quorum_impaired(const View& view) const {
+  const auto impaired_count = std::ranges::count_if(view.voters, [this](NodeId voter) {
+    const Process& process = cluster_->get_process(voter);
+    return !process.is_alive() || faults_->get_budget().is_impaired(process);
+  });
+  return impaired_count * 2 >= std::ssize(view.voters);
+}
+
+}  // namespace lifeline::detail::simulator

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "faults/fault_injector.hpp"
+
+namespace lifeline::detail::simulator {
+
+/// Checks that each view is well formed and follows from the previous one, and that the injected faults
+/// justify every eviction, every error exit and every outcome other than the exact result.
+class MembershipChecker final : public Observer {
+ public:
+  MembershipChecker(Cluster& cluster, const FaultInjector& faults) : cluster_(&cluster), faults_(&faults) {}
+
+  void on_view(const View& view) override;
+  void on_end(const Process& process) override;
+
+ private:
+  void check_shard(const View& view, const ShardConfig& shard) const;
+  void check_evictions(const View& view) const;
+  void check_outcome(const View& view) const;
+
+  /// True if at least half of the voters of `view` have ended or are impaired.
+  [[nodiscard]] bool is_quorum_impaired(const View& view) const;
+
+  Cluster* cluster_;
+  const FaultInjector* faults_;
+  View previous_view_;
+};
+
+}  // namespace lifeline::detail::simulator

@@ -1,0 +1,127 @@
+#include "checkers/shard_checker.hpp"
+
+#include "core/check.hpp"
+
+namespace lifeline::detail::simulator {
+
+const ShardState* ShardChecker::ReplicaHistory::find_state(LogIndex index) const {
+  const auto state = std::ranges::lower_bound(states, index, {}, &ShardState::index);
+  return state != states.end() && state->index == index ? &*state : nullptr;
+}
+
+void ShardChecker::on_step(const Process& process) {
+  replicas_.resize(cluster_->get_processes().size());
+  ProcessReplicas& histories = replicas_[process.get_index()];
+  const ReplicaStore& store = process.get_node().get_replicas();
+  std::vector<ShardId> changed_shards;
+  bool has_committed = false;
+  for (const auto& [shard, replica] : store) {
+    ReplicaHistory& history = histories[shard];
+    if (history.replica != replica.get() || history.states.back().index != replica->get_last_index()) {
+      record_state(process, shard, *replica, history);
+      changed_shards.push_back(shard);
+    }
+    if (replica->get_commit_index() > committed_states_.at(to_number(shard)).index) {
+      advance_committed_state(shard, history, replica->get_commit_index());
+      changed_shards.push_back(shard);
+      has_committed = true;
+    }
+  }
+  if (histories.size() > store.size()) {
+    std::erase_if(histories, [&](const auto& entry) {
+      changed_shards.push_back(entry.first);
+      return !store.contains(entry.first);
+    });
+  }
+  for (const ShardId shard : changed_shards) {
+    check_durability(*cluster_->get_latest_view().find_shard(shard));
+  }
+  if (has_committed) {
+    check_conservation(committed_states_, cluster_->get_settings().workload, phase_index_, "conservation");
+  }
+}
+
+void ShardChecker::on_view(const View& view) {
+  committed_states_.resize(view.shards.size());
+  for (const ShardConfig& config : view.shards) {
+    check_durability(config);
+  }
+  if (view.epoch > 1 && (view.phase.index != phase_index_ || view.outcome.state == RunState::finished)) {
+    // The deciding node may have committed entries earlier in this step.
+    for (const Process* process : cluster_->get_live_processes()) {
+      on_step(*process);
+    }
+    const Workload& workload = cluster_->get_settings().workload;
+    const TaskSum completed = check_conservation(committed_states_, workload, phase_index_, "conservation");
+    const std::uint64_t task_count = workload.phase_task_counts.at(phase_index_);
+    check_property(completed.count == task_count, "early done",
+                   "view {} ends phase {} with {} of {} tasks completed", view.epoch, phase_index_,
+                   completed.count, task_count);
+  }
+  phase_index_ = view.phase.index;
+}
+
+void ShardChecker::record_state(const Process& process, ShardId shard, const Replica& replica,
+                                ReplicaHistory& history) {
+  if (history.replica != &replica || history.states.back().index > replica.get_last_index()) {
+    history = {.replica = &replica};
+  }
+  const ShardState& committed = committed_states_.at(to_number(shard));
+  while (!history.states.empty() && history.states.front().index < committed.index) {
+    history.states.pop_front();
+  }
+  const ShardState& state =
+      history.states.emplace_back(read_shard_state(replica, cluster_->get_settings().workload));
+
+  const ShardConfig& config = *cluster_->get_latest_view().find_shard(shard);
+  if (!config.has_replica(process.get_id())) {
+    return;
+  }
+  for (const NodeId node : config.replicas) {
+    const ReplicaHistory* other_history = find_history(node, shard);
+    const ShardState* other = other_history == nullptr ? nullptr : other_history->find_state(state.index);
+    check_property(other == nullptr || *other == state, "log agreement",
+                   "n{} and n{} have different states of shard {} at index {}", to_number(node),
+                   to_number(process.get_id()), to_number(shard), state.index);
+  }
+}
+
+void ShardChecker::advance_committed_state(ShardId shard, const ReplicaHistory& history,
+                                           LogIndex commit_index) {
+  // The commit index is a backup's last index. Without backups, all that the primary holds is committed.
+  const ShardState* state = history.find_state(commit_index);
+  for (const NodeId node : cluster_->get_latest_view().find_shard(shard)->replicas) {
+    if (const ReplicaHistory* other = find_history(node, shard); state == nullptr && other != nullptr) {
+      state = other->find_state(commit_index);
+    }
+  }
+  committed_states_[to_number(shard)] =
+      state != nullptr ? *state
+                       : *std::ranges::lower_bound(history.states, commit_index, {}, &ShardState::index);
+}
+
+void ShardChecker::check_durability(const ShardConfig& config) {
+  const ShardState& committed = committed_states_[to_number(config.id)];
+  for (const NodeId node : config.replicas) {
+    const ReplicaHistory* history = find_history(node, config.id);
+    const LogIndex last_index = history == nullptr ? 0 : history->states.back().index;
+    check_property(last_index >= committed.index, "durability",
+                   "in-sync replica n{} of shard {} has index {}, but index {} is committed", to_number(node),
+                   to_number(config.id), last_index, committed.index);
+    const ShardState* state = history == nullptr ? nullptr : history->find_state(committed.index);
+    check_property(state == nullptr || *state == committed, "durability",
+                   "in-sync replica n{} of shard {} differs from the committed state at index {}",
+                   to_number(node), to_number(config.id), committed.index);
+  }
+}
+
+const ShardChecker::ReplicaHistory* ShardChecker::find_history(NodeId node, ShardId shard) const {
+  const std::uint32_t index = cluster_->get_process(node).get_index();
+  if (index >= replicas_.size()) {
+    return nullptr;
+  }
+  const auto entry = replicas_[index].find(shard);
+  return entry == replicas_[index].end() ? nullptr : &entry->second;
+}
+
+}  // namespace lifeline::detail::simulator

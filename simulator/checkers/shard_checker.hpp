@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "checkers/shard_state.hpp"
+#include "core/cluster.hpp"
+
+namespace lifeline::detail::simulator {
+
+/// Follows every replica, and derives each shard's committed state from the highest commit index that any
+/// node has claimed. After each step it checks that
+/// - the in-sync replicas of a shard have equal states at equal log indices,
+/// - every in-sync replica holds all that is committed,
+/// - the committed states conserve the tasks, and
+/// - a phase ends only when all its tasks are completed in committed state.
+class ShardChecker final : public Observer {
+ public:
+  explicit ShardChecker(Cluster& cluster) : cluster_(&cluster) {}
+
+  void on_step(const Process& process) override;
+  void on_view(const View& view) override;
+
+ private:
+  /// The states in which one replica was seen, from about the commit index on.
+  struct ReplicaHistory {
+    const Replica* replica = nullptr;
+    std::deque<ShardState> states;
+
+    [[nodiscard]] const ShardState* find_state(LogIndex index) const;
+  };
+  using ProcessReplicas = std::map<ShardId, ReplicaHistory>;
+
+  void record_state(const Process& process, ShardId shard, const Replica& replica, ReplicaHistory& history);
+  void advance_committed_state(ShardId shard, const ReplicaHistory& history, LogIndex commit_index);
+  void check_durability(const ShardConfig& config);
+  [[nodiscard]] const ReplicaHistory* find_history(NodeId node, ShardId shard) const;
+
+  Cluster* cluster_;
+  std::vector<ProcessReplicas> replicas_;     ///< By process index.
+  std::vector<ShardState> committed_states_;  ///< By shard id.
+  std::uint64_t phase_index_ = 0;
+};
+
+}  // namespace lifeline::detail::simulator

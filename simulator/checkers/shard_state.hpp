@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "model/workload.hpp"
+#include "replication/replica.hpp"
+#include "snapshots/snapshot_store.hpp"
+
+namespace lifeline::detail::simulator {
+
+/// What a replica holds at one log index, with every set of tasks reduced to its sum.
+struct ShardState {
+  struct OutboxEntry {
+    ShardId target = ShardId::none;
+    std::uint64_t sequence = 0;
+    TaskSum tasks;
+
+    friend bool operator==(const OutboxEntry&, const OutboxEntry&) = default;
+  };
+  using ChannelCounts = std::vector<std::pair<ShardId, std::uint64_t>>;  ///< In order of the peer's id.
+
+  LogIndex index = 0;
+  ChannelCounts sent_counts;
+  ChannelCounts received_counts;
+  std::vector<OutboxEntry> outbox;
+
+  // These stay zero in an object shard.
+  std::uint64_t started_phase_count = 0;
+  std::uint64_t result_phase_index = 0;
+  TaskSum completed_tasks;
+  TaskSum pending_tasks;
+
+  friend bool operator==(const ShardState&, const ShardState&) = default;
+};
+
+ShardState read_shard_state(const Replica& replica, const Workload& workload);
+
+/// Checks invariants 1 to 3 on one state of each shard, by id: no shard holds the effect of a message that
+/// its sender has not recorded, and every task of the phase is completed, pending or in transit exactly once.
+/// Returns the completed tasks. `property` names the check in a failure.
+TaskSum check_conservation(const std::vector<ShardState>& shards, const Workload& workload,
+                           std::uint64_t phase_index, std::string_view property);
+
+/// Checks that `snapshot` can be restored and conserves the tasks (R14).
+void check_snapshot(const RestoredState& snapshot, const Workload& workload);
+
+}  // namespace lifeline::detail::simulator

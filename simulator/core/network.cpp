@@ -1,0 +1,182 @@
+#include "core/network.hpp"
+
+#include "core/check.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+/// One round trip for TCP and one for TLS 1.3.
+constexpr int handshake_delay_count = 4;
+
+}  // namespace
+
+EndpointIndex Network::add_endpoint() {
+  const auto index = static_cast<EndpointIndex>(endpoints_.size());
+  endpoints_.push_back({.address = fmt::format("host{}:7000", index)});
+  endpoint_by_address_.emplace(endpoints_.back().address, index);
+  return index;
+}
+
+void Network::bind_endpoint(EndpointIndex endpoint, NetworkListener& listener) {
+  endpoints_[endpoint].listener = &listener;
+}
+
+void Network::close_endpoint(EndpointIndex endpoint, CloseMode mode) {
+  Endpoint& closed = endpoints_[endpoint];
+  closed.listener = nullptr;
+  closed.close_mode = mode;
+  if (mode == CloseMode::reset) {
+    count_connections(endpoint);
+    for (const auto& [peer, connection] : closed.connections) {
+      // The reset follows the packets that were already sent.
+      events_->schedule_at(std::ranges::max(connection.last_arrival_times),
+                           [this, endpoint, destination = peer] {
+                             endpoints_[destination].connections.erase(endpoint);
+                             notify_listener(endpoint, destination, &NetworkListener::on_connection_lost);
+                           });
+    }
+  }
+  closed.connections = decltype(closed.connections)();
+}
+
+EndpointIndex Network::get_endpoint(const Address& address) const {
+  const auto entry = endpoint_by_address_.find(address);
+  check_property(entry != endpoint_by_address_.end(), "addressing", "no endpoint has address '{}'", address);
+  return entry->second;
+}
+
+void Network::send_packet(Packet packet) {
+  for (const Interceptor& interceptor : interceptors_) {
+    interceptor(packet);
+  }
+  if (packet.is_dropped || random_->draw_boolean(conditions_.loss_probability)) {
+    return;
+  }
+  Time arrival_time = compute_arrival_time(packet) + packet.extra_delay;
+  if (random_->draw_boolean(conditions_.duplication_probability)) {
+    schedule_arrival(
+        arrival_time + random_->draw_log_uniform_duration(1us, conditions_.maximum_reordering_delay), packet);
+  }
+  if (random_->draw_boolean(conditions_.reordering_probability)) {
+    arrival_time += random_->draw_log_uniform_duration(1us, conditions_.maximum_reordering_delay);
+  }
+  schedule_arrival(arrival_time, std::move(packet));
+}
+
+void Network::reset_connection(EndpointIndex first, EndpointIndex second) {
+  for (const auto& [source, destination] : {std::pair(first, second), std::pair(second, first)}) {
+    if (endpoints_[destination].connections.erase(source) > 0) {
+      notify_listener(source, destination, &NetworkListener::on_connection_lost);
+    }
+  }
+}
+
+Network::BlockId Network::add_block(PacketBlock block) {
+  blocks_.emplace(next_block_id_, ActiveBlock{.block = std::move(block)});
+  return next_block_id_++;
+}
+
+void Network::remove_block(BlockId id) {
+  if (auto entry = blocks_.extract(id)) {
+    for (Packet& packet : entry.mapped().retained_packets) {
+      const Time arrival_time = compute_arrival_time(packet);
+      schedule_arrival(arrival_time, std::move(packet));
+    }
+  }
+}
+
+void Network::remove_all_blocks() {
+  while (!blocks_.empty()) {
+    remove_block(blocks_.begin()->first);
+  }
+}
+
+std::size_t Network::count_connections(EndpointIndex endpoint) {
+  auto& connections = endpoints_[endpoint].connections;
+  boost::unordered::erase_if(connections, [this](const auto& entry) {
+    return entry.second.last_use_time + idle_connection_timeout < events_->get_time();
+  });
+  return connections.size();
+}
+
+Duration Network::draw_delay() {
+  return conditions_.minimum_delay + random_->draw_duration(0ns, conditions_.maximum_jitter);
+}
+
+Time Network::compute_arrival_time(const Packet& packet) {
+  const Time now = events_->get_time();
+  Endpoint& source = endpoints_[packet.source];
+  const auto [entry, is_new] = source.connections.try_emplace(packet.destination);
+  Connection& connection = entry->second;
+  Time departure_time = now;
+  if (is_new || connection.last_use_time + idle_connection_timeout < now) {
+    departure_time += handshake_delay_count * draw_delay();
+  }
+  connection.last_use_time = now;
+  if (packet.lane == Lane::data) {
+    source.data_lane_free_time =
+        std::max(source.data_lane_free_time, now) +
+        from_seconds(static_cast<double>(packet.message.size()) / conditions_.bytes_per_second);
+    departure_time = std::max(departure_time, source.data_lane_free_time);
+  }
+  Time& arrival_time = connection.last_arrival_times.at(to_number(packet.lane));
+  arrival_time = std::max(arrival_time, departure_time + draw_delay());
+  return arrival_time;
+}
+
+void Network::schedule_arrival(Time time, Packet packet) {
+  // The callback holds an index and not the packet, so that std::function allocates no memory.
+  if (free_packet_indices_.empty()) {
+    free_packet_indices_.push_back(packets_in_flight_.size());
+    packets_in_flight_.emplace_back();
+  }
+  const std::size_t index = free_packet_indices_.back();
+  free_packet_indices_.pop_back();
+  packets_in_flight_[index] = std::move(packet);
+  events_->schedule_at(time, [this, index] {
+    free_packet_indices_.push_back(index);
+    deliver_packet(std::move(packets_in_flight_[index]));
+  });
+}
+
+void Network::deliver_packet(Packet packet) {
+  if (ActiveBlock* active = find_block(packet)) {
+    if (active->block.retains_packets) {
+      active->retained_packets.push_back(std::move(packet));
+    }
+    return;
+  }
+  Endpoint& destination = endpoints_[packet.destination];
+  if (destination.listener != nullptr) {
+    if (is_bound(packet.source)) {
+      destination.connections[packet.source].last_use_time = events_->get_time();
+    }
+    destination.listener->on_packet(packet);
+  } else if (destination.close_mode == CloseMode::reset) {
+    endpoints_[packet.source].connections.erase(packet.destination);
+    notify_listener(packet.destination, packet.source, &NetworkListener::on_connection_refused);
+  }
+}
+
+Network::ActiveBlock* Network::find_block(const Packet& packet) {
+  for (auto& [id, active] : blocks_) {
+    if (active.block.matches(packet)) {
+      return &active;
+    }
+  }
+  return nullptr;
+}
+
+void Network::notify_listener(EndpointIndex source, EndpointIndex destination,
+                              void (NetworkListener::*notification)(EndpointIndex)) {
+  NetworkListener* const listener = endpoints_[destination].listener;
+  events_->schedule_after(draw_delay(), [=, this] {
+    const Packet control_segment{.source = source, .destination = destination, .message = Bytes(1, '\0')};
+    if (listener != nullptr && listener == endpoints_[destination].listener &&
+        find_block(control_segment) == nullptr) {
+      (listener->*notification)(source);
+    }
+  });
+}
+
+}  // namespace lifeline::detail::simulator

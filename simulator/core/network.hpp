@@ -1,0 +1,140 @@
+#pragma once
+
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "core/event_queue.hpp"
+#include "core/random.hpp"
+#include "wire/message.hpp"
+
+namespace lifeline::detail::simulator {
+
+/// The index of a listening address. A new process can bind the address of one that has ended.
+using EndpointIndex = std::uint32_t;
+
+struct NetworkConditions {
+  Duration minimum_delay = 50us;  ///< One way.
+  Duration maximum_jitter = 50us;
+  double bytes_per_second = 1.25e9;  ///< Of each endpoint's outgoing data lane.
+  double loss_probability = 0;
+  double duplication_probability = 0;
+  double reordering_probability = 0;
+  Duration maximum_reordering_delay = 20ms;  ///< Also of a duplicate.
+};
+
+struct Packet {
+  EndpointIndex source = 0;
+  EndpointIndex destination = 0;
+  Lane lane = Lane::control;
+  Bytes message;
+  bool is_dropped = false;  ///< Set by an interceptor.
+  Duration extra_delay{};   ///< Set by an interceptor. Later packets overtake this one.
+
+  [[nodiscard]] MessageType get_type() const { return static_cast<MessageType>(message.front()); }
+};
+
+/// Receives what arrives at an endpoint.
+class NetworkListener {
+ public:
+  virtual ~NetworkListener() = default;
+  virtual void on_packet(const Packet& packet) = 0;
+  virtual void on_connection_lost(EndpointIndex peer) = 0;
+  virtual void on_connection_refused(EndpointIndex peer) = 0;
+};
+
+/// How peers perceive an endpoint whose process has ended.
+enum class CloseMode : std::uint8_t {
+  reset,   ///< The host is up: it resets open connections and refuses new ones.
+  silent,  ///< The host is down.
+};
+
+/// Stops the packets for which `matches` returns true.
+struct PacketBlock {
+  std::function<bool(const Packet&)> matches;
+  /// The packets arrive when the block is removed, as after TCP retransmission. Otherwise they are lost.
+  bool retains_packets = false;
+};
+
+class Network {
+ public:
+  using BlockId = std::uint64_t;
+  using Interceptor = std::function<void(Packet&)>;
+
+  /// A connection without traffic for this long is closed, and the next packet pays for a handshake.
+  static constexpr Duration idle_connection_timeout = 10s;
+
+  Network(EventQueue& events, Random& random) : events_(&events), random_(&random) {}
+
+  NetworkConditions& get_conditions() { return conditions_; }
+
+  EndpointIndex add_endpoint();
+  void bind_endpoint(EndpointIndex endpoint, NetworkListener& listener);
+  void close_endpoint(EndpointIndex endpoint, CloseMode mode);
+  [[nodiscard]] bool is_bound(EndpointIndex endpoint) const {
+    return endpoints_[endpoint].listener != nullptr;
+  }
+  [[nodiscard]] const Address& get_address(EndpointIndex endpoint) const {
+    return endpoints_[endpoint].address;
+  }
+  [[nodiscard]] EndpointIndex get_endpoint(const Address& address) const;
+
+  void send_packet(Packet packet);
+
+  /// Closes the connection between two running processes, and tells both.
+  void reset_connection(EndpointIndex first, EndpointIndex second);
+
+  BlockId add_block(PacketBlock block);
+  void remove_block(BlockId id);
+  void remove_all_blocks();
+
+  /// `interceptor` sees each packet when it is sent, and may change it.
+  void add_interceptor(Interceptor interceptor) { interceptors_.push_back(std::move(interceptor)); }
+
+  /// Closes the idle connections of `endpoint`, and returns the number of peers that remain connected.
+  std::size_t count_connections(EndpointIndex endpoint);
+
+ private:
+  struct Connection {
+    Time last_use_time{};
+    std::array<Time, 2> last_arrival_times{};  ///< By lane.
+  };
+
+  struct Endpoint {
+    Address address;
+    NetworkListener* listener = nullptr;
+    CloseMode close_mode = CloseMode::silent;
+    Time data_lane_free_time{};
+    boost::unordered_flat_map<EndpointIndex, Connection> connections;
+  };
+
+  struct ActiveBlock {
+    PacketBlock block;
+    std::vector<Packet> retained_packets;
+  };
+
+  Duration draw_delay();
+  Time compute_arrival_time(const Packet& packet);
+  void schedule_arrival(Time time, Packet packet);
+  void deliver_packet(Packet packet);
+  ActiveBlock* find_block(const Packet& packet);
+  /// Calls `notification` on the listener of `destination` after one delay, unless the link is blocked.
+  void notify_listener(EndpointIndex source, EndpointIndex destination,
+                       void (NetworkListener::*notification)(EndpointIndex));
+
+  EventQueue* events_;
+  Random* random_;
+  NetworkConditions conditions_;
+  std::deque<Endpoint> endpoints_;
+  boost::unordered_flat_map<Address, EndpointIndex> endpoint_by_address_;
+  std::map<BlockId, ActiveBlock> blocks_;
+  BlockId next_block_id_ = 0;
+  std::vector<Interceptor> interceptors_;
+  std::vector<Packet> packets_in_flight_;
+  std::vector<std::size_t> free_packet_indices_;
+};
+
+}  // namespace lifeline::detail::simulator

@@ -1,0 +1,224 @@
+#include "core/process.hpp"
+
+#include "core/cluster.hpp"
+#include "core/trace.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+constexpr Duration maximum_batching_delay = 200us;
+
+/// A node that asks to be polled at once is polled after this time, so that a busy loop advances the clock.
+constexpr Duration minimum_poll_interval = 1us;
+
+}  // namespace
+
+Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
+    : cluster_(&cluster),
+      index_(index),
+      spec_(std::move(spec)),
+      clock_offset_(cluster.get_random().draw_duration(0h, 1000h)),
+      history_{.start_time = cluster.get_time()},
+      workers_(std::make_unique<ModelWorkers>(cluster.get_work_context(), spec_.worker_count)),
+      store_(cluster.get_directory(), cluster.get_events(), cluster.get_random(),
+             [this] { apply_input([](Node& /*node*/) {}); }) {
+  Network& network = cluster.get_network();
+  if (!spec_.endpoint) {
+    spec_.endpoint = network.add_endpoint();
+  }
+  network.bind_endpoint(get_endpoint(), *this);
+  NodeOptions options{.process = {.nonce = get_nonce(),
+                                  .address = network.get_address(get_endpoint()),
+                                  .pid = index,
+                                  .worker_count = spec_.worker_count,
+                                  .host = fmt::format("host{}", get_endpoint()),
+                                  .failure_domain = spec_.failure_domain},
+                      .fingerprints = Cluster::get_fingerprints(),
+                      .random_seed = cluster.get_random().draw_bits()};
+  node_ = std::make_unique<Node>(std::move(options), NodeDependencies{.environment = this,
+                                                                      .workers = workers_.get(),
+                                                                      .application = &application_,
+                                                                      .view_factory = &cluster.get_views(),
+                                                                      .snapshot_store = &store_});
+}
+
+void Process::apply_input(std::function<void(Node&)> input) {
+  if (state_ == ProcessState::paused) {
+    deferred_inputs_.push_back(std::move(input));
+  } else if (state_ == ProcessState::running) {
+    input(*node_);
+    finish_input();
+  }
+}
+
+void Process::announce_leave() {
+  history_.leave_time = std::min(history_.leave_time, cluster_->get_time());
+  apply_input([](Node& node) { node.leave(); });
+}
+
+void Process::pause() {
+  if (state_ == ProcessState::running) {
+    state_ = ProcessState::paused;
+    workers_->pause();
+  }
+}
+
+void Process::resume() {
+  if (state_ != ProcessState::paused) {
+    return;
+  }
+  state_ = ProcessState::running;
+  workers_->resume();
+  // An expired timer may run before or after the sockets are read.
+  if (cluster_->get_random().draw_boolean(0.5)) {
+    poll_node();
+  }
+  for (auto& input : std::exchange(deferred_inputs_, {})) {
+    apply_input(std::move(input));
+  }
+  if (is_alive()) {
+    poll_node();
+  }
+}
+
+void Process::terminate(ProcessState final_state, CloseMode mode) {
+  if (!is_alive()) {
+    return;
+  }
+  state_ = final_state;
+  history_.end_time = cluster_->get_time();
+  history_.exit = node_->get_exit();
+  cluster_->trace(this, "{}{}", final_state == ProcessState::crashed ? "crashed" : "exited",
+                  history_.exit ? ": " + describe_exit(*history_.exit) : "");
+  cluster_->get_network().close_endpoint(get_endpoint(), mode);
+  workers_->discard_bags();
+  store_.shut_down();
+  cluster_->notify_end(*this);
+  node_.reset();
+  workers_.reset();
+  deferred_inputs_.clear();
+}
+
+Time Process::get_time() const {
+  const Time now = cluster_->get_time();
+  return clock_offset_ + now + std::chrono::duration_cast<Duration>(now * (spec_.clock_rate - 1));
+}
+
+Time Process::to_simulation_time(Time local_time) const {
+  if (local_time == never) {
+    return never;
+  }
+  const Duration local_delay = std::max(local_time, get_time()) - get_time();
+  return cluster_->get_time() + minimum_poll_interval +
+         std::chrono::duration_cast<Duration>(local_delay / spec_.clock_rate);
+}
+
+void Process::send(const Address& address, Bytes message, Lane lane) {
+  Network& network = cluster_->get_network();
+  ++history_.traffic.sent_message_count;
+  history_.traffic.sent_byte_count += message.size();
+  network.send_packet({.source = get_endpoint(),
+                       .destination = network.get_endpoint(address),
+                       .lane = lane,
+                       .message = std::move(message)});
+}
+
+void Process::log_event(std::string_view event, std::string_view detail) {
+  cluster_->trace(this, "event {} {}", event, detail);
+}
+
+void Process::trace_branch(std::string_view branch) {
+  cluster_->trace(this, "branch {}", branch);
+  cluster_->notify_branch(*this, branch);
+}
+
+void Process::on_packet(const Packet& packet) {
+  ++history_.traffic.received_message_count;
+  if (state_ == ProcessState::paused) {
+    deferred_inputs_.emplace_back([this, packet](Node& node) {
+      node.on_message(cluster_->get_network().get_address(packet.source), packet.message);
+    });
+    return;
+  }
+  if (cluster_->get_settings().trace_level == TraceLevel::messages) {
+    cluster_->trace(this, "received {}", describe_message(packet.message));
+  }
+  node_->on_message(cluster_->get_network().get_address(packet.source), packet.message);
+  finish_input();
+}
+
+void Process::on_connection_lost(EndpointIndex peer) {
+  apply_input(
+      [this, peer](Node& node) { node.on_connection_lost(cluster_->get_network().get_address(peer)); });
+}
+
+void Process::on_connection_refused(EndpointIndex peer) {
+  apply_input(
+      [this, peer](Node& node) { node.on_connection_refused(cluster_->get_network().get_address(peer)); });
+}
+
+void Process::finish_input() {
+  Random& random = cluster_->get_random();
+  if (random.draw_boolean(cluster_->get_settings().batching_probability)) {
+    poll_time_ =
+        std::min(poll_time_, cluster_->get_time() + random.draw_duration(0ns, maximum_batching_delay));
+    finish_step();
+  } else {
+    poll_node();
+  }
+}
+
+void Process::poll_node() {
+  if (!node_->get_exit()) {
+    poll_time_ = to_simulation_time(node_->poll());
+  }
+  finish_step();
+}
+
+void Process::finish_step() {
+  if (const NodeId id = node_->get_id(); id != id_) {
+    history_.fencing_count += id_ != NodeId::none && !is_leaving() ? 1 : 0;
+    history_.join_time = id == NodeId::none ? never : cluster_->get_time();
+    id_ = id;
+  }
+  cluster_->notify_step(*this);
+  if (node_->get_exit()) {
+    terminate(ProcessState::exited, CloseMode::reset);
+  } else {
+    schedule_timer();
+  }
+}
+
+void Process::schedule_timer() {
+  const Time due_time = std::min(poll_time_, workers_->get_next_event_time());
+  if (due_time < timer_time_) {
+    timer_time_ = std::max(due_time, cluster_->get_time());
+    cluster_->get_events().schedule_at(timer_time_, [this, time = timer_time_] { on_timer(time); });
+  }
+}
+
+// The node is polled only when it or the workers asked for it. An extra poll would hide a missing timer.
+void Process::on_timer(Time scheduled_time) {
+  if (scheduled_time != timer_time_) {
+    return;
+  }
+  timer_time_ = never;
+  if (state_ != ProcessState::running) {
+    return;
+  }
+  const Time now = cluster_->get_time();
+  bool must_poll = poll_time_ <= now;
+  if (workers_->get_next_event_time() <= now) {
+    must_poll = workers_->advance() || must_poll;
+    if (workers_->get_load().busy_worker_count == spec_.worker_count) {
+      history_.all_workers_busy_time = std::min(history_.all_workers_busy_time, now);
+    }
+  }
+  if (must_poll) {
+    poll_node();
+  } else {
+    schedule_timer();
+  }
+}
+
+}  // namespace lifeline::detail::simulator

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "core/network.hpp"
+#include "model/model_store.hpp"
+#include "model/model_workers.hpp"
+#include "node/node.hpp"
+
+namespace lifeline::detail::simulator {
+
+class Cluster;
+
+struct ProcessSpec {
+  std::uint32_t worker_count = 2;
+  std::string failure_domain;
+  double clock_rate = 1;
+  /// The address of an ended process to listen at. By default the process gets a new one.
+  std::optional<EndpointIndex> endpoint;
+};
+
+enum class ProcessState : std::uint8_t { running, paused, crashed, exited };
+
+struct TrafficCounters {
+  std::uint64_t sent_message_count = 0;
+  std::uint64_t sent_byte_count = 0;
+  std::uint64_t received_message_count = 0;
+};
+
+/// The record of a process. It stays valid after the process has ended.
+struct ProcessHistory {
+  Time start_time{};
+  Time join_time = never;   ///< When it last got a node id; `never` while it has none.
+  Time leave_time = never;  ///< When it got the notice.
+  Time end_time = never;
+  Time all_workers_busy_time = never;  ///< The first time.
+  std::uint32_t fencing_count = 0;
+  std::optional<NodeExit> exit;  ///< Empty if it crashed, or exited because the job directory had a result.
+  TrafficCounters traffic;
+};
+
+/// One operating-system process: a production Node, with models of the runtime and the workers around it.
+class Process final : public Environment, public NetworkListener {
+ public:
+  Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec);
+
+  [[nodiscard]] std::uint32_t get_index() const { return index_; }
+  [[nodiscard]] ProcessNonce get_nonce() const { return ProcessNonce{index_ + 1}; }
+  [[nodiscard]] EndpointIndex get_endpoint() const { return *spec_.endpoint; }
+  [[nodiscard]] const ProcessSpec& get_spec() const { return spec_; }
+  [[nodiscard]] const ProcessHistory& get_history() const { return history_; }
+  [[nodiscard]] ProcessState get_state() const { return state_; }
+  [[nodiscard]] bool is_alive() const { return node_ != nullptr; }
+  [[nodiscard]] bool is_leaving() const { return history_.leave_time != never; }
+
+  /// The id at the end of the latest step.
+  [[nodiscard]] NodeId get_id() const { return id_; }
+
+  /// Both require is_alive().
+  [[nodiscard]] const Node& get_node() const { return *node_; }
+  [[nodiscard]] ModelWorkers& get_workers() const { return *workers_; }
+
+  /// Calls `input` on the node and then polls it. A paused process does so when it resumes.
+  void apply_input(std::function<void(Node&)> input);
+
+  void announce_leave();
+  void pause();
+  void resume();
+
+  /// Ends the process at once. Does nothing if it has ended.
+  void terminate(ProcessState final_state, CloseMode mode);
+
+  [[nodiscard]] Time get_time() const override;
+  void send(const Address& address, Bytes message, Lane lane) override;
+  void log_event(std::string_view event, std::string_view detail) override;
+  void trace_branch(std::string_view branch) override;
+
+  void on_packet(const Packet& packet) override;
+  void on_connection_lost(EndpointIndex peer) override;
+  void on_connection_refused(EndpointIndex peer) override;
+
+ private:
+  /// Polls now, or shortly, so that inputs also reach the node in batches.
+  void finish_input();
+  void poll_node();
+  void finish_step();
+  void schedule_timer();
+  void on_timer(Time scheduled_time);
+  [[nodiscard]] Time to_simulation_time(Time local_time) const;
+
+  Cluster* cluster_;
+  std::uint32_t index_;
+  ProcessSpec spec_;
+  Duration clock_offset_;
+  ProcessState state_ = ProcessState::running;
+  ProcessHistory history_;
+  NodeId id_ = NodeId::none;
+  ModelApplication application_;
+  std::unique_ptr<ModelWorkers> workers_;
+  ModelStore store_;
+  std::unique_ptr<Node> node_;
+  std::vector<std::function<void(Node&)>> deferred_inputs_;
+  Time poll_time_ = never;   ///< In simulation time.
+  Time timer_time_ = never;  ///< Of the one timer event that is valid.
+};
+
+}  // namespace lifeline::detail::simulator

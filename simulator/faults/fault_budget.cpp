@@ -1,0 +1,104 @@
+#include "faults/fault_budget.hpp"
+
+#include <set>
+
+namespace lifeline::detail::simulator {
+namespace {
+
+constexpr std::size_t maximum_voter_count = 7;
+
+/// The time in which a joiner must have become a replica and a voter where one was missing.
+constexpr Duration integration_time = 1s;
+
+}  // namespace
+
+bool FaultBudget::covers_fault(const Fault& fault) const {
+  return is_within_tolerance(fault, {});
+}
+
+bool FaultBudget::covers_leave(const std::vector<Process*>& leavers) const {
+  return is_within_tolerance({}, leavers);
+}
+
+void FaultBudget::record_fault(const Fault& fault) {
+  is_exceeded_ = is_exceeded_ || !covers_fault(fault);
+  const Time now = cluster_->get_time();
+  if (!is_repairing(last_fault_end_time_)) {
+    outage_start_time_ = now;
+  }
+  last_fault_end_time_ = std::max(last_fault_end_time_, now + fault.duration);
+  for (const Process* process : fault.processes) {
+    Impairment& impairment = impairments_[process->get_index()];
+    impairment.end_time = std::max(impairment.end_time, now + fault.duration);
+    impairment.is_crash = impairment.is_crash || fault.is_crash;
+  }
+}
+
+void FaultBudget::record_leave(const std::vector<Process*>& leavers) {
+  is_exceeded_ = is_exceeded_ || !covers_leave(leavers);
+}
+
+Time FaultBudget::get_fault_end_time(const Process& process) const {
+  const auto entry = impairments_.find(process.get_index());
+  return entry == impairments_.end() ? Time::min() : entry->second.end_time;
+}
+
+Duration FaultBudget::get_repair_time() const {
+  return 2 * cluster_->get_settings().job.lease + integration_time;
+}
+
+bool FaultBudget::is_repairing(Time fault_end_time) const {
+  return cluster_->get_time() < fault_end_time + get_repair_time();
+}
+
+bool FaultBudget::is_within_tolerance(const Fault& fault, const std::vector<Process*>& leavers) const {
+  const Time now = cluster_->get_time();
+  const JobSettings& job = cluster_->get_settings().job;
+  std::set<std::uint32_t> impaired_indices;
+  bool has_crash = fault.is_crash;
+  std::size_t crash_count = 0;
+  for (const Process* process : fault.processes) {
+    impaired_indices.insert(process->get_index());
+  }
+  for (const auto& [index, impairment] : impairments_) {
+    if (is_repairing(impairment.end_time)) {
+      impaired_indices.insert(index);
+      has_crash = has_crash || impairment.is_crash;
+      crash_count += impairment.is_crash ? 1 : 0;
+    }
+  }
+
+  // The members that had time to take their share of replicas and votes before the faults began.
+  const bool has_outage = is_repairing(last_fault_end_time_);
+  const Time outage_start_time = has_outage ? outage_start_time_ : now;
+  std::size_t staying_count = 0;
+  bool has_leaver = !leavers.empty();
+  for (const Process* process : cluster_->get_live_processes()) {
+    const bool is_leaver = process->is_leaving() || std::ranges::count(leavers, process) > 0;
+    has_leaver = has_leaver || is_leaver;
+    staying_count +=
+        !is_leaver && process->get_history().join_time <= outage_start_time - integration_time ? 1 : 0;
+  }
+  if (staying_count == 0) {
+    return !has_crash && !has_leaver && fault.duration < job.recovery_timeout / 2;
+  }
+  // A process that crashed before it was a member must not raise the tolerance.
+  for (const std::uint32_t index : impaired_indices) {
+    const ProcessHistory& history = cluster_->get_processes()[index].get_history();
+    if (crash_count > 0 && history.end_time != never && history.leave_time == never &&
+        history.join_time <= outage_start_time - integration_time) {
+      ++staying_count;
+    }
+  }
+  const std::size_t tolerated_count =
+      std::min<std::size_t>(job.replica_count - 1, (std::min(staying_count, maximum_voter_count) - 1) / 2);
+  if (impaired_indices.size() <= tolerated_count) {
+    return true;
+  }
+  // A leaver that the faults keep from handing over is killed at its deadline, which is a crash.
+  const Time outage_end_time = std::max(has_outage ? last_fault_end_time_ : now, now + fault.duration);
+  return !has_crash && !has_leaver &&
+         outage_end_time + get_repair_time() < outage_start_time + job.recovery_timeout;
+}
+
+}  // namespace lifeline::detail::simulator

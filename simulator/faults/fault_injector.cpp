@@ -1,0 +1,147 @@
+#include "faults/fault_injector.hpp"
+
+#include <set>
+
+namespace lifeline::detail::simulator {
+namespace {
+
+std::string describe_processes(const ProcessList& processes) {
+  std::string text;
+  for (const Process* process : processes) {
+    text += fmt::format(" p{}/n{}", process->get_index(), to_number(process->get_id()));
+  }
+  return text;
+}
+
+/// Matches the packets between the endpoints for which `is_inside` holds and those for which `is_outside`
+/// does.
+PacketBlock make_cut(auto is_inside, auto is_outside, CutOptions options) {
+  return {.matches =
+              [=](const Packet& packet) {
+                const bool is_inbound = is_outside(packet.source) && is_inside(packet.destination);
+                const bool is_outbound = is_inside(packet.source) && is_outside(packet.destination);
+                return (is_inbound && options.direction != Direction::outbound) ||
+                       (is_outbound && options.direction != Direction::inbound);
+              },
+          .retains_packets = options.retains_packets};
+}
+
+std::string describe_cut(std::string_view name, CutOptions options) {
+  constexpr std::array direction_names{"both ways", "inbound", "outbound"};
+  return fmt::format("{} ({}, packets {})", name, direction_names.at(to_number(options.direction)),
+                     options.retains_packets ? "retained" : "lost");
+}
+
+}  // namespace
+
+bool FaultInjector::admit_fault(std::string_view description, const ProcessList& processes, Duration duration,
+                                bool is_crash) {
+  const FaultBudget::Fault fault{{processes.begin(), processes.end()}, duration, is_crash};
+  if (processes.empty() || (respects_budget_ && !budget_.covers_fault(fault))) {
+    return false;
+  }
+  budget_.record_fault(fault);
+  cluster_->trace(nullptr, "FAULT {} for {:.3f} s:{}{}", description, to_seconds(duration),
+                  describe_processes(processes), budget_.is_exceeded() ? " (budget exceeded)" : "");
+  return true;
+}
+
+void FaultInjector::crash_processes(const ProcessList& processes, CloseMode mode) {
+  ProcessList victims = processes;
+  std::erase_if(victims, [](const Process* process) { return !process->is_alive(); });
+  if (admit_fault(mode == CloseMode::reset ? "crash with reset" : "silent crash", victims, 0s, true)) {
+    for (Process* process : victims) {
+      process->terminate(ProcessState::crashed, mode);
+    }
+  }
+}
+
+void FaultInjector::pause_processes(const ProcessList& processes, Duration duration) {
+  if (admit_fault("pause", processes, duration)) {
+    for (Process* process : processes) {
+      process->pause();
+      cluster_->get_events().schedule_after(duration, [process] { process->resume(); });
+    }
+  }
+}
+
+void FaultInjector::reclaim_processes(const ProcessList& processes, Duration notice) {
+  if (respects_budget_ && !budget_.covers_leave(processes)) {
+    return;
+  }
+  budget_.record_leave(processes);
+  cluster_->trace(nullptr, "NOTICE of {:.3f} s:{}{}", to_seconds(notice), describe_processes(processes),
+                  budget_.is_exceeded() ? " (budget exceeded)" : "");
+  for (Process* process : ProcessList(processes)) {
+    process->announce_leave();
+    cluster_->get_events().schedule_after(notice,
+                                          [this, process] { crash_processes({process}, CloseMode::reset); });
+  }
+}
+
+void FaultInjector::isolate_processes(const ProcessList& processes, Duration duration, CutOptions options) {
+  std::set<EndpointIndex> endpoints;
+  for (const Process* process : processes) {
+    endpoints.insert(process->get_endpoint());
+  }
+  if (admit_fault(describe_cut("isolation", options), processes, duration)) {
+    start_block(
+        make_cut([endpoints](EndpointIndex endpoint) { return endpoints.contains(endpoint); },
+                 [endpoints](EndpointIndex endpoint) { return !endpoints.contains(endpoint); }, options),
+        duration);
+  }
+}
+
+void FaultInjector::break_link(Process& first, Process& second, Duration duration, CutOptions options) {
+  if (admit_fault(describe_cut("broken link", options), {&first, &second}, duration)) {
+    start_block(
+        make_cut([&first](EndpointIndex endpoint) { return endpoint == first.get_endpoint(); },
+                 [&second](EndpointIndex endpoint) { return endpoint == second.get_endpoint(); }, options),
+        duration);
+  }
+}
+
+void FaultInjector::block_packets(PacketBlock block, const ProcessList& impaired, Duration duration) {
+  if (admit_fault("packet filter", impaired, duration)) {
+    start_block(std::move(block), duration);
+  }
+}
+
+void FaultInjector::start_block(PacketBlock block, Duration duration) {
+  const Network::BlockId id = cluster_->get_network().add_block(std::move(block));
+  cluster_->get_events().schedule_after(duration, [this, id] {
+    cluster_->trace(nullptr, "block {} ends", id);
+    cluster_->get_network().remove_block(id);
+  });
+}
+
+void FaultInjector::suspend_run(Process& process) {
+  cluster_->trace(&process, "SUSPENSION requested");
+  has_requested_suspension_ = true;
+  process.apply_input(
+      [](Node& node) { node.request_end(RunState::suspended, "requested by the simulator"); });
+}
+
+void FaultInjector::on_end(const Process& process) {
+  const std::optional<NodeExit>& exit = process.get_history().exit;
+  const bool is_member = cluster_->get_latest_view().find_process(process.get_nonce()) != nullptr;
+  if (exit && exit->reason != ExitReason::run_ended && is_member) {
+    budget_.record_fault({.processes = {&process}, .is_crash = true});
+  }
+}
+
+void FaultInjector::degrade_network(const NetworkConditions& conditions, Duration duration) {
+  const std::string description =
+      fmt::format("degraded network (loss {:.2f}, jitter {:.3f} s)", conditions.loss_probability,
+                  to_seconds(conditions.maximum_jitter));
+  if (!is_network_degraded_ && admit_fault(description, cluster_->get_live_processes(), duration)) {
+    is_network_degraded_ = true;
+    cluster_->get_network().get_conditions() = conditions;
+    cluster_->get_events().schedule_after(duration, [this] {
+      is_network_degraded_ = false;
+      cluster_->get_network().get_conditions() = cluster_->get_settings().network;
+    });
+  }
+}
+
+}  // namespace lifeline::detail::simulator

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/event_queue.hpp"
+#include "core/random.hpp"
+#include "snapshots/snapshot_store.hpp"
+
+namespace lifeline::detail::simulator {
+
+struct DiskConditions {
+  Duration maximum_write_time = 5ms;  ///< Each write lasts a random time up to this.
+  double failure_probability = 0;
+  double congestion_probability = 0;  ///< That the store is congested after a piece.
+};
+
+/// The durable content of the job directory. It outlives the runs.
+class JobDirectory {
+ public:
+  using SnapshotHandler = std::function<void(const RestoredState&)>;
+
+  explicit JobDirectory(DiskConditions conditions = {}) : conditions_(conditions) {}
+
+  DiskConditions& get_conditions() { return conditions_; }
+
+  /// `handler` sees each snapshot when its manifest becomes durable.
+  void set_snapshot_handler(SnapshotHandler handler) { on_snapshot_ = std::move(handler); }
+
+  /// Returns the number of the new run, from 1.
+  std::uint32_t begin_run();
+
+  void store_shard(SnapshotId snapshot, ShardId shard, std::vector<Bytes> pieces);
+  void store_manifest(const SnapshotManifest& manifest);
+  void store_marker(SnapshotId snapshot) { marker_ = std::max(marker_, std::optional(snapshot)); }
+
+  /// Has no shards if no run has completed a snapshot.
+  [[nodiscard]] const RestoredState& read_latest_snapshot() const { return latest_snapshot_; }
+
+  /// Of the current run. 0 if it has completed none.
+  [[nodiscard]] SnapshotId get_latest_snapshot_id() const { return latest_snapshot_id_; }
+  [[nodiscard]] std::optional<SnapshotId> get_marker() const { return marker_; }
+
+ private:
+  DiskConditions conditions_;
+  SnapshotHandler on_snapshot_;
+  std::uint32_t run_count_ = 0;
+  std::map<SnapshotId, std::map<ShardId, std::vector<Bytes>>> shard_files_;
+  RestoredState latest_snapshot_;
+  SnapshotId latest_snapshot_id_ = 0;
+  std::optional<SnapshotId> marker_;
+};
+
+/// One process's access to the job directory. Writes complete in order, after a random time, and may fail. A
+/// failed write, and one that a crash interrupts, may still have reached the disk.
+class ModelStore final : public SnapshotStore {
+ public:
+  ModelStore(JobDirectory& directory, EventQueue& events, Random& random, std::function<void()> wake_node)
+      : directory_(&directory), events_(&events), random_(&random), wake_node_(std::move(wake_node)) {}
+
+  void begin_shard(RunId run_id, SnapshotId snapshot, ShardId shard) override;
+  void append_piece(Bytes piece) override;
+  void end_shard() override;
+  [[nodiscard]] bool is_congested() const override { return is_congested_; }
+  void write_manifest(SnapshotManifest manifest) override;
+  void write_marker(SnapshotId snapshot) override;
+  std::vector<StoreCompletion> take_completions() override { return std::exchange(completions_, {}); }
+
+  /// The process has ended.
+  void shut_down() { is_shut_down_ = true; }
+
+ private:
+  Time draw_completion_time();
+  void start_write(StoreCompletion completion, std::function<void()> make_durable);
+
+  JobDirectory* directory_;
+  EventQueue* events_;
+  Random* random_;
+  std::function<void()> wake_node_;
+  SnapshotId snapshot_ = 0;
+  ShardId shard_ = ShardId::none;
+  std::vector<Bytes> pieces_;
+  std::vector<StoreCompletion> completions_;
+  Time last_completion_time_{};
+  bool is_congested_ = false;
+  bool is_shut_down_ = false;
+};
+
+}  // namespace lifeline::detail::simulator

@@ -1,0 +1,240 @@
+#include "model/model_workers.hpp"
+
+#include <algorithm>
+
+#include "core/check.hpp"
+#include "lifeline/detail/codec.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+constexpr Duration thread_wakeup_delay = 20us;
+
+Chunk make_chunk(TaskRange range) {
+  return {.bytes = SharedBytes(encode(range))};
+}
+
+}  // namespace
+
+void ModelWorkers::reset(std::uint64_t chunk_origin) {
+  discard_bags();
+  *this = ModelWorkers(*context_, workers_.size());
+  ledger_.reset(chunk_origin);
+  has_been_reset_ = true;
+}
+
+void ModelWorkers::begin_phase(const Phase& phase) {
+  check_call_order();
+  check_property(get_load().is_idle(), "workers interface", "begin_phase({}) on busy workers", phase.index);
+  phase_index_ = phase.index;
+}
+
+void ModelWorkers::add_chunks(std::vector<Chunk> chunks) {
+  check_call_order();
+  check_property(!has_uncollected_withdrawal_, "workers interface",
+                 "add_chunks follows withdraw_chunks without collect_progress");
+  ledger_.add_chunks(std::move(chunks));
+  assign_chunks();
+  needs_work_ = false;
+  schedule_wakeup();
+}
+
+void ModelWorkers::request_publication() {
+  check_call_order();
+  for (Worker& worker : workers_) {
+    if (worker.bag && !worker.must_publish) {
+      worker.must_publish = true;
+      ++unpublished_worker_count_;
+      notified_load_.has_published = false;
+      set_request_flag(worker);
+    }
+  }
+}
+
+void ModelWorkers::request_chunks(std::uint32_t thief_worker_count) {
+  check_call_order();
+  if (std::exchange(thief_worker_count_, thief_worker_count) < thief_worker_count) {
+    schedule_wakeup();
+  }
+}
+
+std::vector<ChunkId> ModelWorkers::withdraw_chunks(std::uint32_t thief_worker_count,
+                                                   std::uint32_t waiting_worker_count) {
+  check_call_order();
+  check_property(thief_worker_count > 0 && thief_worker_count <= waiting_worker_count, "workers interface",
+                 "withdraw_chunks({}, {})", thief_worker_count, waiting_worker_count);
+  std::vector<ChunkId> ids = ledger_.withdraw_chunks(thief_worker_count, waiting_worker_count);
+  if (!ids.empty()) {
+    has_uncollected_withdrawal_ = true;
+    schedule_wakeup();
+  }
+  return ids;
+}
+
+Progress ModelWorkers::collect_progress() {
+  check_call_order();
+  has_uncollected_withdrawal_ = false;
+  Progress progress = ledger_.collect_progress();
+  if (context_->intercept_progress) {
+    context_->intercept_progress(progress);
+  }
+  return progress;
+}
+
+void ModelWorkers::stop() {
+  is_stopped_ = true;
+  request_publication();
+}
+
+WorkerLoad ModelWorkers::get_load() const {
+  return {.busy_worker_count = ledger_.get_held_count(),
+          .available_chunk_count = ledger_.get_available_count(),
+          .needs_work = needs_work_ && !is_stopped_,
+          .has_published = unpublished_worker_count_ == 0};
+}
+
+bool ModelWorkers::advance() {
+  const Time now = get_time();
+  const std::size_t previous_available_count = ledger_.get_available_count();
+  // Finished workers go first, so that the others see their demand.
+  for (const Time Worker::* due_time : {&Worker::finish_time, &Worker::response_time}) {
+    for (Worker& worker : workers_) {
+      if (worker.*due_time <= now) {
+        publish_bag(worker);
+      }
+    }
+  }
+  assign_chunks();
+  next_event_time_ = never;
+  bool has_prompt_donor = false;
+  const bool has_demand = get_missing_chunk_count() > 0;
+  for (Worker& worker : workers_) {
+    if (has_demand && worker.bag && get_remaining_range(worker).get_size() > 2) {
+      set_request_flag(worker);
+      has_prompt_donor = has_prompt_donor || worker.response_time <= now + context_->workload->task_duration;
+    }
+    next_event_time_ = std::min({next_event_time_, worker.finish_time, worker.response_time});
+  }
+  needs_work_ =
+      ledger_.get_available_count() == 0 && ledger_.get_held_count() < workers_.size() && !has_prompt_donor;
+
+  const WorkerLoad load = get_load();
+  const WorkerLoad previous = std::exchange(notified_load_, load);
+  return load.needs_work != previous.needs_work || load.is_idle() != previous.is_idle() ||
+         (load.has_published && !previous.has_published) ||
+         (thief_worker_count_ > 0 && ledger_.get_available_count() > previous_available_count);
+}
+
+void ModelWorkers::pause() {
+  pause_time_ = get_time();
+}
+
+void ModelWorkers::resume() {
+  const Duration pause_duration = context_->events->get_time() - std::exchange(pause_time_, never);
+  for (Worker& worker : workers_) {
+    for (Time* time : {&worker.start_time, &worker.finish_time, &worker.response_time}) {
+      *time += *time == never ? 0s : pause_duration;
+    }
+  }
+  schedule_wakeup();
+}
+
+void ModelWorkers::discard_bags() {
+  for (const Worker& worker : workers_) {
+    if (worker.bag) {
+      context_->executed_task_count += get_remaining_range(worker).begin - worker.bag->begin;
+    }
+  }
+}
+
+Duration ModelWorkers::get_remaining_work() const {
+  Duration work{};
+  for (const Worker& worker : workers_) {
+    work += worker.bag ? context_->workload->get_duration(get_remaining_range(worker)) : 0s;
+  }
+  return work;
+}
+
+TaskRange ModelWorkers::get_remaining_range(const Worker& worker) const {
+  const TaskRange range = *worker.bag;
+  return {context_->workload->find_running_task(range, get_time() - worker.start_time), range.end};
+}
+
+std::size_t ModelWorkers::get_missing_chunk_count() const {
+  const std::size_t target_count = workers_.size() - ledger_.get_held_count() + thief_worker_count_;
+  return is_stopped_ ? 0 : target_count - std::min<std::size_t>(target_count, ledger_.get_available_count());
+}
+
+void ModelWorkers::check_call_order() const {
+  check_property(has_been_reset_, "workers interface", "a call precedes the first reset");
+}
+
+void ModelWorkers::set_request_flag(Worker& worker) {
+  if (worker.response_time == never) {
+    const Workload& workload = *context_->workload;
+    const Time task_end_time =
+        worker.start_time + workload.get_duration({worker.bag->begin, get_remaining_range(worker).begin + 1});
+    worker.response_time = std::max(task_end_time, get_time() + workload.task_duration);
+    next_event_time_ = std::min(next_event_time_, worker.response_time);
+  }
+}
+
+void ModelWorkers::start_bag(Worker& worker, TaskRange bag, Time start_time) {
+  worker = {.bag = bag,
+            .start_time = start_time,
+            .finish_time = start_time + context_->workload->get_duration(bag)};
+}
+
+void ModelWorkers::assign_chunks() {
+  for (std::uint32_t index = 0; index < workers_.size() && !is_stopped_ && ledger_.get_available_count() > 0;
+       ++index) {
+    if (!workers_[index].bag) {
+      const BytesView bytes = ledger_.take_chunk(index).bytes.get_view();
+      start_bag(workers_[index], context_->workload->decode_chunk(bytes, phase_index_), get_time());
+    }
+  }
+}
+
+void ModelWorkers::publish_bag(Worker& worker) {
+  TaskRange remaining = get_remaining_range(worker);
+  // As in the production pool, the busy workers divide the demand among themselves.
+  const std::size_t donor_count = ledger_.get_held_count();
+  std::uint64_t share_count =
+      std::min<std::uint64_t>((get_missing_chunk_count() + donor_count - 1) / donor_count,
+                              std::max<std::uint64_t>(remaining.get_size(), 1) - 1);
+  if (remaining.get_size() > 0 && share_count == 0 && !worker.must_publish) {
+    worker.response_time = never;
+    return;
+  }
+  const TaskRange completed{worker.bag->begin, remaining.begin};
+  const Duration busy_time = context_->workload->get_duration(completed);
+  const Time task_boundary_time = worker.start_time + busy_time;
+  context_->executed_task_count += completed.get_size();
+  context_->last_task_time = std::max(context_->last_task_time, task_boundary_time);
+  unpublished_worker_count_ -= worker.must_publish ? 1 : 0;
+  worker = {};
+
+  Publication publication{.result_delta = encode(compute_task_sum(completed)),
+                          .statistics = {.task_count = completed.get_size(),
+                                         .busy_worker_ns = static_cast<std::uint64_t>(busy_time.count())}};
+  for (; share_count > 0; --share_count) {
+    // The mean size is an equal share, and one task remains for each later share and for this worker.
+    const auto size = context_->random->draw_integer<std::uint64_t>(
+        1, std::min(2 * remaining.get_size() / (share_count + 1), remaining.get_size() - share_count));
+    publication.released_chunks.push_back(make_chunk({remaining.end - size, remaining.end}));
+    remaining.end -= size;
+  }
+  if (remaining.get_size() > 0 && is_stopped_) {
+    publication.released_chunks.push_back(make_chunk(remaining));
+  } else if (remaining.get_size() > 0) {
+    publication.held_chunk = make_chunk(remaining);
+    start_bag(worker, remaining, task_boundary_time);
+  }
+  ledger_.publish(static_cast<std::uint32_t>(&worker - workers_.data()), std::move(publication));
+}
+
+void ModelWorkers::schedule_wakeup() {
+  next_event_time_ = std::min(next_event_time_, get_time() + thread_wakeup_delay);
+}
+
+}  // namespace lifeline::detail::simulator

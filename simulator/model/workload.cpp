@@ -1,0 +1,96 @@
+#include "model/workload.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "core/check.hpp"
+#include "lifeline/detail/codec.hpp"
+#include "wire/hash.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+/// The checksum of all tasks below `index`, plus a constant.
+std::uint64_t get_prefix_checksum(std::uint64_t index) {
+  return hash_pair(index, 0);
+}
+
+std::string format_result(const TaskSum& sum) {
+  return fmt::format(R"({{"task_count":{},"checksum":"{:016x}"}})", sum.count, sum.checksum);
+}
+
+/// Returns the time that one worker needs for all tasks below `index`.
+Duration get_prefix_duration(const Workload& workload, std::uint64_t index) {
+  const std::uint64_t long_count = workload.long_task_period == 0 ? 0 : index / workload.long_task_period;
+  return static_cast<std::int64_t>(index - long_count) * workload.task_duration +
+         static_cast<std::int64_t>(long_count) * workload.long_task_duration;
+}
+
+class SumAccumulator final : public ResultAccumulator {
+ public:
+  void merge(BytesView partial_result) override { sum_ += decode_task_sum(partial_result); }
+  [[nodiscard]] Bytes encode_result() const override { return encode(sum_); }
+
+ private:
+  TaskSum sum_;
+};
+
+}  // namespace
+
+TaskSum compute_task_sum(TaskRange range) {
+  return {range.get_size(), get_prefix_checksum(range.end) - get_prefix_checksum(range.begin)};
+}
+
+TaskSum decode_task_sum(BytesView bytes) {
+  return bytes.empty() ? TaskSum() : decode<TaskSum>(bytes);
+}
+
+TaskRange Workload::get_phase_range(std::uint64_t phase_index) const {
+  const std::uint64_t begin =
+      std::accumulate(phase_task_counts.begin(),
+                      phase_task_counts.begin() + static_cast<std::ptrdiff_t>(phase_index), std::uint64_t{0});
+  return {begin, begin + phase_task_counts.at(phase_index)};
+}
+
+TaskRange Workload::decode_chunk(BytesView bytes, std::uint64_t phase_index) const {
+  return bytes.empty() ? get_phase_range(phase_index) : decode<TaskRange>(bytes);
+}
+
+Duration Workload::get_duration(TaskRange range) const {
+  return get_prefix_duration(*this, range.end) - get_prefix_duration(*this, range.begin);
+}
+
+std::uint64_t Workload::find_running_task(TaskRange range, Duration elapsed) const {
+  const Duration prefix = get_prefix_duration(*this, range.begin) + elapsed;
+  if (long_task_period == 0) {
+    return std::min<std::uint64_t>(range.end, prefix / task_duration);
+  }
+  const Duration period_duration = get_prefix_duration(*this, long_task_period);
+  const auto index_in_period =
+      std::min<std::uint64_t>(prefix % period_duration / task_duration, long_task_period - 1);
+  return std::min<std::uint64_t>(range.end, prefix / period_duration * long_task_period + index_in_period);
+}
+
+std::string Workload::get_expected_result() const {
+  return format_result(compute_task_sum({0, get_phase_range(phase_task_counts.size() - 1).end}));
+}
+
+void ModelApplication::load_problem(BytesView problem) {
+  phase_count_ = decode<Workload>(problem).phase_task_counts.size();
+}
+
+std::unique_ptr<ResultAccumulator> ModelApplication::make_accumulator() const {
+  check_property(phase_count_ > 0, "application interface", "make_accumulator precedes load_problem");
+  return std::make_unique<SumAccumulator>();
+}
+
+PhaseOutcome ModelApplication::finish_phase(const Phase& phase, BytesView result) const {
+  TaskSum total = decode_task_sum(phase.input.get_view());
+  total += decode_task_sum(result);
+  const bool is_final = phase.index + 1 == phase_count_;
+  return {is_final, is_final ? format_result(total) : encode(total)};
+}
+
+}  // namespace lifeline::detail::simulator

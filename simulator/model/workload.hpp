@@ -1,0 +1,75 @@
+// The model search. The tasks of a phase are the integers below its task count, and a bag is a range of them.
+// The result of a range has a closed form, so a simulation costs the same for 10^3 and for 10^12 tasks, and a
+// checker can tell exactly what any set of chunks is worth.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "core/event_queue.hpp"
+#include "lifeline/detail/application.hpp"
+
+namespace lifeline::detail::simulator {
+
+struct TaskRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;
+
+  [[nodiscard]] std::uint64_t get_size() const { return end - begin; }
+};
+
+/// The result of a multiset of tasks. Arithmetic is modulo 2^64. Two different multisets have equal sums with
+/// probability 2^-64.
+struct TaskSum {
+  std::uint64_t count = 0;
+  std::uint64_t checksum = 0;
+
+  TaskSum& operator+=(const TaskSum& other) {
+    count += other.count;
+    checksum += other.checksum;
+    return *this;
+  }
+  friend bool operator==(const TaskSum&, const TaskSum&) = default;
+};
+
+TaskSum compute_task_sum(TaskRange range);
+
+/// Empty bytes encode the sum of no tasks.
+TaskSum decode_task_sum(BytesView bytes);
+
+struct Workload {
+  std::vector<std::uint64_t> phase_task_counts{100'000};
+  Duration task_duration = 276us;
+  /// Every task whose index plus one is a multiple of this lasts `long_task_duration`. 0 means none.
+  std::uint64_t long_task_period = 0;
+  Duration long_task_duration = 10s;
+
+  /// Phases have disjoint ranges, so a task that is counted in the wrong phase changes the checksum.
+  [[nodiscard]] TaskRange get_phase_range(std::uint64_t phase_index) const;
+
+  /// Returns the range of a chunk, whose `bytes` are empty if it is the root of phase `phase_index`.
+  [[nodiscard]] TaskRange decode_chunk(BytesView bytes, std::uint64_t phase_index) const;
+
+  /// Returns the time that one worker needs for `range`.
+  [[nodiscard]] Duration get_duration(TaskRange range) const;
+
+  /// Returns the first task of `range` that is incomplete after `elapsed`, or `range.end`.
+  [[nodiscard]] std::uint64_t find_running_task(TaskRange range, Duration elapsed) const;
+
+  /// Returns the text of the result that a sequential run gives.
+  [[nodiscard]] std::string get_expected_result() const;
+};
+
+/// Each phase's input is the sum of all earlier phases, so the final result depends on every phase.
+class ModelApplication final : public Application {
+ public:
+  void load_problem(BytesView problem) override;
+  [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override;
+  [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override;
+
+ private:
+  std::size_t phase_count_ = 0;
+};
+
+}  // namespace lifeline::detail::simulator

@@ -1,0 +1,149 @@
+#include "random_simulation.hpp"
+
+#include <fmt/ranges.h>
+
+#include "faults/random_faults.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+/// Later runs have no faults, so that every job finishes.
+constexpr std::size_t maximum_faulty_run_count = 3;
+
+struct RandomPlan {
+  ClusterSettings cluster;
+  ProcessMix mix;
+  std::uint32_t initial_node_count = 0;
+  Duration settling_time{};  ///< From the start of the initial nodes to the fault phase.
+  Duration fault_phase_duration{};
+  bool respects_budget = true;
+};
+
+JobSettings draw_job_settings(Random& random) {
+  return {.replica_count = random.draw_element({1U, 2U, 3U, 3U, 3U, 3U, 3U, 4U}),
+          .lease = random.draw_element<Duration>({1s, 2s, 2s}),
+          .recovery_timeout = random.draw_element<Duration>({15s, 30s}),
+          .snapshot_interval = random.draw_element<Duration>({700ms, 3s, 60s}),
+          .checkpoint_interval = random.draw_element<Duration>({100ms, 500ms, 500ms}),
+          .random_steal_count = random.draw_element({0U, 1U, 2U, 2U}),
+          .lifeline_graph = random.draw_element({LifelineGraph::hypercube, LifelineGraph::hashed_rings})};
+}
+
+/// These conditions last for the whole simulation, so they are too mild to justify an eviction.
+NetworkConditions draw_network_conditions(Random& random) {
+  return {.minimum_delay = random.draw_log_uniform_duration(20us, 2ms),
+          .maximum_jitter = random.draw_log_uniform_duration(10us, 3ms),
+          .duplication_probability = random.draw_element({0.0, 0.0, 0.02}),
+          .reordering_probability = random.draw_element({0.0, 0.0, 0.05}),
+          .maximum_reordering_delay = random.draw_log_uniform_duration(1ms, 30ms)};
+}
+
+/// Sizes the work so that the run often ends during the fault phase, and sometimes at its very start.
+Workload draw_workload(Random& random, const RandomPlan& plan) {
+  Workload workload{.phase_task_counts = {}, .task_duration = random.draw_log_uniform_duration(100us, 20ms)};
+  const double worker_count = plan.initial_node_count * (plan.mix.maximum_worker_count + 1) / 2.0;
+  const double work_seconds = worker_count * to_seconds(plan.settling_time + plan.fault_phase_duration) *
+                              (0.2 + random.draw_fraction());
+  const auto task_count = static_cast<std::uint64_t>(work_seconds / to_seconds(workload.task_duration));
+  const std::uint64_t phase_count = random.draw_element({1, 1, 1, 2, 5});
+  for (std::uint64_t index = 0; index < phase_count; ++index) {
+    workload.phase_task_counts.push_back(random.draw_boolean(phase_count == 1 ? 0.02 : 0.3)
+                                             ? random.draw_integer(1, 3)
+                                             : 1 + task_count / phase_count);
+  }
+  if (random.draw_boolean(0.15)) {
+    workload.long_task_period = 1 + task_count / random.draw_integer(1, 6);
+    workload.long_task_duration = random.draw_log_uniform_duration(100ms, 10s);
+  }
+  return workload;
+}
+
+RandomPlan draw_plan(Random& random) {
+  return {.cluster = {.seed = random.draw_bits(),
+                      .job = draw_job_settings(random),
+                      .network = draw_network_conditions(random),
+                      .batching_probability = random.draw_element({0.0, 0.2, 0.9})},
+          .mix = {.maximum_worker_count = random.draw_element({1U, 2U, 4U}),
+                  .zero_worker_probability = random.draw_element({0.0, 0.0, 0.3}),
+                  .rack_count = random.draw_element({0U, 0U, 2U, 3U, 5U}),
+                  .maximum_clock_drift = random.draw_element({0.0, 1e-4, 0.05})},
+          .initial_node_count = random.draw_element({1U, 2U, 3U, 3U, 4U, 5U, 5U, 6U, 7U, 8U, 9U, 12U}),
+          .settling_time = random.draw_element<Duration>({0s, 1300ms, 1300ms}),
+          .fault_phase_duration = random.draw_duration(1s, 12s),
+          .respects_budget = random.draw_boolean(0.75)};
+}
+
+DiskConditions draw_disk_conditions(Random& random) {
+  return {.maximum_write_time = random.draw_element<Duration>({1ms, 20ms, 1s}),
+          .failure_probability = random.draw_element({0.0, 0.0, 0.05}),
+          .congestion_probability = random.draw_element({0.0, 0.3})};
+}
+
+void trace_plan(const Cluster& cluster, const RandomPlan& plan) {
+  const JobSettings& job = plan.cluster.job;
+  const Workload& workload = plan.cluster.workload;
+  cluster.trace(
+      nullptr,
+      "{} nodes, {} replicas, lease {} s, {} random steals, graph {}, delay {} s, faults {} the budget for "
+      "{:.3f} s",
+      plan.initial_node_count, job.replica_count, to_seconds(job.lease), job.random_steal_count,
+      to_number(job.lifeline_graph), to_seconds(plan.cluster.network.minimum_delay),
+      plan.respects_budget ? "within" : "not limited by", to_seconds(plan.fault_phase_duration));
+  cluster.trace(nullptr, "phases of {} tasks of {} s; one task in {} lasts {} s",
+                fmt::join(workload.phase_task_counts, ", "), to_seconds(workload.task_duration),
+                workload.long_task_period, to_seconds(workload.long_task_duration));
+}
+
+}  // namespace
+
+void complete_run(Simulation& simulation, const std::function<void()>& drive, SimulationReport& report) {
+  Cluster& cluster = simulation.get_cluster();
+  try {
+    drive();
+    report.verdicts.push_back(simulation.finish_run());
+    cluster.trace(nullptr, "RUN {} {}", report.verdicts.size(), get_name(report.verdicts.back()));
+  } catch (const std::exception& error) {
+    report.failure = fmt::format("{} (run {}, {:.6f} s)", error.what(), report.verdicts.size() + 1,
+                                 to_seconds(cluster.get_time()));
+  }
+  report.has_exceeded_budget =
+      report.has_exceeded_budget || simulation.get_faults().get_budget().is_exceeded();
+  report.simulated_time += cluster.get_time();
+  report.event_count += cluster.get_events().get_event_count();
+  for (const auto& [branch, count] : cluster.get_branch_counts()) {
+    report.branch_counts[branch] += count;
+  }
+}
+
+SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulationOptions& options) {
+  Random random(seed);
+  RandomPlan plan = draw_plan(random);
+  const Workload workload = draw_workload(random, plan);
+  JobDirectory directory(draw_disk_conditions(random));
+  SimulationReport report;
+  for (; report.failure.empty() && (report.verdicts.empty() || report.verdicts.back() != Verdict::finished);
+       plan = draw_plan(random)) {
+    plan.cluster.workload = workload;
+    plan.cluster.trace_level = options.trace_level;
+    if (report.verdicts.size() >= maximum_faulty_run_count) {
+      plan.fault_phase_duration = 0s;
+    }
+    Simulation simulation(plan.cluster, directory, {.respects_budget = plan.respects_budget});
+    RandomFaults faults(simulation.get_cluster(), simulation.get_faults(), plan.mix);
+    trace_plan(simulation.get_cluster(), plan);
+    if (options.prepare) {
+      options.prepare(simulation);
+    }
+    const auto drive = [&] {
+      for (std::uint32_t count = 0; count < plan.initial_node_count; ++count) {
+        faults.start_process();
+      }
+      simulation.get_cluster().run_for(plan.settling_time);
+      faults.inject_faults(plan.fault_phase_duration);
+    };
+    complete_run(simulation, drive, report);
+  }
+  return report;
+}
+
+}  // namespace lifeline::detail::simulator

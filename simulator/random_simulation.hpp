@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+
+#include "simulation.hpp"
+
+namespace lifeline::detail::simulator {
+
+struct RandomSimulationOptions {
+  TraceLevel trace_level = TraceLevel::none;
+  /// If set, is called before the first process starts. Mutation tests install their defects here.
+  std::function<void(Simulation&)> prepare;
+};
+
+struct SimulationReport {
+  std::string failure;            ///< Empty if all checks passed, and so the job had the exact result.
+  std::vector<Verdict> verdicts;  ///< Of each run.
+  bool has_exceeded_budget = false;
+  Duration simulated_time{};
+  std::uint64_t event_count = 0;
+  Cluster::BranchCounts branch_counts;
+};
+
+/// Calls `drive`, runs the liveness phase of `simulation`, and adds the verdict or the failure to `report`.
+void complete_run(Simulation& simulation, const std::function<void()>& drive, SimulationReport& report);
+
+/// Runs one job with settings and faults drawn from `seed`. Three runs in four keep the faults within the
+/// budget. After a run that does not finish, new nodes resume the job from its latest snapshot.
+SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulationOptions& options = {});
+
+}  // namespace lifeline::detail::simulator

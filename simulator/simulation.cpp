@@ -1,0 +1,68 @@
+#include "simulation.hpp"
+
+#include "core/check.hpp"
+
+namespace lifeline::detail::simulator {
+
+std::string get_name(Verdict verdict) {
+  return std::array{"finished", "suspended", "lost", "abandoned"}.at(to_number(verdict));
+}
+
+Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, SimulationOptions options)
+    : cluster_(std::move(settings), directory),
+      faults_(cluster_, options.respects_budget),
+      membership_checker_(cluster_, faults_),
+      shard_checker_(cluster_),
+      liveness_checker_(cluster_, faults_.get_budget()) {
+  // The checkers precede the fault injector, so that an error exit cannot serve as its own excuse.
+  cluster_.add_observer(membership_checker_);
+  cluster_.add_observer(liveness_checker_);
+  if (options.checks_shards) {
+    cluster_.add_observer(shard_checker_);
+  }
+  cluster_.add_observer(faults_);
+  directory.set_snapshot_handler([workload = cluster_.get_settings().workload](
+                                     const RestoredState& snapshot) { check_snapshot(snapshot, workload); });
+}
+
+Verdict Simulation::finish_run() {
+  const Workload& workload = cluster_.get_settings().workload;
+  const Duration sequential_time =
+      workload.get_duration({0, workload.get_phase_range(workload.phase_task_counts.size() - 1).end});
+  const Time deadline =
+      std::max(cluster_.get_time(), faults_.get_budget().get_last_fault_end_time()) + sequential_time + 300s;
+  while (!cluster_.run_until([this] { return cluster_.get_live_processes().empty(); }, 1s)) {
+    check_property(cluster_.get_time() < deadline, "liveness",
+                   "the run lasts longer than one worker would need");
+    supply_worker();
+  }
+  switch (cluster_.get_report_time() == never ? RunState::running
+                                              : cluster_.get_latest_view().outcome.state) {
+    case RunState::finished:
+      return Verdict::finished;
+    case RunState::suspended:
+      return Verdict::suspended;
+    case RunState::lost:
+      return Verdict::lost;
+    default:
+      check_property(faults_.get_budget().is_exceeded(), "unjustified outcome",
+                     "all processes ended, and none reported an outcome");
+      return Verdict::abandoned;
+  }
+}
+
+/// A run whose staying nodes have no workers waits for one, which is correct but never ends.
+void Simulation::supply_worker() {
+  bool has_staying_member = false;
+  for (const Process* process : cluster_.get_live_processes()) {
+    if (!process->is_leaving() && process->get_spec().worker_count > 0) {
+      return;
+    }
+    has_staying_member = has_staying_member || (!process->is_leaving() && process->get_id() != NodeId::none);
+  }
+  if (has_staying_member && !cluster_.get_latest_view().has_ended()) {
+    cluster_.start_process();
+  }
+}
+
+}  // namespace lifeline::detail::simulator

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "checkers/liveness_checker.hpp"
+#include "checkers/membership_checker.hpp"
+#include "checkers/shard_checker.hpp"
+#include "core/cluster.hpp"
+#include "faults/fault_injector.hpp"
+
+namespace lifeline::detail::simulator {
+
+/// How a run that passed all checks ended.
+enum class Verdict : std::uint8_t {
+  finished,   ///< With the exact result.
+  suspended,  ///< On request, or because all nodes left.
+  // These are accepted only if the faults exceeded the budget.
+  lost,
+  abandoned,  ///< Every process crashed or exited with an error, such as quorum_lost.
+};
+
+std::string get_name(Verdict verdict);
+
+struct SimulationOptions {
+  bool respects_budget = false;  ///< See FaultInjector.
+  /// ShardChecker costs time in proportion to the shard count at every commit. Turn it off for hundreds of
+  /// nodes.
+  bool checks_shards = true;
+};
+
+/// One run: a cluster with its fault injector and all checkers. Whatever advances the time throws
+/// CheckFailure when a property is violated, and InvariantViolation when one of the protocol's own assertions
+/// fails.
+class Simulation {
+ public:
+  Simulation(ClusterSettings settings, JobDirectory& directory, SimulationOptions options = {});
+
+  Cluster& get_cluster() { return cluster_; }
+  FaultInjector& get_faults() { return faults_; }
+
+  /// The liveness phase: waits for the injected faults to end, and then for all processes to exit.
+  Verdict finish_run();
+
+ private:
+  void supply_worker();
+
+  Cluster cluster_;
+  FaultInjector faults_;
+  MembershipChecker membership_checker_;
+  ShardChecker shard_checker_;
+  LivenessChecker liveness_checker_;
+};
+
+}  // namespace lifeline::detail::simulator
