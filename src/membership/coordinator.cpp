@@ -131,15 +131,18 @@ void Coordinator::poll() {
     step_down();
     return;
   }
-  if (!std::exchange(was_active_, true) && context_.get_view().voters.front() != context_.get_self()) {
-    context_.trace_branch("coordinator_takeover");
+  if (!std::exchange(was_active_, true)) {
+    coordination_start_time_ = now;
+    if (context_.get_view().voters.front() != context_.get_self()) {
+      context_.trace_branch("coordinator_takeover");
+    }
   }
   check_unavailable_shards();
   if (consensus_.is_proposing()) {
     consensus_.poll();
     return;
   }
-  requests_.evictions = eviction_policy_.find_evictions();
+  requests_.evictions = eviction_policy_.find_evictions(coordination_start_time_);
   if (!needs_plan_ && voter_candidates_ != context_.get_view().voters && !voter_candidates_.empty()) {
     needs_plan_ =
         are_voter_candidates_confirmed() || std::ranges::any_of(voter_candidates_, [this](NodeId id) {

@@ -60,6 +60,7 @@ class Coordinator {
   bool was_active_ = false;
   bool needs_plan_ = true;
 
+  Time coordination_start_time_{};
   Time last_view_time_{};
   Time churn_start_time_{};  ///< Since then, no epoch has lasted long enough for termination detection.
   Time deferral_end_time_{};

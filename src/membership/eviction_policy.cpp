@@ -60,11 +60,15 @@ void EvictionPolicy::record_suspicion(const Suspicion& suspicion) {
                                    : never;
 }
 
-std::vector<Eviction> EvictionPolicy::find_evictions() {
+std::vector<Eviction> EvictionPolicy::find_evictions(Time coordination_start_time) {
   remove_obsolete_entries();
+  const Duration probe_time = context_.get_settings().lease / 4;
+  // R3: the silence that this node observed while it was cut off from the voters says nothing about its
+  // peers.
+  const bool has_probed = !accusations_.empty() && context_.is_due(coordination_start_time + probe_time);
   std::set<NodeId> silent_nodes;
   for (const auto& [link, accusation] : accusations_) {
-    if (detector_.get_silence(link.second) >= context_.get_settings().lease / 4 &&
+    if ((has_probed || detector_.is_dead(link.second)) && detector_.get_silence(link.second) >= probe_time &&
         !is_reached_by_others(link)) {
       silent_nodes.insert(link.second);
     }
@@ -79,7 +83,17 @@ std::vector<Eviction> EvictionPolicy::find_evictions() {
     context_.trace_branch("link_endpoint_evicted");
     evictions.push_back({.node = choose_endpoint(broken_links)});
   }
-  return evictions;
+  return evictions.empty() || keeps_voter_majority(evictions) ? evictions : std::vector<Eviction>();
+}
+
+/// An evicted voter forgets its acceptor state, so the others must be able to finish the instance without it.
+/// A proposal made without a majority would also linger, and evict healthy nodes once the majority returns.
+bool EvictionPolicy::keeps_voter_majority(const std::vector<Eviction>& evictions) const {
+  const std::vector<NodeId>& voters = context_.get_view().voters;
+  const auto remaining_count = std::ranges::count_if(voters, [&](NodeId voter) {
+    return detector_.is_responsive(voter) && std::ranges::count(evictions, voter, &Eviction::node) == 0;
+  });
+  return remaining_count * 2 > std::ssize(voters);
 }
 
 void EvictionPolicy::remove_obsolete_entries() {

@@ -17,7 +17,9 @@ class EvictionPolicy {
   EvictionPolicy(MemberContext& context, Messenger& messenger, FailureDetector& detector);
 
   void record_suspicion(const Suspicion& suspicion);
-  std::vector<Eviction> find_evictions();
+
+  /// `coordination_start_time` is when this node last became the coordinator.
+  std::vector<Eviction> find_evictions(Time coordination_start_time);
 
  private:
   using Link = std::pair<NodeId, NodeId>;  ///< Observer and suspect.
@@ -32,6 +34,7 @@ class EvictionPolicy {
   void on_probe_reply(const Sender& sender, const ProbeReply& reply);
   [[nodiscard]] bool is_reached_by_others(const Link& link) const;
   void remove_obsolete_entries();
+  [[nodiscard]] bool keeps_voter_majority(const std::vector<Eviction>& evictions) const;
   [[nodiscard]] std::vector<Link> find_broken_links() const;
   NodeId choose_endpoint(const std::vector<Link>& broken_links);
   [[nodiscard]] bool leaves_single_replica(NodeId node) const;
