@@ -1,7 +1,11 @@
 #include <CLI/CLI.hpp>
+#include <fstream>
+#include <iostream>
+#include <sstream>
 #include <thread>
 
 #include "seed_sweep.hpp"
+#include "studies/schedule_study.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -13,17 +17,73 @@ struct SweepArguments {
   TraceLevel trace_level = TraceLevel::none;
 };
 
+struct StudyArguments {
+  StudySettings settings{.cluster = {.batching_probability = 0}};
+  std::string schedule_path;
+  std::uint64_t task_count = 100'000'000;
+  double task_duration_us = 276;
+  double delay_us = 50;
+  double report_interval_s = 30;
+};
+
+CLI::Option* add_trace_option(CLI::App& command, TraceLevel& level) {
+  const std::map<std::string, TraceLevel> levels{{"events", TraceLevel::events},
+                                                 {"messages", TraceLevel::messages}};
+  return command.add_option("--trace", level, "Print what happens in one seed")
+      ->transform(CLI::CheckedTransformer(levels))
+      ->option_text("events|messages");
+}
+
+void add_study_options(CLI::App& command, StudyArguments& arguments) {
+  StudySettings& settings = arguments.settings;
+  command.add_option("--schedule", arguments.schedule_path, "Joins, leaves, pauses and crashes")
+      ->check(CLI::ExistingFile);
+  command.add_option("--nodes", settings.initial_node_count, "At the start")
+      ->check(CLI::Range(1U, max_scheduled_node_count));
+  command.add_option("--workers", settings.worker_count, "Of each node")->check(CLI::Range(1, 1024));
+  command.add_option("--rack-size", settings.rack_size, "Nodes per rack; 0 for unknown racks")
+      ->check(CLI::NonNegativeNumber);
+  command.add_option("--tasks", arguments.task_count)->check(CLI::PositiveNumber);
+  command.add_option("--task-duration-us", arguments.task_duration_us)->check(CLI::Range(0.01, 1e7));
+  command.add_option("--delay-us", arguments.delay_us, "One way; the jitter adds up to as much again")
+      ->check(CLI::Range(1.0, 1e5));
+  command.add_option("--replicas", settings.cluster.job.replica_count)->check(CLI::Range(1, 7));
+  const std::map<std::string, LifelineGraph> graphs{{"hypercube", LifelineGraph::hypercube},
+                                                    {"hashed-rings", LifelineGraph::hashed_rings},
+                                                    {"none", LifelineGraph::none}};
+  command.add_option("--lifeline-graph", settings.cluster.job.lifeline_graph)
+      ->transform(CLI::CheckedTransformer(graphs))
+      ->option_text("hypercube|hashed-rings|none");
+  command.add_option("--report-interval-s", arguments.report_interval_s)->check(CLI::Range(0.01, 1e6));
+  command.add_option("--seed", settings.cluster.seed)->check(CLI::NonNegativeNumber);
+  add_trace_option(command, settings.cluster.trace_level);
+}
+
+/// Throws CLI::ValidationError or ScheduleError.
+StudySettings make_study_settings(const StudyArguments& arguments) {
+  if (static_cast<double>(arguments.task_count) * arguments.task_duration_us * 1e3 > 0x1p62) {
+    throw CLI::ValidationError("--tasks", "times --task-duration-us exceeds 2^62 ns");
+  }
+  StudySettings settings = arguments.settings;
+  settings.cluster.workload = {.phase_task_counts = {arguments.task_count},
+                               .task_duration = from_seconds(arguments.task_duration_us / 1e6)};
+  const Duration delay = from_seconds(arguments.delay_us / 1e6);
+  settings.cluster.network = {.minimum_delay = delay, .maximum_jitter = delay};
+  settings.report_interval = from_seconds(arguments.report_interval_s);
+  if (!arguments.schedule_path.empty()) {
+    std::ostringstream text;
+    text << std::ifstream(arguments.schedule_path).rdbuf();
+    settings.schedule = parse_schedule(text.str());
+  }
+  return settings;
+}
+
 void add_sweep_options(CLI::App& command, SweepArguments& arguments) {
   command.add_option("--seed", arguments.first_seed, "The first seed")->check(CLI::NonNegativeNumber);
   CLI::Option* count =
       command.add_option("--count", arguments.seed_count, "The number of seeds")->check(CLI::PositiveNumber);
   command.add_option("--threads", arguments.thread_count)->check(CLI::Range(1, 1024));
-  const std::map<std::string, TraceLevel> levels{{"events", TraceLevel::events},
-                                                 {"messages", TraceLevel::messages}};
-  command.add_option("--trace", arguments.trace_level, "Print what happens in one seed")
-      ->transform(CLI::CheckedTransformer(levels))
-      ->option_text("events|messages")
-      ->excludes(count);
+  add_trace_option(command, arguments.trace_level)->excludes(count);
 }
 
 int run_sweep(const SweepArguments& arguments,
@@ -41,8 +101,17 @@ int run_command_line(int argument_count, char** argument_values) {
   SweepArguments sweep;
   CLI::App* random = app.add_subcommand("random", "Run jobs with random settings and faults");
   add_sweep_options(*random, sweep);
+  StudyArguments study_arguments;
+  CLI::App* study = app.add_subcommand("study", "Measure one job under a schedule");
+  add_study_options(*study, study_arguments);
   try {
     app.parse(argument_count, argument_values);
+    if (study->parsed()) {
+      return run_study(make_study_settings(study_arguments), std::cout).verdict == Verdict::finished ? 0 : 1;
+    }
+  } catch (const ScheduleError& error) {
+    fmt::print(stderr, "--schedule: {}\n", error.what());
+    return 2;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }

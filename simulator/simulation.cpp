@@ -27,8 +27,7 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
 
 Verdict Simulation::finish_run() {
   const Workload& workload = cluster_.get_settings().workload;
-  const Duration sequential_time =
-      workload.get_duration({0, workload.get_phase_range(workload.phase_task_counts.size() - 1).end});
+  const Duration sequential_time = workload.get_duration(workload.get_all_tasks());
   const Time deadline =
       std::max(cluster_.get_time(), faults_.get_budget().get_last_fault_end_time()) + sequential_time + 300s;
   while (!cluster_.run_until([this] { return cluster_.get_live_processes().empty(); }, 1s)) {

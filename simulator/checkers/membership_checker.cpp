@@ -1,5 +1,6 @@
 #include "checkers/membership_checker.hpp"
 
+#include "checkers/shard_state.hpp"
 #include "core/check.hpp"
 #include "core/trace.hpp"
 
@@ -31,11 +32,8 @@ void MembershipChecker::on_view(const View& view) {
   previous_view_ = view;
 }
 
-void MembershipChecker::check_shard(const View& view, const ShardConfig& shard) const {
-  std::vector<NodeId> holders = shard.replicas;
-  for (const Learner& learner : shard.learners) {
-    holders.push_back(learner.node);
-  }
+void MembershipChecker::check_shard(const View& view, const ShardConfig& shard) {
+  const std::vector<NodeId> holders = list_holders(shard);
   for (const NodeId holder : holders) {
     check_property(view.find_member(holder) != nullptr && std::ranges::count(holders, holder) == 1,
                    "view structure", "n{} is no member of view {}, or holds shard {} twice",

@@ -14,7 +14,7 @@ class MembershipChecker final : public Observer {
   void on_end(const Process& process) override;
 
  private:
-  void check_shard(const View& view, const ShardConfig& shard) const;
+  static void check_shard(const View& view, const ShardConfig& shard);
   void check_evictions(const View& view) const;
   void check_outcome(const View& view) const;
 

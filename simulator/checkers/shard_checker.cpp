@@ -13,16 +13,19 @@ void ShardChecker::on_step(const Process& process) {
   replicas_.resize(cluster_->get_processes().size());
   ProcessReplicas& histories = replicas_[process.get_index()];
   const ReplicaStore& store = process.get_node().get_replicas();
+  const ViewPointer view = process.get_node().get_view();
   std::vector<ShardId> changed_shards;
   bool has_committed = false;
   for (const auto& [shard, replica] : store) {
     ReplicaHistory& history = histories[shard];
-    if (history.replica != replica.get() || history.states.back().index != replica->get_last_index()) {
+    if (history.replica != replica.get() || history.epoch != view->epoch ||
+        history.states.back().index != replica->get_last_index()) {
       record_state(process, shard, *replica, history);
+      history.epoch = view->epoch;
       changed_shards.push_back(shard);
     }
     if (replica->get_commit_index() > committed_states_.at(to_number(shard)).index) {
-      advance_committed_state(shard, history, replica->get_commit_index());
+      advance_committed_state(*view->find_shard(shard), history, replica->get_commit_index());
       changed_shards.push_back(shard);
       has_committed = true;
     }
@@ -63,15 +66,19 @@ void ShardChecker::on_view(const View& view) {
 
 void ShardChecker::record_state(const Process& process, ShardId shard, const Replica& replica,
                                 ReplicaHistory& history) {
-  if (history.replica != &replica || history.states.back().index > replica.get_last_index()) {
+  ShardState current = read_shard_state(replica, cluster_->get_settings().workload);
+  if (history.replica != &replica ||
+      (history.states.back().index >= current.index && history.states.back() != current)) {
     history = {.replica = &replica};
   }
-  const ShardState& committed = committed_states_.at(to_number(shard));
-  while (!history.states.empty() && history.states.front().index < committed.index) {
+  if (history.states.empty() || history.states.back().index < current.index) {
+    history.states.push_back(std::move(current));
+  }
+  while (history.states.size() > 1 &&
+         history.states.front().index < committed_states_.at(to_number(shard)).index) {
     history.states.pop_front();
   }
-  const ShardState& state =
-      history.states.emplace_back(read_shard_state(replica, cluster_->get_settings().workload));
+  const ShardState& state = history.states.back();
 
   const ShardConfig& config = *cluster_->get_latest_view().find_shard(shard);
   if (!config.has_replica(process.get_id())) {
@@ -86,16 +93,17 @@ void ShardChecker::record_state(const Process& process, ShardId shard, const Rep
   }
 }
 
-void ShardChecker::advance_committed_state(ShardId shard, const ReplicaHistory& history,
+void ShardChecker::advance_committed_state(const ShardConfig& config, const ReplicaHistory& history,
                                            LogIndex commit_index) {
-  // The commit index is a backup's last index. Without backups, all that the primary holds is committed.
+  // A step of the primary can pass the commit index, but a step of one follower ended there. Without
+  // followers, all that the primary holds is committed.
   const ShardState* state = history.find_state(commit_index);
-  for (const NodeId node : cluster_->get_latest_view().find_shard(shard)->replicas) {
-    if (const ReplicaHistory* other = find_history(node, shard); state == nullptr && other != nullptr) {
+  for (const NodeId node : list_holders(config)) {
+    if (const ReplicaHistory* other = find_history(node, config.id); state == nullptr && other != nullptr) {
       state = other->find_state(commit_index);
     }
   }
-  committed_states_[to_number(shard)] =
+  committed_states_[to_number(config.id)] =
       state != nullptr ? *state
                        : *std::ranges::lower_bound(history.states, commit_index, {}, &ShardState::index);
 }

@@ -26,6 +26,7 @@ class ShardChecker final : public Observer {
   /// The states in which one replica was seen, from about the commit index on.
   struct ReplicaHistory {
     const Replica* replica = nullptr;
+    Epoch epoch = 0;  ///< Of the latest state. A view can replace a replica by one at the same address.
     std::deque<ShardState> states;
 
     [[nodiscard]] const ShardState* find_state(LogIndex index) const;
@@ -33,7 +34,8 @@ class ShardChecker final : public Observer {
   using ProcessReplicas = std::map<ShardId, ReplicaHistory>;
 
   void record_state(const Process& process, ShardId shard, const Replica& replica, ReplicaHistory& history);
-  void advance_committed_state(ShardId shard, const ReplicaHistory& history, LogIndex commit_index);
+  void advance_committed_state(const ShardConfig& config, const ReplicaHistory& history,
+                               LogIndex commit_index);
   void check_durability(const ShardConfig& config);
   [[nodiscard]] const ReplicaHistory* find_history(NodeId node, ShardId shard) const;
 

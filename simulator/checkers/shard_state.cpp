@@ -20,6 +20,14 @@ std::uint64_t find_count(const ShardState::ChannelCounts& counts, ShardId peer) 
 
 }  // namespace
 
+std::vector<NodeId> list_holders(const ShardConfig& config) {
+  std::vector<NodeId> holders = config.replicas;
+  for (const Learner& learner : config.learners) {
+    holders.push_back(learner.node);
+  }
+  return holders;
+}
+
 ShardState read_shard_state(const Replica& replica, const Workload& workload) {
   const ChannelState& channels = replica.get_channels();
   ShardState state{.index = replica.get_last_index(),

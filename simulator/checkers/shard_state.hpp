@@ -33,6 +33,9 @@ struct ShardState {
   friend bool operator==(const ShardState&, const ShardState&) = default;
 };
 
+/// Returns the in-sync replicas and the learners.
+std::vector<NodeId> list_holders(const ShardConfig& config);
+
 ShardState read_shard_state(const Replica& replica, const Workload& workload);
 
 /// Checks invariants 1 to 3 on one state of each shard, by id: no shard holds the effect of a message that

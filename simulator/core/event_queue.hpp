@@ -16,7 +16,7 @@ inline double to_seconds(Duration duration) {
 }
 
 inline Duration from_seconds(double seconds) {
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
 }
 
 /// Simulated time. Callbacks run in order of time, and in order of scheduling where the times are equal.

@@ -65,17 +65,23 @@ void FaultInjector::pause_processes(const ProcessList& processes, Duration durat
   }
 }
 
-void FaultInjector::reclaim_processes(const ProcessList& processes, Duration notice) {
-  if (respects_budget_ && !budget_.covers_leave(processes)) {
-    return;
+bool FaultInjector::announce_leaves(const ProcessList& processes) {
+  if (processes.empty() || (respects_budget_ && !budget_.covers_leave(processes))) {
+    return false;
   }
   budget_.record_leave(processes);
-  cluster_->trace(nullptr, "NOTICE of {:.3f} s:{}{}", to_seconds(notice), describe_processes(processes),
+  cluster_->trace(nullptr, "NOTICE:{}{}", describe_processes(processes),
                   budget_.is_exceeded() ? " (budget exceeded)" : "");
   for (Process* process : ProcessList(processes)) {
     process->announce_leave();
-    cluster_->get_events().schedule_after(notice,
-                                          [this, process] { crash_processes({process}, CloseMode::reset); });
+  }
+  return true;
+}
+
+void FaultInjector::reclaim_processes(ProcessList processes, Duration notice) {
+  if (announce_leaves(processes)) {
+    cluster_->get_events().schedule_after(
+        notice, [this, processes = std::move(processes)] { crash_processes(processes, CloseMode::reset); });
   }
 }
 

@@ -31,8 +31,11 @@ class FaultInjector final : public Observer {
   void crash_processes(const ProcessList& processes, CloseMode mode);
   void pause_processes(const ProcessList& processes, Duration duration);
 
+  /// Returns false if the leave was skipped.
+  bool announce_leaves(const ProcessList& processes);
+
   /// Announces a leave, and kills the processes that are still alive after `notice`.
-  void reclaim_processes(const ProcessList& processes, Duration notice = full_notice);
+  void reclaim_processes(ProcessList processes, Duration notice = full_notice);
 
   /// Cuts `processes` off from all others, including those that start later.
   void isolate_processes(const ProcessList& processes, Duration duration, CutOptions options = {});

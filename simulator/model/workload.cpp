@@ -74,7 +74,7 @@ std::uint64_t Workload::find_running_task(TaskRange range, Duration elapsed) con
 }
 
 std::string Workload::get_expected_result() const {
-  return format_result(compute_task_sum({0, get_phase_range(phase_task_counts.size() - 1).end}));
+  return format_result(compute_task_sum(get_all_tasks()));
 }
 
 void ModelApplication::load_problem(BytesView problem) {

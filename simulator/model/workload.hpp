@@ -48,6 +48,10 @@ struct Workload {
   /// Phases have disjoint ranges, so a task that is counted in the wrong phase changes the checksum.
   [[nodiscard]] TaskRange get_phase_range(std::uint64_t phase_index) const;
 
+  [[nodiscard]] TaskRange get_all_tasks() const {
+    return {0, get_phase_range(phase_task_counts.size() - 1).end};
+  }
+
   /// Returns the range of a chunk, whose `bytes` are empty if it is the root of phase `phase_index`.
   [[nodiscard]] TaskRange decode_chunk(BytesView bytes, std::uint64_t phase_index) const;
 
