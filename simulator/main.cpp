@@ -20,6 +20,7 @@ struct SweepArguments {
 struct StudyArguments {
   StudySettings settings{.cluster = {.batching_probability = 0}};
   std::string schedule_path;
+  std::uint32_t group_size = 1;
   std::uint64_t task_count = 100'000'000;
   double task_duration_us = 276;
   double delay_us = 50;
@@ -41,10 +42,12 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
   command.add_option("--nodes", settings.initial_node_count, "At the start")
       ->check(CLI::Range(1U, max_scheduled_node_count));
   command.add_option("--workers", settings.worker_count, "Of each node")->check(CLI::Range(1, 1024));
+  command.add_option("--group-size", arguments.group_size, "Model this many workers as one faster worker")
+      ->check(CLI::Range(1, 1024));
   command.add_option("--rack-size", settings.rack_size, "Nodes per rack; 0 for unknown racks")
       ->check(CLI::NonNegativeNumber);
   command.add_option("--tasks", arguments.task_count)->check(CLI::PositiveNumber);
-  command.add_option("--task-duration-us", arguments.task_duration_us)->check(CLI::Range(0.01, 1e7));
+  command.add_option("--task-duration-us", arguments.task_duration_us)->check(CLI::Range(1.0, 1e7));
   command.add_option("--delay-us", arguments.delay_us, "One way; the jitter adds up to as much again")
       ->check(CLI::Range(1.0, 1e5));
   command.add_option("--replicas", settings.cluster.job.replica_count)->check(CLI::Range(1, 7));
@@ -65,8 +68,14 @@ StudySettings make_study_settings(const StudyArguments& arguments) {
     throw CLI::ValidationError("--tasks", "times --task-duration-us exceeds 2^62 ns");
   }
   StudySettings settings = arguments.settings;
-  settings.cluster.workload = {.phase_task_counts = {arguments.task_count},
-                               .task_duration = from_seconds(arguments.task_duration_us / 1e6)};
+  if (settings.worker_count % arguments.group_size != 0) {
+    throw CLI::ValidationError("--group-size", "must divide --workers");
+  }
+  settings.worker_count /= arguments.group_size;
+  settings.cluster.workload = {
+      .phase_task_counts = {arguments.task_count},
+      .task_duration = from_seconds(arguments.task_duration_us / 1e6 / arguments.group_size),
+      .group_size = arguments.group_size};
   const Duration delay = from_seconds(arguments.delay_us / 1e6);
   settings.cluster.network = {.minimum_delay = delay, .maximum_jitter = delay};
   settings.report_interval = from_seconds(arguments.report_interval_s);

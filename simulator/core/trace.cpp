@@ -35,7 +35,8 @@ std::string get_name(MessageType type) {
   static const std::map<MessageType, std::vector<const char*>, std::greater<>> groups{
       {MessageType::join_request,
        {"join_request", "join_refusal", "welcome", "rejection", "view_request", "view_update", "ping", "pong",
-        "report", "prepare", "promise", "accept", "accepted", "leave_command"}},
+        "report", "prepare", "promise", "accept", "accepted", "leave_command", "probe_request",
+        "probe_reply"}},
       {MessageType::sync_request,
        {"sync_request", "sync_reply", "append", "append_reply", "copy_piece", "copy_reply", "channel_data",
         "channel_reply"}},

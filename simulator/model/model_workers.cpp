@@ -96,10 +96,11 @@ WorkerLoad ModelWorkers::get_load() const {
 bool ModelWorkers::advance() {
   const Time now = get_time();
   const std::size_t previous_available_count = ledger_.get_available_count();
-  // Finished workers go first, so that the others see their demand.
+  // Finished workers go first, so that the others see their demand. A random one answers it.
+  const std::size_t first_index = context_->random->draw_bits() % std::max<std::size_t>(workers_.size(), 1);
   for (const Time Worker::* due_time : {&Worker::finish_time, &Worker::response_time}) {
-    for (Worker& worker : workers_) {
-      if (worker.*due_time <= now) {
+    for (std::size_t offset = 0; offset < workers_.size(); ++offset) {
+      if (Worker& worker = workers_[(first_index + offset) % workers_.size()]; worker.*due_time <= now) {
         publish_bag(worker);
       }
     }
@@ -111,7 +112,8 @@ bool ModelWorkers::advance() {
   for (Worker& worker : workers_) {
     if (has_demand && worker.bag && get_remaining_range(worker).get_size() > 2) {
       set_request_flag(worker);
-      has_prompt_donor = has_prompt_donor || worker.response_time <= now + context_->workload->task_duration;
+      has_prompt_donor =
+          has_prompt_donor || worker.response_time <= now + context_->workload->get_response_time();
     }
     next_event_time_ = std::min({next_event_time_, worker.finish_time, worker.response_time});
   }
@@ -174,7 +176,7 @@ void ModelWorkers::set_request_flag(Worker& worker) {
     const Workload& workload = *context_->workload;
     const Time task_end_time =
         worker.start_time + workload.get_duration({worker.bag->begin, get_remaining_range(worker).begin + 1});
-    worker.response_time = std::max(task_end_time, get_time() + workload.task_duration);
+    worker.response_time = std::max(task_end_time, get_time() + workload.get_response_time());
     next_event_time_ = std::min(next_event_time_, worker.response_time);
   }
 }

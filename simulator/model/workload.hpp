@@ -44,6 +44,10 @@ struct Workload {
   /// Every task whose index plus one is a multiple of this lasts `long_task_duration`. 0 means none.
   std::uint64_t long_task_period = 0;
   Duration long_task_duration = 10s;
+  /// How many real workers one model worker stands for. `task_duration` is the real one divided by this.
+  std::uint32_t group_size = 1;
+
+  [[nodiscard]] Duration get_response_time() const { return task_duration * group_size; }
 
   /// Phases have disjoint ranges, so a task that is counted in the wrong phase changes the checksum.
   [[nodiscard]] TaskRange get_phase_range(std::uint64_t phase_index) const;
