@@ -20,6 +20,7 @@ class Cluster:
         self.directory = directory
         self.job_directory = directory / "job"
         self.program = "lifeline-uts"
+        self.listen_address: str | None = "127.0.0.1:0"  # None selects the program's default.
         self.processes: list[Process] = []
         self.nodes: list[Process] = []
         self.killed_nodes: list[Process] = []
@@ -47,6 +48,8 @@ class Cluster:
         program = program or self.program
         options: list[object] = ["--workers", worker_count]
         options += ["--event-log", self._get_log_prefix(program).with_suffix(".events")]
+        if "--listen" not in arguments and self.listen_address:
+            options += ["--listen", self.listen_address]
         if "--job-dir" not in arguments:
             options += ["--job-dir", self.job_directory]
         self.nodes.append(self.start_process(program, "node", *options, *arguments))

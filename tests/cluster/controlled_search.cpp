@@ -25,6 +25,7 @@ constexpr std::chrono::seconds long_task_duration(10);
 constexpr int max_long_task_count = 2;
 
 std::atomic<bool> is_accelerated = false;
+std::atomic<int> final_task_start_count = 0;
 
 struct ControlledSearch {
   /// Visits index `begin`, and spawns the rest of the interval. Index 1 is the final task.
@@ -99,8 +100,12 @@ struct ControlledSearch {
   }
 
   void run_final_task() const {
+    const int start_count = ++final_task_start_count;
     record_final_task("started");
     while (!std::filesystem::exists(get_path("release"))) {
+      if (start_count != final_task_start_count) {
+        return;  // This node was fenced and has received the task again, so this execution is discarded.
+      }
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
     if (final_action == "throw") {

@@ -18,6 +18,7 @@ def get_join_arguments(cluster, member, method):
 
 
 def test_joiner_needs_no_network_options_and_no_problem(cluster, search):
+    cluster.listen_address = None
     (founder,) = search.start_job(1)
     joiner = cluster.start_node(*get_join_arguments(cluster, founder, "seed"))
     cluster.wait_for_progress([founder, joiner])

@@ -200,7 +200,6 @@ def test_exception_of_a_task_ends_every_node_without_retry(cluster, search):
     assert len(search.read_final_task_pids("started")) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the node process does not install the task crash handler")
 def test_task_that_crashes_each_node_fails_the_job(cluster, search):
     nodes = search.start_job(10, "--final-action", "crash")
     search.wait_for_final_task()
