@@ -19,6 +19,7 @@ constexpr Duration restart_timeout = 60s;
 struct StatusOptions {
   bool prints_json = false;
   bool is_watching = false;
+  bool omits_estimate = false;
   Duration interval = 1s;
 };
 
@@ -33,14 +34,22 @@ std::string format_status(const JobStatus& status, const StatusOptions& options)
   if (::ioctl(STDOUT_FILENO, TIOCGWINSZ, &terminal_size) != 0) {
     return status.run ? format_progress_line(status) + '\n' : format_status_table(status, 0);
   }
-  constexpr int summary_row_count = 9;
-  constexpr const char* clear_screen = "\x1b[H\x1b[2J";
-  return clear_screen + format_status_table(status, std::max(terminal_size.ws_row - summary_row_count, 8));
+  if (!status.run) {
+    return format_status_table(status, 0);  // Below the last screen.
+  }
+  constexpr int summary_row_count = 12;
+  // Overwriting the screen does not flicker, unlike clearing it. Long lines are clipped instead of wrapped.
+  std::string screen = "\x1b[H\x1b[?7l\x1b[K";
+  for (const char letter :
+       format_status_table(status, std::max(terminal_size.ws_row - summary_row_count, 0))) {
+    screen += letter == '\n' ? std::string_view("\n\x1b[K") : std::string_view(&letter, 1);
+  }
+  return screen + "\x1b[J\x1b[?7h";
 }
 
 ExitCode print_status(const JobOptions& job, const StatusOptions& options) {
   JobClient client(options.is_watching ? job.get_location() : job.get_existing_location());
-  StatusCollector collector(client);
+  StatusCollector collector(client, options.is_watching && !options.omits_estimate);
   for (Duration timeout = job.timeout;;) {
     const JobStatus status = collector.collect_status(timeout);
     print_output(format_status(status, options));
@@ -59,6 +68,8 @@ CommandAction define_status_command(CLI::App& command) {
   const auto options = std::make_shared<StatusOptions>();
   command.add_flag("--json", options->prints_json, "Print one JSON object per status");
   command.add_flag("--watch", options->is_watching, "Repeat until the job ends");
+  command.add_flag("--no-estimate", options->omits_estimate,
+                   "Omit the progress estimate of --watch, for which nodes run copies of some tasks");
   add_duration_option(command, "--interval-s", "Time between the updates of --watch", options->interval, 1s,
                       0.01);
   return [job, options] { return print_status(*job, *options); };

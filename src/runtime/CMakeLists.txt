@@ -20,6 +20,8 @@ lifeline_add_layer(runtime
     node_log.cpp
     node_process.cpp
     program_main.cpp
+    progress_estimator.cpp
+    progress_sampler.cpp
     record_file.cpp
     recovery_files.cpp
     result_comparison.cpp

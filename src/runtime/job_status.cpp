@@ -82,7 +82,10 @@ JobStatus StatusCollector::collect_status(Duration timeout) {
       break;
     }
   }
-  add_task_rate(status);
+  if (status.run) {
+    add_rates(status);
+    add_progress(status);
+  }
   return status;
 }
 
@@ -102,14 +105,20 @@ JobStatus StatusCollector::collect_once(Duration timeout) {
   }
   if (std::exchange(run_id_, view.run_id) != view.run_id) {
     shard_statistics_.clear();
-    recent_task_counts_.clear();
+    recent_statistics_.clear();
+    phase_index_ = UINT64_MAX;
+  }
+  if (std::exchange(phase_index_, view.phase.index) != view.phase.index) {
+    progress_estimator_ = {};
+    progress_.reset();
   }
   std::vector<Address> addresses;
   addresses.reserve(view.members.size());
   for (const Member& member : view.members) {
     addresses.push_back(member.process.address);
   }
-  const auto replies = client_->ask_members(addresses, StatusRequest{}, member_timeout);
+  const auto replies = client_->ask_members(
+      addresses, StatusRequest{.estimates_progress = estimates_progress_}, member_timeout);
   std::set<ShardId> reported_shards;
   for (const Member& member : view.members) {
     status.members.push_back({.member = member});
@@ -118,6 +127,8 @@ JobStatus StatusCollector::collect_once(Duration timeout) {
       continue;
     }
     status.members.back().node = reply->second.node;
+    status.members.back().remaining_task_count = reply->second.remaining_task_count;
+    status.best_bound = status.best_bound ? status.best_bound : reply->second.node.best_bound;
     status.snapshot_age = std::max(status.snapshot_age, reply->second.snapshot_age);
     for (const auto& [shard, statistics] : reply->second.node.shard_statistics) {
       reported_shards.insert(shard);
@@ -135,20 +146,41 @@ JobStatus StatusCollector::collect_once(Duration timeout) {
   return status;
 }
 
-void StatusCollector::add_task_rate(JobStatus& status) {
-  if (!status.run) {
-    return;
-  }
+void StatusCollector::add_rates(JobStatus& status) {
   const Time now = get_monotonic_time();
-  while (recent_task_counts_.size() > 1 && now - recent_task_counts_.begin()->first > task_rate_window) {
-    recent_task_counts_.erase(recent_task_counts_.begin());
+  while (recent_statistics_.size() > 1 && now - recent_statistics_.begin()->first > task_rate_window) {
+    recent_statistics_.erase(recent_statistics_.begin());
   }
-  if (!recent_task_counts_.empty()) {
-    const auto& [time, task_count] = *recent_task_counts_.begin();
+  if (!recent_statistics_.empty()) {
+    const auto& [time, work] = *recent_statistics_.begin();
     status.tasks_per_second =
-        static_cast<double>(status.work.task_count - task_count) / to_seconds(now - time);
+        static_cast<double>(status.work.task_count - work.task_count) / to_seconds(now - time);
+    if (status.work.granted_worker_ns > work.granted_worker_ns) {
+      // A task's time is committed when it ends, so it can exceed the time granted in the window.
+      status.recent_efficiency =
+          std::min(static_cast<double>(status.work.busy_worker_ns - work.busy_worker_ns) /
+                       static_cast<double>(status.work.granted_worker_ns - work.granted_worker_ns),
+                   1.0);
+    }
   }
-  recent_task_counts_[now] = status.work.task_count;
+  recent_statistics_[now] = status.work;
+}
+
+void StatusCollector::add_progress(JobStatus& status) {
+  double remaining_task_count = 0;
+  std::uint64_t reporting_worker_count = 0;
+  for (const MemberStatus& member : status.members) {
+    remaining_task_count += member.remaining_task_count.value_or(0);
+    reporting_worker_count += member.remaining_task_count ? member.member.process.worker_count : 0;
+  }
+  const auto reporting_share =
+      static_cast<double>(reporting_worker_count) / static_cast<double>(status.get_worker_count());
+  if (reporting_share > 0.5 && status.unreported_shard_count == 0) {
+    progress_ =
+        progress_estimator_.add_sample(status.work.task_count, remaining_task_count / reporting_share);
+  }
+  status.estimates_progress = estimates_progress_;
+  status.progress = progress_;
 }
 
 }  // namespace lifeline::detail

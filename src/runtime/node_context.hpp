@@ -10,6 +10,7 @@
 #include "runtime/job_directory.hpp"
 #include "runtime/node_log.hpp"
 #include "runtime/node_settings.hpp"
+#include "runtime/progress_sampler.hpp"
 #include "runtime/solution_file.hpp"
 #include "runtime/timeline_recorder.hpp"
 #include "workers/worker_pool.hpp"
@@ -29,6 +30,7 @@ class NodeContext {
   WorkerPool& get_workers() { return workers_; }
   NodeLog& get_log() { return log_; }
   SolutionStore& get_solution_store() { return solution_store_; }
+  ProgressSampler& get_progress_sampler() { return progress_sampler_; }
   TimelineRecorder& get_timeline_recorder() { return timeline_recorder_; }
   BackgroundThread& get_disk_thread() { return disk_thread_; }
   BackgroundThread& get_snapshot_thread() { return snapshot_thread_; }
@@ -55,6 +57,7 @@ class NodeContext {
   Fingerprints fingerprints_;
   NodeLog log_;
   DiskSolutionStore solution_store_{*program_};
+  ProgressSampler progress_sampler_{*program_, settings_.worker_count};
   TimelineRecorder timeline_recorder_{directory_, settings_.has_shared_directory(), log_};
   BackgroundThread disk_thread_;
   BackgroundThread snapshot_thread_;

@@ -13,6 +13,9 @@
 namespace lifeline::detail {
 namespace {
 
+/// Fits into 80 columns.
+constexpr const char* row_format = "{:>5}  {:<21} {:>7}  {:<11} {:<11} {:>9} {:>7}\n";
+
 nlohmann::ordered_json make_member_json(const MemberStatus& status, const RunDescription& run) {
   const Member& member = status.member;
   const NodeStatus node = status.node.value_or(NodeStatus{});
@@ -57,15 +60,77 @@ std::string describe_snapshots(const JobStatus& status) {
   return text;
 }
 
+std::string describe_nodes(const JobStatus& status) {
+  std::string text = std::to_string(status.members.size());
+  for (const std::string_view state : {"leaving", "unreachable"}) {
+    if (const auto count = std::ranges::count(status.members, state, &MemberStatus::get_state_name);
+        count > 0) {
+      text += fmt::format(", {} {}", count, state);
+    }
+  }
+  return text +
+         fmt::format("; {} of {} workers busy", status.get_busy_worker_count(), status.get_worker_count());
+}
+
+std::string describe_efficiency(const JobStatus& status) {
+  const auto granted_ns = static_cast<double>(std::max<std::uint64_t>(status.work.granted_worker_ns, 1));
+  return fmt::format(
+      "{:.1f}% of the granted time in tasks{}",
+      100 * static_cast<double>(status.work.busy_worker_ns) / granted_ns,
+      status.recent_efficiency ? fmt::format(", {:.0f}% recently", 100 * *status.recent_efficiency) : "");
+}
+
+std::string describe_progress(const JobStatus& status) {
+  if (!status.progress) {
+    return "no estimate yet";
+  }
+  if (status.progress->is_unreliable) {
+    return "no reliable estimate: the search keeps outgrowing the samples";
+  }
+  // Rounding down never shows 100% for a running search.
+  std::string text =
+      fmt::format("about {:.0f}% (estimate)", std::floor(100 * status.progress->get_fraction()));
+  if (const double rate = status.tasks_per_second.value_or(0); rate > 0) {
+    text += fmt::format(", about {} left", format_duration(status.progress->remaining_task_count / rate));
+  }
+  return text;
+}
+
+std::string format_summary(const JobStatus& status) {
+  const View& view = status.run->view;
+  std::string text = fmt::format("running: {}, run {}, epoch {}, {} rejected messages\n",
+                                 format_duration(to_seconds(status.run->elapsed_time)),
+                                 status.run->run_number, view.epoch, status.get_rejected_message_count());
+  const auto add_line = [&text](std::string_view label, std::string_view value) {
+    text += fmt::format("{:<12}{}\n", label, value);
+  };
+  add_line("nodes", describe_nodes(status));
+  add_line("tasks",
+           fmt::format("{} committed{}", format_quantity(static_cast<double>(status.work.task_count)),
+                       status.tasks_per_second
+                           ? fmt::format(", {} per second", format_quantity(*status.tasks_per_second))
+                           : ""));
+  add_line("efficiency", describe_efficiency(status));
+  if (status.best_bound) {
+    add_line("best bound", fmt::format("{}", *status.best_bound));
+  }
+  if (status.estimates_progress) {
+    add_line("progress", describe_progress(status));
+  }
+  add_line("crashes", "tolerates " + format_count(get_tolerated_crash_count(view), "simultaneous crash",
+                                                  "simultaneous crashes"));
+  add_line("snapshots", describe_snapshots(status));
+  return text;
+}
+
 std::string format_member_row(const MemberStatus& status, const View& view) {
   const Member& member = status.member;
   const std::string_view voter_role = view.is_voter(member.id) ? "voter" : "-";
-  return fmt::format("{:>6}  {:<22} {:>8}  {:<12} {:<12} {:>7} {:>15}\n", to_number(member.id),
-                     member.process.address, member.process.pid, status.get_state_name(),
-                     status.is_coordinator() ? "coordinator" : voter_role,
+  return fmt::format(row_format, to_number(member.id), member.process.address, member.process.pid,
+                     status.get_state_name(), status.is_coordinator() ? "coordinator" : voter_role,
                      fmt::format("{}/{}", status.node ? status.node->load.busy_worker_count : 0,
                                  member.process.worker_count),
-                     status.node ? std::to_string(status.node->task_count) : "?");
+                     status.node ? format_quantity(static_cast<double>(status.node->task_count)) : "?");
 }
 
 }  // namespace
@@ -94,6 +159,17 @@ std::string format_status_json(const JobStatus& status) {
   if (status.tasks_per_second) {
     document["tasks_per_second"] = *status.tasks_per_second;
   }
+  if (status.recent_efficiency) {
+    document["recent_efficiency"] = *status.recent_efficiency;
+  }
+  if (status.best_bound) {
+    document["best_bound"] = *status.best_bound;
+  }
+  if (status.progress) {
+    document["progress_estimate"] = {{"fraction", status.progress->get_fraction()},
+                                     {"remaining_task_count", status.progress->remaining_task_count},
+                                     {"is_reliable", !status.progress->is_unreliable}};
+  }
   document["nodes"] = nlohmann::ordered_json::array();
   for (const MemberStatus& member : status.members) {
     document["nodes"].push_back(make_member_json(member, *status.run));
@@ -109,7 +185,10 @@ std::string format_progress_line(const JobStatus& status) {
   if (status.tasks_per_second) {
     line += fmt::format(", {} tasks/s", format_quantity(*status.tasks_per_second));
   }
-  return line;
+  if (status.best_bound) {
+    line += fmt::format(", best bound {}", *status.best_bound);
+  }
+  return status.progress ? fmt::format("{}, {}", line, describe_progress(status)) : line;
 }
 
 std::string format_status_table(const JobStatus& status, std::size_t max_row_count) {
@@ -118,23 +197,14 @@ std::string format_status_table(const JobStatus& status, std::size_t max_row_cou
                        status.cause);
   }
   const View& view = status.run->view;
-  std::string text = fmt::format("running: {}\n", format_progress_line(status));
-  text += fmt::format("run {}, epoch {}, {} committed tasks, {} rejected messages\n", status.run->run_number,
-                      view.epoch, status.work.task_count, status.get_rejected_message_count());
-  text += fmt::format("tolerates {}", format_count(get_tolerated_crash_count(view), "simultaneous crash",
-                                                   "simultaneous crashes"));
-  if (status.work.granted_worker_ns > 0) {
-    text += fmt::format("; workers were busy for {:.1f}% of the granted time",
-                        100.0 * static_cast<double>(status.work.busy_worker_ns) /
-                            static_cast<double>(status.work.granted_worker_ns));
-  }
-  text += '\n' + describe_snapshots(status);
-  text += fmt::format("\n\n{:>6}  {:<22} {:>8}  {:<12} {:<12} {:>7} {:>15}\n", "ID", "ADDRESS", "PID",
-                      "STATE", "ROLE", "BUSY", "TASKS");
+  std::string text = format_summary(status) + '\n';
+  text += fmt::format(row_format, "ID", "ADDRESS", "PID", "STATE", "ROLE", "BUSY", "TASKS");
   std::vector<MemberStatus> members = status.members;
   if (members.size() > max_row_count) {
-    std::ranges::stable_partition(
-        members, [](const MemberStatus& member) { return member.get_state_name() != "active"; });
+    std::ranges::stable_sort(members, {}, [](const MemberStatus& row) {
+      return std::pair(row.get_state_name() == "active",
+                       !row.node || row.node->load.busy_worker_count == row.member.process.worker_count);
+    });
     members.resize(max_row_count);
   }
   for (const MemberStatus& member : members) {

@@ -62,12 +62,15 @@ struct RunDescriptionRequest {
 
 struct MemberReport {
   NodeStatus node;
-  std::optional<Duration> snapshot_age;  ///< Of the latest snapshot, if the node was a member then.
+  std::optional<Duration> snapshot_age;        ///< Of the latest snapshot, if the node was a member then.
+  std::optional<double> remaining_task_count;  ///< See ProgressSampler::request_estimate.
 };
 
 struct StatusRequest {
   static constexpr ToolMessageType type = ToolMessageType::status_request;
   using Reply = MemberReport;
+
+  bool estimates_progress = false;
 };
 
 /// Asks for the samples that the process has seen.

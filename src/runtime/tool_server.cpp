@@ -35,11 +35,7 @@ void ToolServer::on_request(const Address& source, const ToolHeader& header, Byt
     case ToolMessageType::view_request:
       return send_reply(source, header.request_id, make_description());
     case ToolMessageType::status_request:
-      return send_reply(
-          source, header.request_id,
-          MemberReport{.node = node_->get_status(),
-                       .snapshot_age = snapshot_time_ ? std::optional(get_monotonic_time() - *snapshot_time_)
-                                                      : std::nullopt});
+      return send_reply(source, header.request_id, make_member_report(decode<StatusRequest>(body)));
     case ToolMessageType::leave_request:
       if (const auto request = decode<LeaveRequest>(body);
           request.run_id == node_->get_view()->run_id && request.node_ids.contains(node_->get_id())) {
@@ -88,6 +84,15 @@ RunSummary ToolServer::make_summary() {
     summary.run_end = make_run_end(*view);
   }
   return summary;
+}
+
+MemberReport ToolServer::make_member_report(const StatusRequest& request) const {
+  return {
+      .node = node_->get_status(),
+      .snapshot_age = snapshot_time_ ? std::optional(get_monotonic_time() - *snapshot_time_) : std::nullopt,
+      .remaining_task_count = request.estimates_progress
+                                  ? context_->get_progress_sampler().request_estimate(*node_)
+                                  : std::nullopt};
 }
 
 RunDescription ToolServer::make_description() const {

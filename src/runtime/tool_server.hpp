@@ -25,6 +25,7 @@ class ToolServer {
 
  private:
   RunSummary make_summary();
+  [[nodiscard]] MemberReport make_member_report(const StatusRequest& request) const;
   [[nodiscard]] RunDescription make_description() const;
 
   template <typename Reply>

@@ -1,0 +1,139 @@
+"""`lifeline status --watch` and `lifeline report`."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+from html.parser import HTMLParser
+
+import pytest
+
+from processes import BIN_DIRECTORY, wait_until
+from trees import SMALL_TREE
+
+HOSTILE_TEXT = "<img src=x onerror='document.title=1'>&amp;\"<script>"
+
+
+class Page(HTMLParser):
+    """The tags of a page, and the text of each element that has an id."""
+
+    def __init__(self, text):
+        super().__init__()
+        self.tags, self.fields, self.current_id, self.text = [], {}, None, ""
+        self.feed(text)
+
+    def handle_starttag(self, tag, attributes):
+        self.tags.append(tag)
+        self.current_id = dict(attributes).get("id")
+
+    def handle_data(self, data):
+        self.text += data
+        if self.current_id:
+            self.fields.setdefault(self.current_id, data)
+
+
+def read_report(cluster, *arguments):
+    process = cluster.run_process("lifeline", "report", "--output", "-", *arguments)
+    process.assert_exit_code(0)
+    return Page(process.read_stdout())
+
+
+def get_membership_changes(page):
+    return [int(page.fields[name]) for name in ("join_count", "leave_count", "crash_count")]
+
+
+@pytest.mark.sanitizer
+def test_watch_estimates_progress_without_changing_the_result(cluster):
+    arguments = [1 << 20, "--sleep-us", 2000, "--solutions", cluster.directory / "solutions"]
+    cluster.program = "lifeline-leaf-search"
+    cluster.start_busy_nodes(2, *arguments)
+    watcher = cluster.run_tool("status", "--watch", "--json", "--interval-s", 0.25)
+    watcher.assert_exit_code(0)
+    *updates, final = map(json.loads, watcher.read_stdout().splitlines())
+    assert final["task_count"] == 2 * (1 << 20) - 1
+    assert len((cluster.directory / "solutions").read_text().splitlines()) == 1 << 20
+    errors = [
+        abs(update["progress_estimate"]["fraction"] - update["task_count"] / final["task_count"])
+        for update in updates
+        if "progress_estimate" in update
+    ]
+    assert len(errors) > 5 and sorted(errors)[len(errors) // 2] < 0.2
+    assert any(update.get("tasks_per_second") and update.get("recent_efficiency") for update in updates)
+
+
+def test_watch_marks_the_estimate_and_can_omit_it(cluster):
+    cluster.start_busy_nodes(2, *SMALL_TREE.get_timed_arguments(20, 4))
+    command = ["lifeline", "status", "--watch", "--interval-s", 0.1, "--job-dir", cluster.job_directory]
+    watcher, plain_watcher = cluster.start_process(*command), cluster.start_process(*command, "--no-estimate")
+    wait_until(lambda: re.search(r"about \d+% \(estimate\)", watcher.read_stdout()), "an estimate")
+    wait_until(lambda: plain_watcher.read_stdout().count("\n") > 10, "ten updates")
+    assert "estimate" not in plain_watcher.read_stdout()
+    cluster.kill_processes()
+
+
+def test_report_counts_membership_changes_after_the_recorder_has_crashed(cluster):
+    arguments = SMALL_TREE.get_timed_arguments(60, 8)
+    nodes = cluster.start_busy_nodes(1, *arguments) + cluster.start_busy_nodes(4, *arguments)
+    cluster.signal_nodes(nodes[:1], signal.SIGKILL)
+    cluster.wait_for_members(nodes[1:])
+    cluster.signal_nodes(nodes[1:3], signal.SIGTERM)
+    cluster.wait_for_members(nodes[3:] + [cluster.start_node()])
+    location = ["--job-dir", cluster.job_directory]
+    wait_until(lambda: get_membership_changes(read_report(cluster, *location)) == [6, 2, 1], "all changes")
+    cluster.run_tool("cancel").assert_exit_code(0)
+    page = read_report(cluster, *location)
+    assert page.fields["state"] == "cancelled" and page.tags.count("svg") == 4
+    assert 0 < float(page.fields["efficiency"].rstrip("%")) <= 100
+
+
+def test_report_works_without_a_shared_directory(cluster):
+    (founder,) = cluster.start_busy_nodes(1, *SMALL_TREE.get_timed_arguments(60, 8))
+    token_option = ["--token-file", cluster.job_directory / "token"]
+    seed_option = ["--seed", cluster.get_status()["nodes"][0]["address"]]
+    nodes = [cluster.start_node("--job-dir", f"private-{index}", *seed_option, *token_option) for index in (1, 2, 3)]
+    cluster.wait_for_tasks(nodes)
+    cluster.signal_nodes([founder], signal.SIGKILL)
+    seed_option = ["--seed", nodes[-1].wait_for_event("listening")["detail"]]
+    for location in ([*seed_option, *token_option], ["--job-dir", "private-3", "--merge", "job"]):
+        wait_until(lambda: get_membership_changes(read_report(cluster, *location)) == [4, 0, 1], "the crash")
+    cluster.kill_processes()
+
+
+def write_hostile_report(cluster):
+    cluster.job_directory = cluster.directory / HOSTILE_TEXT
+    cluster.run_process("lifeline-uts", "run", "--job-dir", cluster.job_directory, "--tree", "T1").assert_exit_code(0)
+    document = cluster.read_result() | {"result": {HOSTILE_TEXT: "</pre>" + HOSTILE_TEXT}}
+    (cluster.job_directory / "result.json").write_text(json.dumps(document))
+    process = cluster.run_tool("report")
+    process.assert_exit_code(0)
+    assert process.read_stdout() == f"{cluster.job_directory}/report.html\n"
+    return cluster.job_directory / "report.html"
+
+
+def assert_text_stays_text(page):
+    assert page.fields["outcome"] == f"{HOSTILE_TEXT}: </pre>{HOSTILE_TEXT}\n"
+    assert page.text.count(HOSTILE_TEXT) == 4
+    assert {"script", "img", "link"}.isdisjoint(page.tags)
+
+
+def test_report_is_self_contained_and_keeps_text_as_text(cluster):
+    text = write_hostile_report(cluster).read_text()
+    assert_text_stays_text(Page(text))
+    assert not re.search(r"href=|url\(|@import", text)
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
+def test_browser_parses_the_report_in_the_same_way(cluster):
+    command = ["chromium", "--headless", "--dump-dom", f"--user-data-dir={cluster.directory}/profile"]
+    command += ["--host-resolver-rules=MAP * ~NOTFOUND", "--disable-background-networking"]
+    command += ["--no-sandbox"] * (os.geteuid() == 0)
+    browser = subprocess.run([*command, write_hostile_report(cluster).as_uri()], capture_output=True, timeout=60)
+    assert_text_stays_text(Page(browser.stdout.decode()))
+
+
+def test_report_of_a_directory_without_a_job_fails(cluster):
+    process = cluster.run_process(BIN_DIRECTORY / "lifeline", "report", "--job-dir", cluster.directory)
+    process.assert_exit_code(1)
+    assert "no job has started" in process.read_stderr()

@@ -1,0 +1,87 @@
+#include <gtest/gtest.h>
+
+#include "lifeline/lifeline.hpp"
+#include "runtime/progress_estimator.hpp"
+#include "workers/tree_sampler.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// Task n spawns n - 1 and n - 2, so siblings have subtrees of different sizes.
+struct FibonacciTree {
+  using Task = int;
+  using Result = std::uint64_t;
+
+  [[nodiscard]] static Task make_root() { return 24; }
+
+  static void execute(const Task& task, Context<FibonacciTree>& context) {
+    if (task > 1) {
+      context.spawn(task - 1);
+      context.spawn(task - 2);
+    }
+  }
+};
+
+class TreeSamplerTest : public testing::Test {
+ protected:
+  TreeSamplerTest() {
+    program->load_problem(program->parse_problem({}));
+    exact_count = static_cast<double>(run_sequential(*program).task_count);
+    const std::unique_ptr<WorkerBag> bag = program->make_bag({}, nullptr);
+    bag->load_chunk({});
+    std::vector<EncodedBag> spilled_bags;
+    chunk = SharedBytes(bag->spill_and_encode(spilled_bags).bytes);
+  }
+
+  std::optional<double> estimate_with_population(std::size_t size, std::size_t max_step_count) {
+    std::size_t step_count = 0;
+    return estimate_task_count(*program, {.chunks = {chunk}, .population_size = size}, random_generator,
+                               [&] { return ++step_count <= max_step_count; });
+  }
+
+  std::shared_ptr<Program> program = make_program<FibonacciTree>();
+  double exact_count = 0;
+  SharedBytes chunk;
+  std::mt19937_64 random_generator{1};  // NOLINT(cert-msc32-c, cert-msc51-cpp)
+};
+
+TEST_F(TreeSamplerTest, IsExactIfThePopulationHoldsEveryGeneration) {
+  EXPECT_EQ(estimate_with_population(1'000'000, SIZE_MAX), exact_count);
+}
+
+TEST_F(TreeSamplerTest, IsUnbiasedAndRunsOnlyThePopulation) {
+  constexpr int sample_count = 400;
+  constexpr std::size_t population_size = 16;
+  double sum = 0;
+  for (int index = 0; index < sample_count; ++index) {
+    sum += estimate_with_population(population_size, population_size * 25).value_or(-1e9);
+  }
+  EXPECT_NEAR(sum / sample_count / exact_count, 1, 0.1);
+}
+
+TEST_F(TreeSamplerTest, StopsOnRequest) {
+  EXPECT_EQ(estimate_with_population(16, 5), std::nullopt);
+}
+
+TEST(ProgressEstimatorTest, AveragesNoisySamples) {
+  ProgressEstimator estimator;
+  ProgressEstimate estimate;
+  for (int task_count = 1; task_count <= 250; ++task_count) {
+    estimate = estimator.add_sample(task_count, (1000 - task_count) * (task_count % 2 == 0 ? 1.5 : 0.5));
+  }
+  EXPECT_NEAR(estimate.get_fraction(), 0.25, 0.01);
+  EXPECT_FALSE(estimate.is_unreliable);
+}
+
+TEST(ProgressEstimatorTest, DistrustsSamplesThatTheSearchOutgrows) {
+  ProgressEstimator estimator;
+  for (std::uint64_t task_count = 1000; task_count < 5000; task_count += 1000) {
+    estimator.add_sample(task_count, 100);
+  }
+  const ProgressEstimate estimate = estimator.add_sample(5000, 100);
+  EXPECT_TRUE(estimate.is_unreliable);
+  EXPECT_LT(estimate.get_fraction(), 1);
+}
+
+}  // namespace
+}  // namespace lifeline::detail

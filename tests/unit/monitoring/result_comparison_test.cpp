@@ -1,0 +1,33 @@
+#include "runtime/result_comparison.hpp"
+
+#include <gmock/gmock.h>
+
+namespace lifeline::detail {
+namespace {
+
+std::string compare_results(const std::string& expected, const std::string& actual) {
+  return find_result_difference("{\"result\":" + expected + "}", "{\"result\":" + actual + "}", {"witness"},
+                                1e-9)
+      .value_or("equal");
+}
+
+TEST(ResultComparisonTest, AcceptsRoundingAndOtherWitnesses) {
+  EXPECT_EQ(compare_results("[0.1, 2]", "[0.10000000000000002, 2]"), "equal");
+  EXPECT_EQ(compare_results(R"([{"witness":[1,2]}])", R"([{"witness":[3,4,5]}])"), "equal");
+}
+
+TEST(ResultComparisonTest, NamesTheFirstDifference) {
+  EXPECT_EQ(compare_results("1", "2"), "result is 2, but the sequential search gives 1");
+  EXPECT_EQ(compare_results(R"({"a":[1]})", R"({"a":[1,2]})"),
+            "result/a is [1,2], but the sequential search gives [1]");
+  EXPECT_EQ(compare_results(R"({"a":1})", "{}"), "result/a is null, but the sequential search gives 1");
+  EXPECT_NE(compare_results("0.1", "0.1001"), "equal");
+}
+
+TEST(ResultComparisonTest, ComparesLargeIntegersExactly) {
+  EXPECT_NE(compare_results("18446744073709551614", "18446744073709551615"), "equal");
+  EXPECT_NE(compare_results("100000000000000000000000000001", "100000000000000000000000000002"), "equal");
+}
+
+}  // namespace
+}  // namespace lifeline::detail

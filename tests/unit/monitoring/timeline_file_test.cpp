@@ -1,0 +1,55 @@
+#include "runtime/timeline_file.hpp"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "runtime/files.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::uint64_t second_ns = 1'000'000'000;
+
+TimelineSample make_sample(std::uint32_t time_s, std::uint32_t run_number) {
+  return {.unix_time_ns = time_s * second_ns,
+          .run_number = run_number,
+          .node_count = 1,
+          .join_count = time_s + 1};
+}
+
+TEST(TimelineFileTest, StaysBoundedAndEvenlySpreadAndSkipsDamagedLines) {
+  constexpr std::uint32_t sample_count = 20'000;
+  const JobDirectory directory(create_temporary_directory("lifeline-test-"));
+  const std::filesystem::path path = directory.get_path() / "timeline.jsonl";
+  std::ofstream(path) << "{\"unix_time\n{}\n";
+  for (std::uint32_t time_s = 0; time_s < sample_count; ++time_s) {
+    append_to_timeline(directory, make_sample(time_s, 1));
+    ASSERT_LE(std::filesystem::file_size(path), 1U << 20U);
+  }
+  const Timeline timeline = read_timeline(directory);
+  std::filesystem::remove_all(directory.get_path());
+  EXPECT_EQ(timeline.front().unix_time_ns, 0U);
+  EXPECT_EQ(timeline.back().join_count, sample_count);
+  for (std::size_t index = 1; index < timeline.size(); ++index) {
+    ASSERT_LT(timeline[index].unix_time_ns - timeline[index - 1].unix_time_ns, 60 * second_ns);
+  }
+}
+
+TEST(TimelineFileTest, ThinningKeepsTheLastSampleOfEachRunWhileThereIsRoom) {
+  Timeline timeline;
+  for (std::uint32_t time_s = 0; time_s < 5000; ++time_s) {
+    timeline.push_back(make_sample(time_s, 1 + (time_s / 100)));
+  }
+  thin_timeline(timeline, 100);
+  EXPECT_LE(timeline.size(), 100U);
+  EXPECT_EQ(std::ranges::count_if(timeline,
+                                  [](const TimelineSample& sample) { return sample.join_count % 100 == 0; }),
+            50);
+  thin_timeline(timeline, 10);
+  EXPECT_LE(timeline.size(), 10U);
+  EXPECT_EQ(timeline.back().join_count, 5000U);
+}
+
+}  // namespace
+}  // namespace lifeline::detail
