@@ -78,3 +78,4 @@ schedule, which I estimate at 15% for trees with a constant child count; not bui
 - A supercritical binomial tree can be infinite. The search fails with a named error at a depth that a finite
   subtree exceeds with a probability below 1e-40.
 - `--task-duration-us` spins on the monotonic clock, checks the thread CPU clock, and carries the error over.
+  16,000 tasks of 276 µs used 1.0013 times their nominal CPU time on a loaded host, the search loop included.
