@@ -12,7 +12,9 @@ of one version differ by a factor of two; the waiting share is the steadier figu
 | Merging in place | | 13.5 s, 18 s, 23 s | 53% to 61% |
 | Large merges on a background thread | 8.6 s | 10 s, 22 s | 19% to 25% |
 
-Three more runs were cut off at 25 s, when the host ran other tests. Merging in place showed no gain.
+Three more runs were cut off at 25 s, when the host ran other tests. With about 50 runnable threads on 32
+vCPUs, the last version took 26 s as 1 × 16 and 60 s as 4 × 4; the exit followed the last task by 2.3 s and 1.4 s.
+Merging in place showed no gain.
 
 The first version had the network thread of each of three replicas spend about 300 ns per entry, while the workers
 produced entries in parallel. Now the worker sorts its delta, and the accumulator keeps sorted parts of geometrically
