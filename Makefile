@@ -12,7 +12,7 @@ PYTEST_FLAGS ?=
 
 export LIFELINE_BIN_DIR := $(CURDIR)/build/$(PRESET)/bin
 
-.PHONY: build build-tests demo test test-installation fuzz lint clean
+.PHONY: build build-tests demo test test-installation test-conda fuzz lint clean
 .NOTPARALLEL:
 
 build: packages-build
@@ -32,6 +32,13 @@ test: build-tests
 
 test-installation: packages-ci build-tests
 	$(PYTHON) -m pytest -ra tests/installation
+
+CONDA_ENVIRONMENT = $(CURDIR)/build/conda-environment
+test-conda:
+	micromamba create --yes --quiet --prefix $(CONDA_ENVIRONMENT) --file environment.yml
+	micromamba run --prefix $(CONDA_ENVIRONMENT) cmake --preset release -B build/conda -DLIFELINE_BUILD_TESTS=OFF
+	micromamba run --prefix $(CONDA_ENVIRONMENT) cmake --build build/conda --parallel $(JOBS)
+	build/conda/bin/lifeline-uts run --nodes 2 --workers 1 --tree T1 | grep 'checksum: 1b0607dd20722ac1'
 
 fuzz: packages-ci
 	cmake --preset fuzz
