@@ -86,6 +86,11 @@ void Coordinator::on_report(const Sender& /*sender*/, Report report) {
     needs_plan_ |= requests_.leaves.insert(id).second;
   }
   for (const Promotion& promotion : report.promotions) {
+    if (const ShardConfig* shard = context_.get_view().find_shard(promotion.shard);
+        shard == nullptr || shard->version != promotion.version) {
+      context_.trace_branch("outdated_promotion_ignored");
+      continue;
+    }
     needs_plan_ |= requests_.promotions.insert(promotion).second;
   }
   for (const Suspicion& suspicion : report.suspicions) {

@@ -190,9 +190,12 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
     messenger_.send(node,
                     Ping{.send_time = now,
                          .confirmation = is_confirmed ? std::optional(make_quorum_report()) : std::nullopt});
+    // A silent peer is pinged at every heartbeat. An accusation that outlasts an outage looks like a broken
+    // link.
+    const Duration interval =
+        peer.first_unanswered_time == never ? get_ping_interval(peer) : settings.get_heartbeat_interval();
     peer.first_unanswered_time = std::min(peer.first_unanswered_time, now);
     // All pings of this node share one tick, so that its network thread wakes less often.
-    const Duration interval = get_ping_interval(peer);
     peer.next_ping_time = now - now % interval + interval;
   }
   schedule_check(peer.next_ping_time);

@@ -157,6 +157,9 @@ void Membership::on_decision(const SharedBytes& delta) {
   const ViewPointer previous = context_.get_view_pointer();
   view_log_.install_decision(delta);
   const View& view = context_.get_view();
+  if (std::ranges::none_of(previous->voters, [&](NodeId voter) { return view.is_voter(voter); })) {
+    context_.trace_branch("all_voters_replaced");
+  }
   Environment& environment = context_.get_environment();
   for (const Member& member : previous->members) {
     if (!member.is_leaving && view.find_member(member.id) == nullptr) {

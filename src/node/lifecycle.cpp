@@ -60,6 +60,10 @@ void Node::Lifecycle::start_member(ViewPointer view) {
     return;
   }
   last_id_ = last_view_->find_process(options_.process.nonce)->id;
+  const auto is_in_sync = [this](ShardId id) { return last_view_->find_shard(id)->has_replica(last_id_); };
+  if (last_view_->epoch > 1 && std::ranges::any_of(std::views::keys(replicas_), is_in_sync)) {
+    environment_.trace_branch("frozen_replica_resumed");
+  }
   member_ = std::make_unique<MemberStack>(dependencies_, *job_, replicas_, last_id_, std::move(last_view_),
                                           random_());
   environment_.log_event("joined", {});
