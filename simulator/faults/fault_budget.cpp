@@ -40,7 +40,9 @@ void FaultBudget::record_leave(const std::vector<Process*>& leavers) {
 
 Time FaultBudget::get_fault_end_time(const Process& process) const {
   const auto entry = impairments_.find(process.get_index());
-  return entry == impairments_.end() ? Time::min() : entry->second.end_time;
+  return std::max(
+      entry == impairments_.end() ? Time::min() : entry->second.end_time,
+      process.get_history().start_time < network_fault_end_time_ ? network_fault_end_time_ : Time::min());
 }
 
 Duration FaultBudget::get_repair_time() const {

@@ -32,6 +32,9 @@ class FaultBudget {
   [[nodiscard]] bool covers_leave(const std::vector<Process*>& leavers) const;
 
   void record_fault(const Fault& fault);
+  /// Impairs the processes that start before `end_time` too.
+  void record_network_fault(Time end_time) { network_fault_end_time_ = end_time; }
+
   void record_leave(const std::vector<Process*>& leavers);
 
   [[nodiscard]] bool is_exceeded() const { return is_exceeded_; }
@@ -63,6 +66,7 @@ class FaultBudget {
   std::map<std::uint32_t, Impairment> impairments_;  ///< By process index.
   Time outage_start_time_{};                         ///< Since when some process has been impaired.
   Time last_fault_end_time_ = Time::min();
+  Time network_fault_end_time_ = Time::min();
   bool is_exceeded_ = false;
 };
 

@@ -142,6 +142,7 @@ void FaultInjector::degrade_network(const NetworkConditions& conditions, Duratio
                   to_seconds(conditions.maximum_jitter));
   if (!is_network_degraded_ && admit_fault(description, cluster_->get_live_processes(), duration)) {
     is_network_degraded_ = true;
+    budget_.record_network_fault(cluster_->get_time() + duration);
     cluster_->get_network().get_conditions() = conditions;
     cluster_->get_events().schedule_after(duration, [this] {
       is_network_degraded_ = false;

@@ -1,0 +1,37 @@
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "seed_sweep.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+/// The parameter selects a block of consecutive seeds.
+using RandomSeeds = testing::TestWithParam<std::uint64_t>;
+
+TEST_P(RandomSeeds, PassAllChecks) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread runs yet.
+  const std::uint64_t seed_count = std::getenv("LIFELINE_SANITIZER") != nullptr ? 30 : 400;
+  const SweepSummary summary = sweep_seeds(1 + GetParam() * seed_count, seed_count, 1,
+                                           [](std::uint64_t seed) { return run_random_simulation(seed); });
+  EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
+  // A generator whose runs mostly end early would test little.
+  EXPECT_GT(summary.single_run_count * 2, seed_count);
+  EXPECT_TRUE(summary.branch_seed_counts.contains("coordinator_takeover"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Blocks, RandomSeeds, testing::Range<std::uint64_t>(0, 8));
+
+TEST(Determinism, SeedDeterminesEveryEvent) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    const SimulationReport first = run_random_simulation(seed);
+    const SimulationReport second = run_random_simulation(seed);
+    EXPECT_EQ(first.event_count, second.event_count);
+    EXPECT_EQ(first.simulated_time, second.simulated_time);
+    EXPECT_EQ(first.branch_counts, second.branch_counts);
+  }
+}
+
+}  // namespace
+}  // namespace lifeline::detail::simulator

@@ -1,0 +1,45 @@
+#include <gtest/gtest.h>
+
+#include <sstream>
+
+#include "studies/schedule_study.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+StudyResult run_schedule(std::string_view schedule, std::uint32_t node_count, Duration work_time) {
+  StudySettings settings;
+  settings.cluster.workload.phase_task_counts = {static_cast<std::uint64_t>(work_time / 10us) * node_count};
+  settings.cluster.workload.task_duration = 10us;
+  settings.cluster.workload.group_size = 32;
+  settings.schedule = parse_schedule(schedule);
+  settings.initial_node_count = node_count;
+  settings.worker_count = 1;
+  settings.rack_size = 8;
+  std::ostringstream output;
+  return run_study(settings, output);
+}
+
+TEST(Study, ChurnCycleKeepsEfficiencyAndFencesNobody) {
+  const StudyResult result = run_schedule("3s churn every=3s", 64, 20s);
+  EXPECT_EQ(result.verdict, Verdict::finished);
+  EXPECT_GT(result.efficiency, 0.97);
+  EXPECT_LE(result.efficiency, 1);
+  EXPECT_EQ(result.fencing_count, 0);
+}
+
+TEST(Study, PausedTimeCountsAsGranted) {
+  const StudyResult result = run_schedule("1s pause all for=10s", 8, 10s);
+  EXPECT_EQ(result.verdict, Verdict::finished);
+  EXPECT_NEAR(result.efficiency, 0.5, 0.02);
+}
+
+TEST(Study, RulesSelectRoles) {
+  const StudyResult result =
+      run_schedule("1s crash coordinator\n5s leave all voters\n6s pause 1 for=4s", 16, 10s);
+  EXPECT_EQ(result.verdict, Verdict::finished);
+  EXPECT_EQ(result.fencing_count, 1);
+}
+
+}  // namespace
+}  // namespace lifeline::detail::simulator

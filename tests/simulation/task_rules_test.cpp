@@ -1,0 +1,141 @@
+// The named scenarios of rules R6 to R9.
+#include "membership/messages.hpp"
+#include "scenario.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+using TaskRules = Scenario;
+
+bool requests_promotion(const Packet& packet) {
+  const std::optional<Report> report = read_message<Report>(packet);
+  return report && !report->promotions.empty();
+}
+
+LogIndex get_commit_index(const Process& primary, ShardId shard) {
+  return primary.get_node().get_replicas().at(shard)->get_commit_index();
+}
+
+TEST_P(TaskRules, R6LearnerHoldsEntriesCommittedBeforeItsPromotion) {
+  start_run(12);
+  Process& primary = *get_non_voters().front();
+  const ShardId shard = get_task_shard(primary);
+  const ProcessList replicas = get_processes(get_config(shard).replicas);
+  block_packets(requests_promotion, 2s);
+  get_faults().crash_processes({replicas.at(2)}, CloseMode::reset);
+  wait_for_branch("learner_counted");
+  get_cluster().run_for(50ms);
+  const LogIndex copied_index = get_commit_index(primary, shard);
+  const NodeId learner = get_config(shard).learners.at(0).node;
+
+  wait_until([&] { return get_config(shard).has_replica(learner); });
+  EXPECT_GT(get_commit_index(primary, shard), copied_index);
+  get_faults().crash_processes({replicas.at(0), replicas.at(1)}, CloseMode::reset);
+  wait_until([&] { return get_config(shard).get_primary() == learner; });
+  EXPECT_EQ(finish_run(), Verdict::finished);
+}
+
+TEST_P(TaskRules, R6DelayedPromotionIsIgnoredAfterPrimaryMoved) {
+  start_run(12);
+  Process& primary = *get_non_voters().front();
+  const ShardId shard = get_task_shard(primary);
+  get_faults().crash_processes({get_processes(get_config(shard).replicas).at(2)}, CloseMode::reset);
+  const Packet request = wait_for_packet([&primary](const Packet& packet) {
+    return packet.source == primary.get_endpoint() && requests_promotion(packet);
+  });
+  const Epoch term = get_config(shard).term;
+  get_faults().reclaim_processes({&primary});
+  wait_until([&] { return get_config(shard).term != term; });
+
+  const std::uint64_t ignored_count = count_branch("outdated_promotion_ignored");
+  get_coordinator().on_packet(request);
+  EXPECT_GT(count_branch("outdated_promotion_ignored"), ignored_count);
+  EXPECT_EQ(finish_run(), Verdict::finished);
+}
+
+TEST_P(TaskRules, R7RetransmittedTransferToReusedShardIsAppliedOnce) {
+  start_run(5);
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::channel_reply; }, 1500ms);
+  Process& thief = get_cluster().start_process();
+  wait_until([&] { return thief.get_workers().get_load().busy_worker_count > 0; });
+  const ShardId shard = get_task_shard(thief);
+  get_faults().reclaim_processes({&thief});
+  wait_until([&] { return !thief.is_alive(); }, 500ms);
+
+  const std::uint64_t duplicate_count = count_branch("duplicate_payload_ignored");
+  const Process& successor = get_cluster().start_process();
+  wait_until([&] {
+    return successor.get_id() != NodeId::none && get_config(shard).get_primary() == successor.get_id();
+  });
+  get_cluster().run_for(100ms);
+  EXPECT_GT(count_branch("duplicate_payload_ignored"), duplicate_count);
+  EXPECT_EQ(finish_run(), Verdict::finished);
+}
+
+TEST_P(TaskRules, R7TransferThatReachesSpareShardIsRun) {
+  start_run(5);
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::channel_data; }, 500ms);
+  Process& thief = get_cluster().start_process();
+  wait_for_packet([&thief](const Packet& packet) {
+    return packet.destination == thief.get_endpoint() && packet.get_type() == MessageType::channel_data;
+  });
+  get_faults().reclaim_processes({&thief});
+  wait_until([&] { return !thief.is_alive(); }, 400ms);
+  wait_for_branch("spare_shard_drained");
+  EXPECT_EQ(finish_run(), Verdict::finished);
+}
+
+TEST_P(TaskRules, R8LeaveAndCrashDoNotWaitForLongTasks) {
+  get_settings().workload = {.phase_task_counts = {4000}, .task_duration = 1ms, .long_task_period = 100};
+  start_nodes(6);
+  const ProcessList processes = get_cluster().get_live_processes();
+  Process& leaver = *processes.at(1);
+  ASSERT_GT(leaver.get_workers().get_load().busy_worker_count, 0);
+  const std::uint64_t checkpoint_count = count_branch("checkpoint_without_running_task");
+  get_faults().reclaim_processes({&leaver});
+  wait_until([&] { return !leaver.is_alive(); }, 200ms);
+  EXPECT_GT(count_branch("checkpoint_without_running_task"), checkpoint_count);
+  get_faults().crash_processes({processes.at(2)}, CloseMode::silent);
+  EXPECT_EQ(finish_run(), Verdict::finished);
+}
+
+TEST_P(TaskRules, R9ShardThatMovesDuringWavesRestartsThem) {
+  start_run(8, 2s);
+  const std::uint64_t task_count = get_settings().workload.phase_task_counts.front();
+  wait_for_packet([this, task_count](const Packet& packet) {
+    return packet.get_type() == MessageType::wave_reply &&
+           get_cluster().get_work_context().executed_task_count == task_count;
+  });
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::wave_reply; }, 300ms,
+                true);
+  const Epoch epoch = get_view().epoch;
+  get_faults().reclaim_processes({get_non_voters().front()});
+  get_cluster().run_for(290ms);
+  EXPECT_GT(get_view().epoch, epoch);
+  wait_for_branch("outdated_wave_ignored");
+  EXPECT_EQ(finish_run(), Verdict::finished);
+}
+
+TEST_P(TaskRules, R9PhaseDoesNotEndBeforeItsRootTasksCommit) {
+  get_settings().workload.phase_task_counts = {20'000, 10'000};
+  start_nodes(7);
+  wait_for_packet([](const Packet& packet) {
+    const std::optional<Accept> accept = read_message<Accept>(packet);
+    return accept && decode<ViewDelta>(accept->delta.get_view()).phase.has_value();
+  });
+  // The root shard's next primary cannot serve, so every shard is empty in the new phase.
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::sync_request; }, 1500ms);
+  get_faults().crash_processes({&get_cluster().get_process(get_config(root_shard).get_primary())},
+                               CloseMode::reset);
+  wait_for_branch("accepted_value_adopted");
+  get_cluster().run_for(1s);
+  EXPECT_EQ(get_view().phase.index, 1);
+  EXPECT_FALSE(get_view().has_ended());
+  EXPECT_EQ(get_cluster().get_work_context().executed_task_count, 20'000);
+  EXPECT_EQ(finish_run(), Verdict::finished);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TaskRules, get_scenario_seeds());
+
+}  // namespace
+}  // namespace lifeline::detail::simulator
