@@ -28,7 +28,8 @@ void EvictionPolicy::on_probe_request(const Sender& sender, const ProbeRequest& 
   }
 }
 
-void EvictionPolicy::on_probe_reply(const Sender& /*sender*/, const ProbeReply& reply) {
+void EvictionPolicy::on_probe_reply(const Sender& sender, const ProbeReply& reply) {
+  accusations_.erase(Link(sender.id, reply.suspect));
   probe_reply_times_[reply.suspect] = context_.get_time();
 }
 
@@ -55,6 +56,8 @@ void EvictionPolicy::record_suspicion(const Suspicion& suspicion) {
   }
   context_.trace_branch("accused_node_answered_probe");
   detector_.watch_node(suspicion.observer);
+  // The report may have waited in a paused node for seconds. If so, the observer's reply withdraws it.
+  messenger_.send(suspicion.observer, ProbeRequest{.suspect = suspicion.suspect});
   accusation.confirmed_since = detector_.is_responsive(suspicion.observer)
                                    ? std::min(accusation.confirmed_since, context_.get_time())
                                    : never;

@@ -201,10 +201,10 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
       std::views::transform([](const Member& other) -> const Address& { return other.process.address; });
   std::ranges::sample(addresses, std::back_inserter(contacts), rejoin_contact_count, random_);
 
-  // A node that is fenced again and again, as behind a broken link, returns less and less often.
+  // A node that is fenced again and again, as behind a broken link, returns less and less often. The
+  // endpoints of a link take turns, so each is fenced only once in several leases.
   const Duration lease = member.get_context().get_settings().lease;
-  const bool is_repeated =
-      last_fence_time_ != never && get_time() - last_fence_time_ < rejoin_delay_ + lease * 4;
+  const bool is_repeated = last_fence_time_ != never && get_time() - last_fence_time_ < lease * 30;
   rejoin_delay_ = is_repeated ? std::clamp(rejoin_delay_ * 2, lease / 2, lease * 4) : Duration{};
   last_fence_time_ = get_time();
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 #include <tuple>
+#include <unordered_map>
 
 #include "topology/failure_domains.hpp"
 
@@ -25,6 +26,11 @@ class TargetSelector {
         set_size_(std::min<std::size_t>(replica_count, domains.get_candidates().size())),
         load_limit_(2 * set_size_ * view.shards.size() / domains.get_candidates().size() + 3),
         loads_(domains.get_candidates().size()) {
+    for (const ShardConfig& shard : view.shards) {
+      for (const NodeId replica : shard.replicas) {
+        ++held_counts_[replica];
+      }
+    }
     for (const Candidate& candidate : domains.get_candidates()) {
       by_load_.insert(make_key(&candidate));
     }
@@ -43,7 +49,13 @@ class TargetSelector {
     for (const Learner& learner : shard.learners) {
       consider(learner.node);
     }
-    for (const NodeId replica : shard.replicas) {
+    std::vector<NodeId> replicas = shard.replicas;
+    if (replicas.size() + shard.learners.size() > set_size_) {
+      // The most loaded replica is the surplus one. Dropping the one just promoted would undo shed_load
+      // forever.
+      std::ranges::stable_sort(replicas, {}, [this](NodeId id) { return held_counts_.at(id); });
+    }
+    for (const NodeId replica : replicas) {
       consider(replica);
     }
     return target;
@@ -145,6 +157,8 @@ class TargetSelector {
   std::size_t load_limit_;
   std::vector<std::size_t> loads_;
   std::set<Key> by_load_;
+  std::unordered_map<NodeId, std::size_t>
+      held_counts_;  ///< The in-sync replicas of each member before this plan.
 };
 
 /// Makes the missing members of `target` learners, drops the surplus when there are none, and picks the
