@@ -9,6 +9,7 @@ constexpr Duration check_interval = 200ms;
 constexpr Duration done_timeout = 5s;
 constexpr Duration work_timeout = 2s;
 constexpr Duration leave_timeout = 2s;
+constexpr Duration placement_timeout = 2s;
 constexpr Duration admission_timeout = 2s;
 
 /// A process that was fenced repeatedly waits up to this many leases before it joins again.
@@ -40,6 +41,16 @@ void LivenessChecker::on_end(const Process& process) {
     check_property(!is_undisturbed_since(end_time_), "liveness",
                    "p{} learned the outcome only from the job directory", process.get_index());
   }
+}
+
+void LivenessChecker::on_view(const View& view) {
+  if (members_ != view.members) {
+    members_ = view.members;
+    last_membership_change_time_ = cluster_->get_time();
+  }
+  check_property(std::ranges::count(view.shards, view.epoch, &ShardConfig::version) == 0 ||
+                     !is_overdue(last_membership_change_time_, placement_timeout),
+                 "liveness", "view {} still moves replicas", view.epoch);
 }
 
 void LivenessChecker::check_deadlines() {
@@ -84,11 +95,6 @@ void LivenessChecker::check_progress() {
 void LivenessChecker::check_process(const Process& process) {
   const ProcessHistory& history = process.get_history();
   const ProcessActivity& activity = activities_.at(process.get_index());
-  const Duration repair_time = budget_->get_repair_time();
-  const auto is_overdue = [&](Time start_time, Duration timeout) {
-    return get_fault_free_time(start_time) >
-           (is_undisturbed_since(start_time) ? timeout : timeout + repair_time);
-  };
   if (process.is_leaving()) {
     check_property(!is_overdue(history.leave_time, leave_timeout), "liveness", "leaver p{} has not exited",
                    process.get_index());
@@ -116,6 +122,11 @@ void LivenessChecker::update_surplus() {
 
 Duration LivenessChecker::get_fault_free_time(Time start_time) const {
   return cluster_->get_time() - std::max(start_time, budget_->get_last_fault_end_time());
+}
+
+bool LivenessChecker::is_overdue(Time start_time, Duration timeout) const {
+  return get_fault_free_time(start_time) >
+         timeout + (is_undisturbed_since(start_time) ? 0s : budget_->get_repair_time());
 }
 
 bool LivenessChecker::is_undisturbed_since(Time time) const {

@@ -9,6 +9,7 @@ namespace lifeline::detail::simulator {
 /// Checks deadlines, each counted from the end of the latest fault if that is later:
 /// - the run ends within 5 s of the last task, and all processes exit;
 /// - a joiner or a fenced node is admitted, and a leaver exits;
+/// - the placement of replicas stops changing once the members do;
 /// - an idle node gets work while another has a surplus.
 /// If the faults exceeded the budget, it only requires that no process hangs.
 class LivenessChecker final : public Observer {
@@ -17,6 +18,7 @@ class LivenessChecker final : public Observer {
 
   void on_step(const Process& process) override;
   void on_end(const Process& process) override;
+  void on_view(const View& view) override;
 
  private:
   void check_deadlines();
@@ -26,6 +28,9 @@ class LivenessChecker final : public Observer {
 
   /// Returns the time since `start_time` during which no fault was in effect.
   [[nodiscard]] Duration get_fault_free_time(Time start_time) const;
+
+  /// Extends `timeout` by the repair time if a fault was in effect near `start_time` or later.
+  [[nodiscard]] bool is_overdue(Time start_time, Duration timeout) const;
 
   /// True if the latest fault was repaired before `time`.
   [[nodiscard]] bool is_undisturbed_since(Time time) const;
@@ -39,6 +44,8 @@ class LivenessChecker final : public Observer {
   const FaultBudget* budget_;
   std::vector<ProcessActivity> activities_;  ///< By process index.
   Time last_progress_time_{};
+  Time last_membership_change_time_{};
+  std::vector<Member> members_;
   Time end_time_ = never;  ///< Of the run.
   Time surplus_start_time_ = never;
 };

@@ -23,7 +23,7 @@ LoadMonitor::LoadMonitor(Cluster& cluster, Duration interval, std::ostream& outp
     : cluster_(&cluster), interval_(interval), output_(&output) {
   output << " time_s  nodes  epoch  busy_% | sent/s: mean     max  coord | kB/s: mean   coord | connections: "
             "mean  max"
-            "  voter | heap_kB/node\n";
+            "  voter | heap_kB/node  channels/node\n";
   cluster.get_events().schedule_periodically(std::min<Duration>(interval, 5s),
                                              [this] { sample_connections(); });
   cluster.get_events().schedule_periodically(interval, [this] { write_row(); });
@@ -47,6 +47,7 @@ void LoadMonitor::write_row() {
   const View& view = cluster_->get_latest_view();
   const std::vector<Process*>& processes = cluster_->get_live_processes();
   previous_traffic_.resize(cluster_->get_processes().size());
+  std::size_t channel_count = 0;
   double message_rate_sum = 0;
   double byte_rate_sum = 0;
   double maximum_message_rate = 0;
@@ -59,6 +60,10 @@ void LoadMonitor::write_row() {
         static_cast<double>(traffic.sent_message_count - previous.sent_message_count) / to_seconds(interval_);
     const double byte_rate =
         static_cast<double>(traffic.sent_byte_count - previous.sent_byte_count) / to_seconds(interval_);
+    for (const auto& [shard, replica] : process->get_node().get_replicas()) {
+      channel_count +=
+          replica->get_channels().sent_counts.size() + replica->get_channels().received_counts.size();
+    }
     message_rate_sum += message_rate;
     byte_rate_sum += byte_rate;
     maximum_message_rate = std::max(maximum_message_rate, message_rate);
@@ -75,7 +80,7 @@ void LoadMonitor::write_row() {
   const auto node_count = static_cast<double>(std::max<std::size_t>(processes.size(), 1));
   *output_ << fmt::format(
                   "{:7.0f} {:6} {:6} {:7.2f} | {:12.1f} {:7.0f} {:6.0f} | {:10.1f} {:7.1f} | {:17.1f} {:4} "
-                  "{:6} | {:12.0f}\n",
+                  "{:6} | {:12.0f} {:14.0f}\n",
                   to_seconds(cluster_->get_time()), processes.size(), view.epoch,
                   100 * busy_seconds /
                       (granted_seconds - std::exchange(previous_granted_seconds_, granted_seconds)),
@@ -83,7 +88,8 @@ void LoadMonitor::write_row() {
                   byte_rate_sum / node_count / 1e3, coordinator_byte_rate / 1e3,
                   static_cast<double>(connection_sum_) / static_cast<double>(connection_sample_count_),
                   interval_connection_peak_, voter_connection_peak_,
-                  static_cast<double>(mallinfo2().uordblks) / node_count / 1e3)
+                  static_cast<double>(mallinfo2().uordblks) / node_count / 1e3,
+                  static_cast<double>(channel_count) / node_count)
            << std::flush;
   connection_sum_ = connection_sample_count_ = interval_connection_peak_ = voter_connection_peak_ = 0;
 }

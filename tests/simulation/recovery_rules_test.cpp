@@ -8,7 +8,9 @@ namespace {
 class RecoveryRules : public Scenario {
  protected:
   void request_snapshot() {
-    get_coordinator().apply_input([](Node& node) { node.request_snapshot(); });
+    for (Process* process : get_cluster().get_live_processes()) {
+      process->apply_input([](Node& node) { node.request_snapshot(); });
+    }
   }
 
   /// Expects that a new run finishes the job, and executes only a part of its tasks.
@@ -21,9 +23,9 @@ class RecoveryRules : public Scenario {
 };
 
 TEST_P(RecoveryRules, R12EvictedBackupReturnsAsOnlyReplica) {
-  start_run(12);
-  Process& primary = *get_non_voters().front();
-  const ShardId shard = get_task_shard(primary);
+  // Every node is a voter, so the coordinator watches all three replicas.
+  start_run(7);
+  const ShardId shard = get_view().shards.back().id;
   const ProcessList replicas = get_processes(get_config(shard).replicas);
   // The primary commits an entry, and the backup does not learn that.
   const auto get_replica = [&](std::size_t index) -> const Replica& {

@@ -1,6 +1,7 @@
 // The named scenarios of rules R6 to R9.
 #include "membership/messages.hpp"
 #include "scenario.hpp"
+#include "topology/topology.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -28,7 +29,8 @@ TEST_P(TaskRules, R6LearnerHoldsEntriesCommittedBeforeItsPromotion) {
   const LogIndex copied_index = get_commit_index(primary, shard);
   const NodeId learner = get_config(shard).learners.at(0).node;
 
-  wait_until([&] { return get_config(shard).has_replica(learner); });
+  wait_until([&] { return get_tolerated_crash_count(get_view()) == 2; });
+  ASSERT_TRUE(get_config(shard).has_replica(learner));
   EXPECT_GT(get_commit_index(primary, shard), copied_index);
   get_faults().crash_processes({replicas.at(0), replicas.at(1)}, CloseMode::reset);
   wait_until([&] { return get_config(shard).get_primary() == learner; });
