@@ -49,6 +49,7 @@ void Coordinator::on_view() {
     const Member* member = view.find_member(id);
     return member == nullptr || member->is_leaving;
   });
+  std::erase_if(requests_.object_homes, [&](NodeId id) { return view.find_member(id) == nullptr; });
   std::erase_if(requests_.promotions, [&](const Promotion& promotion) {
     const ShardConfig* shard = view.find_shard(promotion.shard);
     return shard == nullptr || shard->version != promotion.version;
@@ -92,6 +93,10 @@ void Coordinator::on_report(const Sender& /*sender*/, Report report) {
       continue;
     }
     needs_plan_ |= requests_.promotions.insert(promotion).second;
+  }
+  needs_plan_ |= report.needs_object_pool && !std::exchange(requests_.needs_object_pool, true);
+  for (const NodeId id : report.object_homes) {
+    needs_plan_ |= requests_.object_homes.insert(id).second;
   }
   for (const Suspicion& suspicion : report.suspicions) {
     eviction_policy_.record_suspicion(suspicion);

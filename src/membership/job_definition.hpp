@@ -8,6 +8,8 @@ namespace lifeline::detail {
 
 enum class LifelineGraph : std::uint8_t { hypercube, hashed_rings, none };
 
+inline constexpr std::uint32_t default_object_shard_count = 64;
+
 /// Protocol parameters. The founder's values hold for every node of the run.
 struct JobSettings {
   std::uint32_t replica_count = 3;
@@ -16,6 +18,7 @@ struct JobSettings {
   Duration snapshot_interval = std::chrono::seconds(60);
   Duration checkpoint_interval = std::chrono::milliseconds(800);
   std::uint32_t random_steal_count = 2;
+  std::uint32_t object_shard_count = default_object_shard_count;  ///< The same in all runs of a job.
   LifelineGraph lifeline_graph = LifelineGraph::hypercube;
 
   [[nodiscard]] Duration get_heartbeat_interval() const { return lease / 6; }

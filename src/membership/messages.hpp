@@ -114,6 +114,8 @@ struct Report {
   std::vector<NodeId> leaves;
   std::vector<Suspicion> suspicions;
   std::vector<Promotion> promotions;
+  bool needs_object_pool = false;
+  std::vector<NodeId> object_homes;  ///< Members that a creator of objects has chosen.
   std::optional<EndRequest> end;
   std::optional<RecoveryState> recovery;
   std::uint8_t forward_count = 0;

@@ -20,6 +20,8 @@ struct ViewRequests {
   std::map<ProcessNonce, ProcessInfo> joins;
   std::set<NodeId> leaves;
   std::set<Promotion> promotions;
+  bool needs_object_pool = false;
+  std::set<NodeId> object_homes;
   std::vector<NodeId> voters;
   /// Members up to this id joined long enough ago that an unreachable one would have been evicted.
   NodeId last_established_id = NodeId::none;

@@ -17,7 +17,11 @@ Node::Lifecycle::Lifecycle(NodeOptions options, NodeDependencies dependencies)
     : options_(std::move(options)),
       dependencies_(dependencies),
       environment_(*dependencies.environment),
-      random_(options_.random_seed) {}
+      random_(options_.random_seed) {
+  if (!dependencies_.object_gateway) {
+    dependencies_.object_gateway = std::make_shared<ObjectGateway>();
+  }
+}
 
 void Node::Lifecycle::start_joiner(std::vector<Address> contacts, Duration delay) {
   const JoinRequest request{.fingerprints = options_.fingerprints, .process = options_.process};
@@ -28,7 +32,7 @@ void Node::Lifecycle::start_joiner(std::vector<Address> contacts, Duration delay
 }
 
 void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState state) {
-  const Planner planner(job.settings.replica_count);
+  const Planner planner(job.settings.replica_count, job.settings.object_shard_count);
   load_job(std::move(job));
   joiner_.reset();
   std::vector<ShardKind> kinds;

@@ -13,7 +13,10 @@ constexpr int max_pass_count = 16;
 
 }  // namespace
 
-std::unique_ptr<ShardMachine> make_shard_machine(const NodeDependencies& dependencies, ShardKind /*kind*/) {
+std::unique_ptr<ShardMachine> make_shard_machine(const NodeDependencies& dependencies, ShardKind kind) {
+  if (kind == ShardKind::objects) {
+    return std::make_unique<ObjectMachine>(dependencies.object_gateway->get_disposer());
+  }
   return std::make_unique<TaskMachine>(*dependencies.application);
 }
 
@@ -22,14 +25,17 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
     : workers_(*dependencies.workers),
       context_(*dependencies.environment, job, self, std::move(view), random_seed),
       messenger_(context_),
-      planner_(job.settings.replica_count),
+      planner_(job.settings.replica_count, job.settings.object_shard_count),
       membership_(context_, messenger_, *dependencies.view_factory, planner_, [this] { return on_view(); }),
       replication_(context_, messenger_, membership_.get_detector(), replicas,
                    [dependencies](ShardKind kind) { return make_shard_machine(dependencies, kind); }),
       snapshots_(context_, messenger_, membership_.get_coordinator(), replication_,
                  dependencies.snapshot_store),
       solutions_(context_, replication_, workers_, dependencies.solution_store),
-      tasks_(context_, replication_, replicas, workers_, solutions_),
+      objects_(context_, messenger_, membership_.get_detector(), replication_, *dependencies.object_gateway,
+               [this] { return snapshots_.get_marker().permits_client_reply(); }),
+      flusher_(context_, replication_, objects_),
+      tasks_(context_, replication_, replicas, workers_, solutions_, objects_),
       thief_(context_, messenger_, tasks_, workers_),
       victim_(context_, messenger_, tasks_, workers_),
       termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(), tasks_,
@@ -44,6 +50,7 @@ Neighborhood MemberStack::on_view() {
   const TreePosition tree = get_tree_position(view, context_.get_self());
   replication_.on_view();
   snapshots_.on_view(tree);
+  objects_.on_view(tree.parent);
   tasks_.on_view();
   thief_.on_view();
   victim_.on_view();
@@ -56,12 +63,16 @@ Neighborhood MemberStack::on_view() {
 
 void MemberStack::on_message(const Address& source, BytesView message) {
   context_.update_time();
+  if (objects_.on_client_message(source, message)) {
+    return;
+  }
   membership_.on_message(source, message);
   membership_.deliver_queued_messages();
 }
 
 void MemberStack::on_connection_lost(const Address& address) {
   context_.update_time();
+  objects_.on_connection_lost(address);
   membership_.on_connection_lost(address);
 }
 
@@ -113,6 +124,8 @@ void MemberStack::poll_layers(Report report) {
   victim_.poll();
   thief_.poll(sources);
   solutions_.poll(report);
+  flusher_.poll();
+  objects_.poll(report);
   replication_.poll();
   report.promotions = replication_.get_promotions();
   const RecoveryState& decided_recovery = context_.get_view().recovery;
@@ -145,6 +158,8 @@ NodeStatus MemberStack::get_status() const {
           .own_statistics = tasks_.get_own_statistics(),
           .shard_statistics = tasks_.get_committed_statistics(),
           .rejected_message_count = messenger_.get_rejected_message_count(),
+          .object_count = objects_.get_home().get_object_count(),
+          .incumbent = objects_.get_home().describe_object(make_address("incumbent")),
           .steal_request_count = victim_.get_request_count(),
           .sent_transfer_count = victim_.get_transfer_count(),
           .received_transfer_count = received_transfer_count_,

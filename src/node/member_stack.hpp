@@ -10,6 +10,7 @@
 #include "node/timeline_sampler.hpp"
 #include "replication/replication.hpp"
 #include "snapshots/snapshot_service.hpp"
+#include "tasks/deferred_flusher.hpp"
 #include "tasks/task_service.hpp"
 #include "topology/planner.hpp"
 
@@ -58,6 +59,8 @@ class MemberStack {
   Replication replication_;
   SnapshotService snapshots_;
   SolutionService solutions_;
+  ObjectService objects_;  ///< Outlives `tasks_`, which rolls the workers back before their calls fail.
+  DeferredFlusher flusher_;
   TaskService tasks_;
   Thief thief_;
   Victim victim_;

@@ -16,6 +16,7 @@
 
 namespace lifeline::detail {
 
+class ObjectGateway;
 class TimelineObserver;
 
 inline constexpr std::size_t max_task_crash_count = 3;
@@ -36,6 +37,7 @@ struct NodeDependencies {
   ViewFactory* view_factory = nullptr;
   SnapshotStore* snapshot_store = nullptr;        ///< Null on a node without the job directory.
   TimelineObserver* timeline_observer = nullptr;  ///< May be null.
+  std::shared_ptr<ObjectGateway> object_gateway;  ///< May be null if the workers use no objects.
   SolutionStore* solution_store = nullptr;        ///< May be null.
 };
 
@@ -62,6 +64,8 @@ struct NodeStatus {
   std::vector<std::pair<ShardId, WorkStatistics>> shard_statistics;
   std::uint64_t rejected_message_count = 0;
   std::uint64_t object_count = 0;
+  std::string
+      incumbent;  ///< The JSON members that describe the object `incumbent`, if this node is its home.
   std::optional<double> best_bound;       ///< The value of the object `incumbent`, on its home.
   std::uint64_t steal_request_count = 0;  ///< Requests received.
   std::uint64_t sent_transfer_count = 0;

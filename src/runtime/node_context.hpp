@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "objects/gateway.hpp"
 #include "runtime/background_thread.hpp"
 #include "runtime/job_directory.hpp"
 #include "runtime/node_log.hpp"
@@ -28,6 +29,7 @@ class NodeContext {
   [[nodiscard]] const Fingerprints& get_fingerprints() const { return fingerprints_; }
   Program& get_program() { return *program_; }
   WorkerPool& get_workers() { return workers_; }
+  [[nodiscard]] const std::shared_ptr<ObjectGateway>& get_object_gateway() const { return object_gateway_; }
   NodeLog& get_log() { return log_; }
   SolutionStore& get_solution_store() { return solution_store_; }
   ProgressSampler& get_progress_sampler() { return progress_sampler_; }
@@ -65,6 +67,8 @@ class NodeContext {
   std::atomic<Epoch> epoch_ = 0;
   std::mutex task_exception_mutex_;
   std::optional<std::string> task_exception_;
+  BackgroundThread disposal_thread_;  ///< Frees large object shards.
+  std::shared_ptr<ObjectGateway> object_gateway_;
   WorkerPool workers_;
 };
 

@@ -64,6 +64,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .view_factory = &view_factory_,
              .snapshot_store = context.get_settings().has_shared_directory() ? &snapshot_store_ : nullptr,
              .timeline_observer = &context.get_timeline_recorder(),
+             .object_gateway = context.get_object_gateway(),
              .solution_store = &context.get_solution_store()}),
       tool_server_(node_, transport_, context),
       prober_(
@@ -91,10 +92,9 @@ TransportCallbacks RunSession::make_transport_callbacks() {
               [this](const Address& address) {
                 if (is_client_address(address)) {
                   tool_server_.on_connection_lost(address);
-                } else {
-                  node_.on_connection_lost(address);
-                  loop_.schedule_poll();
                 }
+                node_.on_connection_lost(address);
+                loop_.schedule_poll();
               },
           .on_connection_refused = [this](const Address& address) { on_connection_refused(address); },
           .on_authentication_failure =

@@ -28,7 +28,8 @@ std::vector<Chunk> take_piece(std::vector<Chunk>& chunks) {
   return piece;
 }
 
-/// The first piece holds the summary and the result, and the others hold chunks and then solutions.
+/// The first piece holds the summary, the result and the deferred updates, and the others hold chunks and
+/// then solutions.
 class TaskCapture final : public StateCapture {
  public:
   TaskCapture(Bytes first_piece, std::vector<Chunk> chunks, std::unique_ptr<StateCapture> solutions)
@@ -79,6 +80,10 @@ void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
   summary_.statistics.merge(progress.statistics);
   solutions_.add_blocks(std::move(progress.solutions));
   solutions_.apply_command(checkpoint.solution_command, channels);
+  for (const Bytes& batch : progress.deferred_updates) {
+    deferred_updates_.add_batch(batch);
+  }
+  deferred_updates_.apply_flush(checkpoint.flush, channels);
   for (const Transfer& transfer : checkpoint.transfers) {
     send_transfer(transfer, channels);
   }
@@ -129,9 +134,9 @@ Chunk TaskMachine::remove_chunk(ChunkId id) {
 
 std::unique_ptr<StateCapture> TaskMachine::capture_state() const {
   const auto chunks = std::views::values(chunks_);
-  return std::make_unique<TaskCapture>(encode(summary_, result_->encode_result()),
-                                       std::vector<Chunk>(chunks.begin(), chunks.end()),
-                                       solutions_.capture_state());
+  return std::make_unique<TaskCapture>(
+      encode(summary_, result_->encode_result()) + deferred_updates_.encode_batch(),
+      std::vector<Chunk>(chunks.begin(), chunks.end()), solutions_.capture_state());
 }
 
 void TaskMachine::restore_piece(BytesView piece) {
@@ -140,9 +145,10 @@ void TaskMachine::restore_piece(BytesView piece) {
   } else if (std::exchange(has_restored_summary_, true)) {
     receive_chunks(ShardId::none, decode<std::vector<Chunk>>(piece));
   } else {
-    const auto [summary, result] = decode<std::pair<Summary, BytesView>>(piece);
-    summary_ = summary;
-    result_->merge(result);
+    Decoder decoder(piece);
+    decoder.read_into(summary_);
+    result_->merge(decoder.read<BytesView>());
+    deferred_updates_.add_batch(decoder.get_remainder());
   }
 }
 

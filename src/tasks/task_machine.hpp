@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "objects/deferred_updates.hpp"
 #include "replication/shard_machine.hpp"
 #include "tasks/solution_log.hpp"
 #include "tasks/workers.hpp"
@@ -23,6 +24,7 @@ struct Checkpoint {
   Progress progress;
   std::vector<Transfer> transfers;
   SolutionCommand solution_command;
+  DeferredFlush flush;
 };
 
 /// Counts the payloads of chunks between task shards, and sums the hashes of the chunks' ids.
@@ -64,6 +66,7 @@ class TaskMachine final : public ShardMachine {
 
   [[nodiscard]] const std::map<ChunkId, Chunk>& get_chunks() const { return chunks_; }
   [[nodiscard]] const Summary& get_summary() const { return summary_; }
+  [[nodiscard]] const DeferredUpdates& get_deferred_updates() const { return deferred_updates_; }
   [[nodiscard]] const SolutionLog& get_solutions() const { return solutions_; }
 
   /// Returns the partial result of phase `phase_index`.
@@ -84,6 +87,7 @@ class TaskMachine final : public ShardMachine {
   std::unique_ptr<ResultAccumulator> result_;
   Summary summary_;
   SolutionLog solutions_;
+  DeferredUpdates deferred_updates_;
   bool has_restored_summary_ = false;
   std::optional<std::vector<Arrival>> arrivals_;
 };

@@ -20,12 +20,13 @@ TaskMachine& get_machine(const Primary& primary) {
 }  // namespace
 
 TaskService::TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas,
-                         Workers& workers, const SolutionService& solutions)
+                         Workers& workers, const SolutionService& solutions, const ObjectService& objects)
     : context_(context),
       replication_(replication),
       replicas_(replicas),
       workers_(workers),
-      solutions_(solutions) {
+      solutions_(solutions),
+      objects_(objects) {
   workers_.reset(context_.draw_number());
 }
 
@@ -147,6 +148,9 @@ void TaskService::poll_checkpoint() {
 
 void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urgency) {
   Checkpoint checkpoint{.progress = workers_.collect_progress(), .transfers = std::move(transfers)};
+  if (Bytes proposals = objects_.get_gateway().take_proposals(); !proposals.empty()) {
+    checkpoint.progress.deferred_updates.push_back(std::move(proposals));
+  }
   own_statistics_.merge(checkpoint.progress.statistics);
   checkpoint.progress.statistics.merge(std::exchange(idle_statistics_, {}));
   submit_command(*active_, std::move(checkpoint), urgency);
@@ -179,9 +183,9 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
         primary->get_config().id == root_shard && machine.get_summary().started_phase_count <= phase_index_;
     return machine.get_chunks().empty() && primary->is_fully_committed() &&
            primary->get_replica().get_channels().outboxes.empty() && !awaits_root &&
-           solutions_.is_drained(*primary);
+           machine.get_deferred_updates().is_empty() && solutions_.is_drained(*primary);
   };
-  if (!std::ranges::all_of(primaries, is_idle)) {
+  if (objects_.has_failure() || !std::ranges::all_of(primaries, is_idle)) {
     return std::nullopt;
   }
   if (active_ != nullptr) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "objects/object_service.hpp"
 #include "replication/replication.hpp"
 #include "tasks/solution_service.hpp"
 #include "tasks/task_machine.hpp"
@@ -22,7 +23,7 @@ struct IdleSummary {
 class TaskService {
  public:
   TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas, Workers& workers,
-              const SolutionService& solutions);
+              const SolutionService& solutions, const ObjectService& objects);
   ~TaskService();
   TaskService(const TaskService&) = delete;
   TaskService& operator=(const TaskService&) = delete;
@@ -61,6 +62,7 @@ class TaskService {
   ReplicaStore& replicas_;
   Workers& workers_;
   const SolutionService& solutions_;
+  const ObjectService& objects_;
   ShardId own_shard_ = ShardId::none;
   Primary* active_ = nullptr;  ///< The primary of `own_shard_`, once it serves on this node.
   Epoch active_term_ = 0;

@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "topology/failure_domains.hpp"
+#include "topology/object_placement.hpp"
 #include "topology/replica_placement.hpp"
 
 namespace lifeline::detail {
@@ -198,6 +199,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   apply_leaves(next, requests.leaves);
   apply_joins(next, view, requests.joins);
   assign_task_shards(next);
+  assign_object_shards(next, requests, object_shard_count_);
   place_replicas(next, replica_count_, view.shards.size(), requests.last_established_id);
   remove_finished_leavers(next, view);
   return compute_delta(view, next);

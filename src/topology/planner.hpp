@@ -6,7 +6,8 @@ namespace lifeline::detail {
 
 class Planner final : public ViewPlanner {
  public:
-  explicit Planner(std::uint32_t replica_count) : replica_count_(replica_count) {}
+  explicit Planner(std::uint32_t replica_count, std::uint32_t object_shard_count = default_object_shard_count)
+      : replica_count_(replica_count), object_shard_count_(object_shard_count) {}
 
   [[nodiscard]] std::vector<NodeId> choose_voters(
       const View& view, const std::function<bool(NodeId)>& is_eligible) const override;
@@ -19,6 +20,7 @@ class Planner final : public ViewPlanner {
 
  private:
   std::uint32_t replica_count_;
+  std::uint32_t object_shard_count_;
 };
 
 }  // namespace lifeline::detail

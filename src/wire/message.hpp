@@ -44,7 +44,14 @@ enum class MessageType : std::uint8_t {
   // node
   timeline_request = 80,
   timeline_reply,
-  // Object shards use 96 to 127.
+  // objects
+  object_request = 96,
+  object_reply,
+  client_request,
+  client_routes,
+  bound_announcement,
+  chunk_request,
+  chunk_reply,
   // Types from here on belong to the runtime and its tools. They have no MessageHeader, and the protocol node
   // never sees them.
   first_runtime_type = 128,

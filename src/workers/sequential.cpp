@@ -1,12 +1,15 @@
 #include <limits>
 
 #include "lifeline/detail/program.hpp"
+#include "objects/worker_access.hpp"
 
 namespace lifeline::detail {
 
 SequentialOutcome run_sequential(const Program& program, WorkerService* service,
                                  const std::function<void(Bytes)>& write_solutions) {
   constexpr std::uint64_t tasks_per_write = 1024;
+  const std::unique_ptr<WorkerService> own_service = service == nullptr ? make_sequential_access() : nullptr;
+  service = service == nullptr ? own_service.get() : service;
   const std::atomic<std::uint32_t> signal = 0;
   std::mutex inspection_mutex;
   const YieldCondition condition{
@@ -15,9 +18,7 @@ SequentialOutcome run_sequential(const Program& program, WorkerService* service,
       .inspection_mutex = &inspection_mutex};
   std::uint64_t task_count = 0;
   for (Phase phase;; ++phase.index) {
-    if (service != nullptr) {
-      service->begin_phase(phase);
-    }
+    service->begin_phase(phase);
     const std::unique_ptr<WorkerBag> bag = program.make_bag(phase, service);
     bag->load_chunk({});
     while (!bag->is_empty()) {
@@ -28,6 +29,9 @@ SequentialOutcome run_sequential(const Program& program, WorkerService* service,
     }
     PhaseOutcome outcome = program.finish_phase(phase, bag->take_result());
     if (outcome.is_final) {
+      if (own_service) {
+        own_service->begin_phase(phase);  // Reports a failure of the last deferred updates.
+      }
       return {.result_json = std::move(outcome.output), .task_count = task_count};
     }
     phase.input = SharedBytes(std::move(outcome.output));

@@ -118,8 +118,8 @@ class ObjectAccess : public WorkerService, public CallExecutor {
     return line.copy;
   }
 
-  virtual const BoundCell* load_bound(ObjectAddress address, TypeId type) = 0;
-  virtual Bytes get_cached_record(ObjectAddress address, TypeId type) = 0;
+  virtual const BoundCell* load_bound(ObjectAddress address, TypeId type, Bytes (*encode_empty_record)()) = 0;
+  virtual Bytes get_cached_record(ObjectAddress address) = 0;
   virtual void propose_record(ObjectAddress address, TypeId type, BytesView record) = 0;
   virtual const void* load_constant(ObjectAddress address, std::uint32_t chunk_count,
                                     ConstantDecoder decode_constant) = 0;

@@ -105,14 +105,20 @@ struct SearchPhases {
         return {.is_final = false, .output = encode(*next_round)};
       }
     }
-    return report_result(search, round, result);
+    if constexpr (requires { search.report(round, result, context); }) {
+      return {.output = format_json(search.report(round, result, context))};
+    } else if constexpr (HasSetUpReport<Search>) {
+      return {.output = format_json(search.report(result, context))};
+    } else {
+      return report_result(search, round, result);
+    }
   }
 
   static PhaseOutcome finish_phase(const Search& search, const Phase& phase, BytesView result) {
     if (is_set_up(phase)) {
       return decode<std::pair<ResultKind, PhaseOutcome>>(result).second;
     }
-    if constexpr (HasNextRound<Search>) {
+    if constexpr (HasNextRound<Search> || HasSetUpReport<Search>) {
       return {.is_final = false, .output = encode(CompletedRound{phase.input.get_view(), result})};
     } else {
       return report_result(search, decode_round(phase.input.get_view()), decode_result(result));

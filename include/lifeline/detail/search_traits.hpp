@@ -21,6 +21,15 @@ concept HasNextRound =
     requires(const Search& search, const RoundOf<Search>& round, const typename Search::Result& result,
              SetupContext& context) { search.set_up_next_round(round, result, context); };
 
+/// The search's `report` reads objects, so it runs as set-up code after the last round.
+template <typename Search>
+concept HasSetUpReport = requires(const Search& search, const RoundOf<Search>& round,
+                                  const typename Search::Result& result, SetupContext& context) {
+  search.report(round, result, context);
+} || requires(const Search& search, const typename Search::Result& result, SetupContext& context) {
+  search.report(result, context);
+};
+
 template <typename Problem>
 concept HasMakeSearch = requires { &Problem::make_search; };
 
@@ -109,8 +118,9 @@ consteval bool check_search() {
       !HasNextRound<Search> ||
       requires(const Search& search, const Round& round, typename Search::Result result, SetupContext& context) {
         { search.set_up_next_round(round, std::as_const(result), context) } -> std::same_as<std::optional<Round>>; })
-  LIFELINE_REQUIRE("`report` must be a const member that takes `(const Result&)` or `(const Round&, const Result&)`",
-      !requires { &Search::report; } ||
+  LIFELINE_REQUIRE("`report` must be a const member that takes `(const Result&)` or `(const Round&, const Result&)`, "
+      "and optionally a `lifeline::SetupContext&` after them",
+      !requires { &Search::report; } || HasSetUpReport<Search> ||
       requires(const Search& search, const typename Search::Result& result) { search.report(result); } ||
       requires(const Search& search, const Round& round, const typename Search::Result& result) { search.report(round, result); })
   if constexpr (HasBag<Search>) {

@@ -12,7 +12,8 @@ namespace lifeline {
 
 struct NoWitness {};
 
-/// Among solutions of equal value, the first one stays.
+/// Among solutions of equal value, the first one stays. If the witness has a member `get_display_value()`,
+/// the tools print its result as the value.
 template <typename Value, typename Witness, bool IsMaximum>
 struct Record {
   static_assert(std::is_arithmetic_v<Value> && sizeof(Value) <= sizeof(std::uint64_t),
@@ -42,7 +43,11 @@ struct Record {
   }
 
   [[nodiscard]] std::string format_json_members() const {
-    return "\"value\":" + detail::format_json(value) +
+    std::string text = detail::format_json(value);
+    if constexpr (requires { witness.get_display_value(); }) {
+      text = value ? detail::format_json(witness.get_display_value()) : text;
+    }
+    return "\"value\":" + text +
            ",\"witness\":" + (value ? detail::format_json_if_printable(witness) : "null");
   }
 };
@@ -112,7 +117,8 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
     detail::require_operations<GlobalRef::type_id, State, GetBound, detail::CombineOperation<State>,
                                detail::DescribeOperation<State>>();
     const void* cell = caller.access->get_local_copy(this->get_address(), [&] {
-      return caller.access->load_bound(this->get_address(), GlobalRef::type_id);
+      return caller.access->load_bound(this->get_address(), GlobalRef::type_id,
+                                       [] { return detail::encode(State{}); });
     });
     return CachedBound<Value>(*static_cast<const detail::BoundCell*>(cell));
   }
@@ -120,7 +126,7 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
   /// Returns a local copy that is at least as good as every bound that this node has returned in this round.
   [[nodiscard]] State get_cached_record(detail::TaskCaller caller) const {
     static_cast<void>(watch_bound(caller));
-    return detail::decode<State>(caller.access->get_cached_record(this->get_address(), GlobalRef::type_id));
+    return detail::decode<State>(caller.access->get_cached_record(this->get_address()));
   }
 
  private:

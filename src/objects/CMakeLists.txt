@@ -1,0 +1,22 @@
+lifeline_add_layer(objects
+  SOURCES
+    bound_spreader.cpp
+    call_router.cpp
+    client_session.cpp
+    constant.cpp
+    constant_cache.cpp
+    deferred_updates.cpp
+    gateway.cpp
+    home_service.cpp
+    object_access.cpp
+    object_call.cpp
+    object_machine.cpp
+    object_service.cpp
+    object_store.cpp
+    object_table.cpp
+    operation.cpp
+    request_stream.cpp
+    routing_table.cpp
+    sequential_access.cpp
+    worker_access.cpp
+  DEPENDS lifeline_replication external_xxhash)

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "membership/messenger.hpp"
+#include "objects/gateway.hpp"
+#include "objects/messages.hpp"
+
+namespace lifeline::detail {
+
+/// Floods committed records along the lifelines, and passes them to the workers. All of it is soft state that
+/// ends with the phase.
+class BoundSpreader {
+ public:
+  BoundSpreader(MemberContext& context, Messenger& messenger, ObjectGateway& gateway);
+
+  void on_view();
+  void poll();
+
+  /// `updates` must be committed at their home (R11). `source` already has them.
+  void merge_updates(std::uint64_t phase_index, const std::vector<BoundUpdate>& updates,
+                     NodeId source = NodeId::none);
+
+ private:
+  struct Entry {
+    BoundUpdate update;
+    bool is_unsent = false;
+    NodeId source = NodeId::none;
+  };
+
+  void on_announcement(const Sender& sender, const BoundAnnouncement& announcement);
+  [[nodiscard]] std::vector<NodeId> find_neighbors() const;
+  void send_entries(NodeId node, bool includes_sent_entries);
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  ObjectGateway& gateway_;
+  std::uint64_t phase_index_ = 0;
+  std::map<ObjectAddress, Entry> entries_;
+  bool has_unsent_entries_ = false;
+  std::vector<NodeId> neighbors_;  ///< They have been sent all entries.
+  Epoch neighbor_epoch_ = 0;
+  Time repair_time_{};
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,198 @@
+#include "objects/call_router.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace lifeline::detail {
+
+void CallRouter::submit_call(CallPointer call) {
+  if (settings_.is_monitor && !call->is_read_only) {
+    return complete_call(*call, CallStatus::read_only);
+  }
+  if (table_.routes.empty()) {
+    return unrouted_calls_.push_back(std::move(call));
+  }
+  if (call->opcode == Opcode::destroy_group) {
+    return broadcast_call(call);
+  }
+  const ObjectKey key = call->key;
+  if (key.address.home_index != 0 || key.group != 0) {
+    return push_call(std::move(call));
+  }
+  const auto entry = locations_.find(key.address);
+  if (entry != locations_.end() && entry->second.is_binding) {
+    entry->second.waiting_calls.push_back(std::move(call));
+  } else if (entry != locations_.end()) {
+    call->key.address.home_index = entry->second.home_index;
+    push_call(std::move(call));
+  } else if (const NodeId home{std::exchange(call->home_node_id, 0)}; home != NodeId::none) {
+    locations_[key.address] = {.is_binding = true, .waiting_calls = {std::move(call)}};
+    if (const std::optional<std::uint32_t> home_index = table_.find_home_index(home)) {
+      start_binding(key, *home_index);
+    } else {
+      awaited_homes_[home].push_back(key);
+    }
+  } else {
+    push_call(std::move(call));
+  }
+}
+
+void CallRouter::push_call(CallPointer call) {
+  const std::size_t index = get_shard_index(call->key.address, table_.pool_size);
+  if (index >= table_.routes.size()) {
+    // A client can learn a home index from a reply before it has the routes of that view.
+    return unrouted_calls_.push_back(std::move(call));
+  }
+  streams_[index].push_call(std::move(call));
+  may_have_calls_ = true;
+}
+
+void CallRouter::start_binding(const ObjectKey& key, std::uint32_t home_index) {
+  // A monitor appends nothing to the log. Its read is answered with `has_home`, and serves equally well.
+  CallPointer call =
+      make_call(key, 0, settings_.is_monitor ? Opcode::read : Opcode::bind, encode(home_index));
+  call->on_done = [this](const Call& binding) {
+    finish_binding(binding.key, binding.status, binding.result);
+  };
+  push_call(std::move(call));
+}
+
+void CallRouter::finish_binding(const ObjectKey& key, CallStatus status, BytesView result) {
+  const auto entry = locations_.find(key.address);
+  if (entry == locations_.end()) {
+    return;
+  }
+  Location& location = entry->second;
+  std::vector<CallPointer> calls = std::exchange(location.waiting_calls, {});
+  location.is_binding = false;
+  if (status == CallStatus::ok && !settings_.is_monitor) {
+    location.home_index = decode<std::uint32_t>(result);
+  }
+  const bool has_failed = status != CallStatus::ok && location.home_index == 0;
+  if (location.home_index == 0) {
+    locations_.erase(entry);
+  }
+  for (CallPointer& call : calls) {
+    if (has_failed && &call == calls.data()) {
+      complete_call(*call, status);
+    } else {
+      submit_call(std::move(call));
+    }
+  }
+}
+
+/// Sends a copy of `call` to each shard of the pool.
+void CallRouter::broadcast_call(const CallPointer& call) {
+  const auto remaining_count = std::make_shared<std::uint32_t>(table_.pool_size);
+  for (std::uint32_t index = 0; index < table_.pool_size; ++index) {
+    CallPointer copy = make_call(call->key, call->type, call->opcode);
+    copy->key.address.id_low = index;
+    copy->set_up_step = call->set_up_step;
+    copy->on_done = [call, remaining_count](const Call& completed) {
+      call->status = std::max(call->status, completed.status);
+      if (--*remaining_count == 0) {
+        complete_call(*call, call->status);
+      }
+    };
+    push_call(std::move(copy));
+  }
+}
+
+void CallRouter::on_result(const CallPointer& call, OperationResult result) {
+  if (result.status == CallStatus::reply_full) {
+    push_call(call);
+  } else if (result.status == CallStatus::has_home && call->key.address.home_index == 0) {
+    const auto [entry, is_new] = locations_.try_emplace(call->key.address);
+    entry->second.home_index = decode<std::uint32_t>(result.bytes);
+    if (is_new) {
+      entry->second.is_binding = true;
+      start_binding(call->key, 0);
+    }
+    call->key.address.home_index = entry->second.home_index;
+    push_call(call);
+  } else {
+    complete_call(*call, result.status, result.bytes);
+  }
+}
+
+void CallRouter::set_routes(RoutingTable table) {
+  table_ = std::move(table);
+  while (streams_.size() < table_.routes.size()) {
+    streams_.emplace_back(static_cast<std::uint32_t>(streams_.size()));
+  }
+  for (CallPointer& call : std::exchange(unrouted_calls_, {})) {
+    submit_call(std::move(call));
+  }
+  for (const NodeId node : get_requested_homes()) {
+    if (const std::optional<std::uint32_t> home_index = table_.find_home_index(node)) {
+      const auto entry = awaited_homes_.extract(node);
+      for (const ObjectKey& key : entry.mapped()) {
+        start_binding(key, *home_index);
+      }
+    }
+  }
+}
+
+void CallRouter::reject_home(NodeId node) {
+  if (const auto entry = awaited_homes_.extract(node)) {
+    for (const ObjectKey& key : entry.mapped()) {
+      finish_binding(key, CallStatus::unknown_node, {});
+    }
+  }
+}
+
+void CallRouter::on_reply(ObjectReply reply) {
+  if (reply.shard_index < streams_.size()) {
+    RequestStream& stream = streams_[reply.shard_index];
+    stream.on_reply(std::move(reply), settings_,
+                    [this](const CallPointer& call, OperationResult result) { on_result(call, result); });
+  }
+}
+
+Time CallRouter::poll(Time now) {
+  Time wake_time = never;
+  if (std::exchange(may_have_calls_, false)) {
+    for (std::size_t index = 0; index < table_.routes.size(); ++index) {
+      if (!streams_[index].is_idle()) {
+        may_have_calls_ = true;
+        wake_time = std::min(wake_time, streams_[index].poll(now, table_.routes[index], settings_, sender_));
+      }
+    }
+  }
+  return wake_time;
+}
+
+void CallRouter::fail_calls(CallStatus status, BytesView detail) {
+  complete_all_calls(status, detail, true);
+}
+
+void CallRouter::begin_phase(std::uint64_t phase_index) {
+  settings_.phase_index = phase_index;
+  complete_all_calls(CallStatus::cancelled, {}, false);
+}
+
+void CallRouter::complete_all_calls(CallStatus status, BytesView detail, bool ends_sessions) {
+  std::vector<CallPointer> calls = std::exchange(unrouted_calls_, {});
+  for (RequestStream& stream : streams_) {
+    stream.take_calls(calls, ends_sessions);
+  }
+  for (auto& [id, location] : std::exchange(locations_, {})) {
+    std::ranges::move(location.waiting_calls, std::back_inserter(calls));
+  }
+  awaited_homes_.clear();
+  for (const CallPointer& call : calls) {
+    complete_call(*call, status, detail);
+  }
+}
+
+std::vector<NodeId> CallRouter::get_requested_homes() const {
+  const auto nodes = std::views::keys(awaited_homes_);
+  return {nodes.begin(), nodes.end()};
+}
+
+bool CallRouter::is_idle() const {
+  return unrouted_calls_.empty() && awaited_homes_.empty() &&
+         (!may_have_calls_ || std::ranges::all_of(streams_, &RequestStream::is_idle));
+}
+
+}  // namespace lifeline::detail

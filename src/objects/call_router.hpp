@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <unordered_map>
+#include <vector>
+
+#include "objects/request_stream.hpp"
+
+namespace lifeline::detail {
+
+/// Sends each call to the home that the sender's own view names. Nothing is forwarded: when the shard of a
+/// name answers that the object has a chosen home, the sender remembers it and calls that home itself.
+class CallRouter {
+ public:
+  CallRouter(StreamSettings settings, RequestSender& sender) : settings_(settings), sender_(sender) {}
+
+  void submit_call(CallPointer call);
+  void set_routes(RoutingTable table);
+  void set_lease(Duration lease) { settings_.lease = lease; }
+
+  /// Throws DecodeError.
+  void on_reply(ObjectReply reply);
+
+  /// Sends what is due, and returns the time of the next call.
+  Time poll(Time now);
+
+  /// Completes every call with `status`, and forgets the sessions and homes.
+  void fail_calls(CallStatus status, BytesView detail = {});
+
+  /// Cancels the calls of the previous phase.
+  void begin_phase(std::uint64_t phase_index);
+
+  /// Fails the `create` calls that wait for `node` to become a home.
+  void reject_home(NodeId node);
+
+  [[nodiscard]] const RoutingTable& get_routes() const { return table_; }
+  [[nodiscard]] bool needs_pool() const { return !unrouted_calls_.empty(); }
+  [[nodiscard]] std::vector<NodeId> get_requested_homes() const;
+  [[nodiscard]] bool is_idle() const;
+
+ private:
+  /// What is known about the home of one id.
+  struct Location {
+    std::uint32_t home_index = 0;
+    /// A `bind` is on its way. Later calls wait here, so that they overtake none to the shard of the name.
+    bool is_binding = false;
+    std::vector<CallPointer> waiting_calls;
+  };
+
+  void push_call(CallPointer call);
+  void start_binding(const ObjectKey& key, std::uint32_t home_index);
+  void finish_binding(const ObjectKey& key, CallStatus status, BytesView result);
+  void broadcast_call(const CallPointer& call);
+  void on_result(const CallPointer& call, OperationResult result);
+  void complete_all_calls(CallStatus status, BytesView detail, bool ends_sessions);
+
+  StreamSettings settings_;
+  RequestSender& sender_;
+  RoutingTable table_;
+  std::deque<RequestStream> streams_;
+  std::vector<CallPointer> unrouted_calls_;  ///< They wait for the pool.
+  std::unordered_map<ObjectAddress, Location, AddressHash> locations_;
+  std::map<NodeId, std::vector<ObjectKey>> awaited_homes_;
+  bool may_have_calls_ = false;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,134 @@
+#include "objects/client_session.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "membership/messenger.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t max_contact_count = 32;
+
+}  // namespace
+
+ClientSession::ClientSession(Environment& environment, bool is_monitor)
+    : environment_(environment),
+      is_monitor_(is_monitor),
+      router_({.is_client = true, .is_monitor = is_monitor}, *this) {}
+
+void ClientSession::add_contacts(const std::vector<Address>& addresses) {
+  for (const Address& address : addresses) {
+    if (std::ranges::count(contacts_, address) == 0) {
+      contacts_.push_front(address);
+    }
+  }
+  contacts_.resize(std::min(contacts_.size(), std::max(max_contact_count, addresses.size())));
+}
+
+void ClientSession::submit_call(CallPointer call) {
+  if (has_job_ended_) {
+    return complete_call(*call, CallStatus::job_ended);
+  }
+  router_.submit_call(std::move(call));
+}
+
+void ClientSession::on_message(const Address& /*source*/, BytesView message) {
+  const auto parts = split_message(message);
+  if (!parts) {
+    return;
+  }
+  const auto& [header, body] = *parts;
+  if (header.type == ClientRoutes::type) {
+    on_routes(header, decode<ClientRoutes>(body));
+  } else if (header.type == ObjectReply::type && header.run_id == run_id_) {
+    silence_start_ = never;
+    router_.on_reply(decode<ObjectReply>(body));
+  }
+}
+
+void ClientSession::on_routes(const MessageHeader& header, ClientRoutes routes) {
+  if (routes.run_number < run_number_) {
+    return;
+  }
+  if (header.run_id != run_id_) {
+    if (!router_.get_routes().routes.empty()) {
+      router_.fail_calls(CallStatus::unknown_session, "the job has started a new run");
+    }
+    run_id_ = header.run_id;
+    run_number_ = routes.run_number;
+    epoch_ = 0;
+    has_job_ended_ = false;
+  }
+  if (header.epoch < epoch_) {
+    return;
+  }
+  silence_start_ = never;
+  if (std::exchange(epoch_, header.epoch) != header.epoch) {
+    lease_ = routes.lease;
+    router_.set_lease(routes.lease);
+    router_.set_routes(std::move(routes.table));
+  }
+  add_contacts(routes.contacts);
+  for (const NodeId node : routes.unknown_nodes) {
+    router_.reject_home(node);
+  }
+  if (routes.state != RunState::running && routes.state != RunState::lost) {
+    has_job_ended_ = routes.state != RunState::suspended;
+    router_.fail_calls(CallStatus::job_ended);
+  }
+}
+
+void ClientSession::on_connection_failure(const Address& address) {
+  // A subscription may have ended with the connection, so another member is asked at once.
+  if (std::erase(contacts_, address) > 0) {
+    contacts_.push_back(address);
+  }
+  has_new_need_ = true;
+}
+
+void ClientSession::fail_calls(CallStatus status, BytesView detail) {
+  silence_start_ = never;
+  router_.fail_calls(status, detail);
+}
+
+void ClientSession::send_client_request(const Address& address, ClientRequest request) {
+  request.is_monitor = is_monitor_;
+  send_message(environment_, address, {.run_id = run_id_, .epoch = epoch_}, request);
+}
+
+void ClientSession::send_request(const Route& route, const ObjectRequest& request) {
+  send_client_request(route.address, {.request = request});
+}
+
+void ClientSession::on_stall(const Route& /*route*/) {
+  is_stalled_ = true;
+}
+
+void ClientSession::request_routes() {
+  silence_start_ = std::min(silence_start_, environment_.get_time());
+  if (!contacts_.empty()) {
+    contacts_.push_back(std::move(contacts_.front()));
+    contacts_.pop_front();
+    send_client_request(contacts_.back(), {.needs_pool = router_.needs_pool(),
+                                           .requested_homes = router_.get_requested_homes()});
+  }
+}
+
+Time ClientSession::poll() {
+  const Time now = environment_.get_time();
+  is_stalled_ = false;
+  const Time wake_time = router_.poll(now);
+  const bool is_urgent = is_stalled_ || has_new_need_ || silence_start_ != never || router_.needs_pool() ||
+                         !router_.get_requested_homes().empty();
+  const Duration interval = is_urgent ? lease_ / 200 : lease_ / 4;
+  if (route_request_time_ == Time{} || now >= route_request_time_ + interval) {
+    route_request_time_ = now;
+    has_new_need_ = false;
+    request_routes();
+    return std::min(wake_time, now + (lease_ / 200));
+  }
+  return std::min(wake_time, route_request_time_ + interval);
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "objects/call_router.hpp"
+#include "wire/environment.hpp"
+
+namespace lifeline::detail {
+
+/// The protocol of an external client: a single-threaded state machine with no sockets or clocks. The members
+/// that it talks to send it the routes and further contacts of every view, so it outlives all of them.
+class ClientSession final : private RequestSender {
+ public:
+  ClientSession(Environment& environment, bool is_monitor);
+
+  void add_contacts(const std::vector<Address>& addresses);
+  void submit_call(CallPointer call);
+  void on_message(const Address& source, BytesView message);
+
+  /// The connection to `address` was lost or refused.
+  void on_connection_failure(const Address& address);
+
+  /// Sends what is due, and returns the time of the next call.
+  Time poll();
+
+  /// Completes all pending calls with `status`.
+  void fail_calls(CallStatus status, BytesView detail);
+
+  /// The time since which the client has waited for a message from any member; `never` if it does not wait.
+  [[nodiscard]] Time get_silence_start() const { return silence_start_; }
+  [[nodiscard]] bool is_idle() const { return router_.is_idle(); }
+
+ private:
+  void send_request(const Route& route, const ObjectRequest& request) override;
+  void on_stall(const Route& route) override;
+  void on_routes(const MessageHeader& header, ClientRoutes routes);
+  void send_client_request(const Address& address, ClientRequest request);
+  void request_routes();
+
+  Environment& environment_;
+  bool is_monitor_;
+  CallRouter router_;
+  std::deque<Address> contacts_;  ///< The first is asked next.
+  RunId run_id_ = RunId::none;
+  std::uint32_t run_number_ = 0;
+  Epoch epoch_ = 0;
+  bool has_job_ended_ = false;
+  bool is_stalled_ = false;
+  bool has_new_need_ = false;
+  Time route_request_time_{};
+  Time silence_start_ = never;
+  Duration lease_ = std::chrono::seconds(2);
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,65 @@
+#include "lifeline/objects/constant.hpp"
+
+#include <deque>
+
+#include "replication/shard_machine.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr TypeId chunk_type = make_type_id<Bytes>("lifeline.constant_chunk");
+
+/// Bounds the memory of one transfer.
+constexpr std::size_t max_pending_chunk_count = 64;
+
+CallPointer make_chunk_call(ConstantHandle handle, std::uint32_t index, Opcode opcode, Bytes argument = {}) {
+  return make_call(make_entry_key(handle.get_address(), encode(index)), chunk_type, opcode,
+                   std::move(argument));
+}
+
+/// Pipelines the call that `make_indexed_call` returns for each chunk, and concatenates the results.
+template <typename CallFactory>
+Bytes transfer_chunks(Caller caller, ConstantHandle handle, CallFactory make_indexed_call) {
+  Bytes results;
+  std::deque<Future<BytesView>> futures;
+  for (std::uint32_t index = 0; index < handle.chunk_count || !futures.empty();) {
+    if (index < handle.chunk_count && futures.size() < max_pending_chunk_count) {
+      futures.push_back(caller.start_call<BytesView>(make_indexed_call(index++), [](const Call& call) {
+        return call.status == CallStatus::already_exists ? BytesView() : get_call_result(call);
+      }));
+    } else {
+      results.append(futures.front().get_result());
+      futures.pop_front();
+    }
+  }
+  return results;
+}
+
+}  // namespace
+
+ConstantHandle store_constant(Caller caller, TypeId type, BytesView bytes) {
+  const ObjectAddress address = make_address(bytes, type);
+  const ConstantHandle handle{.id_high = address.id_high,
+                              .id_low = address.id_low,
+                              .chunk_count = static_cast<std::uint32_t>((bytes.size() / piece_bytes) + 1)};
+  transfer_chunks(caller, handle, [&](std::uint32_t index) {
+    return make_chunk_call(handle, index, Opcode::create,
+                           Bytes(bytes.substr(index * piece_bytes, piece_bytes)));
+  });
+  return handle;
+}
+
+Bytes fetch_constant(Caller caller, ConstantHandle handle, Opcode opcode) {
+  if (handle.chunk_count == 0) {
+    throw_object_error(CallStatus::null_reference);
+  }
+  return transfer_chunks(caller, handle,
+                         [&](std::uint32_t index) { return make_chunk_call(handle, index, opcode); });
+}
+
+void destroy_constant(Caller caller, ConstantHandle handle) {
+  caller.start_call(make_chunk_call(handle, 0, Opcode::destroy_group), &decode_call_result<void>)
+      .get_result();
+}
+
+}  // namespace lifeline::detail

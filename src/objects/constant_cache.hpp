@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "membership/messenger.hpp"
+#include "objects/call_router.hpp"
+
+namespace lifeline::detail {
+
+/// Copies the chunks of constants down the aggregation tree. A node asks its parent, and only the root reads
+/// from the homes, so that each node sends a constant O(log N) times.
+class ConstantCache {
+ public:
+  ConstantCache(MemberContext& context, Messenger& messenger, CallRouter& router);
+
+  void on_view(NodeId parent);
+  void poll();
+
+  /// Completes a call of `read_constant`, now or later.
+  void read_chunk(CallPointer call);
+  void cancel_calls();
+
+ private:
+  struct Fetch {
+    std::vector<CallPointer> calls;
+    std::set<NodeId> children;
+    bool is_at_home = false;
+    Time retry_time{};
+  };
+
+  struct Chunk {
+    SharedBytes bytes;
+    std::uint64_t last_phase_index = 0;
+  };
+
+  void on_request(const Sender& sender, const ChunkRequest& request);
+  void on_reply(const Sender& sender, const ChunkReply& reply);
+  void complete_fetch(const ObjectKey& key, const std::optional<SharedBytes>& bytes);
+  void complete_if_cached(const ObjectKey& key);
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  CallRouter& router_;
+  NodeId parent_ = NodeId::none;
+  std::uint64_t phase_index_ = 0;
+  std::map<ObjectKey, Fetch> fetches_;
+  std::map<ObjectKey, Chunk> chunks_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "objects/object_store.hpp"
+
+namespace lifeline::detail {
+
+/// The boundary between a process's workers and its object service. It outlives node ids and runs, and all
+/// that it holds belongs to one generation: one phase under one node id. All functions are thread-safe.
+class ObjectGateway {
+ public:
+  /// The best record that the node knows, committed or proposed here.
+  struct Bound {
+    BoundCell cell = 0;
+    TypeId type = 0;
+    Bytes record;  ///< Guarded by the gateway's mutex.
+  };
+
+  /// A constant that the first worker to need it fetches and decodes.
+  struct Constant {
+    std::mutex mutex;
+    std::shared_ptr<const void> value;
+    std::uint64_t last_phase_index = 0;  ///< Guarded by the gateway's mutex.
+  };
+
+  /// `wake_service` makes the owner of the node poll it soon.
+  explicit ObjectGateway(std::function<void()> wake_service = {}, Disposer dispose = {})
+      : wake_service_(std::move(wake_service)), dispose_(std::move(dispose)) {}
+
+  // For workers. In an earlier generation, a call is cancelled and nothing is shared.
+
+  /// Returns 0, which is never current, unless `phase_index` is the current phase.
+  [[nodiscard]] std::uint64_t get_generation(std::uint64_t phase_index) const;
+  void submit_call(std::uint64_t generation, const CallPointer& call);
+  std::shared_ptr<const Bound> watch_bound(std::uint64_t generation, const BoundUpdate& empty_record);
+  [[nodiscard]] Bytes get_record(const Bound& bound) const;
+  void propose_record(std::uint64_t generation, const BoundUpdate& proposal);
+  std::shared_ptr<Constant> get_constant(const ObjectAddress& address);
+
+  // For the network thread.
+
+  /// Cancels the queued calls, and forgets the bounds. The workers must be idle or rolled back.
+  void begin_generation(std::uint64_t phase_index);
+  std::vector<CallPointer> take_calls();
+  void merge_bound(const BoundUpdate& update);
+
+  /// Returns the proposals since the last call, as deferred updates. Every checkpoint takes them after it has
+  /// collected the workers' progress, so no progress commits without the witness of a bound that it used
+  /// (R11).
+  Bytes take_proposals();
+
+  [[nodiscard]] const Disposer& get_disposer() const { return dispose_; }
+
+ private:
+  /// Returns the bound, and whether `update` has changed it.
+  std::pair<std::shared_ptr<Bound>, bool> merge_locked(const BoundUpdate& update);
+
+  std::function<void()> wake_service_;
+  Disposer dispose_;
+  mutable std::mutex mutex_;
+  std::uint64_t generation_ = 1;
+  std::uint64_t phase_index_ = 0;
+  std::vector<CallPointer> calls_;
+  std::atomic<bool> has_calls_ = false;  ///< Spares the lock in polls; the wake-up orders it.
+  std::map<ObjectAddress, std::shared_ptr<Bound>> bounds_;
+  std::map<ObjectAddress, BoundUpdate> proposals_;
+  std::map<ObjectAddress, std::shared_ptr<Constant>> constants_;
+};
+
+/// Returns `address` without its home index, as a key under which all references to one object are equal.
+inline ObjectAddress remove_home(ObjectAddress address) {
+  address.home_index = 0;
+  return address;
+}
+
+}  // namespace lifeline::detail

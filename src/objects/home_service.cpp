@@ -1,0 +1,166 @@
+#include "objects/home_service.hpp"
+
+#include <utility>
+
+#include "objects/request_stream.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+// Senders repeat what these limits drop.
+constexpr std::size_t max_request_byte_count = std::size_t{256} << 20U;
+constexpr std::size_t max_client_reply_count = 4096;
+
+ObjectMachine& get_machine(const Primary& primary) {
+  return static_cast<ObjectMachine&>(primary.get_replica().get_machine());
+}
+
+std::size_t get_size(const ObjectRequest& request) {
+  return 1024 + request.operations.size();
+}
+
+bool is_well_formed(const ObjectRequest& request) {
+  try {
+    visit_operations(request.operations.get_view(), [](const Operation& /*operation*/) {});
+  } catch (const DecodeError&) {
+    return false;
+  }
+  return request.kind < ObjectRequest::Kind::expire_sessions;
+}
+
+}  // namespace
+
+void HomeService::on_request(Requester requester, ObjectRequest request) {
+  const bool is_permitted = !requester.is_monitor || request.kind == ObjectRequest::Kind::read_only;
+  if (!is_permitted || !is_well_formed(request) || request_byte_count_ >= max_request_byte_count) {
+    messenger_.count_rejection();
+    return;
+  }
+  request_byte_count_ += get_size(request);
+  requests_.push_back({.requester = std::move(requester), .request = std::move(request)});
+}
+
+bool HomeService::try_request(const QueuedRequest& queued) {
+  const auto& [requester, request] = queued;
+  const View& view = context_.get_view();
+  const bool is_client = requester.node == NodeId::none;
+  if (requester.epoch > view.epoch) {
+    return false;
+  }
+  if (!is_client &&
+      (request.phase_index != view.phase.index || view.find_member(requester.node) == nullptr)) {
+    context_.trace_branch("rolled_back_request_dropped");
+  } else if (request.shard_index < table_.routes.size() &&
+             table_.routes[request.shard_index].primary == context_.get_self()) {
+    Primary* primary = replication_.find_serving_primary(table_.routes[request.shard_index].shard);
+    if (primary == nullptr) {
+      return false;
+    }
+    execute_request(*primary, requester, request);
+  } else if (is_client) {
+    messenger_.count_rejection();
+    hooks_.send_routes(requester.address);
+  } else {
+    messenger_.reject_outdated(
+        {.id = requester.node, .epoch = requester.epoch, .address = requester.address});
+  }
+  return true;
+}
+
+void HomeService::execute_request(Primary& primary, const Requester& requester,
+                                  const ObjectRequest& request) {
+  ObjectMachine& machine = get_machine(primary);
+  std::optional<ObjectReply> reply;
+  if (request.kind == ObjectRequest::Kind::read_only) {
+    // The barrier commits only if this primary was not deposed when it executed the reads.
+    reply = machine.execute_reads(request);
+    primary.append_entry({.kind = LogEntry::Kind::barrier}, Urgency::immediate);
+  } else {
+    primary.submit_command(encode(request), Urgency::immediate);
+    reply = machine.take_reply();
+  }
+  if (!reply) {
+    return;
+  }
+  primary.call_after_commit([this, requester, reply = std::move(*reply)] {
+    if (requester.node != NodeId::none) {
+      messenger_.send(requester.node, reply);
+    } else if (requester.is_monitor) {
+      messenger_.reply(Sender{.address = requester.address}, reply);
+    } else if (client_replies_.size() < max_client_reply_count) {
+      client_replies_.emplace_back(requester.address, reply);
+      release_client_replies();
+    }
+  });
+}
+
+/// Every reply to an external client, other than a monitor, leaves through this function.
+void HomeService::release_client_replies() {
+  for (; !client_replies_.empty() && hooks_.permits_client_reply(); client_replies_.pop_front()) {
+    const auto& [address, reply] = client_replies_.front();
+    messenger_.reply(Sender{.address = address}, reply);
+  }
+}
+
+std::optional<std::string> HomeService::poll() {
+  release_client_replies();
+  std::erase_if(requests_, [this](const QueuedRequest& queued) {
+    const bool is_handled = try_request(queued);
+    request_byte_count_ -= is_handled ? get_size(queued.request) : 0;
+    return is_handled;
+  });
+  expire_sessions();
+  std::optional<std::string> failure;
+  for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
+    ObjectStore& store = get_machine(*primary).get_store();
+    if (!store.get_failure().empty()) {
+      failure = store.get_failure();
+    }
+    if (store.has_bound_updates() && primary->is_serving()) {
+      // R11: a bound spreads only once its witness is committed.
+      primary->call_after_commit(
+          [this, phase_index = context_.get_view().phase.index, updates = store.take_bound_updates()] {
+            hooks_.announce_bounds(phase_index, updates);
+          });
+    }
+  }
+  return failure;
+}
+
+void HomeService::expire_sessions() {
+  if (table_.routes.empty() || (expiry_time_ != never && !context_.is_due(expiry_time_))) {
+    return;
+  }
+  const bool is_first = expiry_time_ == never;
+  expiry_time_ = context_.schedule_after(context_.get_settings().lease * session_lease_count);
+  for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
+    // A shard that has just arrived may have had an expiry on its previous primary.
+    const bool is_settled = primary->get_config().term <= expiry_epoch_;
+    if (!is_first && is_settled && primary->is_serving() && get_machine(*primary).get_session_count() > 0) {
+      primary->submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::expire_sessions}),
+                              Urgency::deferred);
+    }
+  }
+  expiry_epoch_ = context_.get_view().epoch;
+}
+
+std::uint64_t HomeService::get_object_count() const {
+  std::uint64_t object_count = 0;
+  for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
+    object_count += get_machine(*primary).get_store().get_object_count();
+  }
+  return object_count;
+}
+
+std::string HomeService::describe_object(const ObjectAddress& address) const {
+  for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
+    const OperationResult result = get_machine(*primary).get_store().execute_operation(
+        {{.key = {.address = address}, .opcode = Opcode::describe}, {}}, true);
+    if (result.status == CallStatus::ok) {
+      return decode<std::string>(result.bytes);
+    }
+  }
+  return {};
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "objects/object_machine.hpp"
+#include "replication/replication.hpp"
+
+namespace lifeline::detail {
+
+/// The origin of a request.
+struct Requester {
+  NodeId node = NodeId::none;  ///< `none` for an external client.
+  Epoch epoch = 0;
+  Address address;
+  bool is_monitor = false;
+};
+
+/// Executes requests on the object shards of which this node is primary, and replies after the commit.
+class HomeService {
+ public:
+  struct Hooks {
+    /// Whether the restart marker allows a reply to an external client.
+    std::function<bool()> permits_client_reply;
+    std::function<void(const Address& client)> send_routes;
+    std::function<void(std::uint64_t phase_index, std::vector<BoundUpdate>)> announce_bounds;
+  };
+
+  HomeService(MemberContext& context, Messenger& messenger, Replication& replication,
+              const RoutingTable& table, Hooks hooks)
+      : context_(context),
+        messenger_(messenger),
+        replication_(replication),
+        table_(table),
+        hooks_(std::move(hooks)) {}
+
+  /// Queues the request for the next poll.
+  void on_request(Requester requester, ObjectRequest request);
+
+  /// Returns the cause if a deferred update has failed.
+  std::optional<std::string> poll();
+
+  [[nodiscard]] std::uint64_t get_object_count() const;
+
+  /// Returns the JSON members that describe object `address`; empty unless this node is its home.
+  [[nodiscard]] std::string describe_object(const ObjectAddress& address) const;
+
+ private:
+  struct QueuedRequest {
+    Requester requester;
+    ObjectRequest request;
+  };
+
+  /// Returns false if the request must wait for a view, or for its primary to serve.
+  bool try_request(const QueuedRequest& queued);
+  void execute_request(Primary& primary, const Requester& requester, const ObjectRequest& request);
+  void release_client_replies();
+  void expire_sessions();
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  Replication& replication_;
+  const RoutingTable& table_;
+  Hooks hooks_;
+  std::vector<QueuedRequest> requests_;
+  std::size_t request_byte_count_ = 0;
+  std::deque<std::pair<Address, ObjectReply>> client_replies_;  ///< Committed; they wait for the marker.
+  Time expiry_time_ = never;
+  Epoch expiry_epoch_ = 0;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,83 @@
+// The messages of the object layer.
+#pragma once
+
+#include <vector>
+
+#include "objects/object_store.hpp"
+#include "objects/routing_table.hpp"
+#include "wire/message.hpp"
+
+namespace lifeline::detail {
+
+/// Assigned by a shard's log, from 1, so that no delayed request can reopen an expired session.
+using SessionId = std::uint64_t;
+
+/// A batch of operations for one shard. Every kind but `read_only` is a command of the shard's log.
+struct ObjectRequest {
+  static constexpr MessageType type = MessageType::object_request;
+  static constexpr Lane lane = Lane::data;
+  enum class Kind : std::uint8_t { read_only, open_session, in_session, expire_sessions };
+
+  Kind kind = Kind::read_only;
+  std::uint32_t shard_index = 0;  ///< In the RoutingTable.
+  std::uint64_t request_id = 0;
+  SessionId session = 0;
+  std::uint64_t sequence = 0;            ///< From 1. A session's batches apply once, in this order.
+  std::uint64_t lowest_outstanding = 0;  ///< The sender needs no reply to an earlier batch.
+  std::uint64_t phase_index = 0;         ///< Of the tasks or set-up code; unused for a client.
+  SharedBytes operations;
+};
+
+struct ObjectReply {
+  static constexpr MessageType type = MessageType::object_reply;
+  static constexpr Lane lane = Lane::data;
+  std::uint32_t shard_index = 0;
+  std::uint64_t request_id = 0;
+  bool is_session_unknown = false;
+  SharedBytes results;  ///< One OperationResult per operation, or the new SessionId.
+};
+
+/// The only message of an external client. It subscribes the client to the recipient's ClientRoutes.
+struct ClientRequest {
+  static constexpr MessageType type = MessageType::client_request;
+  static constexpr Lane lane = Lane::data;
+  bool is_monitor = false;  ///< The client only reads, and accepts that a restart takes back what it read.
+  bool needs_pool = false;
+  std::vector<NodeId> requested_homes;
+  std::optional<ObjectRequest> request;  ///< If absent, the reply is ClientRoutes.
+};
+
+struct ClientRoutes {
+  static constexpr MessageType type = MessageType::client_routes;
+  static constexpr Lane lane = Lane::control;
+  std::uint32_t run_number = 0;
+  RunState state = RunState::running;  ///< `lost` if another run follows.
+  Duration lease{};
+  RoutingTable table;
+  std::vector<Address> contacts;      ///< A sample of the members.
+  std::vector<NodeId> unknown_nodes;  ///< The requested homes that are not staying members.
+};
+
+/// Committed records, which spread along the lifelines (R11).
+struct BoundAnnouncement {
+  static constexpr MessageType type = MessageType::bound_announcement;
+  static constexpr Lane lane = Lane::data;
+  std::uint64_t phase_index = 0;
+  std::vector<BoundUpdate> updates;
+};
+
+struct ChunkRequest {
+  static constexpr MessageType type = MessageType::chunk_request;
+  static constexpr Lane lane = Lane::control;
+  ObjectKey key;
+};
+
+struct ChunkReply {
+  static constexpr MessageType type = MessageType::chunk_reply;
+  static constexpr Lane lane = Lane::data;
+  ObjectKey key;
+  std::uint64_t phase_index = 0;
+  std::optional<SharedBytes> chunk;  ///< Absent if the constant was destroyed.
+};
+
+}  // namespace lifeline::detail

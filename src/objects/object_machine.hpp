@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "objects/messages.hpp"
+#include "objects/object_store.hpp"
+
+namespace lifeline::detail {
+
+/// The state of an object shard: its objects, and the sessions that make requests take effect once. A command
+/// is an encoded ObjectRequest, and a channel payload is a batch of deferred updates.
+class ObjectMachine final : public ShardMachine {
+ public:
+  explicit ObjectMachine(Disposer dispose = {}) : store_(std::move(dispose)) {}
+
+  void apply_command(BytesView command, ChannelWriter& channels) override;
+  void apply_delivery(ShardId source, BytesView payload, ChannelWriter& channels) override;
+  [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const override;
+  void restore_piece(BytesView piece) override;
+
+  /// Returns the reply to the last command; nothing if it was ahead of its session's sequence, or obsolete.
+  std::optional<ObjectReply> take_reply() { return std::exchange(reply_, std::nullopt); }
+
+  /// Executes a request of kind `read_only` on the current state.
+  ObjectReply execute_reads(const ObjectRequest& request);
+
+  [[nodiscard]] ObjectStore& get_store() { return store_; }
+  [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
+
+  struct Session {
+    std::uint64_t last_sequence = 0;
+    bool is_recent = true;             ///< Used since the last expiry command.
+    std::vector<SharedBytes> replies;  ///< To the latest batches, up to `last_sequence`.
+  };
+
+ private:
+  void apply_session_batch(const ObjectRequest& request);
+  SharedBytes execute_batch(const ObjectRequest& request);
+
+  ObjectStore store_;
+  std::map<SessionId, Session> sessions_;
+  SessionId last_session_ = 0;
+  std::optional<ObjectReply> reply_;
+  std::optional<std::uint64_t> unrestored_session_count_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,168 @@
+#include "objects/object_service.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t contact_count = 16;
+
+}  // namespace
+
+ObjectService::ObjectService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                             Replication& replication, ObjectGateway& gateway,
+                             std::function<bool()> permits_client_reply)
+    : context_(context),
+      messenger_(messenger),
+      detector_(detector),
+      gateway_(gateway),
+      router_({.lease = context.get_settings().lease}, *this),
+      bounds_(context, messenger, gateway),
+      constants_(context, messenger, router_),
+      home_(context, messenger, replication, router_.get_routes(),
+            {.permits_client_reply = std::move(permits_client_reply),
+             .send_routes = [this](const Address& client) { send_routes(client); },
+             .announce_bounds =
+                 [this](std::uint64_t phase_index, const std::vector<BoundUpdate>& updates) {
+                   bounds_.merge_updates(phase_index, updates);
+                 }}) {
+  messenger.subscribe(this, &ObjectService::on_request);
+  messenger.subscribe(this, &ObjectService::on_reply);
+}
+
+ObjectService::~ObjectService() {
+  gateway_.begin_generation(0);
+  router_.fail_calls(CallStatus::cancelled);
+  constants_.cancel_calls();
+}
+
+void ObjectService::on_view(NodeId tree_parent) {
+  const View& view = context_.get_view();
+  if (std::exchange(phase_index_, view.phase.index) != view.phase.index) {
+    gateway_.begin_generation(view.phase.index);
+    router_.begin_phase(view.phase.index);
+  }
+  router_.set_routes(make_routing_table(view, context_.get_settings().object_shard_count));
+  bounds_.on_view();
+  constants_.on_view(tree_parent);
+  for (const Address& client : clients_) {
+    send_routes(client);
+  }
+}
+
+bool ObjectService::can_be_home(NodeId node) const {
+  const Member* member = context_.get_view().find_member(node);
+  return member != nullptr && !member->is_leaving;
+}
+
+bool ObjectService::on_client_message(const Address& source, BytesView message) {
+  if (message.empty() || static_cast<MessageType>(message.front()) != ClientRequest::type) {
+    return false;
+  }
+  auto parts = try_decode<std::pair<MessageHeader, ClientRequest>>(message);
+  if (!parts) {
+    messenger_.count_rejection();
+    return true;
+  }
+  auto& [header, body] = *parts;
+  clients_.insert(source);
+  // Sessions and requests end with their run.
+  if (body.request && header.run_id == context_.get_view().run_id && !context_.get_view().has_ended()) {
+    home_.on_request({.epoch = header.epoch, .address = source, .is_monitor = body.is_monitor},
+                     std::move(*body.request));
+    return true;
+  }
+  needs_pool_ |= body.needs_pool;
+  requested_homes_.insert(body.requested_homes.begin(), body.requested_homes.end());
+  send_routes(source, body.requested_homes);
+  return true;
+}
+
+void ObjectService::send_routes(const Address& client, const std::vector<NodeId>& requested_homes) {
+  const View& view = context_.get_view();
+  ClientRoutes routes{.run_number = context_.get_job().run_number,
+                      .state = view.outcome.may_continue ? RunState::lost : view.outcome.state,
+                      .lease = context_.get_settings().lease,
+                      .table = router_.get_routes()};
+  const std::size_t first_index = context_.draw_index(view.members.size());
+  for (std::size_t offset = 0; offset < view.members.size() && routes.contacts.size() < contact_count;
+       ++offset) {
+    if (const Member& member = view.members[(first_index + offset) % view.members.size()];
+        !member.is_leaving) {
+      routes.contacts.push_back(member.process.address);
+    }
+  }
+  std::ranges::copy_if(requested_homes, std::back_inserter(routes.unknown_nodes),
+                       [this](NodeId node) { return !can_be_home(node); });
+  messenger_.reply(Sender{.address = client}, routes);
+}
+
+void ObjectService::on_request(const Sender& sender, ObjectRequest request) {
+  home_.on_request({.node = sender.id, .epoch = sender.epoch, .address = sender.address}, std::move(request));
+}
+
+void ObjectService::on_reply(const Sender& /*sender*/, ObjectReply reply) {
+  router_.on_reply(std::move(reply));
+}
+
+void ObjectService::send_request(const Route& route, const ObjectRequest& request) {
+  messenger_.send(route.primary, request);
+}
+
+// R4: a link with pending traffic is watched, so that it is reported if it stays broken.
+void ObjectService::on_stall(const Route& route) {
+  detector_.watch_node(route.primary);
+}
+
+void ObjectService::submit_call(CallPointer call) {
+  if (call->opcode == Opcode::read_constant) {
+    return constants_.read_chunk(std::move(call));
+  }
+  if (call->opcode == Opcode::watch) {
+    call->on_done = [this](const Call& watch) {
+      if (watch.status == CallStatus::ok) {
+        bounds_.merge_updates(*phase_index_,
+                              {{.address = watch.key.address, .type = watch.type, .record = watch.result}});
+      }
+    };
+  }
+  if (call->home_node_id == own_node_id) {
+    call->home_node_id = can_be_home(context_.get_self()) ? to_number(context_.get_self()) : 0;
+  }
+  router_.submit_call(std::move(call));
+}
+
+const RoutingTable& ObjectService::request_routes() {
+  needs_pool_ = true;
+  return router_.get_routes();
+}
+
+void ObjectService::poll(Report& report) {
+  for (CallPointer& call : gateway_.take_calls()) {
+    submit_call(std::move(call));
+  }
+  constants_.poll();
+  for (const NodeId node : router_.get_requested_homes()) {
+    requested_homes_.insert(node);
+    if (!can_be_home(node)) {
+      router_.reject_home(node);
+    }
+  }
+  context_.wake_at(router_.poll(context_.get_time()));
+  if (std::optional<std::string> failure = home_.poll()) {
+    failure_ = std::move(failure);
+  }
+  bounds_.poll();
+
+  const RoutingTable& table = router_.get_routes();
+  std::erase_if(requested_homes_,
+                [&](NodeId node) { return !can_be_home(node) || table.find_home_index(node); });
+  report.needs_object_pool = table.routes.empty() && (needs_pool_ || router_.needs_pool());
+  report.object_homes.assign(requested_homes_.begin(), requested_homes_.end());
+  if (failure_ && !report.end) {
+    report.end = EndRequest{.state = RunState::failed, .cause = *failure_};
+  }
+}
+
+}  // namespace lifeline::detail

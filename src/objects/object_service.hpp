@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "objects/bound_spreader.hpp"
+#include "objects/call_router.hpp"
+#include "objects/constant_cache.hpp"
+#include "objects/home_service.hpp"
+
+namespace lifeline::detail {
+
+/// The object layer of one member: it sends its workers' calls to their homes, is the home of some shards,
+/// and keeps external clients informed of the routes.
+class ObjectService final : private RequestSender {
+ public:
+  ObjectService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                Replication& replication, ObjectGateway& gateway, std::function<bool()> permits_client_reply);
+
+  /// Releases the workers that wait for a call. They must have been rolled back.
+  ~ObjectService() override;
+  ObjectService(const ObjectService&) = delete;
+  ObjectService& operator=(const ObjectService&) = delete;
+
+  /// Must precede the workers' begin_phase().
+  void on_view(NodeId tree_parent);
+
+  /// Returns false unless `message` is one of an external client.
+  bool on_client_message(const Address& source, BytesView message);
+  void on_connection_lost(const Address& address) { clients_.erase(address); }
+
+  /// Adds what this layer needs from the coordinator to `report`.
+  void poll(Report& report);
+
+  /// Returns the routes. If the pool does not exist, they are empty, and the next report requests it.
+  const RoutingTable& request_routes();
+
+  /// Whether a deferred update has failed at this home, so that the phase must not complete.
+  [[nodiscard]] bool has_failure() const { return failure_.has_value(); }
+
+  [[nodiscard]] ObjectGateway& get_gateway() const { return gateway_; }
+  [[nodiscard]] const HomeService& get_home() const { return home_; }
+
+ private:
+  void send_request(const Route& route, const ObjectRequest& request) override;
+  void on_stall(const Route& route) override;
+  void on_request(const Sender& sender, ObjectRequest request);
+  void on_reply(const Sender& sender, ObjectReply reply);
+  void submit_call(CallPointer call);
+  void send_routes(const Address& client, const std::vector<NodeId>& requested_homes = {});
+  [[nodiscard]] bool can_be_home(NodeId node) const;
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  FailureDetector& detector_;
+  ObjectGateway& gateway_;
+  CallRouter router_;
+  BoundSpreader bounds_;
+  ConstantCache constants_;
+  HomeService home_;
+  std::optional<std::uint64_t> phase_index_;
+  std::set<Address> clients_;
+  bool needs_pool_ = false;
+  std::set<NodeId> requested_homes_;
+  std::optional<std::string> failure_;
+};
+
+}  // namespace lifeline::detail

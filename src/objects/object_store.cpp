@@ -1,0 +1,313 @@
+#include "objects/object_store.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/hash.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// Holds the results of set-up steps. The group of a table is odd.
+constexpr std::uint64_t set_up_group = 2;
+
+/// The type of the record that stands for an object with a chosen home. Its state is the home index.
+constexpr TypeId home_record_type = 1;
+
+struct GroupPage {
+  std::uint64_t group = 0;
+  std::shared_ptr<const ObjectTable::Page> page;
+};
+
+struct CapturedObject {
+  std::uint64_t group = 0;
+  std::uint64_t id_high = 0;
+  std::uint32_t id_low = 0;
+  bool is_watched = false;
+  TypeId type = 0;
+  BytesView state;
+};
+
+template <typename T>
+void dispose_value(const Disposer& dispose, T value) {
+  if (dispose) {
+    dispose(std::make_shared<T>(std::move(value)));
+  }
+}
+
+/// The first piece is the summary, and each other is a sequence of CapturedObject.
+class StoreCapture final : public StateCapture {
+ public:
+  StoreCapture(Bytes summary, std::vector<GroupPage> pages, Disposer dispose)
+      : summary_(std::move(summary)), pages_(std::move(pages)), dispose_(std::move(dispose)) {}
+  StoreCapture(const StoreCapture&) = delete;
+  StoreCapture& operator=(const StoreCapture&) = delete;
+
+  ~StoreCapture() override {
+    if (!pages_.empty()) {
+      dispose_value(dispose_, std::move(pages_));
+    }
+  }
+
+  std::optional<Bytes> read_piece() override {
+    if (summary_ || pages_.empty()) {
+      return std::exchange(summary_, std::nullopt);
+    }
+    Bytes piece;
+    piece.reserve(piece_bytes + (piece_bytes / 8));
+    while (!pages_.empty() && piece.size() < piece_bytes) {
+      const auto& [group, page] = pages_.back();
+      if (const StoredObject& object = page->slots[slot_index_]; object.id_high != 0) {
+        Encoder(piece).write(CapturedObject{group, object.id_high, object.id_low, object.is_watched,
+                                            object.type, object.state.get_view()});
+      }
+      if (++slot_index_ == page->slots.size()) {
+        slot_index_ = 0;
+        pages_.pop_back();
+      }
+    }
+    if (piece.size() < piece_bytes / 2) {
+      piece.shrink_to_fit();
+    }
+    return piece;
+  }
+
+ private:
+  std::optional<Bytes> summary_;
+  std::vector<GroupPage> pages_;
+  std::size_t slot_index_ = 0;
+  Disposer dispose_;
+};
+
+bool is_registered(Opcode opcode) {
+  return opcode >= Opcode::describe;
+}
+
+}  // namespace
+
+ObjectStore::~ObjectStore() {
+  if (!groups_.empty()) {
+    dispose_value(dispose_, std::move(groups_));
+  }
+}
+
+const StoredObject* ObjectStore::find_object(const ObjectKey& key) const {
+  const auto group = groups_.find(key.group);
+  return group == groups_.end() ? nullptr : group->second.find_object(key.address);
+}
+
+CallStatus ObjectStore::store_state(const ObjectKey& key, TypeId type, BytesView state) {
+  if (state.size() > max_object_size) {
+    return CallStatus::too_large;
+  }
+  StoredObject& object = groups_[key.group].upsert_object(key.address);
+  if (object.is_watched && object.state.get_view() != state) {
+    changed_records_.insert(key.address);
+  }
+  object.type = type;
+  object.state.assign(state);
+  return CallStatus::ok;
+}
+
+OperationResult ObjectStore::execute_operation(const Operation& operation, bool is_read_only) {
+  if (operation.key.address.id_high == 0 || operation.key.group == set_up_group) {
+    return {CallStatus::null_reference};
+  }
+  const StoredObject* object = find_object(operation.key);
+  if (operation.opcode == Opcode::bind && !is_read_only) {
+    return bind_home(operation, object);
+  }
+  if (object != nullptr && object->type == home_record_type) {
+    return {CallStatus::has_home, object->state.get_view()};
+  }
+  if (object != nullptr && operation.type != 0 && operation.type != object->type) {
+    return {CallStatus::type_mismatch};
+  }
+  if (operation.opcode == Opcode::read || operation.opcode == Opcode::read_constant) {
+    return object == nullptr ? OperationResult{CallStatus::not_found}
+                             : OperationResult{CallStatus::ok, object->state.get_view()};
+  }
+  try {
+    if (is_registered(operation.opcode)) {
+      return execute_registered(operation, object, is_read_only);
+    }
+    if (is_read_only || operation.type <= home_record_type) {
+      return {CallStatus::unknown_operation};
+    }
+    return execute_update(operation, object);
+  } catch (const std::bad_alloc&) {
+    throw;  // It may affect this replica only, so it cannot be a result.
+  } catch (const std::exception& error) {
+    result_ = error.what();
+  } catch (...) {
+    result_ = "the exception is not derived from std::exception";
+  }
+  return {CallStatus::operation_failed, result_};
+}
+
+OperationResult ObjectStore::execute_update(const Operation& operation, const StoredObject* object) {
+  const auto store = [&](BytesView state) { return store_state(operation.key, operation.type, state); };
+  switch (operation.opcode) {
+    case Opcode::create:
+      return {object != nullptr ? CallStatus::already_exists : store(operation.argument)};
+    case Opcode::write:
+      return {object == nullptr ? CallStatus::not_found : store(operation.argument)};
+    case Opcode::compare_exchange: {
+      if (object == nullptr) {
+        return {CallStatus::not_found};
+      }
+      result_ = object->state.get_view();
+      Decoder argument(operation.argument);
+      return {argument.read<BytesView>() == result_ ? store(argument.get_remainder()) : CallStatus::ok,
+              result_};
+    }
+    case Opcode::get_or_insert:
+      return object != nullptr ? OperationResult{CallStatus::ok, object->state.get_view()}
+                               : OperationResult{store(operation.argument), operation.argument};
+    case Opcode::watch: {
+      StoredObject& record = groups_[operation.key.group].upsert_object(operation.key.address);
+      if (object == nullptr) {
+        record.type = operation.type;
+        record.state.assign(operation.argument);
+      }
+      record.is_watched = true;
+      return {CallStatus::ok, record.state.get_view()};
+    }
+    case Opcode::destroy:
+      if (object != nullptr) {
+        groups_[operation.key.group].erase_object(operation.key.address);
+      }
+      return {};
+    case Opcode::destroy_group:
+      if (operation.key.group != 0) {
+        destroy_group(operation.key.group);
+      }
+      return {};
+    default:
+      return {CallStatus::unknown_operation};
+  }
+}
+
+OperationResult ObjectStore::execute_registered(const Operation& operation, const StoredObject* object,
+                                                bool is_read_only) {
+  const bool needs_object =
+      operation.opcode != Opcode::combine && operation.opcode < Opcode::first_user_opcode;
+  if (object == nullptr && needs_object) {
+    return {CallStatus::not_found};
+  }
+  const TypeId type = object != nullptr ? object->type : operation.type;
+  const OperationFunction function = find_operation(type, operation.opcode);
+  if (function == nullptr) {
+    return {CallStatus::unknown_operation};
+  }
+  new_state_.clear();
+  result_.clear();
+  const BytesView state = object != nullptr ? object->state.get_view() : BytesView();
+  if (!function(object != nullptr ? &state : nullptr, operation.argument, new_state_, result_)) {
+    return {CallStatus::ok, result_};
+  }
+  const CallStatus status =
+      is_read_only ? CallStatus::read_only : store_state(operation.key, type, new_state_);
+  return {status, status == CallStatus::ok ? result_ : BytesView()};
+}
+
+OperationResult ObjectStore::bind_home(const Operation& operation, const StoredObject* object) {
+  constexpr BytesView no_home("\0\0\0\0", sizeof(ObjectAddress::home_index));
+  if (object != nullptr) {
+    return {CallStatus::ok, object->type == home_record_type ? object->state.get_view() : no_home};
+  }
+  if (operation.argument.size() != no_home.size() || operation.argument == no_home) {
+    return {CallStatus::ok, no_home};
+  }
+  ++summary_.home_record_count;
+  return {store_state(operation.key, home_record_type, operation.argument), operation.argument};
+}
+
+void ObjectStore::destroy_group(std::uint64_t group) {
+  if (auto entry = groups_.extract(group)) {
+    dispose_value(dispose_, std::move(entry.mapped()));
+  }
+}
+
+OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std::uint64_t phase_index) {
+  if (phase_index < summary_.set_up_phase_index) {
+    return {CallStatus::cancelled};
+  }
+  if (std::exchange(summary_.set_up_phase_index, phase_index) != phase_index) {
+    destroy_group(set_up_group);
+  }
+  const ObjectAddress step = make_address(encode(operation.set_up_step));
+  const std::uint64_t operation_hash = mix_hash(
+      mix_hash(hash_bytes(operation.argument), operation.key.address.id_high), to_number(operation.opcode));
+  if (const StoredObject* record = groups_[set_up_group].find_object(step)) {
+    return record->type == operation_hash ? decode<OperationResult>(record->state.get_view())
+                                          : OperationResult{CallStatus::nondeterministic_set_up};
+  }
+  const OperationResult result = execute_operation(operation);
+  if (result.status != CallStatus::has_home) {
+    StoredObject& record = groups_[set_up_group].upsert_object(step);
+    record.type = operation_hash;
+    record.state.assign(encode(result));
+  }
+  return result;
+}
+
+void ObjectStore::apply_deferred_updates(BytesView batch) {
+  visit_operations(batch, [this](const Operation& operation) {
+    const OperationResult result = execute_operation(operation);
+    if (result.status == CallStatus::ok || !summary_.failure.empty()) {
+      return;
+    }
+    try {
+      throw_object_error(result.status, result.status == CallStatus::operation_failed ? result.bytes : "");
+    } catch (const ObjectError& error) {
+      summary_.failure = std::string("a task's `add` or `propose` failed with ") + error.what();
+    }
+  });
+}
+
+std::uint64_t ObjectStore::get_object_count() const {
+  std::uint64_t object_count = 0;
+  for (const auto& [group, table] : groups_) {
+    object_count += group == set_up_group ? 0 : table.size();
+  }
+  return object_count - summary_.home_record_count;
+}
+
+std::vector<BoundUpdate> ObjectStore::take_bound_updates() {
+  std::vector<BoundUpdate> updates;
+  for (const ObjectAddress& address : std::exchange(changed_records_, {})) {
+    if (const StoredObject* record = find_object({.address = address})) {
+      updates.push_back(
+          {.address = address, .type = record->type, .record = Bytes(record->state.get_view())});
+    }
+  }
+  return updates;
+}
+
+std::unique_ptr<StateCapture> ObjectStore::capture_state() const {
+  std::vector<GroupPage> pages;
+  for (const auto& [group, table] : groups_) {
+    for (const auto& page : table.get_pages()) {
+      pages.push_back({.group = group, .page = page});
+    }
+  }
+  return std::make_unique<StoreCapture>(encode(summary_), std::move(pages), dispose_);
+}
+
+void ObjectStore::restore_piece(BytesView piece) {
+  if (!std::exchange(has_restored_summary_, true)) {
+    summary_ = decode<Summary>(piece);
+    return;
+  }
+  for (Decoder decoder(piece); !decoder.get_remainder().empty();) {
+    const auto captured = decoder.read<CapturedObject>();
+    StoredObject& object =
+        groups_[captured.group].upsert_object({.id_high = captured.id_high, .id_low = captured.id_low});
+    object.is_watched = captured.is_watched;
+    object.type = captured.type;
+    object.state.assign(captured.state);
+  }
+}
+
+}  // namespace lifeline::detail

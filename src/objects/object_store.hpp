@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+
+#include "objects/object_table.hpp"
+#include "objects/operation.hpp"
+#include "replication/shard_machine.hpp"
+
+namespace lifeline::detail {
+
+/// Frees a large structure away from the network thread. May be empty.
+using Disposer = std::function<void(std::shared_ptr<void>)>;
+
+/// The state of a record, as its home announces it.
+struct BoundUpdate {
+  ObjectAddress address;
+  TypeId type = 0;
+  Bytes record;
+};
+
+/// The objects of one shard, and the deterministic execution of operations on them.
+class ObjectStore {
+ public:
+  explicit ObjectStore(Disposer dispose = {}) : dispose_(std::move(dispose)) {}
+  ~ObjectStore();
+  ObjectStore(const ObjectStore&) = delete;
+  ObjectStore& operator=(const ObjectStore&) = delete;
+
+  /// The result is valid until the next call. With `is_read_only`, the state does not change.
+  OperationResult execute_operation(const Operation& operation, bool is_read_only = false);
+
+  /// Executes a step of the set-up code of phase `phase_index` once, and then repeats its result.
+  OperationResult execute_set_up_step(const Operation& operation, std::uint64_t phase_index);
+
+  /// Applies a batch of deferred updates. They have no caller, so an error is kept for get_failure().
+  void apply_deferred_updates(BytesView batch);
+
+  /// Empty unless a deferred update has failed, which fails the job.
+  [[nodiscard]] const std::string& get_failure() const { return summary_.failure; }
+
+  [[nodiscard]] std::uint64_t get_object_count() const;
+
+  /// Returns the watched records that have changed since the last call. This is not replicated state.
+  std::vector<BoundUpdate> take_bound_updates();
+  [[nodiscard]] bool has_bound_updates() const { return !changed_records_.empty(); }
+
+  [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const;
+  void restore_piece(BytesView piece);
+
+ private:
+  struct Summary {
+    std::uint64_t set_up_phase_index = 0;  ///< The phase whose steps are recorded.
+    std::uint64_t home_record_count = 0;
+    std::string failure;
+  };
+
+  [[nodiscard]] const StoredObject* find_object(const ObjectKey& key) const;
+  CallStatus store_state(const ObjectKey& key, TypeId type, BytesView state);
+  OperationResult execute_update(const Operation& operation, const StoredObject* object);
+  OperationResult execute_registered(const Operation& operation, const StoredObject* object,
+                                     bool is_read_only);
+  OperationResult bind_home(const Operation& operation, const StoredObject* object);
+  void destroy_group(std::uint64_t group);
+
+  Disposer dispose_;
+  Summary summary_;
+  std::map<std::uint64_t, ObjectTable> groups_;
+  std::set<ObjectAddress> changed_records_;
+  Bytes new_state_;
+  Bytes result_;
+  bool has_restored_summary_ = false;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,54 @@
+// Operations as they appear in requests, log entries and deferred updates. A batch is their concatenation.
+#pragma once
+
+#include <optional>
+
+#include "lifeline/detail/callers.hpp"
+
+namespace lifeline::detail {
+
+struct OperationHeader {
+  ObjectKey key;
+  TypeId type = 0;
+  std::uint64_t set_up_step = 0;
+  Opcode opcode = Opcode::read;
+  std::uint32_t argument_size = 0;
+};
+static_assert(is_raw<OperationHeader>());
+
+struct Operation : OperationHeader {
+  BytesView argument;
+};
+
+void append_operation(Bytes& batch, OperationHeader header, BytesView argument);
+Operation make_operation(const Call& call);
+
+/// Calls `visit` for each operation of `batch`. Throws DecodeError.
+template <typename Visitor>
+void visit_operations(BytesView batch, Visitor visit) {
+  for (Decoder decoder(batch); !decoder.get_remainder().empty();) {
+    const auto header = decoder.read<OperationHeader>();
+    visit(Operation{header, decoder.read_raw(header.argument_size)});
+  }
+}
+
+/// The results of a batch are concatenated too.
+struct OperationResult {
+  CallStatus status = CallStatus::ok;
+  BytesView bytes;
+};
+
+struct AddressHash {
+  std::size_t operator()(const ObjectAddress& address) const noexcept { return address.id_high; }
+};
+
+/// Returns null if the program has not registered the operation.
+OperationFunction find_operation(TypeId type, Opcode opcode);
+
+/// Returns the combination of two states of a record or an accumulator. Throws what user code throws.
+Bytes combine_states(TypeId type, BytesView state, BytesView operand);
+
+/// Stores the result in `call`, and releases its caller.
+void complete_call(Call& call, CallStatus status, BytesView result = {});
+
+}  // namespace lifeline::detail

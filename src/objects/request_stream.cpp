@@ -1,0 +1,180 @@
+#include "objects/request_stream.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t max_batch_count = 4;
+constexpr std::size_t max_batch_size = std::size_t{64} << 10U;
+
+using Kind = ObjectRequest::Kind;
+
+bool is_combinable_read(const Call& call) {
+  return call.opcode == Opcode::read && call.set_up_step == 0;
+}
+
+}  // namespace
+
+void RequestStream::form_batch(const StreamSettings& settings) {
+  Batch& batch = batches_.emplace_back();
+  bool needs_session = settings.is_client && !settings.is_monitor;
+  std::size_t size = 0;
+  for (; !queue_.empty() && size < max_batch_size; queue_.pop_front()) {
+    const Call& call = *queue_.front();
+    needs_session |= !call.is_read_only || call.set_up_step != 0;
+    size += sizeof(OperationHeader) + call.argument.size();
+    batch.entries.push_back({.call = std::move(queue_.front())});
+  }
+  if (!settings.is_client) {
+    // The calls of tasks are concurrent, so equal reads can become neighbors and share one operation.
+    const auto reads = std::ranges::stable_partition(
+        batch.entries, [](const Entry& entry) { return !is_combinable_read(*entry.call); });
+    const auto get_target = [](const Entry& entry) { return std::tie(entry.call->key, entry.call->type); };
+    std::ranges::sort(reads, {}, get_target);
+    for (auto entry = reads.begin(); entry != reads.end(); ++entry) {
+      entry->is_combined = entry != reads.begin() && get_target(*entry) == get_target(*(entry - 1));
+    }
+  }
+  Bytes operations;
+  operations.reserve(size);
+  for (const Entry& entry : batch.entries) {
+    if (!entry.is_combined) {
+      append_operation(operations, make_operation(*entry.call), entry.call->argument);
+    }
+  }
+  batch.request = {.kind = needs_session ? Kind::in_session : Kind::read_only,
+                   .shard_index = shard_index_,
+                   .phase_index = settings.phase_index,
+                   .operations = SharedBytes(std::move(operations))};
+}
+
+/// Returns false if the batch must wait for a session.
+bool RequestStream::number_batch(Batch& batch) {
+  if (batch.request.kind == Kind::in_session) {
+    if (session_ == 0) {
+      return false;
+    }
+    batch.request.session = session_;
+    batch.request.sequence = ++last_sequence_;
+  }
+  batch.request.request_id = ++last_request_id_;
+  return true;
+}
+
+std::uint64_t RequestStream::get_lowest_outstanding() const {
+  const auto batch =
+      std::ranges::find(batches_, Kind::in_session, [](const Batch& other) { return other.request.kind; });
+  return batch == batches_.end() ? 0 : batch->request.sequence;
+}
+
+Time RequestStream::poll(Time now, const Route& route, const StreamSettings& settings,
+                         RequestSender& sender) {
+  const Duration retry_interval = settings.lease / 16;
+  if (batches_.empty() && now - session_use_time_ > settings.lease * (session_lease_count / 2)) {
+    session_ = 0;
+  }
+  const bool is_new_term = std::exchange(term_, route.term) != route.term;
+  if (std::exchange(has_progressed_, false) || batches_.empty() || is_new_term) {
+    progress_time_ = now;
+    retry_time_ = now + retry_interval;
+  }
+  while (!queue_.empty() && batches_.size() < max_batch_count) {
+    form_batch(settings);
+  }
+  if (route.primary == NodeId::none) {
+    return never;
+  }
+  const bool should_resend = is_new_term || now >= retry_time_;
+  if (now >= retry_time_) {
+    retry_time_ = now + std::min(now - progress_time_, settings.lease / 2);
+  }
+  if (now - progress_time_ >= retry_interval) {
+    sender.on_stall(route);
+  }
+  for (Batch& batch : batches_) {
+    const bool is_new = batch.request.request_id == 0;
+    if (is_new && !number_batch(batch)) {
+      if (opening_request_id_ == 0 || should_resend) {
+        opening_request_id_ = opening_request_id_ == 0 ? ++last_request_id_ : opening_request_id_;
+        sender.send_request(route, {.kind = Kind::open_session,
+                                    .shard_index = shard_index_,
+                                    .request_id = opening_request_id_,
+                                    .phase_index = settings.phase_index});
+      }
+      break;
+    }
+    if (is_new || (should_resend && !batch.results)) {
+      batch.request.lowest_outstanding = get_lowest_outstanding();
+      session_use_time_ = batch.request.kind == Kind::in_session ? now : session_use_time_;
+      sender.send_request(route, batch.request);
+    }
+  }
+  return std::min(retry_time_, now + retry_interval);
+}
+
+void RequestStream::on_reply(ObjectReply reply, const StreamSettings& settings,
+                             const ResultHandler& on_result) {
+  if (reply.request_id == 0) {
+    return;
+  }
+  if (reply.request_id == opening_request_id_) {
+    session_ = decode<SessionId>(reply.results.get_view());
+    opening_request_id_ = last_sequence_ = 0;
+    has_progressed_ = true;
+    return;
+  }
+  const auto batch = std::ranges::find(batches_, reply.request_id,
+                                       [](const Batch& other) { return other.request.request_id; });
+  if (batch == batches_.end() || batch->results) {
+    return;
+  }
+  has_progressed_ = true;
+  batch->results = std::move(reply.results);
+  if (reply.is_session_unknown) {
+    batch->results.reset();
+    on_unknown_session(settings, on_result);
+  }
+  while (!batches_.empty() && batches_.front().results) {
+    const Batch answered = std::move(batches_.front());
+    batches_.pop_front();
+    Decoder decoder(answered.results->get_view());
+    OperationResult result;
+    for (const Entry& entry : answered.entries) {
+      result = entry.is_combined ? result : decoder.read<OperationResult>();
+      on_result(entry.call, result);
+    }
+  }
+}
+
+void RequestStream::on_unknown_session(const StreamSettings& settings, const ResultHandler& on_result) {
+  session_ = 0;
+  if (settings.is_client) {
+    std::vector<CallPointer> calls;
+    take_calls(calls, true);
+    for (const CallPointer& call : calls) {
+      on_result(call, {CallStatus::unknown_session});
+    }
+  }
+  for (Batch& batch : batches_) {
+    if (batch.request.kind == Kind::in_session && !batch.results) {
+      batch.request.request_id = 0;
+    }
+  }
+}
+
+void RequestStream::take_calls(std::vector<CallPointer>& calls, bool ends_session) {
+  if (ends_session || !batches_.empty()) {
+    session_ = opening_request_id_ = term_ = 0;
+  }
+  for (Batch& batch : std::exchange(batches_, {})) {
+    for (Entry& entry : batch.entries) {
+      calls.push_back(std::move(entry.call));
+    }
+  }
+  std::ranges::move(queue_, std::back_inserter(calls));
+  queue_.clear();
+}
+
+}  // namespace lifeline::detail

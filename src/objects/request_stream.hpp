@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "objects/messages.hpp"
+
+namespace lifeline::detail {
+
+/// A shard expires the sessions that were unused for this many leases, or up to twice as many.
+inline constexpr int session_lease_count = 150;
+
+/// What a member and an external client do differently with their requests.
+class RequestSender {
+ public:
+  virtual ~RequestSender() = default;
+  virtual void send_request(const Route& route, const ObjectRequest& request) = 0;
+
+  /// Called in each poll while a request to `route` is unanswered for longer than the retry interval.
+  virtual void on_stall(const Route& route) = 0;
+};
+
+struct StreamSettings {
+  /// The calls take effect in the order in which they started, and fail if their session is lost. Otherwise
+  /// they are those of tasks and set-up code, which are harmless to repeat in a new session.
+  bool is_client = false;
+  bool is_monitor = false;
+  Duration lease{};
+  std::uint64_t phase_index = 0;
+};
+
+/// The calls of one sender to one shard. It batches them, pipelines the batches, and repeats each one until
+/// it is answered. Calls complete in order.
+class RequestStream {
+ public:
+  /// Receives each answered call.
+  using ResultHandler = std::function<void(const CallPointer&, OperationResult)>;
+
+  explicit RequestStream(std::uint32_t shard_index) : shard_index_(shard_index) {}
+
+  void push_call(CallPointer call) { queue_.push_back(std::move(call)); }
+  [[nodiscard]] bool is_idle() const { return queue_.empty() && batches_.empty(); }
+
+  /// Sends what is due, and returns the time of the next call.
+  Time poll(Time now, const Route& route, const StreamSettings& settings, RequestSender& sender);
+
+  /// Throws DecodeError.
+  void on_reply(ObjectReply reply, const StreamSettings& settings, const ResultHandler& on_result);
+
+  /// Removes all calls. Abandons the session if one of them may have reached it, or if `ends_session`.
+  void take_calls(std::vector<CallPointer>& calls, bool ends_session);
+
+ private:
+  struct Entry {
+    CallPointer call;
+    bool is_combined = false;  ///< Shares the result of the call before it.
+  };
+
+  struct Batch {
+    ObjectRequest request;  ///< Its id is 0 until it is sent.
+    std::vector<Entry> entries;
+    std::optional<SharedBytes> results;
+  };
+
+  void form_batch(const StreamSettings& settings);
+  bool number_batch(Batch& batch);
+  [[nodiscard]] std::uint64_t get_lowest_outstanding() const;
+  void on_unknown_session(const StreamSettings& settings, const ResultHandler& on_result);
+
+  std::uint32_t shard_index_;
+  std::deque<CallPointer> queue_;
+  std::deque<Batch> batches_;
+  std::uint64_t last_request_id_ = 0;
+  SessionId session_ = 0;
+  std::uint64_t opening_request_id_ = 0;
+  std::uint64_t last_sequence_ = 0;
+  Epoch term_ = 0;
+  bool has_progressed_ = true;
+  Time progress_time_{};  ///< Of the last reply, or of the first request after a pause.
+  Time retry_time_ = never;
+  Time session_use_time_{};
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,65 @@
+#include "objects/worker_access.hpp"
+
+#include <chrono>
+
+#include "lifeline/objects/constant.hpp"
+
+namespace lifeline::detail {
+
+void WorkerAccess::begin_phase(const Phase& phase) {
+  clear_caches();
+  bounds_.clear();
+  constants_.clear();
+  generation_ = gateway_->get_generation(phase.index);
+  set_up_step_count_ = wait_ns_ = 0;
+}
+
+void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
+  call->set_up_step = is_set_up ? ++set_up_step_count_ : 0;
+  gateway_->submit_call(generation_, call);
+}
+
+void WorkerAccess::wait_for_call(const Call& call) {
+  const auto start_time = std::chrono::steady_clock::now();
+  call.is_done.wait(0, std::memory_order_acquire);
+  wait_ns_ += static_cast<std::uint64_t>(Duration(std::chrono::steady_clock::now() - start_time).count());
+}
+
+const BoundCell* WorkerAccess::load_bound(ObjectAddress address, TypeId type,
+                                          Bytes (*encode_empty_record)()) {
+  std::shared_ptr<const ObjectGateway::Bound>& bound = bounds_[remove_home(address)];
+  if (!bound) {
+    bound = gateway_->watch_bound(generation_,
+                                  {.address = address, .type = type, .record = encode_empty_record()});
+  }
+  if (bound->type != type) {
+    throw_object_error(CallStatus::type_mismatch);
+  }
+  return &bound->cell;
+}
+
+Bytes WorkerAccess::get_cached_record(ObjectAddress address) {
+  return gateway_->get_record(*bounds_.at(remove_home(address)));
+}
+
+void WorkerAccess::propose_record(ObjectAddress address, TypeId type, BytesView record) {
+  gateway_->propose_record(generation_, {.address = address, .type = type, .record = Bytes(record)});
+}
+
+const void* WorkerAccess::load_constant(ObjectAddress address, std::uint32_t chunk_count,
+                                        ConstantDecoder decode_constant) {
+  std::shared_ptr<const void>& value = constants_[address];
+  if (!value) {
+    const std::shared_ptr<ObjectGateway::Constant> constant = gateway_->get_constant(address);
+    const std::scoped_lock lock(constant->mutex);
+    if (!constant->value) {
+      const ConstantHandle handle{
+          .id_high = address.id_high, .id_low = address.id_low, .chunk_count = chunk_count};
+      constant->value = decode_constant(fetch_constant(*this, handle, Opcode::read_constant));
+    }
+    value = constant->value;
+  }
+  return value.get();
+}
+
+}  // namespace lifeline::detail

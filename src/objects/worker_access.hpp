@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "objects/gateway.hpp"
+
+namespace lifeline::detail {
+
+/// Connects one worker to its process's gateway.
+class WorkerAccess : public ObjectAccess {
+ public:
+  explicit WorkerAccess(std::shared_ptr<ObjectGateway> gateway) : gateway_(std::move(gateway)) {}
+
+  void begin_phase(const Phase& phase) override;
+  std::uint64_t take_wait_ns() override { return std::exchange(wait_ns_, 0); }
+
+  void start_call(const CallPointer& call, bool is_set_up) override;
+  void wait_for_call(const Call& call) override;
+
+  const BoundCell* load_bound(ObjectAddress address, TypeId type, Bytes (*encode_empty_record)()) override;
+  Bytes get_cached_record(ObjectAddress address) override;
+  void propose_record(ObjectAddress address, TypeId type, BytesView record) override;
+  const void* load_constant(ObjectAddress address, std::uint32_t chunk_count,
+                            ConstantDecoder decode_constant) override;
+
+  /// Makes this a context for Caller.
+  CallExecutor& get_executor() { return *this; }
+
+ protected:
+  [[nodiscard]] ObjectGateway& get_gateway() const { return *gateway_; }
+
+ private:
+  std::shared_ptr<ObjectGateway> gateway_;
+  std::uint64_t generation_ = 0;
+  std::uint64_t set_up_step_count_ = 0;
+  std::uint64_t wait_ns_ = 0;
+  std::map<ObjectAddress, std::shared_ptr<const ObjectGateway::Bound>> bounds_;
+  std::map<ObjectAddress, std::shared_ptr<const void>> constants_;
+};
+
+/// Returns a service that keeps all objects in the calling thread's memory, for `sequential`.
+std::unique_ptr<WorkerService> make_sequential_access();
+
+}  // namespace lifeline::detail

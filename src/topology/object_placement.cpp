@@ -1,0 +1,85 @@
+#include "topology/object_placement.hpp"
+
+#include <algorithm>
+#include <span>
+
+#include "wire/hash.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+void balance_owners(View& view, std::span<const ShardId> pool) {
+  std::map<NodeId, std::size_t> loads;
+  for (const Member& member : view.members) {
+    if (!member.is_leaving) {
+      loads.emplace_hint(loads.end(), member.id, 0);
+    }
+  }
+  if (loads.empty()) {
+    return;
+  }
+  // The slack lets a backup take over from a leaver for good, and keeps a small change from moving shards.
+  const std::size_t max_load = ((pool.size() + loads.size() - 1) / loads.size()) + 1;
+  std::vector<ShardConfig*> unowned_shards;
+  for (const ShardId id : pool) {
+    ShardConfig& shard = view.shards[to_number(id)];
+    if (shard.owner != NodeId::none && loads[shard.owner] < max_load) {
+      ++loads[shard.owner];
+    } else {
+      unowned_shards.push_back(&shard);
+    }
+  }
+  for (ShardConfig* shard : unowned_shards) {
+    const auto best = std::ranges::min_element(loads, {}, [&](const auto& entry) {
+      const auto& [node, load] = entry;
+      return std::tuple(load >= max_load || !shard->has_replica(node), load,
+                        hash_pair(to_number(node), to_number(shard->id)));
+    });
+    shard->owner = best->first;
+    ++best->second;
+  }
+}
+
+}  // namespace
+
+void assign_object_shards(View& view, const ViewRequests& requests, std::uint32_t pool_size) {
+  std::vector<ShardId> ids;
+  const auto add_shard = [&] {
+    ids.push_back(ShardId{static_cast<std::uint32_t>(view.shards.size())});
+    view.shards.push_back({.id = ids.back(), .kind = ShardKind::objects});
+    return &view.shards.back();
+  };
+  for (const ShardConfig& shard : view.shards) {
+    if (shard.kind == ShardKind::objects) {
+      ids.push_back(shard.id);
+    }
+  }
+  if (ids.empty() &&
+      (!requests.needs_object_pool || std::ranges::all_of(view.members, &Member::is_leaving))) {
+    return;
+  }
+  while (ids.size() < pool_size) {
+    add_shard();
+  }
+  balance_owners(view, std::span(ids).first(pool_size));
+  for (const NodeId node : requests.object_homes) {
+    const Member* member = view.find_member(node);
+    if (member == nullptr || member->is_leaving) {
+      continue;
+    }
+    const auto get_cost = [node](const ShardConfig& shard) {
+      return std::pair(shard.owner != node, !shard.has_replica(node));
+    };
+    ShardConfig* best = nullptr;
+    for (const ShardId id : std::span(ids).subspan(pool_size)) {
+      ShardConfig& shard = view.shards[to_number(id)];
+      if ((shard.owner == node || shard.owner == NodeId::none) &&
+          (best == nullptr || get_cost(shard) < get_cost(*best))) {
+        best = &shard;
+      }
+    }
+    (best != nullptr ? best : add_shard())->owner = node;
+  }
+}
+
+}  // namespace lifeline::detail
