@@ -159,7 +159,7 @@ NodeStatus MemberStack::get_status() const {
           .shard_statistics = tasks_.get_committed_statistics(),
           .rejected_message_count = messenger_.get_rejected_message_count(),
           .object_count = objects_.get_home().get_object_count(),
-          .incumbent = objects_.get_home().describe_object(make_address("incumbent")),
+          .best_bound = objects_.get_home().read_display_value(make_address("incumbent")),
           .steal_request_count = victim_.get_request_count(),
           .sent_transfer_count = victim_.get_transfer_count(),
           .received_transfer_count = received_transfer_count_,

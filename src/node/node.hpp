@@ -64,8 +64,6 @@ struct NodeStatus {
   std::vector<std::pair<ShardId, WorkStatistics>> shard_statistics;
   std::uint64_t rejected_message_count = 0;
   std::uint64_t object_count = 0;
-  std::string
-      incumbent;  ///< The JSON members that describe the object `incumbent`, if this node is its home.
   std::optional<double> best_bound;       ///< The value of the object `incumbent`, on its home.
   std::uint64_t steal_request_count = 0;  ///< Requests received.
   std::uint64_t sent_transfer_count = 0;

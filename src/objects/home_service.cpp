@@ -1,5 +1,6 @@
 #include "objects/home_service.hpp"
 
+#include <charconv>
 #include <utility>
 
 #include "objects/request_stream.hpp"
@@ -152,15 +153,18 @@ std::uint64_t HomeService::get_object_count() const {
   return object_count;
 }
 
-std::string HomeService::describe_object(const ObjectAddress& address) const {
+std::optional<double> HomeService::read_display_value(const ObjectAddress& address) const {
   for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     const OperationResult result = get_machine(*primary).get_store().execute_operation(
         {{.key = {.address = address}, .opcode = Opcode::describe}, {}}, true);
     if (result.status == CallStatus::ok) {
-      return decode<std::string>(result.bytes);
+      const BytesView text = decode<BytesView>(result.bytes).substr(value_member_prefix.size());
+      double value = 0;
+      return std::from_chars(text.begin(), text.end(), value).ec == std::errc() ? std::optional(value)
+                                                                                : std::nullopt;
     }
   }
-  return {};
+  return std::nullopt;
 }
 
 }  // namespace lifeline::detail

@@ -43,8 +43,8 @@ class HomeService {
 
   [[nodiscard]] std::uint64_t get_object_count() const;
 
-  /// Returns the JSON members that describe object `address`; empty unless this node is its home.
-  [[nodiscard]] std::string describe_object(const ObjectAddress& address) const;
+  /// Returns the value of an object for display, if this node is its home and the value is a number.
+  [[nodiscard]] std::optional<double> read_display_value(const ObjectAddress& address) const;
 
  private:
   struct QueuedRequest {

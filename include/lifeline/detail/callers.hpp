@@ -26,6 +26,14 @@ inline constexpr bool is_set_up_context = std::is_same_v<std::remove_const_t<Con
 template <typename Context>
 inline constexpr bool is_task_context = WorkerContext<Context> && !is_set_up_context<Context>;
 
+/// A bag that runs outside a job, for example to estimate the progress, has no service.
+inline ObjectAccess* get_object_access(WorkerService* service) {
+  if (service == nullptr) [[unlikely]] {
+    throw_object_error(CallStatus::cancelled);
+  }
+  return static_cast<ObjectAccess*>(service);
+}
+
 // NOLINTBEGIN(google-explicit-constructor, hicpp-explicit-conversions)
 
 /// A task, set-up code or a client.
@@ -33,8 +41,7 @@ class Caller {
  public:
   template <WorkerContext Context>
   Caller(Context& context)
-      : executor_(static_cast<ObjectAccess*>(context.get_service())),
-        is_set_up_(is_set_up_context<Context>) {}
+      : executor_(get_object_access(context.get_service())), is_set_up_(is_set_up_context<Context>) {}
 
   template <ClientContext Context>
   Caller(Context& client) : executor_(&client.get_executor()) {}
@@ -75,7 +82,7 @@ struct TaskCaller {
     static_assert(is_task_context<Context>,
                   "lifeline: only tasks have local copies; use `read` in set-up code and in a client");
     if constexpr (is_task_context<Context>) {
-      access = static_cast<ObjectAccess*>(context.get_service());
+      access = get_object_access(context.get_service());
     }
   }
 

@@ -123,6 +123,9 @@ constexpr void require_operations() {
   (static_cast<void>(&operation_registration<Type, State, Operations>), ...);
 }
 
+/// Every description starts with this.
+inline constexpr std::string_view value_member_prefix = "\"value\":";
+
 template <typename State>
 struct DescribeOperation {
   static constexpr Opcode opcode = Opcode::describe;
@@ -131,7 +134,7 @@ struct DescribeOperation {
     if constexpr (requires { state.format_json_members(); }) {
       return state.format_json_members();
     } else {
-      return "\"value\":" + format_json_if_printable(state);
+      return std::string(value_member_prefix) + format_json_if_printable(state);
     }
   }
 };

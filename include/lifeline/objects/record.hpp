@@ -47,7 +47,7 @@ struct Record {
     if constexpr (requires { witness.get_display_value(); }) {
       text = value ? detail::format_json(witness.get_display_value()) : text;
     }
-    return "\"value\":" + text +
+    return std::string(detail::value_member_prefix) + text +
            ",\"witness\":" + (value ? detail::format_json_if_printable(witness) : "null");
   }
 };
