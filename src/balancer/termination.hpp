@@ -13,7 +13,7 @@ namespace lifeline::detail {
 class TerminationDetector {
  public:
   struct Query {
-    bool collects_results = false;
+    bool collects_results;
   };
   using Summary = IdleSummary;
   static constexpr MessageType request_type = MessageType::wave_request;

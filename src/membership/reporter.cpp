@@ -31,8 +31,8 @@ void Reporter::send_report(const Report& report) {
 NodeId Reporter::choose_recipient() const {
   const View& view = context_.get_view();
   // Every other attempt goes to the presumed coordinator.
-  if (voter_index_ % 2 == 0) {
-    const NodeId coordinator = detector_.get_coordinator();
+  const NodeId coordinator = detector_.get_coordinator();
+  if (voter_index_ % 2 == 0 || coordinator == context_.get_self()) {
     return coordinator == NodeId::none ? view.voters.front() : coordinator;
   }
   return view.voters[(voter_index_ / 2 + 1) % view.voters.size()];

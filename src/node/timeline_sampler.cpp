@@ -5,10 +5,14 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr Duration min_sample_interval = std::chrono::milliseconds(100);
 constexpr Duration max_sample_interval = std::chrono::seconds(5);
-/// Between those limits, the interval is this fraction of the time for which the initiator has been a member.
-constexpr int samples_per_age = 50;
+/// Between its limits, the interval is this fraction of the time for which the initiator has been a member.
+constexpr int samples_per_age = 20;
+
+/// A sample costs every member a few packets, so a large job takes fewer.
+Duration get_min_sample_interval(const View& view) {
+  return std::chrono::milliseconds(20) * std::clamp<std::int64_t>(std::ssize(view.members), 5, 100);
+}
 
 }  // namespace
 
@@ -29,7 +33,7 @@ void TimelineSampler::on_view(const TreePosition& position) {
       observer_ != nullptr && (holder != nullptr ? *holder : view.members.front()).id == context_.get_self();
   if (!last_sample_ || last_sample_->join_count != to_number(view.last_node_id) ||
       last_sample_->node_count != view.members.size()) {
-    next_wave_time_ = std::min(next_wave_time_, last_sample_time_ + min_sample_interval);
+    next_wave_time_ = std::min(next_wave_time_, last_sample_time_ + get_min_sample_interval(view));
   }
 }
 
@@ -76,7 +80,7 @@ void TimelineSampler::on_wave_complete(const Query& /*query*/, const Summary& su
   last_sample_ = sample;
   last_sample_time_ = context_.get_time();
   next_wave_time_ = context_.schedule_after(std::clamp((last_sample_time_ - start_time_) / samples_per_age,
-                                                       min_sample_interval, max_sample_interval));
+                                                       get_min_sample_interval(view), max_sample_interval));
   observer_->on_sample(sample, true);
 }
 

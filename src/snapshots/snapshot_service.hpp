@@ -14,7 +14,7 @@ namespace lifeline::detail {
 class SnapshotService {
  public:
   struct Query {
-    SnapshotId snapshot = 0;
+    SnapshotId snapshot;
   };
   using Summary = SaveSummary;
   static constexpr MessageType request_type = MessageType::snapshot_wave_request;

@@ -94,11 +94,12 @@ void apply_joins(View& next, const View& view, const std::map<ProcessNonce, Proc
 /// Gives each working member without a task shard a spare one, or else a new one.
 void assign_task_shards(View& next) {
   std::vector<ShardId> spare_shards;
-  for (auto shard = next.shards.rbegin(); shard != next.shards.rend(); ++shard) {
-    if (shard->kind == ShardKind::tasks && shard->owner == NodeId::none && !shard->replicas.empty()) {
-      spare_shards.push_back(shard->id);
+  for (const ShardConfig& shard : next.shards) {
+    if (shard.kind == ShardKind::tasks && shard.owner == NodeId::none && !shard.replicas.empty()) {
+      spare_shards.push_back(shard.id);
     }
   }
+  std::ranges::reverse(spare_shards);
   for (Member& member : next.members) {
     if (!member.is_working() || member.task_shard != ShardId::none) {
       continue;
