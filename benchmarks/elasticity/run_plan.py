@@ -11,7 +11,7 @@ import subprocess
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 LAUNCHER_LEAD_SECONDS = 1.0
@@ -37,7 +37,22 @@ class Run:
     command: str  # A program and the arguments of its `run` subcommand, separated by whitespace.
     first_machine: int = 0
     schedule: str = ""
+    repeat_count: int = 1
+    repeat_machine_offset: int = 0  # Repetitions use other machines at the same time, or else follow in time.
     clients: list[dict[str, object]] = field(default_factory=list)
+
+
+def expand_repetitions(run: Run) -> list[Run]:
+    time_offset_s = 0 if run.repeat_machine_offset else run.time_limit_s + LAUNCHER_LEAD_SECONDS
+    return [
+        replace(
+            run,
+            name=f"{run.name}-{index + 1}" if run.repeat_count > 1 else run.name,
+            start_s=run.start_s + index * time_offset_s,
+            first_machine=run.first_machine + index * run.repeat_machine_offset,
+        )
+        for index in range(run.repeat_count)
+    ]
 
 
 def run_command(command: list[str], start_time: float, end_time: float, output_path: Path) -> None:
@@ -104,9 +119,10 @@ def main() -> None:
     runs = [Run(**table) for table in tomllib.loads(options.plan.read_text())["runs"]]
     selected = [run for run in runs if options.runs is None or run.name in options.runs]
     options.start_time -= min(run.start_s for run in selected)
-    with ThreadPoolExecutor(max_workers=sum(1 + len(run.clients) for run in selected)) as pool:
+    with ThreadPoolExecutor(sum(run.repeat_count * (1 + len(run.clients)) for run in selected)) as pool:
         for run in selected:
-            submit_run(pool, run, FIRST_PORT + PORTS_PER_RUN * runs.index(run), options)
+            for repetition in expand_repetitions(run):
+                submit_run(pool, repetition, FIRST_PORT + PORTS_PER_RUN * runs.index(run), options)
 
 
 if __name__ == "__main__":
