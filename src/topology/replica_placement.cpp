@@ -38,25 +38,29 @@ class TargetSelector {
 
   /// Returns the current holders that can stay. Learners precede replicas, so that a move completes.
   Selection retain_holders(const ShardConfig& shard) {
-    Selection target;
-    const auto consider = [&](NodeId id) {
-      const Candidate* candidate = domains_.find_candidate(id);
-      if (candidate != nullptr && target.size() < set_size_ && can_add(*candidate, target)) {
-        add_candidate(target, candidate);
-      }
-    };
-    consider(shard.owner);
+    std::vector<NodeId> holders{shard.owner};
     for (const Learner& learner : shard.learners) {
-      consider(learner.node);
+      holders.push_back(learner.node);
     }
-    std::vector<NodeId> replicas = shard.replicas;
-    if (replicas.size() + shard.learners.size() > set_size_) {
+    const auto first_replica = holders.insert(holders.end(), shard.replicas.begin(), shard.replicas.end());
+    if (shard.replicas.size() + shard.learners.size() > set_size_) {
       // The most loaded replica is the surplus one. Dropping the one just promoted would undo shed_load
       // forever.
-      std::ranges::stable_sort(replicas, {}, [this](NodeId id) { return held_counts_.at(id); });
+      std::ranges::stable_sort(first_replica, holders.end(), {},
+                               [this](NodeId id) { return held_counts_.at(id); });
     }
-    for (const NodeId replica : replicas) {
-      consider(replica);
+    Selection target;
+    const auto fits_target = [&](NodeId id) {
+      const Candidate* candidate = domains_.find_candidate(id);
+      return candidate != nullptr && can_add(*candidate, target);
+    };
+    // Each search starts over, because a holder that shares a domain fits once the other domains are covered.
+    while (target.size() < set_size_) {
+      const auto holder = std::ranges::find_if(holders, fits_target);
+      if (holder == holders.end()) {
+        break;
+      }
+      add_candidate(target, domains_.find_candidate(*holder));
     }
     return target;
   }
@@ -157,8 +161,7 @@ class TargetSelector {
   std::size_t load_limit_;
   std::vector<std::size_t> loads_;
   std::set<Key> by_load_;
-  std::unordered_map<NodeId, std::size_t>
-      held_counts_;  ///< The in-sync replicas of each member before this plan.
+  std::unordered_map<NodeId, std::size_t> held_counts_;  ///< In-sync replicas before this plan.
 };
 
 /// Makes the missing members of `target` learners, drops the surplus when there are none, and picks the
