@@ -16,11 +16,18 @@ done < <(awk -v last="[$group]" '/^\[/ { if (is_last) exit; is_last = ($1 == las
   "$(dirname "$0")/../packages.txt")
 ((${#missing_packages[@]} > 0)) || exit 0
 
-apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=300 --quiet --yes)
-((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+# The tests start their own Slurm daemons. SYSTEMD_OFFLINE and RUNLEVEL keep the packages from starting any.
+as_root=(env DEBIAN_FRONTEND=noninteractive SYSTEMD_OFFLINE=1 RUNLEVEL=1)
+((EUID == 0)) || as_root=(sudo "${as_root[@]}")
+apt_get=("${as_root[@]}" apt-get -o DPkg::Lock::Timeout=300 --quiet --yes)
 echo "Installing ${missing_packages[*]}"
 if ! { "${apt_get[@]}" update && "${apt_get[@]}" install --no-install-recommends "${missing_packages[@]}"; }; then
   echo "Cannot install ${missing_packages[*]}." >&2
   echo "If they come from another source, such as environment.yml, pass INSTALL_PACKAGES=no to make." >&2
   exit 1
 fi
+for package in "${missing_packages[@]}"; do
+  if [[ $package =~ ^(munge|slurmctld|slurmd)$ && -d /run/systemd/system ]]; then
+    "${as_root[@]}" systemctl disable "$package"
+  fi
+done

@@ -14,7 +14,8 @@ import tempfile
 def main() -> None:
     tool, program, *arguments = sys.argv[1:]
     with tempfile.TemporaryDirectory() as directory:
-        with subprocess.Popen([program, "run", "--job-dir", directory, *arguments], stdout=subprocess.DEVNULL):
+        run_command = [program, "run", "--job-dir", directory, *arguments]
+        with subprocess.Popen(run_command, stdout=subprocess.DEVNULL):
             watch_command = [tool, "status", "--watch", "--json", "--job-dir", directory]
             output = subprocess.run(watch_command, check=True, capture_output=True).stdout
     *updates, final = map(json.loads, output.splitlines())

@@ -65,8 +65,7 @@ std::optional<double> ProgressSampler::request_estimate(const Node& node) {
 
 void ProgressSampler::run_sample(TreeSample sample, Estimate estimate) {
   sample.population_size = static_cast<std::size_t>(population_size_);
-  charge_time_ = get_monotonic_time();
-  used_time_ = {};
+  const Duration start_cpu_time = get_thread_cpu_time();
   std::optional<double> task_count;
   try {
     task_count =
@@ -74,8 +73,9 @@ void ProgressSampler::run_sample(TreeSample sample, Estimate estimate) {
   } catch (...) {
     task_count.reset();  // The worker that reaches this task reports its exception.
   }
+  const Duration used_time = get_thread_cpu_time() - start_cpu_time;
   const double budget_s = to_seconds(sample_interval) * time_share_;
-  population_size_ = std::clamp(population_size_ * std::min(budget_s / (to_seconds(used_time_) + 1e-9), 4.0),
+  population_size_ = std::clamp(population_size_ * std::min(budget_s / (to_seconds(used_time) + 1e-9), 4.0),
                                 min_population_size, max_population_size);
   estimate.final_task_count += task_count.value_or(0);
   const std::lock_guard lock(mutex_);
@@ -85,16 +85,15 @@ void ProgressSampler::run_sample(TreeSample sample, Estimate estimate) {
 
 bool ProgressSampler::wait_for_budget() {
   const Time now = get_monotonic_time();
-  const Duration duration = now - charge_time_;
-  used_time_ += duration;
-  repayment_time_ = std::max(repayment_time_, charge_time_) + scale_duration(duration, 1 / time_share_);
+  const Duration cpu_time = get_thread_cpu_time();
+  const Duration duration = cpu_time - std::exchange(charged_cpu_time_, cpu_time);
+  repayment_time_ = std::max(repayment_time_, now) + scale_duration(duration, 1 / time_share_);
   if (const Time wake_time = repayment_time_ - scale_duration(burst_duration, 1 / time_share_);
       wake_time > now) {
     std::this_thread::sleep_for(std::max<Duration>(wake_time - now, 50ms));
   }
-  charge_time_ = get_monotonic_time();
   const std::lock_guard lock(mutex_);
-  return charge_time_ - request_time_ < request_timeout;
+  return now - request_time_ < request_timeout;
 }
 
 }  // namespace lifeline::detail

@@ -29,8 +29,8 @@ class ProgressSampler {
 
   void run_sample(TreeSample sample, Estimate estimate);
 
-  /// Charges the time since the last call, and sleeps while the budget is used up. Returns false if no tool
-  /// waits for the estimate any more.
+  /// Charges the CPU time since the last call, and sleeps while the budget is used up. Returns false if no
+  /// tool waits for the estimate any more.
   bool wait_for_budget();
 
   const Program* program_;
@@ -44,9 +44,8 @@ class ProgressSampler {
   // Sampling thread only.
   std::mt19937_64 random_generator_;
   double population_size_;
-  Time charge_time_{};
+  Duration charged_cpu_time_{};
   Time repayment_time_{};  ///< When the budget will have covered all time that was used.
-  Duration used_time_{};   ///< By the current sample.
 
   BackgroundThread thread_;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <cstring>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -11,22 +12,23 @@ namespace {
 
 using nlohmann::json;
 
-/// Keeps an integer beyond 64 bits as text, since rounding it would hide a difference.
-class ExactParser : public nlohmann::detail::json_sax_dom_parser<json> {
- public:
-  using json_sax_dom_parser::json_sax_dom_parser;
-
-  bool number_float(double value, std::string text) {
-    return text.find_first_of(".eE") == std::string::npos ? string(text)
-                                                          : json_sax_dom_parser::number_float(value, text);
-  }
-};
-
+/// Integers that may not fit into 64 bits become strings, since the parser's rounding would hide a
+/// difference.
 json parse_result(const std::string& document_text) {
-  json document;
-  ExactParser parser(document);
-  json::sax_parse(document_text, &parser);
-  return std::move(document.at("result"));
+  constexpr std::size_t max_exact_size = 19;
+  std::string text;
+  bool is_in_string = false;
+  for (std::size_t index = 0; index < document_text.size();) {
+    const char* start = &document_text[index];
+    const std::size_t number_size = is_in_string ? 0 : std::strspn(start, "-+.eE0123456789");
+    const std::string_view token(start, *start == '\\' ? 2 : std::max<std::size_t>(number_size, 1));
+    const bool is_long_integer =
+        number_size > max_exact_size && token.find_first_of(".eE") == std::string::npos;
+    text += is_long_integer ? fmt::format("\"{}\"", token) : std::string(token);
+    is_in_string ^= *start == '"';
+    index += token.size();
+  }
+  return std::move(json::parse(text).at("result"));
 }
 
 std::string abbreviate_value(const json& value) {

@@ -64,7 +64,8 @@ def test_watch_estimates_progress_without_changing_the_result(cluster):
 
 
 def test_watch_marks_the_estimate_and_can_omit_it(cluster):
-    cluster.start_busy_nodes(2, *SMALL_TREE.get_timed_arguments(20, 4))
+    cluster.program = "lifeline-leaf-search"
+    cluster.start_busy_nodes(2, 1 << 24, "--sleep-us", 1000)
     command = ["lifeline", "status", "--watch", "--interval-s", 0.1, "--job-dir", cluster.job_directory]
     watcher, plain_watcher = cluster.start_process(*command), cluster.start_process(*command, "--no-estimate")
     wait_until(lambda: re.search(r"about \d+% \(estimate\)", watcher.read_stdout()), "an estimate")
@@ -92,7 +93,8 @@ def test_report_works_without_a_shared_directory(cluster):
     (founder,) = cluster.start_busy_nodes(1, *SMALL_TREE.get_timed_arguments(60, 8))
     token_option = ["--token-file", cluster.job_directory / "token"]
     seed_option = ["--seed", cluster.get_status()["nodes"][0]["address"]]
-    nodes = [cluster.start_node("--job-dir", f"private-{index}", *seed_option, *token_option) for index in (1, 2, 3)]
+    options = [*seed_option, *token_option]
+    nodes = [cluster.start_node("--job-dir", f"private-{index}", *options) for index in (1, 2, 3)]
     cluster.wait_for_tasks(nodes)
     cluster.signal_nodes([founder], signal.SIGKILL)
     seed_option = ["--seed", nodes[-1].wait_for_event("listening")["detail"]]
@@ -103,7 +105,7 @@ def test_report_works_without_a_shared_directory(cluster):
 
 def write_hostile_report(cluster):
     cluster.job_directory = cluster.directory / HOSTILE_TEXT
-    cluster.run_process("lifeline-uts", "run", "--job-dir", cluster.job_directory, "--tree", "T1").assert_exit_code(0)
+    cluster.start_node("--tree", "T1").assert_exit_code(0)
     document = cluster.read_result() | {"result": {HOSTILE_TEXT: "</pre>" + HOSTILE_TEXT}}
     (cluster.job_directory / "result.json").write_text(json.dumps(document))
     process = cluster.run_tool("report")
@@ -129,7 +131,8 @@ def test_browser_parses_the_report_in_the_same_way(cluster):
     command = ["chromium", "--headless", "--dump-dom", f"--user-data-dir={cluster.directory}/profile"]
     command += ["--host-resolver-rules=MAP * ~NOTFOUND", "--disable-background-networking"]
     command += ["--no-sandbox"] * (os.geteuid() == 0)
-    browser = subprocess.run([*command, write_hostile_report(cluster).as_uri()], capture_output=True, timeout=60)
+    command.append(write_hostile_report(cluster).as_uri())
+    browser = subprocess.run(command, capture_output=True, timeout=60)
     assert_text_stays_text(Page(browser.stdout.decode()))
 
 

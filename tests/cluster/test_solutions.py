@@ -29,7 +29,7 @@ def make_arguments(solution_path, duration_s, worker_count):
 def assert_each_leaf_once(solution_path, leaf_count=LEAF_COUNT):
     leaves = [leaf for leaf, _ in map(json.loads, solution_path.read_text().splitlines())]
     assert sorted(leaves) == list(range(leaf_count))
-    wait_until(lambda: list(solution_path.parent.iterdir()) == [solution_path], "the removal of partial files")
+    wait_until(lambda: list(solution_path.parent.iterdir()) == [solution_path], "no partial file")
 
 
 def get_part_size(solution_path, run_number=1):
@@ -39,6 +39,11 @@ def get_part_size(solution_path, run_number=1):
 def wait_for_growth(solution_path, run_number=1):
     size = get_part_size(solution_path, run_number)
     wait_until(lambda: get_part_size(solution_path, run_number) > size, "more solutions in the partial file")
+
+
+def get_peak_memory_mib(node):
+    with open(f"/proc/{node.pid}/status") as lines:
+        return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) / 1024
 
 
 @pytest.mark.parametrize("lines", [[0, 1], [0, 1, 2, 2], [0, 1, 1]])
@@ -98,7 +103,8 @@ def test_restart_takes_back_the_solutions_after_the_snapshot(cluster, solution_p
         wait_for_growth(solution_path, run_number)
         wait_for_growth(solution_path, run_number)
         cluster.signal_nodes(nodes, signal.SIGKILL)
-    process = cluster.run_process(PROGRAM, "run", "--workers", 16, "--json", "--job-dir", cluster.job_directory)
+    options = ["--workers", 16, "--json", "--job-dir", cluster.job_directory]
+    process = cluster.run_process(PROGRAM, "run", *options)
     process.assert_exit_code(0)
     assert json.loads(process.read_stdout())["statistics"]["run_count"] == 3
     assert ("snapshot" in process.read_stderr()) == has_snapshot
@@ -135,10 +141,18 @@ def test_blocked_writer_pauses_the_workers_in_bounded_memory(cluster, solution_p
         return len(task_counts) > 2 and task_counts[-1] == task_counts[-3]
 
     wait_until(has_paused, "a constant task count")
-    (peak_line,) = (line for line in open(f"/proc/{node.pid}/status") if line.startswith("VmHWM"))
-    assert int(peak_line.split()[1]) < 96 * 1024
+    assert get_peak_memory_mib(node) < 96
     cluster.signal_nodes([writer], signal.SIGCONT)
     wait_until(lambda: not has_paused(), "a growing task count")
+    cluster.kill_processes()
+
+
+def test_memory_is_bounded_while_a_new_backup_catches_up_at_the_full_rate(cluster, solution_path):
+    arguments = [20_000_000, "--padding", 200, "--solutions", solution_path]
+    nodes = cluster.start_nodes(3, *arguments)
+    wait_until(lambda: get_part_size(solution_path) > 300 << 20, "300 MiB of solutions")
+    assert max(map(get_peak_memory_mib, nodes)) < 150
+    assert cluster.get_status()["tolerated_crash_count"] > 0
     cluster.kill_processes()
 
 

@@ -25,6 +25,9 @@ TEST(ResultComparisonTest, NamesTheFirstDifference) {
 }
 
 TEST(ResultComparisonTest, ComparesLargeIntegersExactly) {
+  EXPECT_EQ(
+      compare_results(R"(["\"100000000000000000000000000001"])", R"(["\"100000000000000000000000000001"])"),
+      "equal");
   EXPECT_NE(compare_results("18446744073709551614", "18446744073709551615"), "equal");
   EXPECT_NE(compare_results("100000000000000000000000000001", "100000000000000000000000000002"), "equal");
 }

@@ -1,0 +1,17 @@
+# `APP check`
+
+**Problem.** A check that passes although no fault hit the search is worse than none.
+
+The faults are spread over 90% of the sequential time divided by the usable cores, which is close to a lower bound of the
+parallel time. The verdict does not trust that: it counts a crash only if it came after two nodes had begun tasks and before
+the last task. Without one, the exit code is 2, not 0, so that a script cannot mistake it for a pass.
+
+A seed alone would not repeat a schedule, since the measured duration varies. Both are printed.
+
+Crashes come one at a time, each with a replacement: three at once would test the restart, not the user's search. The
+checkpoint interval shrinks with the schedule. At the default of 500 ms, a crash in a 1 s run would take back all of a
+node's work, and no half-done bag would be restored.
+
+Exact equality would reject correct searches: an optimum has several witnesses, and floating-point sums depend on the order.
+So `witness` is ignored and fractions get a tolerance. Integers beyond 64 bits are compared as text, because the JSON parser
+rounds them.
