@@ -17,7 +17,7 @@ dependencies:
   - libboost-headers>=1.81
   - libhwy
   - libopenssl-static
-  - nlohmann_json=3.11
+  - nlohmann_json
   - openssl>=3
   - pkg-config  # Otherwise the pkg-config of the system leads CMake to the OpenSSL of the system.
   - xxhash
