@@ -9,7 +9,9 @@ struct Langford {
     std::uint64_t unused_pairs;  // Bit k + 1 stands for the pair k, whose second copy is in that slot.
     std::uint64_t choices;       // The pairs that the remaining children put in the first free slot.
   };
-  using Result = std::uint64_t;
+  struct Result {
+    lifeline::Sum<> sequence_count;
+  };
 
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add("pair_count", "n", pair_count, 1, 31);
@@ -32,7 +34,9 @@ struct Langford {
     return pair != 0;
   }
 
-  static void visit(const State& state, Result& count) { count += state.unused_pairs == 0 ? 1 : 0; }
+  static void visit(const State& state, Result& result) {
+    result.sequence_count.add(state.unused_pairs == 0 ? 1 : 0);
+  }
 };
 
 int main(int argc, char** argv) {

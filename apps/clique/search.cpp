@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "clique/color_order.hpp"
 #include "clique/dimacs.hpp"
 #include "clique/local_search.hpp"
 
@@ -26,9 +27,8 @@ bool Space::make_next_child(State& parent, State& child, Value threshold) const 
       divide_branches(parent, child);
       return true;
     }
-    if (!std::exchange(parent.is_sorted, true)) {
-      parent.subproblem.branch_vertices.clear();  // The new order gives a smaller set.
-      sort_subgraph(*graph_, parent.subproblem.candidates);
+    if (parent.order == Order::inherited) {
+      sort_candidates(parent, threshold);
     }
     const Value missing_count = std::max(threshold, get_value(parent) + 1) - get_value(parent);
     parent.pending_levels =
@@ -41,10 +41,25 @@ bool Space::make_next_child(State& parent, State& child, Value threshold) const 
     parent.should_divide = parent.subproblem.branch_vertices.size() > 1;
   }
   child = {.clique = parent.clique, .pending_levels = std::exchange(parent.pending_levels, {})};
+  child.order = parent.order == Order::by_color ? Order::by_color : Order::inherited;
   child.clique.push_back(child.pending_levels.back().vertex);
   child.subproblem = std::move(child.pending_levels.back().remainder);
   child.pending_levels.pop_back();
   return true;
+}
+
+void Space::sort_candidates(State& state, Value threshold) const {
+  state.subproblem.branch_vertices.clear();  // The new order gives a smaller set.
+  if (state.clique.empty()) {
+    const Value clique_size = std::clamp<Value>(threshold, 0, max_subgraph_size);
+    if (auto order = find_color_order(*graph_, clique_size, options_)) {
+      state.subproblem.candidates = std::move(*order);
+      state.order = Order::by_color;
+      return;
+    }
+  }
+  sort_subgraph(*graph_, state.subproblem.candidates);
+  state.order = Order::by_degree;
 }
 
 void Space::divide_range(State& parent, State& child) const {
@@ -60,10 +75,13 @@ void Space::divide_range(State& parent, State& child) const {
 
 void Space::divide_branches(State& parent, State& child) {
   std::vector<Vertex>& branch_vertices = parent.subproblem.branch_vertices;
-  const auto middle = branch_vertices.begin() + std::ssize(branch_vertices) / 2;
+  // A long list is cut into smaller parts than halves, so that a thief stays near the current position.
+  const std::ptrdiff_t count = std::ssize(branch_vertices);
+  parent.should_divide = count > 16;
+  const auto middle = branch_vertices.end() - count / (parent.should_divide ? 8 : 2);
   child = {.clique = parent.clique,
            .subproblem = {parent.subproblem.candidates, {middle, branch_vertices.end()}},
-           .is_sorted = true};
+           .order = parent.order};
   std::sort(middle, branch_vertices.end());
   std::erase_if(parent.subproblem.candidates,
                 [&](Vertex vertex) { return std::binary_search(middle, branch_vertices.end(), vertex); });

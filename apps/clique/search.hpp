@@ -13,11 +13,14 @@ class Space {
   using Witness = std::vector<Vertex>;  ///< Ascending, numbered as in the file.
   static constexpr lifeline::Goal goal = lifeline::Goal::maximize;
 
+  /// Of a state's candidates. Each state sorts them by degree, unless the root has ordered them by color.
+  enum class Order : std::uint8_t { inherited, by_degree, by_color };
+
   struct State {
     std::vector<Vertex> clique;
     Subproblem subproblem;
-    bool is_sorted = false;  ///< sort_subgraph has ordered the candidates.
-    /// The subproblem has exceeded the kernel's budget, so half of its branch vertices form the next child.
+    Order order = Order::inherited;
+    /// The subproblem has exceeded the kernel's budget, so some of its branch vertices form the next child.
     /// Otherwise the branches of one state could run only one after the other.
     bool should_divide = false;
     /// The levels that the kernel had below this one, deepest first. They form the next child.
@@ -40,6 +43,7 @@ class Space {
   [[nodiscard]] lifeline::Solution<Value, Witness> find_initial_solution() const;
 
  private:
+  void sort_candidates(State& state, Value threshold) const;
   void divide_range(State& parent, State& child) const;
   static void divide_branches(State& parent, State& child);
 

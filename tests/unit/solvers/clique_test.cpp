@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "clique/color_order.hpp"
 #include "clique/search.hpp"
 #include "solver_checks.hpp"
 
@@ -151,6 +152,18 @@ TEST(Clique, SolvesAJoinOfSmallGraphs) {
     const Solution solution = *lifeline::testing::run_in_order(search).result.solutions.begin();
     EXPECT_EQ(solution.value, expected) << "seed " << seed;
     EXPECT_TRUE(CliqueLister(graph).is_clique(solution.witness));
+  }
+}
+
+TEST(Clique, OrdersOnlyGraphsWithAHiddenColoringByColor) {
+  for (unsigned seed = 0; seed < 12; ++seed) {
+    std::mt19937_64 random(seed);
+    Graph graph = generate_graph(60, 0.82, random);
+    const auto has_color_order = [&] { return find_color_order(order_graph(graph), 12, {}).has_value(); };
+    EXPECT_FALSE(has_color_order());
+    std::erase_if(graph.edges, [](Edge edge) { return edge.first % 10 == edge.second % 10; });
+    EXPECT_TRUE(has_color_order());
+    expect_optimum(graph, CliqueLister(graph).list_cliques(-1).back().value, seed);
   }
 }
 
