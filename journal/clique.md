@@ -74,6 +74,18 @@ A random graph can end with at most one single-vertex class by chance, so that t
 used only if the classes also number at most 1.5 times the first solution. That test fails after one class on
 sanr400_0.7. Exact independent sets took 7.4 s on san1000, so they are limited to one kernel budget.
 
+## Large graphs
+
+Above 4,096 vertices the root is divided by ranges of the degeneracy order, and matrices are built only for one
+vertex's lower neighbors.
+
+| Change | Graph | CPU seconds before | After |
+|---|---|---|---|
+| Do not sort those neighbors by degree again | 6,000 vertices, density 1/8 | 10.4 | 6.0 |
+| Extend the first solution beyond the 2,048 vertices of the tabu search | Complete, 4,096 vertices | over 26 | 0.3 |
+
+A preferential-attachment graph with 10^6 vertices and 8 × 10^6 edges takes 3.9 s, parsing included.
+
 ## What remains
 
 The tabu search finds the optimum of sanr400_0.7 and p_hat700-3, but not that of brock400_1, which is built to hide

@@ -45,3 +45,8 @@ ordinary output of numerical libraries, and rounding silently would claim an exa
 excess decimals are dropped and the result states the bound on the error.
 
 A line with i = j is a constant by the definition, but a field in many files. It is refused rather than guessed.
+
+## Limits
+
+Finding that a 1000 × 1000 torus cannot be eliminated took 4.8 s, which is too slow for a refusal. Sorted vectors in
+place of `std::set` gave 4.2 s and made a star quadratic. The limit is therefore 100,000 spins.

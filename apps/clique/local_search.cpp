@@ -60,6 +60,20 @@ std::vector<Vertex> find_large_clique(const OrderedGraph& graph) {
       best_clique = clique;
     }
   }
+
+  // Extend the clique greedily by the vertices that the search did not consider.
+  std::vector<bool> is_member(graph.get_vertex_count());
+  for (const Vertex vertex : best_clique) {
+    is_member[vertex] = true;
+  }
+  for (Vertex vertex = size; vertex < graph.get_vertex_count(); ++vertex) {
+    if (std::ranges::count_if(graph.get_lower_neighbors(vertex), [&](Vertex neighbor) {
+          return is_member[neighbor];
+        }) == std::ssize(best_clique)) {
+      is_member[vertex] = true;
+      best_clique.push_back(vertex);
+    }
+  }
   return best_clique;
 }
 

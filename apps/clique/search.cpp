@@ -69,7 +69,11 @@ void Space::divide_range(State& parent, State& child) const {
     child = {.range_begin = begin, .range_end = parent.range_begin};
   } else {
     const auto neighbors = graph_->get_lower_neighbors(begin);
-    child = {.clique = {begin}, .subproblem = {{neighbors.begin(), neighbors.end()}, {}}};
+    child = {.clique = {begin},
+             .subproblem = {{neighbors.begin(), neighbors.end()}, {}},
+             .order = Order::by_degree};
+    // Most of these subproblems take less time than sort_subgraph, so they keep the graph's order.
+    std::ranges::sort(child.subproblem.candidates);
   }
 }
 

@@ -11,7 +11,7 @@ using Spins = std::vector<std::int8_t>;  ///< Each is 1 or -1.
 /// In units of 10^-Instance::decimal_count.
 using Energy = std::int64_t;
 
-inline constexpr std::int64_t max_spin_count = 1'000'000;
+inline constexpr std::int64_t max_spin_count = 100'000;
 inline constexpr std::int64_t max_coupling_count = 10'000'000;
 /// The greatest sum of the couplings' absolute values. The difference of two energies then fits an Energy.
 inline constexpr Energy max_total_strength = (Energy{1} << 62) - 1;

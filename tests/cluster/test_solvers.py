@@ -140,7 +140,7 @@ def test_witness_checks_reject_wrong_results():
     [
         ("lifeline-clique", "p edge 3 2\ne 1 2\ne 1 4\n", "line 3: vertex must be an integer from 1 to 3"),
         ("lifeline-knapsack", "3 10\n1 2\n", "line 2: the file ends after 1 of the 3"),
-        ("lifeline-ising", "2000000 1\n", "line 1: spin_count must be an integer from 0 to 1000000"),
+        ("lifeline-ising", "2000000 1\n", "line 1: spin_count must be an integer from 0 to 100000,"),
     ],
 )
 def test_bad_input_names_the_line(cluster, subcommand, program, text, message):
