@@ -2,4 +2,4 @@ add_library(solvers_clique STATIC color_order.cpp dimacs.cpp graph.cpp kernel.cp
 target_link_libraries(solvers_clique PUBLIC solvers_common)
 lifeline_set_warnings(solvers_clique)
 
-lifeline_add_program(lifeline-clique SOURCES main.cpp DEPENDS solvers_clique)
+lifeline_add_program(lifeline-clique SOURCES main.cpp DEPENDS solvers_clique lifeline::lifeline)

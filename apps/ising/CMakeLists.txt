@@ -2,4 +2,4 @@ add_library(solvers_ising STATIC instance.cpp elimination.cpp local_search.cpp r
 target_link_libraries(solvers_ising PUBLIC solvers_common)
 lifeline_set_warnings(solvers_ising)
 
-lifeline_add_program(lifeline-ising SOURCES main.cpp DEPENDS solvers_ising)
+lifeline_add_program(lifeline-ising SOURCES main.cpp DEPENDS solvers_ising lifeline::lifeline)
