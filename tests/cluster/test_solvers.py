@@ -58,10 +58,13 @@ def assert_golomb_ruler(marks, mark_count, length):
 )
 def test_known_optimum(cluster, make_instance, parameters):
     instance = make_instance(*parameters)
-    instance.assert_optimal(run_job(cluster, instance.program, instance.write_file(cluster.directory))["result"])
+    document = run_job(cluster, instance.program, instance.write_file(cluster.directory))
+    instance.assert_optimal(document["result"])
 
 
-@pytest.mark.parametrize("make_instance, size", [(make_planted_knapsack, 48), (make_partition_spin_glass, 30)])
+@pytest.mark.parametrize(
+    "make_instance, size", [(make_planted_knapsack, 48), (make_partition_spin_glass, 30)]
+)
 def test_optimum_under_churn_and_crashes(cluster, make_instance, size):
     instance = make_instance(size, seed=1)
     document = run_with_faults(cluster, instance.program, instance.write_file(cluster.directory))
@@ -84,7 +87,8 @@ def test_enumeration_under_churn_and_crashes(cluster):
     document = run_with_faults(cluster, "langford", 14)
     sequential.assert_exit_code(0, timeout_s=120)
     assert document["result"] == {"sequence_count": 0}
-    assert document["statistics"]["task_count"] == json.loads(sequential.read_stdout())["statistics"]["task_count"]
+    expected_task_count = json.loads(sequential.read_stdout())["statistics"]["task_count"]
+    assert document["statistics"]["task_count"] == expected_task_count
 
 
 @pytest.mark.sanitizer
@@ -95,7 +99,8 @@ def test_enumeration_count(cluster):
 @pytest.mark.sanitizer
 def test_window_lists_every_optimum(cluster):
     instance = make_johnson_graph(10, 2, 4, 5)
-    result = run_job(cluster, instance.program, instance.write_file(cluster.directory), "--window", 0)["result"]
+    path = instance.write_file(cluster.directory)
+    result = run_job(cluster, instance.program, path, "--window", 0)["result"]
     assert len({tuple(solution["witness"]) for solution in result["solutions"]}) == 9 * 7 * 5 * 3
     assert {instance.evaluate_witness(solution["witness"]) for solution in result["solutions"]} == {5}
     assert not result["is_truncated"]
