@@ -26,7 +26,7 @@ struct Level {
 
 struct KernelOptions {
   InstructionSet instruction_set = detect_instruction_set();
-  /// The number of 64-vertex colorings after which a call is interrupted. At least 1.
+  /// The number of 64-vertex colorings after which a call is interrupted.
   std::int64_t coloring_budget = 8192;
 };
 

@@ -155,6 +155,34 @@ TEST(Clique, SolvesAJoinOfSmallGraphs) {
   }
 }
 
+/// An unsound bound rarely changes an optimum, so this checks the bound itself: without the branch vertices,
+/// no clique of the requested size may remain.
+TEST(Clique, BranchVerticesCoverEveryClique) {
+  for (unsigned seed = 0; seed < 3000; ++seed) {
+    std::mt19937_64 random(seed);
+    const Graph graph = generate_graph(28, 0.65, random);
+    const OrderedGraph ordered = order_graph(graph);
+    Subproblem subproblem{std::vector<Vertex>(graph.vertex_count), {}};
+    std::iota(subproblem.candidates.begin(), subproblem.candidates.end(), 0);
+    std::ranges::shuffle(subproblem.candidates, random);
+    const std::int64_t size = CliqueLister(graph).list_cliques(-1).back().value;
+
+    // Without a budget, the kernel stops at its first branch vertex and returns the others.
+    const auto levels =
+        search_subgraph(ordered, subproblem, size, {draw_kernel_options(seed).instruction_set, 0});
+    ASSERT_EQ(levels.size(), 2U) << "seed " << seed;
+    std::set<Vertex> branch_vertices{ordered.original_vertices[levels[0].vertex]};
+    for (const Vertex vertex : levels[1].remainder.branch_vertices) {
+      branch_vertices.insert(ordered.original_vertices[vertex]);
+    }
+    Graph remainder = graph;
+    std::erase_if(remainder.edges, [&](Edge edge) {
+      return branch_vertices.contains(edge.first) || branch_vertices.contains(edge.second);
+    });
+    ASSERT_LT(CliqueLister(remainder).list_cliques(-1).back().value, size) << "seed " << seed;
+  }
+}
+
 TEST(Clique, OrdersOnlyGraphsWithAHiddenColoringByColor) {
   for (unsigned seed = 0; seed < 12; ++seed) {
     std::mt19937_64 random(seed);
