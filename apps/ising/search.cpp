@@ -112,21 +112,22 @@ lifeline::Solution<Space::Value, Space::Witness> Space::find_initial_solution() 
   return {instance_->compute_energy(spins), spins};
 }
 
+double Space::get_display_value(Energy energy) const {
+  return lifeline::parse_number<double>(format_energy(energy, instance_->decimal_count));
+}
+
 Search::Report Search::report(const Result& result) const {
   const Instance& instance = get_space().get_instance();
-  const auto convert_to_double = [&](Energy energy) {
-    return lifeline::parse_number<double>(format_energy(energy, instance.decimal_count));
-  };
   const bool has_decimals = instance.decimal_count > 0 || instance.max_rounding_error > 0;
   auto report = make_report(result, [&](Energy energy) {
-    return has_decimals ? ReportedEnergy(convert_to_double(energy)) : ReportedEnergy(energy);
+    return has_decimals ? ReportedEnergy(get_space().get_display_value(energy)) : ReportedEnergy(energy);
   });
   if (!has_decimals || !std::holds_alternative<lifeline::OptimumReport<ReportedEnergy, Spins>>(report)) {
     return report;
   }
   const auto& [energy, spins] = *result.solutions.begin();
-  return DecimalReport{convert_to_double(energy), format_energy(energy, instance.decimal_count),
-                       convert_to_double(instance.max_rounding_error), spins};
+  return DecimalReport{get_space().get_display_value(energy), format_energy(energy, instance.decimal_count),
+                       get_space().get_display_value(instance.max_rounding_error), spins};
 }
 
 void Problem::declare_arguments(lifeline::Arguments& arguments) {

@@ -39,6 +39,9 @@ class Space {
   [[nodiscard]] static const Witness& get_witness(const State& state) { return state.spins; }
   [[nodiscard]] lifeline::Solution<Value, Witness> find_initial_solution() const;
 
+  /// Returns the double nearest to `energy` in the units of the file.
+  [[nodiscard]] double get_display_value(Energy energy) const;
+
  private:
   /// Returns false if no completion of `state` has an energy of at most `threshold`.
   bool choose_branch(State& state, Value threshold) const;

@@ -4,7 +4,9 @@
 #include <concepts>
 #include <variant>
 
+#include "lifeline/global_ref.hpp"
 #include "lifeline/skeletons/frame_stack.hpp"
+#include "lifeline/skeletons/options.hpp"
 #include "lifeline/skeletons/solutions.hpp"
 
 namespace lifeline {
@@ -18,6 +20,7 @@ namespace lifeline {
 /// - `get_value(state)` is the objective value if the state is a solution, and `get_witness(state)` describes
 ///   that solution. Both are called before the state's first child is made.
 /// - `find_initial_solution()` is optional, and returns a Solution or a std::optional of one.
+/// - `double get_display_value(value)` is optional, and converts a value for progress reports.
 template <typename Space>
 concept OptimizationSpace =
     Serializable<typename Space::State> && detail::Number<typename Space::Value> &&
@@ -30,73 +33,6 @@ concept OptimizationSpace =
       { space.get_value(std::as_const(state)) } -> std::convertible_to<std::optional<typename Space::Value>>;
       space.get_witness(std::as_const(state)) < space.get_witness(std::as_const(state));
     };
-
-template <typename Value>
-struct BranchAndBoundOptions {
-  /// Also list the solutions within this distance of the optimum.
-  std::optional<Value> window;
-  /// The longest list for `window`. The best solutions are kept.
-  std::uint32_t max_solution_count = 1000;
-  /// Return the least optimal witness, which is the same in every run. Off by default, because subtrees that
-  /// can only tie must be searched (journal/skeletons.md); turn it on to compare the output of runs.
-  bool is_deterministic = false;
-  /// Stop all nodes at the first solution that is at least this good.
-  std::optional<Value> target;
-
-  /// Declares --window, --max-solutions, --deterministic and --target.
-  void declare_arguments(Arguments& arguments) {
-    declare_arguments(arguments, [](std::string_view text) { return parse_number<Value>(text); });
-  }
-
-  /// `parse_value` converts the text of --window and --target.
-  void declare_arguments(Arguments& arguments, const std::function<Value(std::string_view)>& parse_value) {
-    arguments.add_parser("--window", "Also list the solutions within this distance of the optimum",
-                         [=, this](std::string_view text) {
-                           window = parse_value(text);
-                           check_values();
-                         });
-    arguments.add("--max-solutions", "The longest list for --window (default 1000)", max_solution_count, 1);
-    arguments.add_flag("--deterministic", "Return the same witness in every run", is_deterministic);
-    arguments.add_parser("--target", "Stop at the first solution that is at least this good",
-                         [=, this](std::string_view text) {
-                           target = parse_value(text);
-                           check_values();
-                         });
-  }
-
-  /// Throws InputError.
-  void check_values() const {
-    if (window && !(*window >= 0)) {
-      throw InputError("the window must not be negative");
-    }
-    if (target && (window || is_deterministic)) {
-      throw InputError("a target cannot be combined with a window or a deterministic witness");
-    }
-  }
-};
-
-// The JSON results. Their optional fields are null if there is no solution.
-
-template <typename Value, typename Witness>
-struct OptimumReport {
-  std::optional<Value> optimum;
-  std::optional<Witness> witness;
-};
-
-template <typename Value, typename Witness>
-struct WindowReport {
-  std::optional<Value> optimum;
-  std::optional<Witness> witness;
-  std::vector<Solution<Value, Witness>> solutions;
-  bool is_truncated = false;  ///< The window holds more than `max_solution_count` solutions.
-};
-
-template <typename Value, typename Witness>
-struct TargetReport {
-  bool is_found = false;
-  std::optional<Value> value;
-  std::optional<Witness> witness;
-};
 
 /// The search for an optimal solution of `Space`.
 template <typename Space>
@@ -188,7 +124,7 @@ class BranchAndBound {
           space_(search.space_),
           context_(context),
           best_value_(best_value),
-          threshold_(search.get_threshold(best_value.value)) {}
+          threshold_(search.get_threshold(best_value.value)), cached_bound_(search.incumbent_.watch_bound(context)) {}
 
     void visit(const State& state, bool is_root) {
       if (is_root) [[unlikely]] {
@@ -196,12 +132,15 @@ class BranchAndBound {
       }
       const std::optional<Value> value = space_.get_value(state);
       if (value && is_relevant(*value)) [[unlikely]] {
-        add_solution({*value, space_.get_witness(state)});
+        propose_solution({*value, space_.get_witness(state)});
       }
     }
 
     bool make_next_child(State& parent, State& child) {
-      if (!is_relevant(space_.get_bound(std::as_const(parent)))) {
+ if (is_improvement(cached_bound_.get_value())) [[unlikely]] {
+ adopt_incumbent();
+}
+     if (!is_relevant(space_.get_bound(std::as_const(parent)))) {
         return false;
       }
       if constexpr (requires { space_.make_next_child(parent, child, *threshold_); }) {
@@ -216,16 +155,38 @@ class BranchAndBound {
       return threshold_ && !Objective::is_better(*threshold_, value);
     }
 
+    [[nodiscard]] bool is_improvement(Value value) const {
+      return Objective::is_better(value, best_value_.value.value_or(Objective::worst_value));
+    }
+
     void add_initial_solution() {
       if constexpr (requires { space_.find_initial_solution(); }) {
         std::optional<Solution<Value, Witness>> solution = space_.find_initial_solution();
         if (solution && is_relevant(solution->value)) {
-          add_solution(std::move(*solution));
+          propose_solution(std::move(*solution));
         }
       }
     }
 
-    [[gnu::noinline]] void add_solution(Solution<Value, Witness> solution) {
+    [[gnu::noinline]] void propose_solution(Solution<Value, Witness> solution) {
+      if (is_improvement(solution.value)) {
+        auto display_value = static_cast<double>(solution.value);
+        if constexpr (requires { space_.get_display_value(solution.value); }) {
+          display_value = space_.get_display_value(solution.value);
+        }
+        search_.incumbent_.propose(context_, solution.value, {solution.witness, display_value});
+      }
+      add_solution(std::move(solution));
+    }
+
+    /// Copies the witness into this worker's result before its value prunes anything. The worker that found it
+    /// may crash before its checkpoint, and the repeated task would then be pruned too (R11).
+    [[gnu::noinline]] void adopt_incumbent() {
+      auto record = search_.incumbent_.get_cached_record(context_);
+      add_solution({record.value.value(), std::move(record.witness.witness)});
+    }
+
+    void add_solution(Solution<Value, Witness> solution) {
       best_value_.add(solution.value);
       threshold_ = search_.get_threshold(best_value_.value);
       // One solution more than is listed shows whether the list is truncated.
@@ -239,6 +200,7 @@ class BranchAndBound {
     Context& context_;
     BestValue& best_value_;
     std::optional<Value> threshold_;
+    CachedBound<Value> cached_bound_;
   };
 
   template <typename Context>
@@ -248,6 +210,7 @@ class BranchAndBound {
 
   Space space_;
   Options options_;
+  GlobalRef<Record<Value, detail::IncumbentWitness<Witness>, Objective::is_maximized>> incumbent_{"incumbent"};
 };
 
 }  // namespace lifeline

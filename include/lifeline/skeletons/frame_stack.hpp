@@ -61,18 +61,32 @@ class FrameStack {
     auto visitor = search.make_visitor(context, summary_);
     std::uint64_t task_count = 0;
     do {
-      Frame* const top = get_top_with_free_slot();
-      if (!top->is_visited) {
-        top->is_visited = true;
-        ++task_count;
-        visitor.visit(std::as_const(top->state), IsOrdered && top->key.length == 0);
-      }
-      if (top->batch_size > 1) [[unlikely]] {
+      // The inner loop keeps the stack in registers, and ends when it needs more slots or a batch.
+      Frame* end = get_top_with_free_slot() + 1;
+      Frame* const base = frames_.data();
+      Frame* const slots_end = base + frames_.size();
+      bool needs_batch = false;
+      do {
+        Frame& top = end[-1];
+        if (!top.is_visited) {
+          top.is_visited = true;
+          ++task_count;
+          visitor.visit(std::as_const(top.state), IsOrdered && top.key.length == 0);
+        } else if (top.batch_size > 1) [[unlikely]] {
+          needs_batch = true;
+          break;
+        }
+        if (make_child(visitor, top, *end)) {
+          if (++end == slots_end) [[unlikely]] {
+            break;
+          }
+        } else if (--end == base) [[unlikely]] {
+          break;
+        }
+      } while (!context.should_yield(task_count));
+      size_ = static_cast<std::size_t>(end - base);
+      if (needs_batch) {
         push_children(visitor);
-      } else if (make_child(visitor, *top, top[1])) {
-        ++size_;
-      } else {
-        --size_;
       }
     } while (size_ > 0 && !context.should_yield(task_count));
     return task_count;
@@ -178,7 +192,7 @@ class FrameStack {
 
   /// Pushes a batch of the top frame's children, with the first one on top.
   template <typename Visitor>
-  [[gnu::noinline]] void push_children(Visitor& visitor) {
+  void push_children(Visitor& visitor) {
     const auto deadline = std::chrono::steady_clock::now() + max_batch_duration;
     const std::size_t parent_index = size_ - 1;
     const std::size_t end_index = size_ + frames_[parent_index].batch_size;

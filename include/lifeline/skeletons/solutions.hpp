@@ -8,6 +8,7 @@
 #include <limits>
 #include <optional>
 #include <set>
+#include <vector>
 
 namespace lifeline {
 
@@ -59,6 +60,16 @@ struct Objective {
   }
 };
 
+/// The witness in the record `incumbent`.
+template <typename Witness>
+struct IncumbentWitness {
+  Witness witness{};
+  double display_value = 0;
+
+  [[nodiscard]] double get_display_value() const { return display_value; }
+  [[nodiscard]] const Witness& report() const { return witness; }
+};
+
 }  // namespace detail
 
 /// The best distinct solutions, ordered by value and then by witness. The order of additions is irrelevant.
@@ -82,6 +93,29 @@ struct BestSolutions {
       solutions.erase(std::prev(solutions.end()));
     }
   }
+};
+
+// The JSON results. Their optional fields are null if there is no solution.
+
+template <typename Value, typename Witness>
+struct OptimumReport {
+  std::optional<Value> optimum;
+  std::optional<Witness> witness;
+};
+
+template <typename Value, typename Witness>
+struct WindowReport {
+  std::optional<Value> optimum;
+  std::optional<Witness> witness;
+  std::vector<Solution<Value, Witness>> solutions;
+  bool is_truncated = false;  ///< The window holds more than `max_solution_count` solutions.
+};
+
+template <typename Value, typename Witness>
+struct TargetReport {
+  bool is_found = false;
+  std::optional<Value> value;
+  std::optional<Witness> witness;
 };
 
 }  // namespace lifeline
