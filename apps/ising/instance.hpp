@@ -32,6 +32,7 @@ struct Instance {
   /// Bounds the error of any energy, if the file has more decimals than `decimal_count`. Otherwise 0.
   Energy max_rounding_error = 0;
 
+  [[nodiscard]] bool has_decimals() const { return decimal_count > 0 || max_rounding_error > 0; }
   [[nodiscard]] Energy compute_energy(const Spins& spins) const;
 
   friend bool operator==(const Instance&, const Instance&) = default;

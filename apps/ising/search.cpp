@@ -112,17 +112,18 @@ lifeline::Solution<Space::Value, Space::Witness> Space::find_initial_solution() 
   return {instance_->compute_energy(spins), spins};
 }
 
-double Space::get_display_value(Energy energy) const {
+ReportedEnergy Space::get_display_value(Energy energy) const {
+  if (!instance_->has_decimals()) {
+    return energy;
+  }
   return lifeline::parse_number<double>(format_energy(energy, instance_->decimal_count));
 }
 
 Search::Report Search::report(const Result& result) const {
   const Instance& instance = get_space().get_instance();
-  const bool has_decimals = instance.decimal_count > 0 || instance.max_rounding_error > 0;
-  auto report = make_report(result, [&](Energy energy) {
-    return has_decimals ? ReportedEnergy(get_space().get_display_value(energy)) : ReportedEnergy(energy);
-  });
-  if (!has_decimals || !std::holds_alternative<lifeline::OptimumReport<ReportedEnergy, Spins>>(report)) {
+  auto report = BranchAndBound::report(result);
+  if (!instance.has_decimals() ||
+      !std::holds_alternative<lifeline::OptimumReport<ReportedEnergy, Spins>>(report)) {
     return report;
   }
   const auto& [energy, spins] = *result.solutions.begin();

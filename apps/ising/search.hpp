@@ -9,6 +9,9 @@ namespace solvers::ising {
 /// The most spins for branch-and-bound, which holds the couplings as a dense matrix.
 inline constexpr SpinIndex max_dense_spin_count = 1024;
 
+/// An integer, or the nearest double for a file with decimal couplings.
+using ReportedEnergy = std::variant<Energy, double>;
+
 /// The tree of partial assignments. The first spin is 1, since flipping all spins keeps the energy.
 class Space {
  public:
@@ -39,8 +42,7 @@ class Space {
   [[nodiscard]] static const Witness& get_witness(const State& state) { return state.spins; }
   [[nodiscard]] lifeline::Solution<Value, Witness> find_initial_solution() const;
 
-  /// Returns the double nearest to `energy` in the units of the file.
-  [[nodiscard]] double get_display_value(Energy energy) const;
+  [[nodiscard]] ReportedEnergy get_display_value(Energy energy) const;
 
  private:
   /// Returns false if no completion of `state` has an energy of at most `threshold`.
@@ -53,13 +55,10 @@ class Space {
   Energy energy_step_ = 0;     ///< Every energy differs from `total_strength_` by a multiple of this.
 };
 
-/// An integer, or the nearest double for a file with decimal couplings.
-using ReportedEnergy = std::variant<Energy, double>;
-
 struct DecimalReport {
-  double optimum = 0;
+  ReportedEnergy optimum;
   std::string exact_optimum;
-  double max_rounding_error = 0;
+  ReportedEnergy max_rounding_error;
   Spins witness;
 };
 
@@ -67,7 +66,7 @@ class Search : public lifeline::BranchAndBound<Space> {
  public:
   using BranchAndBound::BranchAndBound;
 
-  using Report = std::variant<BranchAndBound::Report<ReportedEnergy>, DecimalReport>;
+  using Report = std::variant<BranchAndBound::Report, DecimalReport>;
   [[nodiscard]] Report report(const Result& result) const;
 };
 

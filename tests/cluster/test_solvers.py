@@ -81,6 +81,19 @@ def test_deterministic_clique_under_churn_and_crashes(cluster):
     assert result["witness"] == [words.index(0b11 << bit) + 1 for bit in range(0, 16, 2)] + [121]
 
 
+def test_witness_survives_the_crash_of_its_finder(cluster):
+    """R11: the only worker dies after the status shows the optimum, and before its next checkpoint."""
+    cluster.program = "golomb_ruler"
+    observers = cluster.start_nodes(3, "--checkpoint-interval-ms", 60_000, 12, worker_count=0)
+    cluster.wait_for_members(observers)
+    finder = cluster.start_node(worker_count=1)
+    cluster.wait_for_status(lambda status: status.get("best_bound") == 85, "the optimum as the best bound")
+    cluster.signal_nodes([finder], signal.SIGKILL)
+    assert cluster.wait_for_members(observers)["task_count"] == 0
+    cluster.start_nodes(2)
+    cluster.assert_finished({"optimum": 85, "witness": [0, 2, 6, 24, 29, 40, 43, 55, 68, 75, 76, 85]})
+
+
 def test_enumeration_under_churn_and_crashes(cluster):
     """There is no Langford sequence of 14 pairs, so the check is the task count of a sequential run."""
     sequential = cluster.start_process("langford", "sequential", "--json", 14)

@@ -20,7 +20,7 @@ namespace lifeline {
 /// - `get_value(state)` is the objective value if the state is a solution, and `get_witness(state)` describes
 ///   that solution. Both are called before the state's first child is made.
 /// - `find_initial_solution()` is optional, and returns a Solution or a std::optional of one.
-/// - `double get_display_value(value)` is optional, and converts a value for progress reports.
+/// - `get_display_value(value)` is optional, and converts a value for the result and for progress reports.
 template <typename Space>
 concept OptimizationSpace =
     Serializable<typename Space::State> && detail::Number<typename Space::Value> &&
@@ -34,6 +34,19 @@ concept OptimizationSpace =
       space.get_witness(std::as_const(state)) < space.get_witness(std::as_const(state));
     };
 
+namespace detail {
+
+template <typename Space>
+auto get_display_value(const Space& space, typename Space::Value value) {
+  if constexpr (requires { space.get_display_value(value); }) {
+    return space.get_display_value(value);
+  } else {
+    return value;
+  }
+}
+
+}  // namespace detail
+
 /// The search for an optimal solution of `Space`.
 template <typename Space>
 class BranchAndBound {
@@ -46,7 +59,7 @@ class BranchAndBound {
       std::remove_cvref_t<decltype(std::declval<const Space&>().get_witness(std::declval<State&>()))>;
   using Options = BranchAndBoundOptions<Value>;
   using Result = BestSolutions<Value, Witness, Space::goal>;
-  template <typename Output>
+  using Output = decltype(detail::get_display_value(std::declval<const Space&>(), Value{}));
   using Report = std::variant<OptimumReport<Output, Witness>, WindowReport<Output, Witness>,
                               TargetReport<Output, Witness>>;
 
@@ -67,15 +80,11 @@ class BranchAndBound {
 
   [[nodiscard]] Bag make_root_bag() const { return Bag(space_.make_root()); }
 
-  [[nodiscard]] auto report(const Result& result) const { return make_report(result, std::identity()); }
-
-  /// Returns the report with each objective value replaced by `convert_value(value)`.
-  template <typename Converter, typename Output = std::remove_cvref_t<std::invoke_result_t<Converter, Value>>>
-  [[nodiscard]] Report<Output> make_report(const Result& result, Converter convert_value) const {
+  [[nodiscard]] Report report(const Result& result) const {
     std::optional<Output> value;
     std::optional<Witness> witness;
     if (!result.solutions.empty()) {
-      value = convert_value(result.solutions.begin()->value);
+      value = detail::get_display_value(space_, result.solutions.begin()->value);
       witness = result.solutions.begin()->witness;
     }
     if (options_.target) {
@@ -93,7 +102,7 @@ class BranchAndBound {
         report.is_truncated = true;
         break;
       }
-      report.solutions.push_back({convert_value(solution.value), solution.witness});
+      report.solutions.push_back({detail::get_display_value(space_, solution.value), solution.witness});
     }
     return report;
   }
@@ -124,7 +133,8 @@ class BranchAndBound {
           space_(search.space_),
           context_(context),
           best_value_(best_value),
-          threshold_(search.get_threshold(best_value.value)), cached_bound_(search.incumbent_.watch_bound(context)) {}
+          threshold_(search.get_threshold(best_value.value)),
+          cached_bound_(search.incumbent_.watch_bound(context)) {}
 
     void visit(const State& state, bool is_root) {
       if (is_root) [[unlikely]] {
@@ -137,10 +147,10 @@ class BranchAndBound {
     }
 
     bool make_next_child(State& parent, State& child) {
- if (is_improvement(cached_bound_.get_value())) [[unlikely]] {
- adopt_incumbent();
-}
-     if (!is_relevant(space_.get_bound(std::as_const(parent)))) {
+      if (is_improvement(cached_bound_.get_value())) [[unlikely]] {
+        adopt_incumbent();
+      }
+      if (!is_relevant(space_.get_bound(std::as_const(parent)))) {
         return false;
       }
       if constexpr (requires { space_.make_next_child(parent, child, *threshold_); }) {
@@ -170,17 +180,14 @@ class BranchAndBound {
 
     [[gnu::noinline]] void propose_solution(Solution<Value, Witness> solution) {
       if (is_improvement(solution.value)) {
-        auto display_value = static_cast<double>(solution.value);
-        if constexpr (requires { space_.get_display_value(solution.value); }) {
-          display_value = space_.get_display_value(solution.value);
-        }
-        search_.incumbent_.propose(context_, solution.value, {solution.witness, display_value});
+        search_.incumbent_.propose(context_, solution.value,
+                                   {solution.witness, detail::get_display_value(space_, solution.value)});
       }
       add_solution(std::move(solution));
     }
 
-    /// Copies the witness into this worker's result before its value prunes anything. The worker that found it
-    /// may crash before its checkpoint, and the repeated task would then be pruned too (R11).
+    /// Copies the witness into this worker's result before its value prunes anything. The worker that found
+    /// it may crash before its checkpoint, and the repeated task would then be pruned too (R11).
     [[gnu::noinline]] void adopt_incumbent() {
       auto record = search_.incumbent_.get_cached_record(context_);
       add_solution({record.value.value(), std::move(record.witness.witness)});
@@ -210,7 +217,8 @@ class BranchAndBound {
 
   Space space_;
   Options options_;
-  GlobalRef<Record<Value, detail::IncumbentWitness<Witness>, Objective::is_maximized>> incumbent_{"incumbent"};
+  GlobalRef<Record<Value, detail::IncumbentWitness<Witness, Output>, Objective::is_maximized>> incumbent_{
+      "incumbent"};
 };
 
 }  // namespace lifeline

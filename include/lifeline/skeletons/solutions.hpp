@@ -61,12 +61,12 @@ struct Objective {
 };
 
 /// The witness in the record `incumbent`.
-template <typename Witness>
+template <typename Witness, typename Output>
 struct IncumbentWitness {
   Witness witness{};
-  double display_value = 0;
+  Output display_value{};
 
-  [[nodiscard]] double get_display_value() const { return display_value; }
+  [[nodiscard]] Output get_display_value() const { return display_value; }
   [[nodiscard]] const Witness& report() const { return witness; }
 };
 

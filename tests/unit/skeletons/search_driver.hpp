@@ -4,13 +4,21 @@
 #include <vector>
 
 #include "lifeline/skeletons.hpp"
+#include "objects/worker_access.hpp"
 
 namespace lifeline::testing {
+
+inline std::shared_ptr<detail::WorkerService> make_service() {
+  auto service = detail::make_sequential_access();
+  service->begin_phase({});
+  return service;
+}
 
 template <typename Search>
 struct SearchOutcome {
   typename Search::Result result{};
   std::uint64_t task_count = 0;
+  std::shared_ptr<detail::WorkerService> service = make_service();  ///< Holds the incumbent.
 };
 
 /// Runs at most `task_limit` tasks of `bag`, and adds their result to `outcome`.
@@ -20,7 +28,8 @@ void process_bag(const Search& search, typename Search::Bag& bag, std::uint64_t 
   const std::atomic<std::uint32_t> signal = 0;
   const detail::RoundOf<Search> round{};
   typename Search::Result result{};
-  BagContext<Search> context({.signal = &signal, .task_limit = task_limit}, result, round, nullptr);
+  BagContext<Search> context({.signal = &signal, .task_limit = task_limit}, result, round,
+                             outcome.service.get());
   outcome.task_count += bag.process(search, context);
   lifeline::combine(outcome.result, detail::decode<typename Search::Result>(detail::encode(result)));
 }

@@ -163,6 +163,16 @@ TEST(BranchAndBound, PrunesOnceTheBoundIsReached) {
   EXPECT_LT(run_in_order(BranchAndBound(Maximization{tree})).task_count, tree_size / 2);
 }
 
+TEST(BranchAndBound, RepeatedTasksKeepTheWitnessOfTheirOwnBound) {
+  const BranchAndBound search(Maximization{tree});
+  const auto lost_outcome = run_in_order(search);
+  SearchOutcome<BranchAndBound<Maximization>> outcome{.service = lost_outcome.service};
+  auto bag = search.make_root_bag();
+  process_bag(search, bag, tree_size, outcome);
+  EXPECT_EQ(outcome.task_count, 1U) << "the surviving bound should prune the root (R11)";
+  EXPECT_EQ(outcome.result.solutions, lost_outcome.result.solutions);
+}
+
 TEST(BranchAndBound, ReportsWhetherTheTargetIsReachable) {
   const auto format_report = [](std::int64_t target) {
     const BranchAndBound search(Maximization{tree}, {.target = target});

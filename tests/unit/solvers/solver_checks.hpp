@@ -27,7 +27,11 @@ void expect_window(Space space, std::int64_t window, std::vector<Solution> all_s
   });
   const Search search(std::move(space), {.window = window, .max_solution_count = 1'000'000});
   const auto report = std::get<1>(search.report(lifeline::testing::run_with_steals(search, seed).result));
-  EXPECT_EQ(report.solutions, all_solutions) << "seed " << seed;
+  decltype(report.solutions) expected;
+  for (const auto& [value, witness] : all_solutions) {
+    expected.push_back({value, witness});
+  }
+  EXPECT_EQ(report.solutions, expected) << "seed " << seed;
 }
 
 }  // namespace solvers
