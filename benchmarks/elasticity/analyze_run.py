@@ -19,7 +19,8 @@ def summarize_values(values: list[float], scale: float = 1.0) -> Record:
     ordered = sorted(values)
     percentiles = {"p50": 0.5, "p99": 0.99, "max": 1.0} if ordered else {}
     return {"count": len(ordered)} | {
-        name: round(ordered[math.ceil(len(ordered) * share) - 1] * scale, 1) for name, share in percentiles.items()
+        name: round(ordered[math.ceil(len(ordered) * share) - 1] * scale, 1)
+        for name, share in percentiles.items()
     }
 
 
@@ -28,7 +29,9 @@ def measure_delays(processes: list[NodeProcess], first_event: str, second_event:
     return [second - first for first, second in pairs if first is not None and second is not None]
 
 
-def measure_efficiency(logs: RunLogs, statistics: Record, task_seconds: float, cores_per_node: float | None) -> Record:
+def measure_efficiency(
+    logs: RunLogs, statistics: Record, task_seconds: float, cores_per_node: float | None
+) -> Record:
     granted_seconds = charged_seconds = worker_seconds = 0.0
     for process in logs.processes:
         start_time, exit_time = process.get_interval()
@@ -59,23 +62,35 @@ def measure_latencies(logs: RunLogs, statistics: Record) -> Record:
     done_times = [time for process in logs.processes for time in process.get_times("finished")]
     last_task_time = statistics["last_task_unix_time_ns"] / 1e9
     return {
-        "initial_start_to_busy_ms": summarize_values(measure_delays(initial, "start", "all_workers_busy"), 1e3),
+        "initial_start_to_busy_ms": summarize_values(
+            measure_delays(initial, "start", "all_workers_busy"), 1e3
+        ),
         "joiner_start_to_member_ms": summarize_values(measure_delays(joiners, "start", "joined"), 1e3),
-        "joiner_start_to_busy_ms": summarize_values(measure_delays(joiners, "start", "all_workers_busy"), 1e3),
+        "joiner_start_to_busy_ms": summarize_values(
+            measure_delays(joiners, "start", "all_workers_busy"), 1e3
+        ),
         "notice_to_exit_ms": summarize_values(measure_delays(logs.processes, "leave", "exit"), 1e3),
         "last_task_to_done_ms": round((min(done_times) - last_task_time) * 1e3, 1),
-        "last_task_to_done_on_each_node_ms": summarize_values([time - last_task_time for time in done_times], 1e3),
+        "last_task_to_done_on_each_node_ms": summarize_values(
+            [time - last_task_time for time in done_times], 1e3
+        ),
     }
 
 
 def count_events(logs: RunLogs) -> Record:
     processes = logs.processes
-    names = Counter(event["event"] for process in processes for event in process.launcher_events + process.node_events)
+    names = Counter(
+        event["event"] for process in processes for event in process.launcher_events + process.node_events
+    )
     counters = [statistics for process in processes for statistics in process.get_statistics()]
     return {
-        "events": {name: names[name] for name in ["start", "leave", "crash", "pause", "evicted", "fenced", "error"]},
+        "events": {
+            name: names[name] for name in ["start", "leave", "crash", "pause", "evicted", "fenced", "error"]
+        },
         # A partition also fences nodes, and these logs do not show it.
-        "fenced_without_pause_count": sum(len(p.get_times("fenced")) for p in processes if not p.get_times("pause")),
+        "fenced_without_pause_count": sum(
+            len(p.get_times("fenced")) for p in processes if not p.get_times("pause")
+        ),
         "killed_at_deadline_count": sum(1 for process in processes if process.get_times("kill")),
         "never_busy_count": sum(1 for process in processes if not process.get_times("all_workers_busy")),
         **{
@@ -103,9 +118,13 @@ def main() -> None:
     parser.add_argument("directories", type=Path, nargs="+", help="one directory of logs for each machine")
     parser.add_argument("--task-duration-us", type=float, help="as in the run; needed for the efficiency")
     parser.add_argument("--cores-per-node", type=float, help="default: the node's worker count")
-    parser.add_argument("--expect", type=json.loads, default={}, help="fields that the result must have, as JSON")
+    parser.add_argument(
+        "--expect", type=json.loads, default={}, help="fields that the result must have, as JSON"
+    )
     arguments = parser.parse_args()
-    analysis = analyze_run(read_run_logs(arguments.directories), arguments.task_duration_us, arguments.cores_per_node)
+    analysis = analyze_run(
+        read_run_logs(arguments.directories), arguments.task_duration_us, arguments.cores_per_node
+    )
     for name, value in analysis.items():
         print(f"{name}: {json.dumps(value)}")
     if not arguments.expect.items() <= analysis["result"].items():

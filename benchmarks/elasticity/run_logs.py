@@ -26,7 +26,7 @@ class NodeProcess:
         return next(iter(self.get_times(*names)), None)
 
     def get_interval(self) -> tuple[float, float]:
-        """Returns the times of the start and of the exit, or of the last record if the launcher was killed."""
+        """Returns the start time, and the time of the exit or else of the last record."""
         times = [event["unix_time_ns"] / 1e9 for event in self.launcher_events + self.node_events]
         return self.get_times("start")[0], self.get_time("exit") or max(times)
 
