@@ -1,5 +1,8 @@
 // A search with adjustable task durations, tree shape, result size and round count.
+#include <unistd.h>
+
 #include <chrono>
+#include <fstream>
 #include <lifeline/lifeline.hpp>
 #include <thread>
 #include <unordered_map>
@@ -28,6 +31,7 @@ struct SyntheticSearch {
   bool sleeps = false;
   std::uint64_t key_count = 0;
   std::uint64_t round_count = 1;
+  std::string trace_path;
 
   /// The task with index `first_index`, and the root of the next `size` - 1 tasks.
   struct Task {
@@ -52,12 +56,17 @@ struct SyntheticSearch {
     arguments.add_flag("--sleep", "Short tasks sleep, so that one host can run many nodes", sleeps);
     arguments.add("--key-count", "Keys of the map in the result; 0 for none", key_count);
     arguments.add("--round-count", "Number of rounds", round_count, 1);
+    arguments.add("--trace-file", "Each task appends its index, the process id and the monotonic time in ns",
+                  trace_path);
   }
 
   [[nodiscard]] Task make_root() const { return {0, task_count}; }
 
   void execute(const Task& task, lifeline::Context<SyntheticSearch>& context) const {
     const std::uint64_t hash = mix_bits(task.first_index + 1);
+    if (!trace_path.empty()) {
+      trace_task(task.first_index);
+    }
     if (long_task_period > 0 && task.first_index % long_task_period == long_task_period - 1) {
       spin_for(long_task_ns);
     } else if (sleeps) {
@@ -75,6 +84,11 @@ struct SyntheticSearch {
       context.spawn({rest.first_index, size});
       rest = {rest.first_index + size, rest.size - size};
     }
+  }
+
+  [[gnu::noinline]] void trace_task(std::uint64_t index) const {
+    const std::chrono::nanoseconds time = std::chrono::steady_clock::now().time_since_epoch();
+    std::ofstream(trace_path, std::ios::app) << index << ' ' << getpid() << ' ' << time.count() << '\n';
   }
 
   [[nodiscard]] std::uint64_t draw_subtree_size(std::uint64_t total_size, std::uint64_t subtree_count,
