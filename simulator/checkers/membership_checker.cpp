@@ -41,12 +41,18 @@ void MembershipChecker::check_shard(const View& view, const ShardConfig& shard) 
   }
 }
 
-void MembershipChecker::check_evictions(const View& view) const {
+void MembershipChecker::check_evictions(const View& view) {
+  // If the voters are on the isolated side of a partition, they rightly evict the other side. That holds
+  // until the repair time is over, even if the voters change meanwhile.
+  const FaultBudget& budget = faults_->get_budget();
+  if (view.epoch > 1 && is_quorum_impaired(previous_view_)) {
+    quorum_repair_time_ =
+        std::max(budget.get_last_fault_end_time() + budget.get_repair_time(), cluster_->get_time());
+  }
   for (const Member& member : previous_view_.members) {
     const Process& process = cluster_->get_process(member.id);
     if (view.find_member(member.id) == nullptr && process.is_alive() && !process.is_leaving()) {
-      // If the voters are on the isolated side of a partition, they rightly evict the other side.
-      check_property(faults_->get_budget().is_impaired(process) || is_quorum_impaired(previous_view_),
+      check_property(budget.is_impaired(process) || cluster_->get_time() <= quorum_repair_time_,
                      "false eviction", "view {} evicts n{}, which had no fault", view.epoch,
                      to_number(member.id));
     }

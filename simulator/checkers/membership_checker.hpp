@@ -15,7 +15,7 @@ class MembershipChecker final : public Observer {
 
  private:
   static void check_shard(const View& view, const ShardConfig& shard);
-  void check_evictions(const View& view) const;
+  void check_evictions(const View& view);
   void check_outcome(const View& view) const;
 
   /// True if at least half of the voters of `view` have ended or are impaired.
@@ -24,6 +24,7 @@ class MembershipChecker final : public Observer {
   Cluster* cluster_;
   const FaultInjector* faults_;
   View previous_view_;
+  Time quorum_repair_time_ = Time::min();
 };
 
 }  // namespace lifeline::detail::simulator

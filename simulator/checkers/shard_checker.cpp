@@ -66,7 +66,9 @@ void ShardChecker::on_view(const View& view) {
 
 void ShardChecker::record_state(const Process& process, ShardId shard, const Replica& replica,
                                 ReplicaHistory& history) {
-  ShardState current = read_shard_state(replica, cluster_->get_settings().workload);
+  ShardState current = read_shard_state(replica, cluster_->get_settings().workload, [this](ShardId id) {
+    return cluster_->get_latest_view().find_shard(id)->kind == ShardKind::tasks;
+  });
   if (history.replica != &replica ||
       (history.states.back().index >= current.index && history.states.back() != current)) {
     history = {.replica = &replica};

@@ -28,7 +28,8 @@ std::vector<NodeId> list_holders(const ShardConfig& config) {
   return holders;
 }
 
-ShardState read_shard_state(const Replica& replica, const Workload& workload) {
+ShardState read_shard_state(const Replica& replica, const Workload& workload,
+                            const std::function<bool(ShardId)>& is_task_shard) {
   const ChannelState& channels = replica.get_channels();
   ShardState state{.index = replica.get_last_index(),
                    .sent_counts = {channels.sent_counts.begin(), channels.sent_counts.end()},
@@ -44,6 +45,9 @@ ShardState read_shard_state(const Replica& replica, const Workload& workload) {
     state.pending_tasks += sum_chunk(chunk, workload);
   }
   for (const auto& [target, items] : channels.outboxes) {
+    if (!is_task_shard(target)) {
+      continue;
+    }
     for (const OutboxItem& item : items) {
       ShardState::OutboxEntry& entry =
           state.outbox.emplace_back(ShardState::OutboxEntry{target, item.sequence});
@@ -102,7 +106,9 @@ void check_snapshot(const RestoredState& snapshot, const Workload& workload) {
     for (const Bytes& piece : shard.pieces) {
       replica.restore_piece(piece);
     }
-    states.push_back(read_shard_state(replica, workload));
+    states.push_back(read_shard_state(replica, workload, [&](ShardId id) {
+      return snapshot.shards.at(to_number(id)).kind == ShardKind::tasks;
+    }));
   }
   check_conservation(states, workload, snapshot.phase.index, "snapshot");
 }

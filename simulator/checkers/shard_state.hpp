@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "model/workload.hpp"
@@ -36,7 +37,9 @@ struct ShardState {
 /// Returns the in-sync replicas and the learners.
 std::vector<NodeId> list_holders(const ShardConfig& config);
 
-ShardState read_shard_state(const Replica& replica, const Workload& workload);
+/// Only payloads for the shards that satisfy `is_task_shard` hold tasks.
+ShardState read_shard_state(const Replica& replica, const Workload& workload,
+                            const std::function<bool(ShardId)>& is_task_shard);
 
 /// Checks invariants 1 to 3 on one state of each shard, by id: no shard holds the effect of a message that
 /// its sender has not recorded, and every task of the phase is completed, pending or in transit exactly once.

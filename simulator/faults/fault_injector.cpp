@@ -15,7 +15,7 @@ std::string describe_processes(const ProcessList& processes) {
 
 /// Matches the packets between the endpoints for which `is_inside` holds and those for which `is_outside`
 /// does.
-PacketBlock make_cut(auto is_inside, auto is_outside, CutOptions options) {
+PacketBlock make_cut(const auto& is_inside, const auto& is_outside, CutOptions options) {
   return {.matches =
               [=](const Packet& packet) {
                 const bool is_inbound = is_outside(packet.source) && is_inside(packet.destination);
