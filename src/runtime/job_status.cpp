@@ -111,6 +111,7 @@ JobStatus StatusCollector::collect_once(Duration timeout) {
   if (std::exchange(phase_index_, view.phase.index) != view.phase.index) {
     progress_estimator_ = {};
     progress_.reset();
+    phase_start_task_count_.reset();
   }
   std::vector<Address> addresses;
   addresses.reserve(view.members.size());
@@ -167,6 +168,10 @@ void StatusCollector::add_rates(JobStatus& status) {
 }
 
 void StatusCollector::add_progress(JobStatus& status) {
+  // The tool knows only the tasks of a later round that were committed since it first saw that round.
+  if (!phase_start_task_count_) {
+    phase_start_task_count_ = status.run->view.phase.index > 1 ? status.work.task_count : 0;
+  }
   double remaining_task_count = 0;
   std::uint64_t reporting_worker_count = 0;
   for (const MemberStatus& member : status.members) {
@@ -176,8 +181,8 @@ void StatusCollector::add_progress(JobStatus& status) {
   const auto reporting_share =
       static_cast<double>(reporting_worker_count) / static_cast<double>(status.get_worker_count());
   if (reporting_share > 0.5 && status.unreported_shard_count == 0) {
-    progress_ =
-        progress_estimator_.add_sample(status.work.task_count, remaining_task_count / reporting_share);
+    progress_ = progress_estimator_.add_sample(status.work.task_count - *phase_start_task_count_,
+                                               remaining_task_count / reporting_share);
   }
   status.estimates_progress = estimates_progress_;
   status.progress = progress_;

@@ -67,6 +67,7 @@ class StatusCollector {
   ProgressEstimator progress_estimator_;
   std::optional<ProgressEstimate> progress_;
   std::uint64_t phase_index_ = 0;
+  std::optional<std::uint64_t> phase_start_task_count_;
 };
 
 /// Returns the status document, on one line.

@@ -59,7 +59,6 @@ class NodeContext {
   Fingerprints fingerprints_;
   NodeLog log_;
   DiskSolutionStore solution_store_{*program_};
-  ProgressSampler progress_sampler_{*program_, settings_.worker_count};
   TimelineRecorder timeline_recorder_{directory_, settings_.has_shared_directory(), log_};
   BackgroundThread disk_thread_;
   BackgroundThread snapshot_thread_;
@@ -69,6 +68,7 @@ class NodeContext {
   std::optional<std::string> task_exception_;
   BackgroundThread disposal_thread_;  ///< Frees large object shards.
   std::shared_ptr<ObjectGateway> object_gateway_;
+  ProgressSampler progress_sampler_{*program_, object_gateway_, settings_.worker_count};
   WorkerPool workers_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "objects/worker_access.hpp"
 #include "runtime/system.hpp"
 #include "tasks/task_machine.hpp"
 
@@ -20,24 +21,38 @@ constexpr Duration request_timeout = 60s;
 constexpr double min_population_size = 48;
 constexpr double max_population_size = 16384;
 
+/// Lets copies of tasks read bounds and constants. Their proposals and deferred updates are discarded, and
+/// any other operation ends the sample.
+class ReadOnlyAccess final : public WorkerAccess {
+ public:
+  using WorkerAccess::WorkerAccess;
+
+  void start_call(const CallPointer& call, bool is_set_up) override {
+    if (call->opcode != Opcode::read_constant) {
+      throw std::runtime_error("a sampled task cannot operate on a remote object");
+    }
+    WorkerAccess::start_call(call, is_set_up);
+  }
+
+  void propose_record(ObjectAddress /*address*/, TypeId /*type*/, BytesView /*record*/) override {}
+};
+
 Duration scale_duration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
 }
 
 }  // namespace
 
-ProgressSampler::ProgressSampler(const Program& program, std::uint32_t worker_count)
+ProgressSampler::ProgressSampler(const Program& program, std::shared_ptr<ObjectGateway> gateway,
+                                 std::uint32_t worker_count)
     : program_(&program),
+      gateway_(std::move(gateway)),
       time_share_(std::min(time_share_per_worker * std::max(worker_count, 1U), 0.5)),
       random_generator_(generate_random_number()),
       population_size_(min_population_size) {}
 
 std::optional<double> ProgressSampler::request_estimate(const Node& node) {
   const ViewPointer view = node.get_view();
-  // Later phases follow set-up code, so their tasks may use global references, which only workers can.
-  if (view->phase.index > 0) {
-    return std::nullopt;
-  }
   const Member& self = *view->find_member(node.get_id());
   const auto task_count = static_cast<double>(node.get_status().task_count);
   const std::lock_guard lock(mutex_);
@@ -45,16 +60,13 @@ std::optional<double> ProgressSampler::request_estimate(const Node& node) {
   const auto replica = node.get_replicas().find(self.task_shard);
   if (!is_running_ && replica != node.get_replicas().end()) {
     TreeSample sample{.phase = view->phase};
-    bool has_root = false;
     for (const auto& [id, chunk] :
          static_cast<const TaskMachine&>(replica->second->get_machine()).get_chunks()) {
       sample.chunks.push_back(chunk.bytes);
-      has_root |= chunk.bytes.size() == 0;  // It may be set-up code.
     }
     const Estimate estimate{self.process.nonce, self.id, view->phase.index, task_count};
-    is_running_ = !has_root && thread_.post_operation([this, sample = std::move(sample), estimate]() mutable {
-      run_sample(std::move(sample), estimate);
-    });
+    is_running_ = thread_.post_operation(
+        [this, sample = std::move(sample), estimate]() mutable { run_sample(std::move(sample), estimate); });
   }
   if (!estimate_ || estimate_->nonce != self.process.nonce || estimate_->node_id != self.id ||
       estimate_->phase_index != view->phase.index) {
@@ -67,11 +79,14 @@ void ProgressSampler::run_sample(TreeSample sample, Estimate estimate) {
   sample.population_size = static_cast<std::size_t>(population_size_);
   const Duration start_cpu_time = get_thread_cpu_time();
   std::optional<double> task_count;
+  ReadOnlyAccess access(gateway_);
+  sample.service = &access;
   try {
+    access.begin_phase(sample.phase);
     task_count =
         estimate_task_count(*program_, sample, random_generator_, [this] { return wait_for_budget(); });
   } catch (...) {
-    task_count.reset();  // The worker that reaches this task reports its exception.
+    task_count.reset();  // If the task itself threw, the worker that reaches it reports that.
   }
   const Duration used_time = get_thread_cpu_time() - start_cpu_time;
   const double budget_s = to_seconds(sample_interval) * time_share_;

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "node/node.hpp"
+#include "objects/gateway.hpp"
 #include "runtime/background_thread.hpp"
 #include "workers/tree_sampler.hpp"
 
@@ -14,7 +15,7 @@ namespace lifeline::detail {
 /// with at most 1% of the workers' time (journal/progress-estimate.md). It must live until the process exits.
 class ProgressSampler {
  public:
-  ProgressSampler(const Program& program, std::uint32_t worker_count);
+  ProgressSampler(const Program& program, std::shared_ptr<ObjectGateway> gateway, std::uint32_t worker_count);
 
   /// Returns the latest estimate, less the tasks that the node has completed since, and starts the next one.
   std::optional<double> request_estimate(const Node& node);
@@ -34,6 +35,7 @@ class ProgressSampler {
   bool wait_for_budget();
 
   const Program* program_;
+  std::shared_ptr<ObjectGateway> gateway_;
   double time_share_;  ///< Of one thread.
 
   std::mutex mutex_;

@@ -82,14 +82,15 @@ std::string describe_efficiency(const JobStatus& status) {
 
 std::string describe_progress(const JobStatus& status) {
   if (!status.progress) {
-    return "no estimate yet";
+    return "no estimate";
   }
   if (status.progress->is_unreliable) {
     return "no reliable estimate: the search keeps outgrowing the samples";
   }
   // Rounding down never shows 100% for a running search.
   std::string text =
-      fmt::format("about {:.0f}% (estimate)", std::floor(100 * status.progress->get_fraction()));
+      fmt::format("about {:.0f}%{} (estimate)", std::floor(100 * status.progress->get_fraction()),
+                  status.run->view.phase.index > 1 ? " of this round" : "");
   if (const double rate = status.tasks_per_second.value_or(0); rate > 0) {
     text += fmt::format(", about {} left", format_duration(status.progress->remaining_task_count / rate));
   }

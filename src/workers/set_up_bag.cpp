@@ -18,6 +18,7 @@ class SetUpBag final : public WorkerBag {
     return 0;
   }
 
+  [[nodiscard]] bool is_set_up() const override { return true; }
   [[nodiscard]] bool is_empty() const override { return !is_pending_; }
   void split_shares(std::uint32_t /*share_count*/, std::vector<EncodedBag>& /*output*/) override {}
   void isolate_next_task(std::vector<EncodedBag>& /*output*/) override {}

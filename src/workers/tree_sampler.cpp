@@ -53,6 +53,9 @@ std::optional<double> estimate_task_count(const Program& program, const TreeSamp
   for (const SharedBytes& chunk : sample.chunks) {
     population.push_back({.bytes = chunk});
   }
+  if (program.make_bag(sample.phase, sample.service)->is_set_up()) {
+    return std::nullopt;
+  }
   double task_count = 0;
   for (std::size_t generation = 0; !population.empty(); ++generation) {
     const std::size_t size =
@@ -62,7 +65,7 @@ std::optional<double> estimate_task_count(const Program& program, const TreeSamp
       if (!should_continue()) {
         return std::nullopt;
       }
-      const std::unique_ptr<WorkerBag> bag = program.make_bag(sample.phase, nullptr);
+      const std::unique_ptr<WorkerBag> bag = program.make_bag(sample.phase, sample.service);
       bag->load_chunk(parent.bytes.get_view());
       std::vector<EncodedBag> parts;
       bag->split_shares(max_share_count, parts);

@@ -74,6 +74,15 @@ def test_watch_marks_the_estimate_and_can_omit_it(cluster):
     cluster.kill_processes()
 
 
+def test_watch_shows_the_bound_and_an_estimate_of_a_branch_and_bound_search(cluster):
+    cluster.program = "golomb_ruler"
+    cluster.start_busy_nodes(2, 15, worker_count=1)
+    watcher = cluster.start_process("lifeline", "status", "--watch", "--job-dir", cluster.job_directory)
+    pattern = r"best bound \d+, .*estimate"
+    wait_until(lambda: re.search(pattern, watcher.read_stdout()), "a bound and an estimate")
+    cluster.kill_processes()
+
+
 def test_report_counts_membership_changes_after_the_recorder_has_crashed(cluster):
     arguments = SMALL_TREE.get_timed_arguments(60, 8)
     nodes = cluster.start_busy_nodes(1, *arguments) + cluster.start_busy_nodes(4, *arguments)

@@ -90,6 +90,8 @@ class WorkerBag {
   /// Returns the encoded result of the tasks since the last call. It is empty for the identity.
   virtual Bytes take_result() = 0;
 
+  [[nodiscard]] virtual bool is_set_up() const { return false; }
+
   /// Returns the lines that tasks have emitted since the last call.
   virtual Bytes take_solutions() { return {}; }
   [[nodiscard]] virtual std::size_t get_solution_size() const { return 0; }

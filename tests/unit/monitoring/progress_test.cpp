@@ -63,6 +63,19 @@ TEST_F(TreeSamplerTest, StopsOnRequest) {
   EXPECT_EQ(estimate_with_population(16, 5), std::nullopt);
 }
 
+struct TreeWithSetUp : FibonacciTree {
+  struct Round {};
+
+  static Round set_up(SetupContext& /*context*/) { throw std::logic_error("set-up code ran"); }
+  static void execute(const Task& /*task*/, Context<TreeWithSetUp>& /*context*/) {}
+};
+
+TEST_F(TreeSamplerTest, NeverRunsSetUpCode) {
+  program = make_program<TreeWithSetUp>();
+  program->load_problem(program->parse_problem({}));
+  EXPECT_EQ(estimate_with_population(16, SIZE_MAX), std::nullopt);
+}
+
 TEST(ProgressEstimatorTest, AveragesNoisySamples) {
   ProgressEstimator estimator;
   ProgressEstimate estimate;
