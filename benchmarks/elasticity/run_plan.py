@@ -17,6 +17,7 @@ from pathlib import Path
 LAUNCHER_LEAD_SECONDS = 1.0
 FIRST_PORT = 7000
 PORTS_PER_RUN = 64
+MACHINES_PER_RACK = 50
 
 
 @dataclass
@@ -34,7 +35,7 @@ class Run:
     start_s: float
     time_limit_s: float
     machine_count: int
-    command: str  # A program and the arguments of its `run` subcommand, separated by whitespace.
+    command: str  # A program and the arguments of its `run` subcommand. May contain {bin} and {rack}.
     first_machine: int = 0
     schedule: str = ""
     repeat_count: int = 1
@@ -77,7 +78,8 @@ def submit_run(pool: ThreadPoolExecutor, run: Run, base_port: int, options: argp
     if options.machine_index in machines:
         directory.mkdir(parents=True)
         (directory / "schedule").write_text(run.schedule)
-        program, *arguments = run.command.split()
+        rack = options.machine_index // MACHINES_PER_RACK
+        program, *arguments = run.command.format(rack=rack, bin=options.bin_directory).split()
         launcher_options = {
             "--hosts": ",".join(hosts),
             "--machine-index": options.machine_index - run.first_machine,

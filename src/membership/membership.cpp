@@ -1,6 +1,7 @@
 #include "membership/membership.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <set>
 
@@ -167,7 +168,9 @@ void Membership::on_decision(const SharedBytes& delta) {
                                                    member.process.address, member.process.pid));
     }
   }
-  environment.log_event("view_changed", fmt::format("{} members", view.members.size()));
+  environment.log_event("view_changed",
+                        fmt::format("{} members; voters {}", view.members.size(),
+                                    fmt::join(view.voters | std::views::transform(to_number<NodeId>), " ")));
 }
 
 void Membership::on_install(const View& previous, NodeId source) {
