@@ -15,3 +15,6 @@ node's work, and no half-done bag would be restored.
 Exact equality would reject correct searches: an optimum has several witnesses, and floating-point sums depend on the order.
 So `witness` is ignored and fractions get a tolerance. Integers beyond 64 bits are compared as text, because the JSON parser
 rounds them.
+
+On a loaded machine, a first crash at 30 ms killed the founder while it was the only voter, and the job restarted from the
+root after all faults. The first fault is now a leave or a pause, and faults before the last restart do not count.

@@ -13,8 +13,8 @@ leaves the rest. Dropping samples, or losing the recorder, therefore loses no ev
 That makes thinning trivial. The price is that the report does not name the nodes, which the event log does.
 
 A wave also carries the previous sample down the tree, so without a shared directory every node has the history since it
-joined, at no further message. The interval grows from 100 ms to 5 s with the recorder's age, so a 30 s job has about 140
-samples. A view change cancels a wave, and a crashed node blocks it until its eviction, so a sample shows the state after a
+joined, at no further message. The interval grows with the recorder's age, up to 5 s, and its minimum with the
+node count. A view change cancels a wave, and a crashed node blocks it until its eviction, so a sample shows the state after a
 change, never during it.
 
 The page is SVG written by the tool, with no script: 13 KB for a 28 s job with 75 membership changes.

@@ -25,7 +25,7 @@ constexpr std::uint32_t node_count = 4;
 constexpr std::uint32_t worker_count = 2;
 constexpr long fault_count = 8;
 /// The time that the initial nodes get to start.
-constexpr Duration start_delay = 30ms;
+constexpr Duration start_delay = 50ms;
 constexpr Duration min_fault_interval = 20ms;
 
 /// Returns a schedule in which single crashes alternate with leaves and pauses. A new node replaces each one
@@ -39,7 +39,7 @@ std::string make_schedule_text(std::uint64_t seed, Duration duration) {
                          static_cast<long>(generator() % static_cast<std::uint64_t>(interval_ms / 2));
     const char* selection = std::array{"oldest", "random"}.at(generator() % 2);
     const std::uint64_t variant = generator() % 3;
-    const bool is_crash = index % 2 == 0;
+    const bool is_crash = index % 2 == 1;
     const std::uint64_t count = is_crash ? 1 : variant;
     if (count == 0) {
       text += fmt::format("{}ms pause 1 {} for={}ms\n", time_ms, selection, interval_ms / 3);
@@ -71,7 +71,9 @@ std::vector<nlohmann::json> read_json_lines(const std::filesystem::path& path) {
 FaultCounts count_effective_faults(const std::filesystem::path& job_directory, const ResultDocument& result) {
   std::vector<std::uint64_t> first_task_times;
   for (const nlohmann::json& event : read_json_lines(job_directory / "events.jsonl")) {
-    if (event.at("event") == "first_task") {
+    if (event.at("event") == "founded") {
+      first_task_times.clear();  // A restart has erased the effects of the earlier faults.
+    } else if (event.at("event") == "first_task") {
       first_task_times.push_back(event.at("unix_time_ns"));
     }
   }
