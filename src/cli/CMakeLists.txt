@@ -1,6 +1,8 @@
 lifeline_add_program(lifeline
   SOURCES
     cancel.cpp
+    client.cpp
+    client_protocol.cpp
     job_options.cpp
     leave.cpp
     main.cpp

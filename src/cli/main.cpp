@@ -19,6 +19,7 @@ int main(int argc, char** argv) {
   add_command("restart", "Let a blocked, failed or cancelled job resume from its last snapshot",
               define_restart_command);
   add_command("cancel", "End the job without a result", define_cancel_command);
+  add_command("client", "Operate on global references: JSON lines in, JSON lines out", define_client_command);
   add_command("report", "Write an HTML timeline of the job", define_report_command);
   // CLI11 would interpret some arguments of the submitted program, such as "[1,2]" and "++".
   std::vector<std::string> program_command;

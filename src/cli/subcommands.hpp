@@ -16,6 +16,7 @@ CommandAction define_leave_command(CLI::App& command);
 CommandAction define_snapshot_command(CLI::App& command);
 CommandAction define_restart_command(CLI::App& command);
 CommandAction define_cancel_command(CLI::App& command);
+CommandAction define_client_command(CLI::App& command);
 CommandAction define_report_command(CLI::App& command);
 
 /// `program_command` holds the arguments after "--".

@@ -2,6 +2,7 @@ lifeline_add_layer(runtime
   SOURCES
     background_thread.cpp
     child_processes.cpp
+    client.cpp
     command_line.cpp
     console.cpp
     contact_prober.cpp
@@ -19,6 +20,7 @@ lifeline_add_layer(runtime
     node_context.cpp
     node_log.cpp
     node_process.cpp
+    object_connection.cpp
     program_main.cpp
     progress_estimator.cpp
     progress_sampler.cpp

@@ -1,0 +1,51 @@
+// Operates on the global references of a running job from another program:
+//
+//   lifeline::Client client({.job_directory = "job"});
+//   lifeline::GlobalRef<lifeline::Register<std::int64_t>> counter("counter");
+//   counter.create(client, 0);
+//   std::int64_t previous = counter.fetch_add(client, 5);
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "lifeline/global_ref.hpp"
+
+namespace lifeline {
+
+struct ClientOptions {
+  std::string job_directory;       ///< May be empty if `seeds` and `token_file` are given.
+  std::vector<std::string> seeds;  ///< HOST:PORT of any members.
+  std::string token_file;
+  /// Operations fail with "unreachable" once no member has answered for this long.
+  std::chrono::milliseconds timeout = std::chrono::seconds(30);
+  /// The client only reads, and accepts that a restart from a snapshot can take back what it has read. It
+  /// then never blocks an automatic restart.
+  bool is_monitor = false;
+};
+
+/// A connection that follows the job's membership, also while it is not in use. Its operations on one object
+/// take effect once, in the order in which they started. Use one Client per thread.
+class Client {
+ public:
+  /// Does not wait for the job. Throws std::runtime_error if `options` names no job or no readable token.
+  explicit Client(const ClientOptions& options);
+  ~Client();
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  /// Sends the asynchronous operations now. Otherwise they are sent when the caller waits for a result, or
+  /// after 10 ms.
+  void flush_operations();
+
+  /// For the implementation of global references.
+  [[nodiscard]] detail::CallExecutor& get_executor();
+
+ private:
+  class Executor;
+  std::unique_ptr<Executor> executor_;
+};
+
+}  // namespace lifeline

@@ -1,0 +1,56 @@
+// A job that hosts objects until its stop file exists. With a history directory, its tasks operate on the
+// integers of object_history.hpp while the start file exists.
+#include <filesystem>
+#include <lifeline/lifeline.hpp>
+#include <thread>
+
+#include "object_history.hpp"
+
+namespace {
+
+struct ObjectHost {
+  std::string stop_file;
+  std::string start_file;
+  std::string history_directory;
+  std::uint32_t object_count = 1;
+
+  struct Task {
+    bool is_root = true;
+  };
+  using Result = std::uint64_t;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("--stop-file", "The job ends once this file exists", stop_file);
+    arguments.add("--start-file", "Tasks operate on the integers while this file exists", start_file);
+    arguments.add("--history", "The directory for the tasks' histories", history_directory);
+    arguments.add("--objects", "The number of integers", object_count, 1);
+  }
+
+  static Task make_root() { return {}; }
+
+  void execute(const Task& task, lifeline::Context<ObjectHost>& context) const {
+    if (task.is_root) {
+      context.add(1);
+      const lifeline::GlobalRef<lifeline::MaximumRecord<int, std::vector<int>>> incumbent("incumbent");
+      incumbent.propose(context, 7, {1, 2});
+      for (int count = 0; count < 64; ++count) {
+        context.spawn({.is_root = false});
+      }
+    } else if (!std::filesystem::exists(stop_file)) {
+      if (std::filesystem::exists(start_file)) {
+        thread_local object_history::Recorder recorder(history_directory, object_count);
+        auto batch = recorder.start_batch(
+            context, recorder.draw_entries(64, {object_history::Entry::Kind::update_max}));
+        recorder.finish_batch(batch);
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+      context.spawn(task);
+    }
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return lifeline::run_main<ObjectHost>(argc, argv);
+}
