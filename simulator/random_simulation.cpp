@@ -118,12 +118,14 @@ void complete_run(Simulation& simulation, const std::function<void()>& drive, Si
 SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulationOptions& options) {
   Random random(seed);
   RandomPlan plan = draw_plan(random);
-  const Workload workload = draw_workload(random, plan);
+  Workload workload = draw_workload(random, plan);
+  workload.uses_objects = seed % 4 == 0;
   JobDirectory directory(draw_disk_conditions(random));
   SimulationReport report;
   for (; report.failure.empty() && (report.verdicts.empty() || report.verdicts.back() != Verdict::finished);
        plan = draw_plan(random)) {
     plan.cluster.workload = workload;
+    plan.cluster.job.object_shard_count = 1 + (seed % 5);
     plan.cluster.trace_level = options.trace_level;
     if (report.verdicts.size() >= maximum_faulty_run_count) {
       plan.fault_phase_duration = 0s;
@@ -137,6 +139,9 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     const auto drive = [&] {
       for (std::uint32_t count = 0; count < plan.initial_node_count; ++count) {
         faults.start_process();
+      }
+      if (workload.uses_objects) {
+        simulation.get_objects().start_traffic(20ms, NodeId{1});
       }
       simulation.get_cluster().run_for(plan.settling_time);
       faults.inject_faults(plan.fault_phase_duration);

@@ -20,6 +20,9 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
   if (options.checks_shards) {
     cluster_.add_observer(shard_checker_);
   }
+  if (cluster_.get_settings().workload.uses_objects) {
+    cluster_.add_observer(object_checker_.emplace(cluster_, faults_.get_budget()));
+  }
   cluster_.add_observer(faults_);
   directory.set_snapshot_handler([workload = cluster_.get_settings().workload](
                                      const RestoredState& snapshot) { check_snapshot(snapshot, workload); });
@@ -34,6 +37,9 @@ Verdict Simulation::finish_run() {
     check_property(cluster_.get_time() < deadline, "liveness",
                    "the run lasts longer than one worker would need");
     supply_worker();
+  }
+  if (object_checker_) {
+    object_checker_->check_history();
   }
   switch (cluster_.get_report_time() == never ? RunState::running
                                               : cluster_.get_latest_view().outcome.state) {

@@ -2,6 +2,7 @@
 
 #include "checkers/liveness_checker.hpp"
 #include "checkers/membership_checker.hpp"
+#include "checkers/object_checker.hpp"
 #include "checkers/shard_checker.hpp"
 #include "core/cluster.hpp"
 #include "faults/fault_injector.hpp"
@@ -36,12 +37,17 @@ class Simulation {
   Cluster& get_cluster() { return cluster_; }
   FaultInjector& get_faults() { return faults_; }
 
+  /// Requires a workload that uses objects.
+  ObjectChecker& get_objects() { return object_checker_.value(); }
+
   /// The liveness phase: waits for the injected faults to end, and then for all processes to exit.
   Verdict finish_run();
 
  private:
   void supply_worker();
 
+  /// Declared first, because the nodes complete its calls when they are destroyed.
+  std::optional<ObjectChecker> object_checker_;
   Cluster cluster_;
   FaultInjector faults_;
   MembershipChecker membership_checker_;

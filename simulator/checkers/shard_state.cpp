@@ -2,6 +2,7 @@
 
 #include "core/check.hpp"
 #include "lifeline/detail/codec.hpp"
+#include "model/model_objects.hpp"
 #include "tasks/task_machine.hpp"
 
 namespace lifeline::detail::simulator {
@@ -51,6 +52,9 @@ ShardState read_shard_state(const Replica& replica, const Workload& workload,
     for (const OutboxItem& item : items) {
       ShardState::OutboxEntry& entry =
           state.outbox.emplace_back(ShardState::OutboxEntry{target, item.sequence});
+      if (workload.uses_objects && is_deferred_batch(item.payload.get_view())) {
+        continue;
+      }
       for (const Chunk& chunk : decode<std::vector<Chunk>>(item.payload.get_view())) {
         entry.tasks += sum_chunk(chunk, workload);
       }

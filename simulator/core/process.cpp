@@ -19,7 +19,12 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
       spec_(std::move(spec)),
       clock_offset_(cluster.get_random().draw_duration(0h, 1000h)),
       history_{.start_time = cluster.get_time()},
-      workers_(std::make_unique<ModelWorkers>(cluster.get_work_context(), spec_.worker_count)),
+      objects_([this] {
+        cluster_->get_events().schedule_after(0s, [this] { apply_input([](Node& /*node*/) {}); });
+      }),
+      workers_(
+          std::make_unique<ModelWorkers>(cluster.get_work_context(), spec_.worker_count,
+                                         cluster.get_settings().workload.uses_objects ? &objects_ : nullptr)),
       store_(cluster.get_directory(), cluster.get_events(), cluster.get_random(),
              [this] { apply_input([](Node& /*node*/) {}); }) {
   Network& network = cluster.get_network();
@@ -35,11 +40,13 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
                                   .failure_domain = spec_.failure_domain},
                       .fingerprints = Cluster::get_fingerprints(),
                       .random_seed = cluster.get_random().draw_bits()};
-  node_ = std::make_unique<Node>(std::move(options), NodeDependencies{.environment = this,
-                                                                      .workers = workers_.get(),
-                                                                      .application = &application_,
-                                                                      .view_factory = &cluster.get_views(),
-                                                                      .snapshot_store = &store_});
+  node_ =
+      std::make_unique<Node>(std::move(options), NodeDependencies{.environment = this,
+                                                                  .workers = workers_.get(),
+                                                                  .application = &application_,
+                                                                  .view_factory = &cluster.get_views(),
+                                                                  .snapshot_store = &store_,
+                                                                  .object_gateway = objects_.get_gateway()});
 }
 
 void Process::apply_input(std::function<void(Node&)> input) {

@@ -63,6 +63,8 @@ class Process final : public Environment, public NetworkListener {
   [[nodiscard]] const Node& get_node() const { return *node_; }
   [[nodiscard]] ModelWorkers& get_workers() const { return *workers_; }
 
+  ModelObjects& get_objects() { return objects_; }
+
   /// Calls `input` on the node and then polls it. A paused process does so when it resumes.
   void apply_input(std::function<void(Node&)> input);
 
@@ -99,6 +101,7 @@ class Process final : public Environment, public NetworkListener {
   ProcessHistory history_;
   NodeId id_ = NodeId::none;
   ModelApplication application_;
+  ModelObjects objects_;
   std::unique_ptr<ModelWorkers> workers_;
   ModelStore store_;
   std::unique_ptr<Node> node_;

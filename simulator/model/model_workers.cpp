@@ -18,7 +18,7 @@ Chunk make_chunk(TaskRange range) {
 
 void ModelWorkers::reset(std::uint64_t chunk_origin) {
   discard_bags();
-  *this = ModelWorkers(*context_, workers_.size());
+  *this = ModelWorkers(*context_, workers_.size(), objects_);
   ledger_.reset(chunk_origin);
   has_been_reset_ = true;
 }
@@ -27,6 +27,9 @@ void ModelWorkers::begin_phase(const Phase& phase) {
   check_call_order();
   check_property(get_load().is_idle(), "workers interface", "begin_phase({}) on busy workers", phase.index);
   phase_index_ = phase.index;
+  if (objects_ != nullptr) {
+    objects_->get_access().begin_phase(phase);
+  }
 }
 
 void ModelWorkers::add_chunks(std::vector<Chunk> chunks) {
@@ -219,6 +222,9 @@ void ModelWorkers::publish_bag(Worker& worker) {
   Publication publication{.result_delta = encode(compute_task_sum(completed)),
                           .statistics = {.task_count = completed.get_size(),
                                          .busy_worker_ns = static_cast<std::uint64_t>(busy_time.count())}};
+  if (objects_ != nullptr) {
+    publication.deferred_updates = objects_->run_tasks(completed, *context_->random, get_time());
+  }
   for (; share_count > 0; --share_count) {
     // The mean size is an equal share, and one task remains for each later share and for this worker.
     const auto size = context_->random->draw_integer<std::uint64_t>(

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/random.hpp"
+#include "model/model_objects.hpp"
 #include "model/workload.hpp"
 #include "workers/chunk_ledger.hpp"
 
@@ -28,8 +29,8 @@ struct WorkContext {
 /// irregular.
 class ModelWorkers final : public Workers {
  public:
-  ModelWorkers(WorkContext& context, std::uint32_t worker_count)
-      : context_(&context), ledger_(worker_count), workers_(worker_count) {}
+  ModelWorkers(WorkContext& context, std::uint32_t worker_count, ModelObjects* objects = nullptr)
+      : context_(&context), objects_(objects), ledger_(worker_count), workers_(worker_count) {}
 
   void reset(std::uint64_t chunk_origin) override;
   void begin_phase(const Phase& phase) override;
@@ -76,6 +77,7 @@ class ModelWorkers final : public Workers {
   void schedule_wakeup();
 
   WorkContext* context_;
+  ModelObjects* objects_;  ///< Null unless the workload uses objects.
   ChunkLedger ledger_;
   std::vector<Worker> workers_;
   std::uint64_t phase_index_ = 0;

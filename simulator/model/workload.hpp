@@ -46,6 +46,7 @@ struct Workload {
   Duration long_task_duration = 10s;
   /// How many real workers one model worker stands for. `task_duration` is the real one divided by this.
   std::uint32_t group_size = 1;
+  bool uses_objects = false;  ///< See ModelObjects.
 
   [[nodiscard]] Duration get_response_time() const { return task_duration * group_size; }
 

@@ -16,6 +16,19 @@ namespace {
 /// Fits into 80 columns.
 constexpr const char* row_format = "{:>5}  {:<21} {:>7}  {:<11} {:<11} {:>9} {:>7}\n";
 
+/// The object shards of which `node` is the home, with their replicas.
+nlohmann::ordered_json list_object_shards(const View& view, NodeId node) {
+  auto shards = nlohmann::ordered_json::array();
+  std::size_t index = 0;
+  for (const ShardConfig& shard : view.shards) {
+    if (shard.kind == ShardKind::objects && shard.get_primary() == node) {
+      shards.push_back({{"index", index}, {"replicas", shard.replicas}});
+    }
+    index += shard.kind == ShardKind::objects ? 1 : 0;
+  }
+  return shards;
+}
+
 nlohmann::ordered_json make_member_json(const MemberStatus& status, const RunDescription& run) {
   const Member& member = status.member;
   const NodeStatus node = status.node.value_or(NodeStatus{});
@@ -29,6 +42,7 @@ nlohmann::ordered_json make_member_json(const MemberStatus& status, const RunDes
           {"busy_worker_count", node.load.busy_worker_count},
           {"task_count", node.task_count},
           {"object_count", node.object_count},
+          {"object_shards", list_object_shards(run.view, member.id)},
           {"is_voter", run.view.is_voter(member.id)},
           {"is_coordinator", node.is_coordinator},
           {"backup_neighbors", get_backup_neighbors(run.view, member.id)},

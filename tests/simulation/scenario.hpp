@@ -39,6 +39,7 @@ class Scenario : public testing::TestWithParam<std::uint64_t> {
   JobDirectory& get_directory() { return directory_; }
   Cluster& get_cluster() { return simulation_->get_cluster(); }
   FaultInjector& get_faults() { return simulation_->get_faults(); }
+  ObjectChecker& get_objects() { return simulation_->get_objects(); }
   const View& get_view() { return get_cluster().get_latest_view(); }
 
   Process& get_coordinator() { return get_cluster().get_process(get_view().voters.front()); }

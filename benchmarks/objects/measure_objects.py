@@ -1,0 +1,118 @@
+#!/usr/bin/python3
+"""Measure global references on real processes of this machine, check the answers, and print JSON lines."""
+
+import argparse
+import json
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/cluster"))
+
+from cluster import Cluster  # noqa: E402
+from object_job import ObjectJob  # noqa: E402
+from processes import Document, Process  # noqa: E402
+
+
+def start_home(job: ObjectJob, node_count: int) -> Process:
+    home = job.start_nodes(node_count)[-1]
+    job.run_tool("create", "--home", home.get_node_id())
+    return home
+
+
+def measure_leave(job: ObjectJob, home: Process) -> float:
+    """Return the seconds from the notice to the event `left`."""
+    job.cluster.remove_nodes([home])
+    (leaving,), (left,) = home.read_events("leaving"), home.read_events("left")
+    return float(left["unix_time_ns"] - leaving["unix_time_ns"]) / 1e9
+
+
+def measure_throughput(job: ObjectJob) -> Document:
+    start_home(job, 3)
+    report = job.run_tool("drive", "--operations", 5_000_000, "--batch-size", 1024, "--batches", 8)
+    job.finish_job()
+    return report
+
+
+def measure_latency(job: ObjectJob) -> Document:
+    start_home(job, 3)
+    report = job.run_tool("drive", "--operations", 20_000, "--batch-size", 1, "--batches", 1)
+    job.finish_job()
+    return report
+
+
+def measure_relocation(job: ObjectJob) -> Document:
+    home = start_home(job, 6)
+    job.start_load(1_000_000)
+    time.sleep(0.3)
+    leave_seconds = measure_leave(job, home)
+    job.cluster.signal_nodes([job.find_home(job.object_count)], signal.SIGKILL)
+    job.find_home(job.object_count)
+    job.finish_load()
+    return {"leave_seconds": leave_seconds, **job.finish_job()}
+
+
+def measure_move(job: ObjectJob, object_count: int, value_size: int) -> Document:
+    home = start_home(job, 4)
+    options = ["--objects", object_count, "--value-size", value_size]
+    options += ["--batch-size", min(8192, (8 << 20) // value_size)]
+    job.run_tool("create-blobs", "--home", home.get_node_id(), *options)
+    job.start_load(0, client_count=1)
+    time.sleep(0.3)
+    leave_seconds = measure_leave(job, home)
+    (load,) = job.finish_load()
+    job.run_tool("verify-blobs", *options)
+    return {
+        "leave_seconds": leave_seconds,
+        "megabytes_per_second": object_count * value_size / leave_seconds / 1e6,
+        "max_wait_ns": job.finish_job()["max_wait_ns"],
+        "operations_per_second": load["operations_per_second"],
+    }
+
+
+def run_search(job: ObjectJob, *arguments: object) -> Document:
+    process = job.cluster.run_process("reference-benchmark", "run", "--json", *arguments, timeout_s=300)
+    process.assert_exit_code(0)
+    document: Document = json.loads(process.read_stdout())
+    return document
+
+
+def measure_traffic(job: ObjectJob) -> Document:
+    task_count = 200_000
+    statistics = run_search(job, "--nodes", 8, "--workers", 1, "--tasks", task_count, "traffic")["statistics"]
+    return {
+        "efficiency": task_count * 276e-6 / statistics["granted_worker_seconds"],
+        "object_wait_share": statistics["object_wait_worker_seconds"] / statistics["granted_worker_seconds"],
+    }
+
+
+MEASUREMENTS = {
+    "throughput": measure_throughput,
+    "latency": measure_latency,
+    "relocation": measure_relocation,
+    "move_gibibyte": lambda job: measure_move(job, 16384, 65536),
+    "move_million": lambda job: measure_move(job, 1_000_000, 1074),
+    "local": lambda job: run_search(job, "--nodes", 4, "--workers", 1, "local")["result"],
+    "bounds": lambda job: run_search(job, "--nodes", 32, "--workers", 1, "--tasks", 32, "bounds")["result"],
+    "traffic": measure_traffic,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--only", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS))
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    for name in arguments.only * arguments.repeats:
+        with tempfile.TemporaryDirectory() as directory:
+            cluster = Cluster(Path(directory))
+            try:
+                print(json.dumps({"name": name, **MEASUREMENTS[name](ObjectJob(cluster))}), flush=True)
+            finally:
+                cluster.kill_processes()
+
+
+if __name__ == "__main__":
+    main()

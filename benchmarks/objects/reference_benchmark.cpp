@@ -1,0 +1,158 @@
+// Measures global references from inside tasks. The result lists the median, the 99th percentile and the
+// maximum of each measurement, in nanoseconds.
+//
+//   local    the cost of `add` and `get_cached_bound`, and the latency of remote operations
+//   bounds   the time from `propose` until each other task sees the bound (on one machine)
+//   traffic  tasks of 276 us that read a bound, add to one of 20,000 accumulators, and 1% of which read one
+#include <ctime>
+#include <lifeline/lifeline.hpp>
+#include <numeric>
+#include <set>
+#include <thread>
+
+#include "object_history.hpp"
+
+namespace {
+
+using lifeline::GlobalRef;
+using object_history::get_time_ns;
+using Sum = GlobalRef<lifeline::Accumulator<std::uint64_t>>;
+
+constexpr std::uint32_t accumulator_count = 20'000;
+
+struct ReferenceBenchmark {
+  std::string mode;
+  std::uint64_t task_count = 1;
+  GlobalRef<lifeline::MaximumRecord<std::int64_t>> bound{"incumbent"};
+
+  struct Task {
+    std::uint64_t first = 0;
+    std::uint64_t count = 0;
+  };
+  using Result = std::map<std::string, std::multiset<double>>;
+  using Context = lifeline::Context<ReferenceBenchmark>;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("mode", "local, bounds or traffic", mode);
+    arguments.add("--tasks", "The number of measuring tasks; for `bounds`, the number of workers", task_count,
+                  1);
+  }
+
+  void validate() const {
+    if (mode != "local" && mode != "bounds" && mode != "traffic") {
+      throw lifeline::InputError("mode: expected local, bounds or traffic");
+    }
+  }
+
+  [[nodiscard]] Task make_root() const { return {.count = task_count}; }
+
+  void execute(const Task& task, Context& context) const {
+    if (task.count > 1) {
+      context.spawn({task.first + (task.count / 2), task.count - (task.count / 2)});
+      context.spawn({task.first, task.count / 2});
+    } else if (mode == "local") {
+      measure_operations(context);
+    } else if (mode == "bounds") {
+      measure_bounds(task, context);
+    } else {
+      run_traffic_task(task, context);
+    }
+  }
+
+  /// A Zipf-distributed sample of the accumulators.
+  static const std::vector<Sum>& get_sums() {
+    static const std::vector<Sum> sums = [] {
+      std::vector<Sum> sample;
+      std::mt19937_64 random(1);  // NOLINT(cert-msc51-cpp, cert-msc32-c)
+      auto zipf = object_history::make_zipf_distribution(accumulator_count);
+      std::generate_n(std::back_inserter(sample), 1U << 16U, [&] { return Sum("sum", zipf(random)); });
+      return sample;
+    }();
+    return sums;
+  }
+
+  template <typename Function>
+  static void measure(Context& context, const std::string& name, int sample_count, int call_count,
+                      Function call) {
+    for (int sample = 0; sample < sample_count; ++sample) {
+      const std::int64_t start_ns = get_time_ns();
+      for (int index = 0; index < call_count; ++index) {
+        call(static_cast<std::uint16_t>(index));
+      }
+      const auto duration_ns = static_cast<double>(get_time_ns() - start_ns);
+      context.get_result()[name].insert(duration_ns / call_count);
+    }
+  }
+
+  void measure_operations(Context& context) const {
+    const std::vector<Sum>& sums = get_sums();
+    const GlobalRef<lifeline::Table<int, int>> table("table");
+    volatile std::int64_t sink = 0;
+    int key = 0;
+    measure(context, "get_cached_bound", 50, 1 << 20, [&](auto) { sink = bound.get_cached_bound(context); });
+    measure(context, "add_one", 50, 1 << 20, [&](auto) { sums[0].add(context, 1U); });
+    measure(context, "add_zipf", 50, 1 << 20, [&](auto index) { sums[index].add(context, 1U); });
+    measure(context, "read", 3000, 1, [&](auto) { sink = table.find(context, ++key).value_or(0); });
+    measure(context, "claim", 3000, 1, [&](auto) { sink = table.claim(context, ++key, 0) ? 1 : 0; });
+    measure(context, "claim_4096", 100, 1, [&](auto) {
+      key += 4096;
+      sink = table.claim_all(context, std::views::iota(key - 4096, key), 0).back() ? 1 : 0;
+    });
+  }
+
+  /// The value of each proposal is its time.
+  void measure_bounds(const Task& task, Context& context) const {
+    std::int64_t last_bound = bound.get_cached_bound(context);
+    const std::int64_t start_ns = get_time_ns();
+    for (std::int64_t now = start_ns; now < start_ns + 4'000'000'000; now = get_time_ns()) {
+      if (task.first == 0 && now > start_ns + 1'000'000'000) {
+        bound.propose(context, now);
+      } else if (const std::int64_t value = bound.get_cached_bound(context); value != last_bound) {
+        last_bound = value;
+        context.get_result()["bound_delay"].insert(static_cast<double>(get_time_ns() - value));
+      }
+      std::this_thread::sleep_for(std::chrono::microseconds(task.first == 0 ? 20'000 : 100));
+    }
+  }
+
+  static std::int64_t get_cpu_time_ns() {
+    timespec time{};
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return (time.tv_sec * 1'000'000'000) + time.tv_nsec;
+  }
+
+  void run_traffic_task(const Task& task, Context& context) const {
+    const std::int64_t end_ns = get_cpu_time_ns() + 276'000;
+    const Sum& sum = get_sums()[static_cast<std::uint16_t>(task.first)];
+    sum.add(context, bound.get_cached_bound(context) < 0 ? 1U : 0U);
+    while (get_cpu_time_ns() < end_ns) {
+    }
+    if (task.first % 100 == 0) {
+      static_cast<void>(sum.read(context));
+    }
+  }
+
+  std::map<std::string, std::array<double, 3>> report(const Result& result,
+                                                      lifeline::SetupContext& context) const {
+    if (mode == "traffic") {
+      std::vector<Sum> sums;
+      std::generate_n(std::back_inserter(sums), accumulator_count, [&] { return Sum("sum", sums.size()); });
+      const std::vector<std::uint64_t> values = lifeline::read_all(context, sums);
+      if (std::reduce(values.begin(), values.end()) != task_count) {
+        throw std::runtime_error("the accumulators differ from the task count");
+      }
+    }
+    std::map<std::string, std::array<double, 3>> percentiles;
+    for (const auto& [name, values] : result) {
+      const std::vector sorted(values.begin(), values.end());
+      percentiles[name] = {sorted[sorted.size() / 2], sorted[sorted.size() * 99 / 100], sorted.back()};
+    }
+    return percentiles;
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return lifeline::run_main<ReferenceBenchmark>(argc, argv);
+}

@@ -1,0 +1,166 @@
+#include "checkers/object_checker.hpp"
+
+#include "core/check.hpp"
+#include "objects/object_machine.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+using Kind = HistoryEntry::Kind;
+
+constexpr std::size_t max_history_size = 4000;
+constexpr Duration max_client_wait = 30s;
+
+/// Reads objects from the replicas that are in sync in a view. It stands in for a client.
+class ReplicaReader final : public CallExecutor {
+ public:
+  ReplicaReader(Cluster& cluster, const View& view)
+      : cluster_(&cluster),
+        view_(&view),
+        table_(make_routing_table(view, cluster.get_settings().job.object_shard_count)) {}
+
+  void start_call(const CallPointer& call, bool /*is_set_up*/) override {
+    const ShardId shard = table_.routes.at(get_shard_index(call->key.address, table_.pool_size)).shard;
+    for (const NodeId node : view_->find_shard(shard)->replicas) {
+      if (const Process& process = cluster_->get_process(node);
+          process.is_alive() && process.get_id() == node) {
+        auto& machine =
+            dynamic_cast<ObjectMachine&>(process.get_node().get_replicas().at(shard)->get_machine());
+        const OperationResult result = machine.get_store().execute_operation(make_operation(*call), true);
+        return complete_call(*call, result.status, result.bytes);
+      }
+    }
+    is_complete_ = false;
+    complete_call(*call, CallStatus::not_found);
+  }
+
+  void wait_for_call(const Call& /*call*/) override {}
+  CallExecutor& get_executor() { return *this; }
+
+  /// False if every replica of an object has just crashed.
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+
+ private:
+  Cluster* cluster_;
+  const View* view_;
+  RoutingTable table_;
+  bool is_complete_ = true;
+};
+
+}  // namespace
+
+ObjectChecker::ObjectChecker(Cluster& cluster, const FaultBudget& budget)
+    : cluster_(&cluster), budget_(&budget) {
+  clients_.emplace_back(cluster);
+  clients_.emplace_back(cluster);
+}
+
+CallPointer ObjectChecker::make_integer_call(std::uint32_t index, Opcode opcode, Bytes argument) const {
+  // Each run has its own integers, since a restart may take back what clients did.
+  const ObjectAddress address = make_address(encode(index, cluster_->get_settings().seed));
+  return make_call({.address = address}, register_type_id<std::int64_t>, opcode, std::move(argument));
+}
+
+void ObjectChecker::start_traffic(Duration interval, NodeId home) {
+  interval_ = interval;
+  for (std::uint32_t index = 0; index < object_count; ++index) {
+    CallPointer call = make_integer_call(index, Opcode::create, encode(std::int64_t{0}));
+    call->home_node_id = index % 2 == 1 ? to_number(home) : 0;
+    get_client().submit_call(std::move(call));
+  }
+  start_operations();
+}
+
+CallPointer ObjectChecker::make_recorded_call(bool is_task) {
+  Random& random = cluster_->get_random();
+  const auto object = random.draw_integer<std::uint32_t>(0, object_count - 1);
+  const Kind kind = is_task ? random.draw_element({Kind::read, Kind::update_max})
+                            : random.draw_element({Kind::read, Kind::fetch_add, Kind::compare_exchange});
+  const std::int64_t operand = kind == Kind::fetch_add ? 1 : last_values_.at(object) + 1;
+  const Opcode opcode =
+      std::array{Opcode::read, Opcode::fetch_add, Opcode::update_max, Opcode::compare_exchange}.at(
+          to_number(kind));
+  CallPointer call = make_integer_call(
+      object, opcode,
+      kind == Kind::compare_exchange ? encode(encode(operand - 1), operand) : encode(operand));
+  call->on_done = [this, index = history_.size()](const Call& completed) {
+    HistoryEntry& entry = history_[index];
+    if (completed.status == CallStatus::ok) {
+      entry.observed = decode<std::int64_t>(completed.result);
+      entry.reply_ns = cluster_->get_time().count();
+      last_values_.at(entry.object) = entry.get_resulting_value();
+      ++reply_count_;
+    } else if (completed.status == CallStatus::not_found) {
+      // Equivalent to a read of the initial value, which is stale if an update has completed.
+      entry = {.object = entry.object,
+               .invocation_ns = entry.invocation_ns,
+               .reply_ns = cluster_->get_time().count()};
+    }
+  };
+  history_.push_back(
+      {.object = object, .kind = kind, .operand = operand, .invocation_ns = cluster_->get_time().count()});
+  return call;
+}
+
+void ObjectChecker::start_operations() {
+  Random& random = cluster_->get_random();
+  const std::vector<Process*>& processes = cluster_->get_live_processes();
+  if (history_.size() < max_history_size && !processes.empty()) {
+    CallPointer call = make_recorded_call(false);
+    client_calls_.emplace_back(cluster_->get_time(), call);
+    clients_[random.draw_bits() % clients_.size()].submit_call(std::move(call));
+    Process& process = *processes[random.draw_bits() % processes.size()];
+    if (process.get_state() == ProcessState::running &&
+        process.get_workers().get_load().busy_worker_count > 0) {
+      process.get_objects().get_access().start_call(make_recorded_call(true), false);
+    }
+  }
+  check_client_progress();
+  cluster_->get_events().schedule_after(random.draw_duration(0s, 2 * interval_),
+                                        [this] { start_operations(); });
+}
+
+void ObjectChecker::check_client_progress() {
+  while (!client_calls_.empty() && client_calls_.front().second->is_done != 0) {
+    client_calls_.pop_front();
+  }
+  if (!client_calls_.empty() && !budget_->is_exceeded()) {
+    const Time start_time = std::max(client_calls_.front().first, budget_->get_last_fault_end_time());
+    check_property(cluster_->get_time() - max_client_wait < start_time, "client liveness",
+                   "an operation from {:.6f} s is unanswered", to_seconds(client_calls_.front().first));
+  }
+}
+
+void ObjectChecker::on_view(const View& view) {
+  if (view.outcome.state == RunState::finished) {
+    check_final_objects(view);
+  }
+}
+
+void ObjectChecker::check_final_objects(const View& view) const {
+  ReplicaReader reader(*cluster_, view);
+  TaskSum total;
+  for (std::uint32_t index = 0; index < ModelReferences::total_count; ++index) {
+    total += ModelReferences::get_total(index).read(reader).sum;
+  }
+  const ModelRecord incumbent = ModelReferences().incumbent.read(reader);
+  const std::int64_t used_bound =
+      ModelReferences().used_bound.read(reader).value.value_or(ModelRecord::worst_value);
+  if (!reader.is_complete()) {
+    return;
+  }
+  const TaskSum expected = compute_task_sum(cluster_->get_settings().workload.get_all_tasks());
+  check_property(total == expected, "accumulators", "they hold {} of {} tasks, or the checksum differs",
+                 total.count, expected.count);
+  check_property(used_bound <= incumbent.value.value_or(ModelRecord::worst_value) &&
+                     incumbent.witness == -incumbent.value.value_or(0),
+                 "witness", "a committed task used the bound {}, but the record holds {}", used_bound,
+                 incumbent.value.value_or(0));
+}
+
+void ObjectChecker::check_history() const {
+  const std::optional<std::string> violation = find_linearizability_violation(history_);
+  check_property(!violation, "linearizability", "{}", violation.value_or(""));
+}
+
+}  // namespace lifeline::detail::simulator

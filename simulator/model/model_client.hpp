@@ -1,0 +1,31 @@
+#pragma once
+
+#include "core/cluster.hpp"
+#include "objects/client_session.hpp"
+
+namespace lifeline::detail::simulator {
+
+/// An external client: the production ClientSession on an endpoint of the simulated network.
+class ModelClient final : private Environment, private NetworkListener {
+ public:
+  explicit ModelClient(Cluster& cluster);
+
+  void submit_call(CallPointer call);
+  [[nodiscard]] EndpointIndex get_endpoint() const { return endpoint_; }
+
+ private:
+  [[nodiscard]] Time get_time() const override { return cluster_->get_time(); }
+  void send(const Address& address, Bytes message, Lane lane) override;
+  void log_event(std::string_view /*event*/, std::string_view /*detail*/) override {}
+  void on_packet(const Packet& packet) override;
+  void on_connection_lost(EndpointIndex peer) override;
+  void on_connection_refused(EndpointIndex peer) override { on_connection_lost(peer); }
+  void poll_session();
+
+  Cluster* cluster_;
+  EndpointIndex endpoint_;
+  ClientSession session_{*this, false};
+  Time timer_time_ = never;
+};
+
+}  // namespace lifeline::detail::simulator

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/random.hpp"
+#include "lifeline/global_ref.hpp"
+#include "model/workload.hpp"
+#include "objects/gateway.hpp"
+#include "objects/worker_access.hpp"
+
+namespace lifeline::detail::simulator {
+
+struct TaskTotal {
+  TaskSum sum;
+  void combine(const TaskTotal& other) { sum += other.sum; }
+};
+
+using ModelRecord = MaximumRecord<std::int64_t, std::int64_t>;
+
+/// The objects of the model search.
+struct ModelReferences {
+  static constexpr std::uint32_t total_count = 4;
+
+  /// Together these hold the sum of all tasks.
+  static GlobalRef<Accumulator<TaskTotal>> get_total(std::uint64_t index) {
+    return {"total", index % total_count};
+  }
+
+  GlobalRef<ModelRecord> incumbent{"incumbent"};
+  /// The best bound that a committed task has used. `incumbent` must end up at least as good (R11).
+  GlobalRef<Accumulator<Maximum<std::int64_t>>> used_bound{"used_bound"};
+};
+
+/// What the model tasks of one process do with global references, through the production worker interface.
+class ModelObjects {
+ public:
+  explicit ModelObjects(std::function<void()> wake_node)
+      : gateway_(std::make_shared<ObjectGateway>(std::move(wake_node))), access_(gateway_) {}
+
+  /// Runs the tasks of `completed`, and returns their deferred updates. Some find a solution that no other
+  /// execution finds again.
+  Bytes run_tasks(TaskRange completed, Random& random, Time now);
+
+  void propose_solution(std::int64_t value) { references_.incumbent.propose(*this, value, -value); }
+  std::int64_t get_cached_bound() { return references_.incumbent.get_cached_bound(*this); }
+
+  [[nodiscard]] const std::shared_ptr<ObjectGateway>& get_gateway() const { return gateway_; }
+  WorkerAccess& get_access() { return access_; }
+
+  /// Makes this a task's context.
+  [[nodiscard]] WorkerService* get_service() const { return &access_; }
+
+ private:
+  std::shared_ptr<ObjectGateway> gateway_;
+  mutable WorkerAccess access_;
+  ModelReferences references_;
+};
+
+/// Whether a payload of a task shard's channel holds deferred updates rather than chunks.
+bool is_deferred_batch(BytesView payload);
+
+}  // namespace lifeline::detail::simulator

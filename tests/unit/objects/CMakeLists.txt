@@ -1,0 +1,9 @@
+lifeline_add_test(objects_test
+  SOURCES global_ref_test.cpp history_checker_test.cpp object_machine_test.cpp
+  DEPENDS lifeline_simulation)
+
+foreach(mistake IN ITEMS WRITE FETCH_ADD COMPARE_EXCHANGE APPLY)
+  lifeline_add_mistake_test(${mistake}_IN_TASK "a task may run twice after a crash[^\n]*Use `add`")
+endforeach()
+lifeline_add_mistake_test(DESTROY_IN_TASK "only set-up code can")
+lifeline_add_mistake_test(CACHED_BOUND_IN_SET_UP "only tasks have local copies")

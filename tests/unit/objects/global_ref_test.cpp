@@ -1,0 +1,150 @@
+#include "lifeline/global_ref.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <complex>
+
+#include "objects/worker_access.hpp"
+
+namespace lifeline {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+static_assert(std::is_trivially_copyable_v<GlobalRef<Register<std::string>>>);
+static_assert(sizeof(GlobalRef<Table<int, int>>) == 16 && detail::is_raw<GlobalRef<Constant<int>>>());
+
+struct Stack {
+  static constexpr std::string_view name = "stack";
+  std::vector<int> items;
+};
+
+struct Push {
+  static constexpr std::string_view name = "push";
+  int item;
+  std::size_t apply(Stack& stack) const {
+    stack.items.push_back(item);
+    return item >= 0 ? stack.items.size() : throw std::runtime_error("negative item");
+  }
+};
+
+struct GetTop {
+  static constexpr std::string_view name = "get_top";
+  static int apply(const Stack& stack) { return stack.items.back(); }
+};
+
+struct TaskContext {
+  detail::WorkerService* service;
+  [[nodiscard]] detail::WorkerService* get_service() const { return service; }
+};
+
+class GlobalRefs : public testing::Test {
+ protected:
+  GlobalRefs() { end_round(); }
+  void end_round() { service->begin_phase({.index = ++phase_index}); }
+
+  std::uint64_t phase_index = 0;
+  std::unique_ptr<detail::WorkerService> service = detail::make_sequential_access();
+  SetupContext set_up{service.get()};
+  TaskContext task{service.get()};
+};
+
+TEST_F(GlobalRefs, RegisterExistsFromCreateToDestroy) {
+  const GlobalRef<Register<std::string>> text("text", 7);
+  EXPECT_EQ(text, GlobalRef<Register<std::string>>("text/7"));
+  EXPECT_THAT([&] { text.write(set_up, "a"); }, ThrowsMessage<ObjectError>(HasSubstr("not_found")));
+  text.create(task, "a");
+  text.create(task, "b");
+  EXPECT_EQ(text.compare_exchange(set_up, "b", "c"), "a");
+  EXPECT_EQ(text.compare_exchange(set_up, "a", "d"), "a");
+  EXPECT_EQ(text.read(task), "d");
+  EXPECT_THAT([&] { text.write(set_up, std::string(17 << 20, 'x')); },
+              ThrowsMessage<ObjectError>(HasSubstr("too_large")));
+  text.destroy(set_up);
+  EXPECT_THROW(static_cast<void>(text.read(task)), ObjectError);
+}
+
+TEST_F(GlobalRefs, RecordKeepsTheFirstBestSolutionAndIgnoresNan) {
+  const GlobalRef<MinimumRecord<double, std::string>> best("best");
+  EXPECT_EQ(best.get_cached_bound(task), INFINITY);
+  best.update(task, NAN, "nan");
+  best.propose(task, 2, "first");
+  best.propose(task, 2, "second");
+  best.update(task, 3, "worse");
+  EXPECT_EQ(best.get_cached_record(task).witness, "first");
+  best.update(set_up, 1, "better");
+  EXPECT_EQ(best.get_cached_bound(task), 1);
+  end_round();
+  EXPECT_EQ(best.get_cached_bound(task), 1);
+  best.destroy(set_up);
+  end_round();
+  EXPECT_EQ(best.get_cached_bound(task), INFINITY);
+}
+
+TEST_F(GlobalRefs, RecordStoresASolutionOfTheWorstValue) {
+  const GlobalRef<MaximumRecord<unsigned, int>> best("best");
+  best.propose(task, 0, 5);
+  EXPECT_EQ(best.read(task).witness, 5);
+}
+
+TEST_F(GlobalRefs, DeferredUpdatesAreCompleteWhenTheRoundEnds) {
+  const GlobalRef<Accumulator<TopK<int, 3>>> top("top");
+  for (int index = 0; index < 3000; ++index) {
+    GlobalRef<Accumulator<int>>("sum", index % 1000).add(task, index);
+    top.add(task, index / 2);
+  }
+  EXPECT_TRUE(service->may_have_deferred_updates());
+  end_round();
+  EXPECT_FALSE(service->may_have_deferred_updates());
+  for (int index = 0; index < 1000; ++index) {
+    ASSERT_EQ(GlobalRef<Accumulator<int>>("sum", index).read(set_up), 3000 + (3 * index));
+  }
+  EXPECT_THAT(top.read(set_up).items, ElementsAre(1499, 1499, 1498));
+}
+
+TEST_F(GlobalRefs, WrongTypeAndNullReferenceAreErrors) {
+  GlobalRef<Register<std::complex<double>>>("x").create(set_up, 1);
+  EXPECT_THAT([&] { GlobalRef<Register<long>>("x").write(set_up, 1); },
+              ThrowsMessage<ObjectError>(HasSubstr("type_mismatch")));
+  EXPECT_THAT([&] { GlobalRef<Accumulator<int>>().add(task, 1); },
+              ThrowsMessage<ObjectError>(HasSubstr("null_reference")));
+  GlobalRef<Accumulator<int>>("x").add(task, 1);
+  EXPECT_THAT([&] { end_round(); }, ThrowsMessage<std::runtime_error>(HasSubstr("type_mismatch")));
+}
+
+TEST_F(GlobalRefs, TableEntriesStayUntilTheTableIsDestroyed) {
+  const GlobalRef<Table<std::string, int>> table("table");
+  const GlobalRef<Table<std::string, int>> other("other");
+  const std::vector<std::string> keys{"a", "b"};
+  EXPECT_EQ(table.get_or_insert(task, "a", 1), 1);
+  EXPECT_EQ(table.get_or_insert(task, "a", 2), 1);
+  EXPECT_TRUE(other.claim(task, "a", 3));
+  EXPECT_THAT(table.find_all(task, keys), ElementsAre(1, std::nullopt));
+  EXPECT_THAT(table.claim_all(task, keys, 2), ElementsAre(false, true));
+  table.destroy(set_up);
+  EXPECT_FALSE(table.find(task, "a"));
+  EXPECT_EQ(other.find(task, "a"), 3);
+}
+
+TEST_F(GlobalRefs, ConstantMayExceedTheSizeOfAnObject) {
+  std::vector<int> values(5'000'000, 1);
+  values.back() = 2;
+  const GlobalRef<Constant<std::vector<int>>> constant(set_up, values);
+  EXPECT_TRUE(constant.get_value(task) == values);
+  constant.destroy(set_up);
+  EXPECT_THROW(static_cast<void>(constant.read(set_up)), ObjectError);
+}
+
+TEST_F(GlobalRefs, UserOperationThatThrowsChangesNothing) {
+  const GlobalRef<Stack> stack("stack");
+  EXPECT_EQ(stack.apply(set_up, Push{4}), 1U);
+  EXPECT_THAT([&] { stack.apply(set_up, Push{-1}); }, ThrowsMessage<ObjectError>(HasSubstr("negative item")));
+  EXPECT_EQ(stack.apply(task, GetTop{}), 4);
+}
+
+}  // namespace
+}  // namespace lifeline

@@ -1,0 +1,146 @@
+#include "objects/object_machine.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "lifeline/global_ref.hpp"
+#include "replication/replica.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr TypeId integer_type = register_type_id<std::int64_t>;
+
+Operation make_test_operation(std::uint64_t index, Opcode opcode, BytesView argument = {}) {
+  return {{.key = {.address = make_address(encode(index))}, .type = integer_type, .opcode = opcode},
+          argument};
+}
+
+template <typename Target>
+std::size_t restore_capture(StateCapture& capture, Target& target) {
+  std::size_t max_piece_size = 0;
+  while (const std::optional<Bytes> piece = capture.read_piece()) {
+    target.restore_piece(*piece);
+    max_piece_size = std::max(max_piece_size, piece->size());
+  }
+  return max_piece_size;
+}
+
+TEST(ObjectStore, MatchesAMapAndCapturesAreUnaffectedByLaterChanges) {
+  constexpr std::uint64_t key_count = 20'000;
+  using Model = std::map<std::uint64_t, Bytes>;
+  ObjectStore store;
+  Model model;
+  std::vector<std::pair<Model, std::unique_ptr<StateCapture>>> captures;
+  std::mt19937_64 random(1);  // NOLINT(cert-msc51-cpp, cert-msc32-c)
+  for (int step = 1; step <= 100'000; ++step) {
+    const std::uint64_t index = random() % key_count;
+    const Bytes value(random() % 60, static_cast<char>(step));
+    if (random() % 3 == 0) {
+      store.execute_operation(make_test_operation(index, Opcode::destroy));
+      model.erase(index);
+    } else {
+      const Opcode opcode = model.insert_or_assign(index, value).second ? Opcode::create : Opcode::write;
+      ASSERT_EQ(store.execute_operation(make_test_operation(index, opcode, value)).status, CallStatus::ok);
+    }
+    if (step % 25'000 == 0) {
+      captures.emplace_back(model, store.capture_state());
+    }
+  }
+  for (const auto& [expected, capture] : captures) {
+    ObjectStore copy;
+    EXPECT_LT(restore_capture(*capture, copy), piece_bytes + 100);
+    EXPECT_EQ(copy.get_object_count(), expected.size());
+    for (const auto& [index, value] : expected) {
+      ASSERT_EQ(copy.execute_operation(make_test_operation(index, Opcode::read)).bytes, value);
+    }
+  }
+}
+
+TEST(ObjectStore, SetUpStepThatDiffersFromItsRecordFails) {
+  ObjectStore store;
+  const auto create = [&](BytesView value, std::uint64_t phase_index) {
+    Operation operation = make_test_operation(0, Opcode::create, value);
+    operation.set_up_step = 1;
+    return store.execute_set_up_step(operation, phase_index).status;
+  };
+  EXPECT_EQ(create("a", 2), CallStatus::ok);
+  EXPECT_EQ(create("a", 2), CallStatus::ok);
+  EXPECT_EQ(create("b", 2), CallStatus::nondeterministic_set_up);
+  EXPECT_EQ(create("a", 4), CallStatus::already_exists);
+  EXPECT_EQ(create("a", 2), CallStatus::cancelled);
+  EXPECT_EQ(store.get_object_count(), 1U);
+}
+
+/// Snapshots store type ids and addresses.
+TEST(ObjectStore, HashesAreStable) {
+  EXPECT_EQ(integer_type, 1975337252366840786U);
+  EXPECT_EQ((make_type_id<MinimumRecord<double, std::vector<int>>>("lifeline.minimum")),
+            6552227701420495530U);
+  EXPECT_EQ(make_address("incumbent").id_high, 55007094328815271U);
+}
+
+class Sessions : public testing::Test {
+ protected:
+  using Kind = ObjectRequest::Kind;
+
+  Sessions() {
+    apply_request({.kind = Kind::open_session});
+    get_machine().get_store().execute_operation(make_test_operation(0, Opcode::create, encode(0L)));
+  }
+
+  ObjectMachine& get_machine() { return dynamic_cast<ObjectMachine&>(replica_->get_machine()); }
+
+  std::optional<ObjectReply> apply_request(const ObjectRequest& request) {
+    replica_->append_entry({.kind = LogEntry::Kind::command, .bytes = SharedBytes(encode(request))});
+    return get_machine().take_reply();
+  }
+
+  /// Returns the previous value; -1 for no reply, and -2 for an unknown session.
+  std::int64_t add_one(std::uint64_t sequence, std::uint64_t lowest_outstanding = 1) {
+    Bytes operations;
+    append_operation(operations, make_test_operation(0, Opcode::fetch_add), encode(1L));
+    const std::optional<ObjectReply> reply = apply_request({.kind = Kind::in_session,
+                                                            .session = 1,
+                                                            .sequence = sequence,
+                                                            .lowest_outstanding = lowest_outstanding,
+                                                            .operations = SharedBytes(operations)});
+    if (!reply || reply->is_session_unknown) {
+      return reply ? -2 : -1;
+    }
+    return decode<std::int64_t>(decode<OperationResult>(reply->results.get_view()).bytes);
+  }
+
+  void move_shard() {
+    const std::unique_ptr<StateCapture> capture = replica_->capture_state();
+    replica_ = std::make_unique<Replica>(std::make_unique<ObjectMachine>());
+    restore_capture(*capture, *replica_);
+  }
+
+ private:
+  std::unique_ptr<Replica> replica_ = std::make_unique<Replica>(std::make_unique<ObjectMachine>());
+};
+
+TEST_F(Sessions, BatchesApplyOnceAndInOrderAcrossAMove) {
+  EXPECT_EQ(add_one(2), -1);
+  EXPECT_EQ(add_one(1), 0);
+  EXPECT_EQ(add_one(2), 1);
+  move_shard();
+  EXPECT_EQ(add_one(1), 0);
+  EXPECT_EQ(add_one(3, 2), 2);
+  EXPECT_EQ(add_one(1), -1);
+  EXPECT_EQ(add_one(2), 1);
+}
+
+TEST_F(Sessions, OnlyASessionThatWasUnusedBetweenTwoExpiriesEnds) {
+  apply_request({.kind = Kind::expire_sessions});
+  EXPECT_EQ(add_one(1), 0);
+  apply_request({.kind = Kind::expire_sessions});
+  EXPECT_EQ(get_machine().get_session_count(), 1U);
+  apply_request({.kind = Kind::expire_sessions});
+  EXPECT_EQ(add_one(1), -2);
+}
+
+}  // namespace
+}  // namespace lifeline::detail
