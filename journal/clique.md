@@ -86,6 +86,21 @@ vertex's lower neighbors.
 
 A preferential-attachment graph with 10^6 vertices and 8 × 10^6 edges takes 3.9 s, parsing included.
 
+## Against YewPar
+
+On sanr400_0.7, YewPar's settings took these seconds (one run each, with free cores). docs/solvers.md has the
+comparison.
+
+| | Depth 1 | Depth 2 | Depth 3 | Stack stealing | Chunked | Budget 10^5 | Budget 10^6 |
+|---|---|---|---|---|---|---|---|
+| 1 × 16 | 5.7 | 5.0 | 17.5 | 5.6 | 5.7 | 18.8 | 7.0 |
+| 4 × 4 | 6.6 | 6.5 | 8.8 | 8.8 | 19.1 | 16.6 | 8.6 |
+
+## Testing the bound
+
+A deliberately unsound bound, which reused color classes, passed every test of the optima: some other largest clique
+nearly always survives. A test now checks that the branch vertices cover every clique, and catches it.
+
 ## What remains
 
 The tabu search finds the optimum of sanr400_0.7 and p_hat700-3, but not that of brock400_1, which is built to hide
