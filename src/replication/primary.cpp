@@ -174,8 +174,11 @@ void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_wind
     return;
   }
   send_entries(node, learner);
-  // R6: commits wait for the learner from the moment that it lags by less than one window.
-  if (learner.window.get_sent() >= released_index_) {
+  // R6: commits wait for the learner from the moment that it lags by less than one window. If the log grows
+  // faster than the learner receives it, they wait from a deadline on, which slows the writers down.
+  learner.catch_up_deadline =
+      std::min(learner.catch_up_deadline, context_.get_time() + context_.get_settings().lease);
+  if (learner.window.get_sent() >= released_index_ || context_.is_due(learner.catch_up_deadline)) {
     context_.trace_branch("learner_counted");
     learner.is_counted = true;
   }

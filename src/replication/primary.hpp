@@ -61,6 +61,7 @@ class Primary {
     bool is_started = false;
     bool is_counted = false;
     LogIndex copy_index = 0;
+    Time catch_up_deadline = never;
     std::optional<CopySender> copy;
     SendWindow window;
   };
