@@ -25,4 +25,4 @@ answer. The submitter now lets `APP node` compare the fingerprints first.
 `--cpus-per-node` also sets `--workers`.
 
 **Test.** The daemons run in network and pid namespaces, so killing one process ends everything. A cluster is up in 1.1 s,
-and the 12 tests take 35 s on 4 processes.
+and the tests take about 35 s on 4 processes.

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from processes import BIN_DIRECTORY, REPOSITORY_DIRECTORY, read_events, wait_until
-from slurm import RACKS, Slurm, skip_without_slurm
+from slurm import NODE_NAMES, RACKS, Slurm, skip_without_slurm
 from trees import SMALL_TREE, T1
 
 LIFELINE = BIN_DIRECTORY / "lifeline"
@@ -83,6 +83,19 @@ def test_rack_preemption_and_submitter_restart_keep_the_result_exact(cluster, sl
     assert {event["node_id"] for event in read_events(event_log) if event["event"] == "left"} >= preempted_ids
     assert slurm.list_jobs("PENDING,RUNNING") == []
     assert len(slurm.list_jobs("all", "%A")) <= 8 + 3
+
+
+def test_search_resumes_after_all_nodes_were_preempted(cluster, slurm):
+    command = ["--job-dir", cluster.job_directory, "--cpus-per-node", 1, "--", UTS]
+    command += ["--leave-timeout-ms", 1000]
+    submitter = start_submitter(slurm, 2, *command, *SMALL_TREE.get_timed_arguments(10, 2))
+    wait_for_busy_members(slurm, cluster.job_directory, 2)
+    rigid_job_id = slurm.start_rigid_job(NODE_NAMES)
+    wait_until(lambda: len(slurm.list_jobs("PENDING")) == 2, "two replacements in the queue")
+    slurm.run_command("scancel", rigid_job_id)
+    submitter.assert_exit_code(0)
+    document = json.loads(submitter.read_stdout())
+    assert (document["result"], document["statistics"]["run_count"]) == (SMALL_TREE.get_result(), 2)
 
 
 def test_pending_jobs_are_cancelled_when_the_search_ends(cluster, slurm):
