@@ -148,6 +148,28 @@ TEST_P(MembershipRules, R5OnlyDecidedViewFencesPausedNode) {
   EXPECT_EQ(count_fencings(), 1);
 }
 
+TEST_P(MembershipRules, PlacementConvergesAfterShrinkingAndGrowingInTwoRacks) {
+  const auto start_processes = [this](int count) {
+    for (int index = 0; index < count; ++index) {
+      get_cluster().start_process(
+          {.failure_domain = get_cluster().get_random().draw_boolean(0.3) ? "rack1" : "rack2"});
+    }
+    get_cluster().run_for(500ms);
+  };
+  start_run(1, 600s, {.failure_domain = "rack1"});
+  for (int cycle = 0; cycle < 12; ++cycle) {
+    // The nodes that remain from the previous cycle hold every shard, and must shed most of them.
+    start_processes(20);
+    const Epoch epoch = get_view().epoch;
+    get_cluster().run_for(200ms);
+    ASSERT_EQ(get_view().epoch, epoch);
+    const ProcessList& processes = get_cluster().get_live_processes();
+    get_faults().reclaim_processes(get_cluster().get_random().draw_sample(processes, processes.size() - 4));
+    get_cluster().run_for(300ms);
+  }
+  EXPECT_EQ(finish_run(), Verdict::finished);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, MembershipRules, get_scenario_seeds());
 
 }  // namespace

@@ -1,0 +1,89 @@
+# The simulator: its model, what it found, and what it measured
+
+All figures here are simulated. docs/simulator.md describes the model and the checks.
+
+## Decisions
+
+| Problem | Options | Choice |
+|---|---|---|
+| A workload that is checked exactly and reaches 10^12 tasks | A real tree costs an event per task. A counter cannot tell a loss from a double count that cancels it. | Ranges of integers, with checksum `H(end) - H(begin)`. Any set of chunks is summed in constant time per chunk. |
+| Replicas apply entries before they commit, so no node holds the committed state | Replaying the log in the checker fails, since a primary without backups appends and discards an entry within one step. | Sample each replica after each step, and keep the sample at the highest commit index that any node claims. |
+| When is a lost run excused? | "All replicas of a shard crashed" would excuse a protocol that never restores its replicas. | A budget computed from the faults and the node count alone. |
+| Races that last one message delay | Faults at random times almost never hit them. | Some faults wait for a message of a random type and hit its endpoints. |
+| Mutations | Switches in production code. | Change what the workers report, or rewrite packets. |
+| Restarts | One simulation with overlapping runs would need run ids in every checker. | One simulation per run over a shared job directory. Messages between runs and the race to found one are left to the cluster tests. |
+| Six hours of 12,800 workers | 400 nodes for 190 s took 645 CPU-seconds. The model always split its first worker's bag, which made tiny chunks and 104 million events. A random donor: 104 s and 15 million. | For long jobs, one model worker for 32: 9 s. It gives 99.94% where the full model gives 99.85%. |
+
+## Bugs in the protocol
+
+Seeds refer to the commit before the fix. No seed ever showed a wrong result, a lost or repeated task, a disagreement on a
+view, a lost committed entry or an inconsistent snapshot. All bugs were hangs or needless evictions.
+
+| Found by | Failure | Cause | Fix |
+|---|---|---|---|
+| Seeds 257, 6126, 7643 | Healthy nodes, the coordinator among them, were evicted when a partition healed. | A voter regained its quorum with the first pongs, and took the silence that it had seen while cut off for a failed probe. | A new coordinator probes for a quarter of a lease first. |
+| Seeds 679, 2779, 7917, 8191 | Hang. | A proposal made without a real majority evicted half or more of the voters, and was adopted later. The evicted voters dropped their acceptor state, so the rest could never learn the view. | An eviction must leave a responsive majority of the voters. |
+| Scenario R5, network outage | A 3 s outage evicted up to five of nine nodes. | Links pinged once a second stayed accused after the outage while both ends answered the coordinator, which looks like a broken link. | A silent peer is pinged at every heartbeat. |
+| Seed 35400 | A healthy node was evicted for a broken link. | Its old accusation had waited in a paused voter that forwarded it. | The coordinator asks the observer, whose reply withdraws the accusation. |
+| Seeds 4684, 30300 | Thousands of views, and no termination. | Shedding load added a learner, and after its promotion the next plan dropped that same node as the surplus. | The most loaded replica is the surplus. A new check requires that placement converges. |
+| Seed 16183; now a scenario | The same, with two racks. | A learner in the owner's rack was rejected before the replica in the other rack had been considered. | The search for holders starts over after each choice. |
+| Scenario R4, 3 seeds in 100 | With one permanently broken link the job never ended. | The endpoints were evicted in turns, each too rarely for its backoff, and rejoined within a millisecond as tree neighbors. | The backoff remembers a fencing for 30 leases. |
+
+## False alarms
+
+| Seeds | Cause in the simulator |
+|---|---|
+| 708 | A replaced replica had the same address and index as its predecessor. |
+| 5423, 7803 | The commit index was a learner's copy index, at which the checker had looked for no sample. |
+| 569, 2295 | A process that started during network-wide loss did not count as impaired. |
+| 87653, 90290 | A majority of the voters on the isolated side evicted a node from the other side, which is right. The excuse had lapsed because the voters changed first. |
+
+## 100,000 seeds
+
+`lifeline-simulator random --count 100000 --threads 12` at commit 9559914: no failure, 1,881 CPU-seconds, 1.2 billion
+events, 310 simulated hours. Every job ended with the exact result, 85,333 in their first run. 17,575 seeds exceeded the
+fault budget. 2,567 runs were suspended, 1,761 lost, and 12,397 ended with no process left. The rarest of the 21 traced
+branches that were reached, `capture_abandoned`, ran in 2,672 seeds. 600 seeds and the scenarios pass under ASan and UBSan.
+The seeds use no objects, clients or solution streams.
+
+## Lifeline graphs
+
+400 nodes, `high_churn_with_crashes.txt`, 10^10 tasks, `--group-size 32`, seeds 1 to 3, commit 715d3d4. The 2,000-node
+column is one run of `fixed_changes.txt`.
+
+| Graph | Efficiency, delay 50 µs | Delay 500 µs | 2,000 nodes, 500 µs | Start to busy, p50, 50 µs | Messages, 50 µs |
+|---|---|---|---|---|---|
+| Hypercube | 99.938 to 99.944% | 99.786 to 99.792% | 99.03% | 10.6 ms | 1.66 to 1.76 million |
+| Hashed rings | 99.943 to 99.945% | 99.767 to 99.781% | 99.04% | 10.4 ms | 1.66 to 1.69 million |
+| None | 99.902 to 99.914% | 99.682 to 99.719% | 98.49% | 17.8 ms | 1.52 to 1.55 million |
+
+The two graphs cannot be told apart. The hypercube stays the default, because the tree's edges are among its edges and it
+is computed without hashing every member. Without lifelines the loss is about 1.5 times as large. Ranges always split, so
+this model favors random stealing: it has no deep, narrow trees.
+
+## The 10^12-task job
+
+400 nodes at the start, normal churn, and 1% crashing every ten minutes. The cycle averages 475 nodes, so the job lasts
+5.04 hours; it takes 547 CPU-seconds. One row per churn cycle:
+
+| Hours | Messages/s per node | Coordinator, messages/s | Connections | Heap per node | Channel counters per node |
+|---|---|---|---|---|---|
+| 0.3 | 8.5 | 32 | 6.6 | 48 kB | 75 |
+| 1.5 | 9.1 | 37 | 6.7 | 62 kB | 229 |
+| 3.0 | 8.8 | 52 | 6.7 | 77 kB | 402 |
+| 4.8 | 8.9 | 24 | 6.7 | 95 kB | 619 |
+
+## Open points
+
+- **Memory is bounded, but not yet flat after five hours.** A shard keeps a counter for every shard that it has exchanged
+  tasks with (R7). By calculation these explain over half of the growth, and stop at about 230 kB per node for 600
+  shards. The simulator's records of ended processes are in the same heap.
+- **A joiner can miss the 2 s promise.** With 4 silent crashes and 200 joins at the same moment, the slowest joiner got work
+  after 2.24 s, which is the time to the eviction. The likely cause is a crashed node among its shard's first replicas.
+- **Voters exceed 64 connections during a large change**, because every leaver and every primary with a learner reports
+  directly: 1,452 when 1,000 of 2,750 nodes left. They close after the idle timeout. Other nodes stayed at or below 56.
+- **Each joiner receives the whole view.** 5,000 joiners at 10,000 nodes took 9 GB in the simulator, and that run was stopped.
+- **Views without pause can starve termination.** In the placement livelocks, a view every 3 to 4 ms kept the waves from ever
+  completing, although the coordinator defers views for a fixed allowance. It does not scale with the network delay.
+- The model is not calibrated against real machines. It charges no CPU time for packets, which journal/failure-detection.md
+  measured as the largest loss on one-core virtual machines.
