@@ -45,8 +45,8 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
   command.add_option("--group-size", arguments.group_size, "Model this many workers as one faster worker")
       ->check(CLI::Range(1, 1024));
   command.add_option("--rack-size", settings.rack_size, "Nodes per rack; 0 for unknown racks")
-      ->check(CLI::NonNegativeNumber);
-  command.add_option("--tasks", arguments.task_count)->check(CLI::PositiveNumber);
+      ->check(CLI::Range(std::int64_t{0}, INT64_MAX));
+  command.add_option("--tasks", arguments.task_count)->check(CLI::Range(std::int64_t{1}, INT64_MAX));
   command.add_option("--task-duration-us", arguments.task_duration_us)->check(CLI::Range(1.0, 1e7));
   command.add_option("--delay-us", arguments.delay_us, "One way; the jitter adds up to as much again")
       ->check(CLI::Range(1.0, 1e5));
@@ -58,7 +58,7 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
       ->transform(CLI::CheckedTransformer(graphs))
       ->option_text("hypercube|hashed-rings|none");
   command.add_option("--report-interval-s", arguments.report_interval_s)->check(CLI::Range(0.01, 1e6));
-  command.add_option("--seed", settings.cluster.seed)->check(CLI::NonNegativeNumber);
+  command.add_option("--seed", settings.cluster.seed)->check(CLI::Range(std::int64_t{0}, INT64_MAX));
   add_trace_option(command, settings.cluster.trace_level);
 }
 
@@ -88,9 +88,10 @@ StudySettings make_study_settings(const StudyArguments& arguments) {
 }
 
 void add_sweep_options(CLI::App& command, SweepArguments& arguments) {
-  command.add_option("--seed", arguments.first_seed, "The first seed")->check(CLI::NonNegativeNumber);
-  CLI::Option* count =
-      command.add_option("--count", arguments.seed_count, "The number of seeds")->check(CLI::PositiveNumber);
+  command.add_option("--seed", arguments.first_seed, "The first seed")
+      ->check(CLI::Range(std::int64_t{0}, INT64_MAX));
+  CLI::Option* count = command.add_option("--count", arguments.seed_count, "The number of seeds")
+                           ->check(CLI::Range(std::int64_t{1}, INT64_MAX));
   command.add_option("--threads", arguments.thread_count)->check(CLI::Range(1, 1024));
   add_trace_option(command, arguments.trace_level)->excludes(count);
 }
