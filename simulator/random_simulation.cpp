@@ -10,6 +10,9 @@ namespace {
 /// Later runs have no faults, so that every job finishes.
 constexpr std::size_t maximum_faulty_run_count = 3;
 
+/// One seed in this many has checkpoints that are staged in parts. Those seeds are slow.
+constexpr std::uint64_t padded_seed_period = 1000;
+
 struct RandomPlan {
   ClusterSettings cluster;
   ProcessMix mix;
@@ -120,6 +123,7 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   RandomPlan plan = draw_plan(random);
   Workload workload = draw_workload(random, plan);
   workload.uses_objects = seed % 4 == 0;
+  workload.padding_size = seed % padded_seed_period == 0 ? piece_bytes * 3 / 2 : 0;
   JobDirectory directory(draw_disk_conditions(random));
   SimulationReport report;
   for (; report.failure.empty() && (report.verdicts.empty() || report.verdicts.back() != Verdict::finished);

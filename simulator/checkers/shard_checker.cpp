@@ -97,17 +97,20 @@ void ShardChecker::record_state(const Process& process, ShardId shard, const Rep
 
 void ShardChecker::advance_committed_state(const ShardConfig& config, const ReplicaHistory& history,
                                            LogIndex commit_index) {
-  // A step of the primary can pass the commit index, but a step of one follower ended there. Without
-  // followers, all that the primary holds is committed.
-  const ShardState* state = history.find_state(commit_index);
+  // A step can pass the commit index. The earliest later state that a holder has recorded is on every backup
+  // too, so no view can undo it.
+  const ShardState* state = &history.states.back();
+  const auto select_earlier_state = [&](const ReplicaHistory& holder) {
+    const auto found = std::ranges::lower_bound(holder.states, commit_index, {}, &ShardState::index);
+    state = found != holder.states.end() && found->index < state->index ? &*found : state;
+  };
+  select_earlier_state(history);
   for (const NodeId node : list_holders(config)) {
-    if (const ReplicaHistory* other = find_history(node, config.id); state == nullptr && other != nullptr) {
-      state = other->find_state(commit_index);
+    if (const ReplicaHistory* other = find_history(node, config.id)) {
+      select_earlier_state(*other);
     }
   }
-  committed_states_[to_number(config.id)] =
-      state != nullptr ? *state
-                       : *std::ranges::lower_bound(history.states, commit_index, {}, &ShardState::index);
+  committed_states_[to_number(config.id)] = *state;
 }
 
 void ShardChecker::check_durability(const ShardConfig& config) {

@@ -10,10 +10,6 @@ namespace {
 
 constexpr Duration thread_wakeup_delay = 20us;
 
-Chunk make_chunk(TaskRange range) {
-  return {.bytes = SharedBytes(encode(range))};
-}
-
 }  // namespace
 
 void ModelWorkers::reset(std::uint64_t chunk_origin) {
@@ -219,7 +215,11 @@ void ModelWorkers::publish_bag(Worker& worker) {
   unpublished_worker_count_ -= worker.must_publish ? 1 : 0;
   worker = {};
 
-  Publication publication{.result_delta = encode(compute_task_sum(completed)),
+  const Workload& workload = *context_->workload;
+  const auto make_chunk = [&](TaskRange range) {
+    return Chunk{.bytes = SharedBytes(workload.add_padding(encode(range)))};
+  };
+  Publication publication{.result_delta = workload.add_padding(encode(compute_task_sum(completed))),
                           .statistics = {.task_count = completed.get_size(),
                                          .busy_worker_ns = static_cast<std::uint64_t>(busy_time.count())}};
   if (objects_ != nullptr) {

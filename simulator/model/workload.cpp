@@ -28,12 +28,27 @@ Duration get_prefix_duration(const Workload& workload, std::uint64_t index) {
          static_cast<std::int64_t>(long_count) * workload.long_task_duration;
 }
 
+template <typename Value>
+PendingValue<Value> make_delayed_value(Value value, bool is_delayed) {
+  return [value = std::move(value), remaining_poll_count = is_delayed ? 8 : 0]() mutable {
+    remaining_poll_count = std::max(remaining_poll_count - 1, 0);
+    return remaining_poll_count == 0 ? std::optional(value) : std::nullopt;
+  };
+}
+
 class SumAccumulator final : public ResultAccumulator {
  public:
+  explicit SumAccumulator(std::size_t padding_size) : padding_size_(padding_size) {}
+
+  [[nodiscard]] PendingValue<SharedBytes> start_encoding() const override {
+    return make_delayed_value(SharedBytes(encode_result() + Bytes(padding_size_, '\0')), padding_size_ > 0);
+  }
+
   void merge(BytesView partial_result) override { sum_ += decode_task_sum(partial_result); }
   [[nodiscard]] Bytes encode_result() const override { return encode(sum_); }
 
  private:
+  std::size_t padding_size_;
   TaskSum sum_;
 };
 
@@ -44,7 +59,7 @@ TaskSum compute_task_sum(TaskRange range) {
 }
 
 TaskSum decode_task_sum(BytesView bytes) {
-  return bytes.empty() ? TaskSum() : decode<TaskSum>(bytes);
+  return bytes.empty() ? TaskSum() : Decoder(bytes).read<TaskSum>();
 }
 
 TaskRange Workload::get_phase_range(std::uint64_t phase_index) const {
@@ -55,7 +70,7 @@ TaskRange Workload::get_phase_range(std::uint64_t phase_index) const {
 }
 
 TaskRange Workload::decode_chunk(BytesView bytes, std::uint64_t phase_index) const {
-  return bytes.empty() ? get_phase_range(phase_index) : decode<TaskRange>(bytes);
+  return bytes.empty() ? get_phase_range(phase_index) : Decoder(bytes).read<TaskRange>();
 }
 
 Duration Workload::get_duration(TaskRange range) const {
@@ -78,12 +93,14 @@ std::string Workload::get_expected_result() const {
 }
 
 void ModelApplication::load_problem(BytesView problem) {
-  phase_count_ = decode<Workload>(problem).phase_task_counts.size();
+  const auto workload = decode<Workload>(problem);
+  phase_count_ = workload.phase_task_counts.size();
+  padding_size_ = workload.padding_size;
 }
 
 std::unique_ptr<ResultAccumulator> ModelApplication::make_accumulator() const {
   check_property(phase_count_ > 0, "application interface", "make_accumulator precedes load_problem");
-  return std::make_unique<SumAccumulator>();
+  return std::make_unique<SumAccumulator>(padding_size_);
 }
 
 PhaseOutcome ModelApplication::finish_phase(const Phase& phase, BytesView result) const {
@@ -91,6 +108,11 @@ PhaseOutcome ModelApplication::finish_phase(const Phase& phase, BytesView result
   total += decode_task_sum(result);
   const bool is_final = phase.index + 1 == phase_count_;
   return {is_final, is_final ? format_result(total) : encode(total)};
+}
+
+PendingValue<PhaseOutcome> ModelApplication::start_finishing_phase(const Phase& phase,
+                                                                   const SharedBytes& result) const {
+  return make_delayed_value(finish_phase(phase, result.get_view()), padding_size_ > 0);
 }
 
 }  // namespace lifeline::detail::simulator

@@ -47,6 +47,10 @@ struct Workload {
   /// How many real workers one model worker stands for. `task_duration` is the real one divided by this.
   std::uint32_t group_size = 1;
   bool uses_objects = false;  ///< See ModelObjects.
+  /// Bytes added to each chunk and result delta. With any, encodings and outcomes also take several polls.
+  std::size_t padding_size = 0;
+
+  [[nodiscard]] Bytes add_padding(const Bytes& bytes) const { return bytes + Bytes(padding_size, '\0'); }
 
   [[nodiscard]] Duration get_response_time() const { return task_duration * group_size; }
 
@@ -76,9 +80,12 @@ class ModelApplication final : public Application {
   void load_problem(BytesView problem) override;
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override;
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override;
+  [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_phase(const Phase& phase,
+                                                                 const SharedBytes& result) const override;
 
  private:
   std::size_t phase_count_ = 0;
+  std::size_t padding_size_ = 0;
 };
 
 }  // namespace lifeline::detail::simulator

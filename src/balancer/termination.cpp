@@ -17,12 +17,16 @@ TerminationDetector::TerminationDetector(MemberContext& context, Messenger& mess
 void TerminationDetector::on_view(const TreePosition& position) {
   wave_.on_view(position);
   previous_counters_.reset();
+  final_summary_.reset();
   is_complete_ = false;
 }
 
 void TerminationDetector::poll() {
   if (!coordinator_.is_active()) {
     is_complete_ = false;  // The coordinator forgets its proposal when it steps down.
+    final_summary_.reset();
+  } else if (final_summary_) {
+    poll_outcome(*final_summary_);
   } else if (wave_.is_running()) {
     // R4: the wave is pending traffic on the link to the root.
     detector_.watch_node(get_tree_root(context_.get_view()));
@@ -42,7 +46,7 @@ std::optional<IdleSummary> TerminationDetector::summarize_node(const Query& quer
   return tasks_.summarize_if_idle(query.collects_results);
 }
 
-IdleSummary TerminationDetector::combine_summaries(std::vector<Summary> summaries) const {
+PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Summary> summaries) const {
   IdleSummary total;
   for (IdleSummary& summary : summaries) {
     total.shard_count += summary.shard_count;
@@ -50,14 +54,21 @@ IdleSummary TerminationDetector::combine_summaries(std::vector<Summary> summarie
     total.statistics.merge(summary.statistics);
     std::ranges::move(summary.results, std::back_inserter(total.results));
   }
-  if (total.results.size() > 1) {
-    const std::unique_ptr<ResultAccumulator> accumulator = application_.make_accumulator();
-    for (const Bytes& result : total.results) {
-      accumulator->merge(result);
-    }
-    total.results = {accumulator->encode_result()};
+  if (total.results.size() <= 1) {
+    return make_ready_value(std::move(total));
   }
-  return total;
+  const std::unique_ptr<ResultAccumulator> accumulator = application_.make_accumulator();
+  for (SharedBytes& result : std::exchange(total.results, {})) {
+    accumulator->merge_fragments({std::move(result)});
+  }
+  return [total, pending_result = accumulator->start_encoding()]() mutable -> std::optional<IdleSummary> {
+    const std::optional<SharedBytes> result = pending_result();
+    if (!result) {
+      return std::nullopt;
+    }
+    total.results = {*result};
+    return total;
+  };
 }
 
 void TerminationDetector::on_wave_complete(const Query& query, const Summary& summary) {
@@ -81,26 +92,37 @@ void TerminationDetector::on_wave_complete(const Query& query, const Summary& su
                                          counters.received_hash))});
   } else {
     is_complete_ = true;
-    finish_phase(summary);
+    final_summary_ = summary;
+    poll_outcome(summary);
   }
 }
 
-void TerminationDetector::finish_phase(const Summary& summary) {
+void TerminationDetector::poll_outcome(const Summary& summary) {
   const Phase& phase = context_.get_view().phase;
-  PhaseOutcome outcome;
+  std::optional<PhaseOutcome> outcome;
   try {
-    outcome = application_.finish_phase(phase, summary.results.at(0));
+    if (!outcome_ || outcome_phase_index_ != phase.index) {
+      outcome_ = application_.start_finishing_phase(phase, summary.results.at(0));
+      outcome_phase_index_ = phase.index;
+    }
+    outcome = context_.retry_unless_ready(outcome_());
   } catch (const std::exception& error) {
+    final_summary_.reset();
     coordinator_.propose_outcome({.state = RunState::failed, .text = SharedBytes(error.what())});
     return;
   }
-  SharedBytes output(std::move(outcome.output));
-  if (outcome.is_final) {
+  if (!outcome) {
+    return;
+  }
+  SharedBytes output(std::move(outcome->output));
+  if (outcome->is_final) {
     coordinator_.propose_outcome(
         {.state = RunState::finished, .text = output, .statistics = summary.statistics});
   } else {
     coordinator_.propose_phase({.index = phase.index + 1, .input = output});
   }
+  final_summary_.reset();
+  outcome_ = {};
 }
 
 }  // namespace lifeline::detail

@@ -27,11 +27,11 @@ class TerminationDetector {
 
   // The policy of the wave.
   std::optional<Summary> summarize_node(const Query& query);
-  [[nodiscard]] Summary combine_summaries(std::vector<Summary> summaries) const;
+  [[nodiscard]] PendingValue<Summary> combine_summaries(std::vector<Summary> summaries) const;
   void on_wave_complete(const Query& query, const Summary& summary);
 
  private:
-  void finish_phase(const Summary& summary);
+  void poll_outcome(const Summary& summary);
 
   MemberContext& context_;
   FailureDetector& detector_;
@@ -40,6 +40,10 @@ class TerminationDetector {
   const Application& application_;
   TreeWave<TerminationDetector> wave_;
   std::optional<TransferCounters> previous_counters_;
+  std::optional<Summary> final_summary_;  ///< Of this epoch's successful wave, until its outcome is proposed.
+  /// Outlives the epoch, because a report may take longer than the time between two views.
+  PendingValue<PhaseOutcome> outcome_;
+  std::uint64_t outcome_phase_index_ = 0;
   bool is_complete_ = false;  ///< No further wave can succeed or is needed in this epoch.
 };
 

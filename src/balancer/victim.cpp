@@ -36,7 +36,7 @@ void Victim::on_steal_request(const Sender& sender, const StealRequest& request)
 void Victim::poll() {
   if (!thieves_.empty()) {
     const WorkerLoad load = workers_.get_load();
-    if (tasks_.is_working() && load.available_chunk_count > 0) {
+    if (tasks_.is_working() && !tasks_.is_staging() && load.available_chunk_count > 0) {
       serve_thieves();
     }
     end_random_requests(!tasks_.is_working() || load.needs_work);

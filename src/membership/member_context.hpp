@@ -52,6 +52,15 @@ class MemberContext {
     return now_ + delay;
   }
 
+  /// Returns `value`. If it is false or empty, requests another poll soon: for the work of another thread.
+  template <typename Value>
+  Value retry_unless_ready(Value value) {
+    if (!value) {
+      schedule_after(std::chrono::milliseconds(1));
+    }
+    return value;
+  }
+
   std::uint64_t draw_number() { return random_(); }
   std::size_t draw_index(std::size_t size) { return random_() % size; }
 

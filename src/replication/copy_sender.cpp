@@ -3,9 +3,16 @@
 namespace lifeline::detail {
 
 CopySender::CopySender(ShardTerm target, Learner learner, std::unique_ptr<StateCapture> capture)
-    : target_(target), learner_(learner), capture_(std::move(capture)), next_piece_(capture_->read_piece()) {}
+    : target_(target), learner_(learner), capture_(std::move(capture)) {}
 
 void CopySender::poll(MemberContext& context, Messenger& messenger, std::size_t window_piece_count) {
+  if (!is_started_) {
+    if (!context.retry_unless_ready(capture_->is_ready())) {
+      return;
+    }
+    is_started_ = true;
+    next_piece_ = capture_->read_piece();
+  }
   while (next_piece_ && pieces_.size() < window_piece_count) {
     SharedBytes bytes(std::move(*next_piece_));
     next_piece_ = capture_->read_piece();

@@ -18,7 +18,7 @@ class CopySender {
   void poll(MemberContext& context, Messenger& messenger, std::size_t window_piece_count);
   void on_receipt(const MemberContext& context, const StreamReceipt& receipt);
 
-  [[nodiscard]] bool is_complete() const { return !next_piece_ && pieces_.empty(); }
+  [[nodiscard]] bool is_complete() const { return is_started_ && !next_piece_ && pieces_.empty(); }
 
  private:
   void send_pieces(MemberContext& context, Messenger& messenger, std::vector<CapturePiece> pieces);
@@ -26,6 +26,7 @@ class CopySender {
   ShardTerm target_;
   Learner learner_;
   std::unique_ptr<StateCapture> capture_;
+  bool is_started_ = false;          ///< The capture was ready.
   std::optional<Bytes> next_piece_;  ///< Read ahead, to recognize the last piece.
   std::deque<CapturePiece> pieces_;  ///< Read and not acknowledged.
   SendWindow window_;

@@ -14,6 +14,8 @@ class ReplicaCapture final : public StateCapture {
   ReplicaCapture(Bytes header, std::unique_ptr<StateCapture> machine)
       : header_(std::move(header)), machine_(std::move(machine)) {}
 
+  [[nodiscard]] bool is_ready() const override { return machine_->is_ready(); }
+
   std::optional<Bytes> read_piece() override {
     return header_ ? std::exchange(header_, std::nullopt) : machine_->read_piece();
   }

@@ -16,6 +16,9 @@ class StateCapture {
  public:
   virtual ~StateCapture() = default;
 
+  /// Whether read_piece() may be called. Once true, it stays true.
+  [[nodiscard]] virtual bool is_ready() const { return true; }
+
   /// Returns the next piece, of about `piece_bytes` unless one item is larger, or nothing after the last.
   virtual std::optional<Bytes> read_piece() = 0;
 };

@@ -18,6 +18,11 @@ auto call_user_code(const Function& function) {
   }
 }
 
+template <typename Value>
+PendingValue<Value> guard_pending_value(PendingValue<Value> value) {
+  return [value = std::move(value)] { return call_user_code(value); };
+}
+
 class GuardedAccumulator final : public ResultAccumulator {
  public:
   explicit GuardedAccumulator(std::unique_ptr<ResultAccumulator> accumulator)
@@ -29,6 +34,14 @@ class GuardedAccumulator final : public ResultAccumulator {
 
   [[nodiscard]] Bytes encode_result() const override {
     return call_user_code([&] { return accumulator_->encode_result(); });
+  }
+
+  void merge_fragments(std::vector<SharedBytes> fragments) override {
+    call_user_code([&] { accumulator_->merge_fragments(std::move(fragments)); });
+  }
+
+  [[nodiscard]] PendingValue<SharedBytes> start_encoding() const override {
+    return guard_pending_value(call_user_code([&] { return accumulator_->start_encoding(); }));
   }
 
  private:
@@ -44,6 +57,12 @@ std::unique_ptr<ResultAccumulator> GuardedApplication::make_accumulator() const 
 
 PhaseOutcome GuardedApplication::finish_phase(const Phase& phase, BytesView result) const {
   return call_user_code([&] { return application_->finish_phase(phase, result); });
+}
+
+PendingValue<PhaseOutcome> GuardedApplication::start_finishing_phase(const Phase& phase,
+                                                                     const SharedBytes& result) const {
+  return guard_pending_value(
+      call_user_code([&] { return application_->start_finishing_phase(phase, result); }));
 }
 
 }  // namespace lifeline::detail

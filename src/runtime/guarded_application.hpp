@@ -21,6 +21,8 @@ class GuardedApplication final : public Application {
   void load_problem(BytesView problem) override { application_->load_problem(problem); }
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override;
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override;
+  [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_phase(const Phase& phase,
+                                                                 const SharedBytes& result) const override;
 
  private:
   Application* application_;

@@ -62,7 +62,8 @@ bool ShardSaver::write_shard(PendingShard& pending) {
       context_.trace_branch("capture_abandoned");
       return true;
     }
-    if (primary->get_replica().get_commit_index() < pending.index) {
+    if (primary->get_replica().get_commit_index() < pending.index ||
+        !context_.retry_unless_ready(pending.capture->is_ready())) {
       return false;
     }
     pending.is_begun = true;

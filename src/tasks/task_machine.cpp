@@ -17,35 +17,63 @@ std::uint64_t hash_chunks(const std::vector<Chunk>& chunks) {
   return sum;
 }
 
-/// Removes chunks from the back of `chunks` until they fill one piece, and returns them.
-std::vector<Chunk> take_piece(std::vector<Chunk>& chunks) {
-  auto first = chunks.end();
-  for (std::size_t byte_count = 0; first != chunks.begin() && byte_count < piece_bytes;) {
-    byte_count += sizeof(Chunk) + (--first)->bytes.size();
-  }
-  std::vector<Chunk> piece(std::make_move_iterator(first), std::make_move_iterator(chunks.end()));
-  chunks.erase(first, chunks.end());
-  return piece;
-}
+/// The start of a capture's first piece, whose rest holds the deferred updates.
+struct CaptureHeader {
+  TaskMachine::Summary summary;
+  std::uint64_t staged_part_count = 0;
+  std::uint64_t result_size = 0;
+  BytesView result_prefix;
+};
 
-/// The first piece holds the summary, the result and the deferred updates, and the others hold chunks and
-/// then solutions.
+/// After the first piece come the rest of the result, the staged parts, the chunks and the solutions.
 class TaskCapture final : public StateCapture {
  public:
-  TaskCapture(Bytes first_piece, std::vector<Chunk> chunks, std::unique_ptr<StateCapture> solutions)
-      : first_piece_(std::move(first_piece)), chunks_(std::move(chunks)), solutions_(std::move(solutions)) {}
+  struct State {
+    TaskMachine::Summary summary;
+    PendingValue<SharedBytes> result;
+    Bytes deferred_updates;
+    std::deque<ProgressPart> staged_parts;
+    std::vector<Chunk> chunks;
+    std::unique_ptr<StateCapture> solutions;
+  };
+
+  explicit TaskCapture(State state) : state_(std::move(state)) {}
+
+  [[nodiscard]] bool is_ready() const override { return state_.result().has_value(); }
 
   std::optional<Bytes> read_piece() override {
-    if (first_piece_) {
-      return std::exchange(first_piece_, std::nullopt);
+    if (!std::exchange(has_read_header_, true)) {
+      const std::optional<SharedBytes> result = state_.result();
+      check_invariant(result.has_value(), "a capture is read only once it is ready");
+      result_ = result.value_or(SharedBytes());
+      return encode(CaptureHeader{.summary = state_.summary,
+                                  .staged_part_count = state_.staged_parts.size(),
+                                  .result_size = result_.size(),
+                                  .result_prefix = take_result_fragment()}) +
+             state_.deferred_updates;
     }
-    return chunks_.empty() ? solutions_->read_piece() : encode(take_piece(chunks_));
+    if (result_offset_ < result_.size()) {
+      return Bytes(take_result_fragment());
+    }
+    if (!state_.staged_parts.empty()) {
+      Bytes piece = encode(state_.staged_parts.front());
+      state_.staged_parts.pop_front();
+      return piece;
+    }
+    return state_.chunks.empty() ? state_.solutions->read_piece() : encode(take_piece(state_.chunks));
   }
 
  private:
-  std::optional<Bytes> first_piece_;
-  std::vector<Chunk> chunks_;
-  std::unique_ptr<StateCapture> solutions_;
+  BytesView take_result_fragment() {
+    const BytesView fragment = result_.get_view().substr(result_offset_, piece_bytes);
+    result_offset_ += fragment.size();
+    return fragment;
+  }
+
+  State state_;
+  bool has_read_header_ = false;
+  SharedBytes result_;
+  std::size_t result_offset_ = 0;
 };
 
 }  // namespace
@@ -62,6 +90,10 @@ void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
   if (checkpoint.phase_index > summary_.result_phase_index) {
     summary_.result_phase_index = checkpoint.phase_index;
     result_ = application_.make_accumulator();
+    encoded_result_ = {};
+  }
+  if (checkpoint.staging) {
+    apply_staging(std::move(*checkpoint.staging));
   }
   if (checkpoint.adds_root_chunk) {
     summary_.started_phase_count = checkpoint.phase_index + 1;
@@ -76,6 +108,7 @@ void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
   }
   for (const Bytes& delta : progress.result_deltas) {
     result_->merge(delta);
+    encoded_result_ = {};
   }
   summary_.statistics.merge(progress.statistics);
   solutions_.add_blocks(std::move(progress.solutions));
@@ -86,6 +119,31 @@ void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
   deferred_updates_.apply_flush(checkpoint.flush, channels);
   for (const Transfer& transfer : checkpoint.transfers) {
     send_transfer(transfer, channels);
+  }
+}
+
+void TaskMachine::apply_staging(Staging staging) {
+  if (staging.preceding_part_count == 0) {
+    staged_parts_.clear();  // An earlier primary staged them.
+  }
+  check_invariant(staged_parts_.size() == staging.preceding_part_count,
+                  "a checkpoint follows all of its parts");
+  if (staging.part) {
+    staged_parts_.push_back(std::move(*staging.part));
+    return;
+  }
+  std::vector<SharedBytes> fragments;
+  for (ProgressPart& part : std::exchange(staged_parts_, {})) {
+    for (Chunk& chunk : part.chunks) {
+      add_chunk(std::move(chunk));
+    }
+    if (!part.delta_fragment.empty()) {
+      fragments.push_back(std::move(part.delta_fragment));
+    }
+    if (part.ends_delta) {
+      result_->merge_fragments(std::exchange(fragments, {}));
+      encoded_result_ = {};
+    }
   }
 }
 
@@ -135,21 +193,54 @@ Chunk TaskMachine::remove_chunk(ChunkId id) {
 std::unique_ptr<StateCapture> TaskMachine::capture_state() const {
   const auto chunks = std::views::values(chunks_);
   return std::make_unique<TaskCapture>(
-      encode(summary_, result_->encode_result()) + deferred_updates_.encode_batch(),
-      std::vector<Chunk>(chunks.begin(), chunks.end()), solutions_.capture_state());
+      TaskCapture::State{.summary = summary_,
+                         .result = result_->start_encoding(),
+                         .deferred_updates = deferred_updates_.encode_batch(),
+                         .staged_parts = {staged_parts_.begin(), staged_parts_.end()},
+                         .chunks = {chunks.begin(), chunks.end()},
+                         .solutions = solutions_.capture_state()});
 }
 
 void TaskMachine::restore_piece(BytesView piece) {
-  if (has_restored_summary_ && SolutionLog::is_own_encoding(piece)) {
-    solutions_.restore_piece(piece);
-  } else if (std::exchange(has_restored_summary_, true)) {
-    receive_chunks(ShardId::none, decode<std::vector<Chunk>>(piece));
-  } else {
+  if (!std::exchange(restoration_.has_header, true)) {
     Decoder decoder(piece);
-    decoder.read_into(summary_);
-    result_->merge(decoder.read<BytesView>());
+    const auto header = decoder.read<CaptureHeader>();
+    summary_ = header.summary;
+    restoration_.missing_part_count = header.staged_part_count;
+    restoration_.missing_result_size = header.result_size;
+    restore_result_fragment(header.result_prefix);
     deferred_updates_.add_batch(decoder.get_remainder());
+  } else if (restoration_.missing_result_size > 0) {
+    restore_result_fragment(piece);
+  } else if (restoration_.missing_part_count > 0) {
+    --restoration_.missing_part_count;
+    staged_parts_.push_back(decode<ProgressPart>(piece));
+  } else if (SolutionLog::is_own_encoding(piece)) {
+    solutions_.restore_piece(piece);
+  } else {
+    receive_chunks(ShardId::none, decode<std::vector<Chunk>>(piece));
   }
+}
+
+void TaskMachine::restore_result_fragment(BytesView fragment) {
+  if (fragment.size() > restoration_.missing_result_size) {
+    throw DecodeError("a task shard's result is larger than its header states");
+  }
+  restoration_.result_fragments.emplace_back(Bytes(fragment));
+  restoration_.missing_result_size -= fragment.size();
+  if (restoration_.missing_result_size == 0) {
+    result_->merge_fragments(std::exchange(restoration_.result_fragments, {}));
+  }
+}
+
+std::optional<SharedBytes> TaskMachine::poll_encoded_result(std::uint64_t phase_index) {
+  if (phase_index != summary_.result_phase_index) {
+    return SharedBytes();
+  }
+  if (!encoded_result_) {
+    encoded_result_ = result_->start_encoding();
+  }
+  return encoded_result_();
 }
 
 Bytes TaskMachine::encode_result(std::uint64_t phase_index) const {

@@ -7,6 +7,7 @@
 
 #include "objects/deferred_updates.hpp"
 #include "replication/shard_machine.hpp"
+#include "tasks/progress_parts.hpp"
 #include "tasks/solution_log.hpp"
 #include "tasks/workers.hpp"
 
@@ -17,10 +18,17 @@ struct Transfer {
   std::vector<ChunkId> chunks;
 };
 
+/// With `part`, stages it. Without, applies the staged parts.
+struct Staging {
+  std::uint64_t preceding_part_count = 0;  ///< Of the same checkpoint. 0 discards the parts of any other.
+  std::optional<ProgressPart> part;
+};
+
 /// The only command of a task shard. Its parts commit together and apply in the order of declaration.
 struct Checkpoint {
   std::uint64_t phase_index = 0;
   bool adds_root_chunk = false;
+  std::optional<Staging> staging;
   Progress progress;
   std::vector<Transfer> transfers;
   SolutionCommand solution_command;
@@ -72,11 +80,24 @@ class TaskMachine final : public ShardMachine {
   /// Returns the partial result of phase `phase_index`.
   [[nodiscard]] Bytes encode_result(std::uint64_t phase_index) const;
 
+  /// Like encode_result(), but returns nothing while another thread encodes a large result.
+  std::optional<SharedBytes> poll_encoded_result(std::uint64_t phase_index);
+
   /// Starts or stops the recording of arrivals for take_arrivals(). This is not replicated state.
   void set_arrival_recording(bool is_enabled);
   std::vector<Arrival> take_arrivals();
 
  private:
+  /// The progress of restore_piece().
+  struct Restoration {
+    bool has_header = false;
+    std::uint64_t missing_result_size = 0;
+    std::uint64_t missing_part_count = 0;
+    std::vector<SharedBytes> result_fragments;
+  };
+
+  void apply_staging(Staging staging);
+  void restore_result_fragment(BytesView fragment);
   void add_chunk(Chunk chunk);
   Chunk remove_chunk(ChunkId id);
   void receive_chunks(ShardId source, std::vector<Chunk> chunks);
@@ -88,7 +109,9 @@ class TaskMachine final : public ShardMachine {
   Summary summary_;
   SolutionLog solutions_;
   DeferredUpdates deferred_updates_;
-  bool has_restored_summary_ = false;
+  std::vector<ProgressPart> staged_parts_;
+  Restoration restoration_;
+  PendingValue<SharedBytes> encoded_result_;  ///< Empty after a change of `result_`.
   std::optional<std::vector<Arrival>> arrivals_;
 };
 

@@ -9,6 +9,9 @@ namespace {
 /// How long a checkpoint waits for the workers' running tasks (R8).
 constexpr Duration publication_timeout = std::chrono::milliseconds(20);
 
+/// No further part of a checkpoint is staged while this many bytes are uncommitted.
+constexpr std::size_t staging_window_size = 8 * piece_bytes;
+
 TaskMachine& get_machine(Replica& replica) {
   return static_cast<TaskMachine&>(replica.get_machine());
 }
@@ -64,6 +67,7 @@ void TaskService::deactivate_shard() {
   if (std::exchange(active_, nullptr) == nullptr) {
     return;
   }
+  pending_checkpoint_.reset();
   if (const auto entry = replicas_.find(own_shard_); entry != replicas_.end()) {
     get_machine(*entry->second).set_arrival_recording(false);
   }
@@ -88,7 +92,10 @@ std::vector<ShardId> TaskService::poll() {
       sources.push_back(arrival.source);
       workers_.add_chunks(std::move(arrival.chunks));
     }
-    poll_checkpoint();
+    append_pending_checkpoint();
+    if (!is_staging()) {
+      poll_checkpoint();
+    }
   }
   return sources;
 }
@@ -153,7 +160,31 @@ void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urg
   }
   own_statistics_.merge(checkpoint.progress.statistics);
   checkpoint.progress.statistics.merge(std::exchange(idle_statistics_, {}));
+  check_invariant(!is_staging(), "checkpoints are appended one at a time");
+  const ProgressSplitter splitter(checkpoint.progress);
+  pending_checkpoint_ = {.checkpoint = std::move(checkpoint), .urgency = urgency, .splitter = splitter};
+  append_pending_checkpoint();
+}
+
+void TaskService::append_pending_checkpoint() {
+  if (!pending_checkpoint_) {
+    return;
+  }
+  auto& [checkpoint, urgency, splitter, staged_part_count] = *pending_checkpoint_;
+  const Replica& replica = active_->get_replica();
+  while (splitter.has_next_part()) {
+    if (replica.count_bytes_between(replica.get_commit_index(), replica.get_last_index()) >=
+        staging_window_size) {
+      return;
+    }
+    context_.trace_branch("checkpoint_part_staged");
+    submit_command(*active_,
+                   {.staging = Staging{staged_part_count++, splitter.take_part(checkpoint.progress)}},
+                   Urgency::immediate);
+  }
+  checkpoint.staging = {.preceding_part_count = staged_part_count};
   submit_command(*active_, std::move(checkpoint), urgency);
+  pending_checkpoint_.reset();
   active_->call_after_commit([this, statistics = get_machine(*active_).get_summary().statistics] {
     committed_statistics_ = statistics;
   });
@@ -171,7 +202,7 @@ void TaskService::stop_workers() {
 }
 
 bool TaskService::is_final_checkpoint_committed() const {
-  return active_ == nullptr || (has_final_checkpoint_ && active_->is_fully_committed());
+  return active_ == nullptr || (has_final_checkpoint_ && !is_staging() && active_->is_fully_committed());
 }
 
 std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results) {
@@ -197,11 +228,16 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
   }
   IdleSummary summary{.shard_count = primaries.size(), .statistics = idle_statistics_};
   for (const Primary* primary : primaries) {
-    const TaskMachine& machine = get_machine(*primary);
+    TaskMachine& machine = get_machine(*primary);
     summary.counters.merge(machine.get_summary().counters);
     summary.statistics.merge(machine.get_summary().statistics);
     if (includes_results) {
-      summary.results.push_back(machine.encode_result(phase_index_));
+      std::optional<SharedBytes> result =
+          context_.retry_unless_ready(machine.poll_encoded_result(phase_index_));
+      if (!result) {
+        return std::nullopt;
+      }
+      summary.results.push_back(std::move(*result));
     }
   }
   return summary;

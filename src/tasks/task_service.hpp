@@ -16,7 +16,7 @@ struct IdleSummary {
   std::uint64_t shard_count = 0;
   TransferCounters counters;
   WorkStatistics statistics;
-  std::vector<Bytes> results;
+  std::vector<SharedBytes> results;
 };
 
 /// Connects this node's workers to its active task shard, and drains the spare shards of which it is primary.
@@ -36,7 +36,11 @@ class TaskService {
   /// Whether the workers run and can exchange chunks with other nodes.
   [[nodiscard]] bool is_working() const { return active_ != nullptr && !is_stopping_; }
 
+  /// Whether a large checkpoint is still being appended to the log.
+  [[nodiscard]] bool is_staging() const { return pending_checkpoint_.has_value(); }
+
   /// Commits the workers' progress together with `transfers` of chunks that were just withdrawn from them.
+  /// Requires !is_staging().
   void submit_checkpoint(std::vector<Transfer> transfers, Urgency urgency);
 
   /// Stops the workers and commits what they publish from now on.
@@ -50,6 +54,15 @@ class TaskService {
   [[nodiscard]] std::vector<std::pair<ShardId, WorkStatistics>> get_committed_statistics() const;
 
  private:
+  struct PendingCheckpoint {
+    Checkpoint checkpoint;
+    Urgency urgency = Urgency::immediate;
+    ProgressSplitter splitter;
+    std::uint64_t staged_part_count = 0;
+  };
+
+  /// Appends as much of `pending_checkpoint_` as the backups keep up with.
+  void append_pending_checkpoint();
   void activate_shard(Primary& primary);
   void deactivate_shard();
   void start_phase();
@@ -66,6 +79,7 @@ class TaskService {
   ShardId own_shard_ = ShardId::none;
   Primary* active_ = nullptr;  ///< The primary of `own_shard_`, once it serves on this node.
   Epoch active_term_ = 0;
+  std::optional<PendingCheckpoint> pending_checkpoint_;
   std::uint64_t phase_index_ = 0;
   bool is_stopping_ = false;
   bool has_final_checkpoint_ = false;

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "lifeline/detail/application.hpp"
 #include "membership/messenger.hpp"
 #include "topology/topology.hpp"
 
@@ -17,7 +18,7 @@ namespace lifeline::detail {
 /// `Policy` declares the types `Query` and `Summary`, the constants `request_type` and `reply_type`, and:
 /// - `std::optional<Summary> summarize_node(const Query&)`, which returns nothing while the member is not
 /// ready;
-/// - `Summary combine_summaries(std::vector<Summary>)`;
+/// - `Summary combine_summaries(std::vector<Summary>)`, which may return a `PendingValue<Summary>` instead;
 /// - `void on_wave_complete(const Query&, Summary)`, which runs on the node that started the wave.
 template <typename Policy>
 class TreeWave {
@@ -98,6 +99,7 @@ class TreeWave {
     Request request;
     std::set<NodeId> pending_children;
     std::vector<Summary> summaries;
+    PendingValue<Summary> combination;
     RetryTimer retry;
     std::optional<Reply> reply;
     unsigned repeated_request_count = 0;
@@ -124,11 +126,7 @@ class TreeWave {
     if (sender.epoch != context_.get_view().epoch) {
       context_.trace_branch("outdated_wave_ignored");
     } else if (reply.is_from_root) {
-      if (own_request_ && own_request_->number == reply.number) {
-        const Query query = std::move(own_request_->query);
-        own_request_.reset();
-        policy_.on_wave_complete(query, std::move(reply.summary));
-      }
+      complete_wave(std::move(reply));
     } else if (const auto entry = waves_.find(reply.initiator); entry != waves_.end()) {
       Wave& wave = entry->second;
       if (wave.request.number == reply.number && wave.pending_children.erase(sender.id) > 0) {
@@ -137,6 +135,11 @@ class TreeWave {
     }
   }
 
+  static PendingValue<Summary> to_pending_value(Summary summary) {
+    return make_ready_value(std::move(summary));
+  }
+  static PendingValue<Summary> to_pending_value(PendingValue<Summary> summary) { return summary; }
+
   void poll_wave(Wave& wave) {
     if (!wave.pending_children.empty()) {
       if (wave.retry.take_due_attempt(context_)) {
@@ -144,18 +147,40 @@ class TreeWave {
           messenger_.send(child, wave.request);
         }
       }
-    } else if (std::optional<Summary> summary = policy_.summarize_node(wave.request.query)) {
-      wave.summaries.push_back(std::move(*summary));
+      return;
+    }
+    if (!wave.combination) {
+      std::optional<Summary> own_summary = policy_.summarize_node(wave.request.query);
+      if (!own_summary) {
+        return;
+      }
+      wave.summaries.push_back(std::move(*own_summary));
+      wave.combination = to_pending_value(policy_.combine_summaries(std::exchange(wave.summaries, {})));
+    }
+    if (std::optional<Summary> summary = context_.retry_unless_ready(wave.combination())) {
       wave.reply = Reply{.initiator = wave.request.initiator,
                          .number = wave.request.number,
                          .is_from_root = position_.parent == NodeId::none,
-                         .summary = policy_.combine_summaries(std::exchange(wave.summaries, {}))};
+                         .summary = std::move(*summary)};
       send_reply(*wave.reply);
     }
   }
 
   void send_reply(const Reply& reply) {
-    messenger_.send(reply.is_from_root ? reply.initiator : position_.parent, reply);
+    if (reply.is_from_root && reply.initiator == context_.get_self()) {
+      complete_wave(reply);  // A message would copy the job's whole result twice.
+      context_.wake_at(context_.get_time());
+    } else {
+      messenger_.send(reply.is_from_root ? reply.initiator : position_.parent, reply);
+    }
+  }
+
+  void complete_wave(Reply reply) {
+    if (own_request_ && own_request_->number == reply.number) {
+      const Query query = std::move(own_request_->query);
+      own_request_.reset();
+      policy_.on_wave_complete(query, std::move(reply.summary));
+    }
   }
 
   MemberContext& context_;

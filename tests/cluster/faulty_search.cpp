@@ -28,7 +28,7 @@ struct FaultySearch {
   std::string trigger_path;
 
   void declare_arguments(lifeline::Arguments& arguments) {
-    arguments.add("fault", "throw, segfault, overflow, abort, exit or report", fault);
+    arguments.add("fault", "throw, segfault, overflow, abort, exit, report or slow_report", fault);
     arguments.add("trigger", "The faulty leaf waits for this file, and succeeds if it is a directory",
                   trigger_path);
   }
@@ -50,6 +50,9 @@ struct FaultySearch {
   [[nodiscard]] Result report(const Result& result) const {
     if (fault == "report") {
       throw std::runtime_error("exception of report");
+    }
+    if (fault == "slow_report") {
+      std::this_thread::sleep_for(std::chrono::seconds(5));
     }
     return result;
   }

@@ -38,6 +38,7 @@ def test_bad_board_size_is_refused(cluster, arguments):
     [
         pytest.param(100, 600, 7, ["--task-ns", 500_000], id="rounds"),
         pytest.param(3_000_000, 1, 100_000, ["--task-ns", 10_000], id="large_map"),
+        pytest.param(2_000_000, 1, 0, ["--task-ns", 10_000, "--child-count", 2_000_000], id="wide_root"),
         pytest.param(
             20_000_000, 1, 0, ["--long-task-period", 200_000, "--long-task-ns", 300_000_000], id="long_tasks"
         ),

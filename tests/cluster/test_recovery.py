@@ -292,3 +292,11 @@ def test_task_crashes_count_across_runs(cluster, trigger_path):
         cluster.start_node("abort", trigger_path).assert_exit_code(-signal.SIGABRT)
     cluster.start_node().assert_exit_code(1)
     assert "task_crashed" in cluster.read_result()["error"]
+
+
+def test_report_that_outlasts_the_lease_evicts_no_node(cluster, trigger_path):
+    nodes = cluster.start_nodes(3, "slow_report", trigger_path)
+    cluster.wait_for_members(nodes)
+    trigger_path.mkdir()
+    assert cluster.wait_for_result()["result"] == FAULTY_LEAF_COUNT
+    assert cluster.list_evicted_nodes() == []

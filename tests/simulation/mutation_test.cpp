@@ -86,7 +86,7 @@ TEST_P(Mutations, EarlyDoneIsCaughtEvenWithTheRightResult) {
     if (request && header.sender == request->initiator && header.recipient == get_tree_root(get_view())) {
       const IdleSummary summary{
           .shard_count = get_view().shards.size(),
-          .results = {encode(compute_task_sum(get_settings().workload.get_all_tasks()))}};
+          .results = {SharedBytes(encode(compute_task_sum(get_settings().workload.get_all_tasks())))}};
       header.type = Wave::Reply::type;
       std::swap(header.sender, header.recipient);
       std::swap(packet.source, packet.destination);

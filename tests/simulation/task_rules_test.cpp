@@ -101,6 +101,22 @@ TEST_P(TaskRules, R8LeaveAndCrashDoNotWaitForLongTasks) {
   EXPECT_EQ(finish_run(), Verdict::finished);
 }
 
+TEST_P(TaskRules, R8PartsOfUnfinishedCheckpointHaveNoEffect) {
+  get_settings().workload = {.phase_task_counts = {400}, .task_duration = 30ms, .padding_size = 1'200'000};
+  start_nodes(3);
+  const ProcessList processes = get_cluster().get_live_processes();
+  Process& primary = *processes.back();
+  wait_for_packet([&primary](const Packet& packet) {
+    return packet.source == primary.get_endpoint() && packet.get_type() == MessageType::append &&
+           packet.message.size() >= piece_bytes;
+  });
+  EXPECT_GT(count_branch("checkpoint_part_staged"), 0);
+  get_faults().crash_processes({&primary}, CloseMode::silent);
+  get_cluster().run_for(3s);
+  get_cluster().start_process();
+  EXPECT_EQ(finish_run(), Verdict::finished);
+}
+
 TEST_P(TaskRules, R9ShardThatMovesDuringWavesRestartsThem) {
   start_run(8, 2s);
   const std::uint64_t task_count = get_settings().workload.phase_task_counts.front();

@@ -5,7 +5,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
+#include <vector>
 
 #include "lifeline/detail/bytes.hpp"
 
@@ -16,12 +19,40 @@ struct Phase {
   SharedBytes input;  ///< Empty in phase 0.
 };
 
+/// Returns nothing while another thread computes the value, and from then on the value at every call.
+/// Rethrows an exception of the computation. The network thread polls it instead of waiting.
+template <typename Value>
+using PendingValue = std::function<std::optional<Value>()>;
+
+template <typename Value>
+PendingValue<Value> make_ready_value(Value value) {
+  return [value = std::move(value)] { return std::optional(value); };
+}
+
 /// Combines encoded partial results of one phase. Empty bytes encode the identity.
 class ResultAccumulator {
  public:
   virtual ~ResultAccumulator() = default;
   virtual void merge(BytesView partial_result) = 0;
   [[nodiscard]] virtual Bytes encode_result() const = 0;
+
+  /// Merges the concatenation of `fragments`.
+  virtual void merge_fragments(std::vector<SharedBytes> fragments) {
+    if (fragments.size() == 1) {
+      return merge(fragments.front().get_view());
+    }
+    Bytes partial_result;
+    partial_result.reserve(fragments.empty() ? 0 : fragments.size() * fragments.front().size());
+    for (SharedBytes& fragment : fragments) {
+      partial_result.append(std::exchange(fragment, {}).get_view());
+    }
+    merge(partial_result);
+  }
+
+  /// Encodes the merges so far. The returned function may outlive the accumulator.
+  [[nodiscard]] virtual PendingValue<SharedBytes> start_encoding() const {
+    return make_ready_value(SharedBytes(encode_result()));
+  }
 };
 
 struct PhaseOutcome {
@@ -42,6 +73,12 @@ class Application {
 
   /// A pure function of a completed phase and its combined result.
   [[nodiscard]] virtual PhaseOutcome finish_phase(const Phase& phase, BytesView result) const = 0;
+
+  /// Like finish_phase(), but may use another thread.
+  [[nodiscard]] virtual PendingValue<PhaseOutcome> start_finishing_phase(const Phase& phase,
+                                                                         const SharedBytes& result) const {
+    return make_ready_value(finish_phase(phase, result.get_view()));
+  }
 };
 
 }  // namespace lifeline::detail

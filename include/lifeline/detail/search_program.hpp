@@ -19,6 +19,11 @@ namespace lifeline::detail {
 /// Returns a bag whose only entry calls `set_up`, and whose result is the outcome that `set_up` returns.
 std::unique_ptr<WorkerBag> make_set_up_bag(std::function<PhaseOutcome()> set_up);
 
+/// The network thread leaves encoded results of this size or more to another thread.
+inline constexpr std::size_t min_background_size = std::size_t{256} << 10U;
+
+PendingValue<PhaseOutcome> compute_in_background(std::function<PhaseOutcome()> compute_outcome);
+
 /// Wraps `accumulator` so that large partial results are merged on a temporary thread, in their order of
 /// arrival, and delay no heartbeat or steal.
 std::unique_ptr<ResultAccumulator> make_background_accumulator(
@@ -74,6 +79,11 @@ struct SearchPhases {
 
   static bool is_set_up(const Phase& phase) { return (phase.index % 2 == 0) == HasSetUp<Search>; }
 
+  /// Whether finish_phase() runs the user's `report`, which may take any time.
+  static bool finishes_with_report(const Phase& phase) {
+    return !is_set_up(phase) && !HasNextRound<Search> && !HasSetUpReport<Search>;
+  }
+
   static Round decode_round(BytesView input) { return input.empty() ? Round{} : decode<Round>(input); }
 
   static Result decode_result(BytesView result) {
@@ -127,7 +137,7 @@ struct SearchPhases {
 };
 
 template <typename Problem>
-class SearchProgram final : public Program {
+class SearchProgram final : public Program, public std::enable_shared_from_this<SearchProgram<Problem>> {
  public:
   [[nodiscard]] std::vector<ArgumentDescription> describe_arguments() const override {
     Problem problem{};
@@ -167,6 +177,19 @@ class SearchProgram final : public Program {
           return SearchPhases<Search>::finish_phase(search, phase, result);
         },
         get_searches());
+  }
+
+  [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_phase(const Phase& phase,
+                                                                 const SharedBytes& result) const override {
+    const bool may_report = [&]<typename... Search>(std::variant<Search...>*) {
+      return (SearchPhases<Search>::finishes_with_report(phase) || ...);
+    }(static_cast<Searches*>(nullptr));
+    if (!may_report && result.size() < min_background_size) {
+      return Program::start_finishing_phase(phase, result);
+    }
+    return compute_in_background([self = this->shared_from_this(), phase, result] {
+      return self->finish_phase(phase, result.get_view());
+    });
   }
 
   [[nodiscard]] std::unique_ptr<WorkerBag> make_bag(const Phase& phase,
