@@ -296,6 +296,7 @@ void RunSession::on_view_change(const View& view) {
   // At the limit, this node ends the run instead, and exits normally.
   const std::set<ProcessNonce>& crashed_processes = view.recovery.crashed_processes;
   if (crashed_processes.contains(nonce_) && crashed_processes.size() < max_task_crash_count) {
+    context_->get_log().flush_lines();  // The process is about to die.
     release_crashed_thread();
   }
 }
