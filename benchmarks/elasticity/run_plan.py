@@ -22,7 +22,7 @@ MACHINES_PER_RACK = 50
 
 @dataclass
 class Client:
-    """A command that one machine runs during a job. Arguments may contain {bin}, {seed}, {token_file}."""
+    """One machine's command during a job. It may contain {bin}, {scripts}, {seed} and {token_file}."""
 
     machine: int
     start_s: float
@@ -97,6 +97,7 @@ def submit_run(pool: ThreadPoolExecutor, run: Run, base_port: int, options: argp
         "bin": options.bin_directory,
         "seed": f"{hosts[-1]}:{base_port}",
         "token_file": options.token_file,
+        "scripts": Path(__file__).parent,
     }
     for index, table in enumerate(run.clients):
         client = Client(**table)  # type: ignore[arg-type]
