@@ -38,7 +38,8 @@ def measure_throughput(job: ObjectJob) -> Document:
 
 def measure_latency(job: ObjectJob) -> Document:
     start_home(job, 3)
-    report = job.run_tool("drive", "--operations", 20_000, "--batch-size", 1, "--batches", 1)
+    options = ["--objects", 100, "--operations", 10_000, "--batch-size", 1, "--batches", 1]
+    report = job.run_tool("drive", *options)
     job.finish_job()
     return report
 
@@ -59,8 +60,8 @@ def measure_move(job: ObjectJob, object_count: int, value_size: int) -> Document
     options = ["--objects", object_count, "--value-size", value_size]
     options += ["--batch-size", min(8192, (8 << 20) // value_size)]
     job.run_tool("create-blobs", "--home", home.get_node_id(), *options)
-    job.start_load(0, client_count=1)
-    time.sleep(0.3)
+    job.start_load(0, client_count=1, batch_size=16)
+    time.sleep(1)
     leave_seconds = measure_leave(job, home)
     (load,) = job.finish_load()
     job.run_tool("verify-blobs", *options)

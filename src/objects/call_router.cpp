@@ -19,14 +19,13 @@ void CallRouter::submit_call(CallPointer call) {
   if (key.address.home_index != 0 || key.group != 0) {
     return push_call(std::move(call));
   }
-  const auto entry = locations_.find(key.address);
-  if (entry != locations_.end() && entry->second.is_binding) {
-    entry->second.waiting_calls.push_back(std::move(call));
-  } else if (entry != locations_.end()) {
-    call->key.address.home_index = entry->second.home_index;
+  if (const auto binding = bindings_.find(key.address); binding != bindings_.end()) {
+    binding->second.push_back(std::move(call));
+  } else if (const auto entry = home_indices_.find(key.address); entry != home_indices_.end()) {
+    call->key.address.home_index = entry->second;
     push_call(std::move(call));
   } else if (const NodeId home{std::exchange(call->home_node_id, 0)}; home != NodeId::none) {
-    locations_[key.address] = {.is_binding = true, .waiting_calls = {std::move(call)}};
+    bindings_[key.address].push_back(std::move(call));
     if (const std::optional<std::uint32_t> home_index = table_.find_home_index(home)) {
       start_binding(key, *home_index);
     } else {
@@ -58,20 +57,15 @@ void CallRouter::start_binding(const ObjectKey& key, std::uint32_t home_index) {
 }
 
 void CallRouter::finish_binding(const ObjectKey& key, CallStatus status, BytesView result) {
-  const auto entry = locations_.find(key.address);
-  if (entry == locations_.end()) {
+  auto binding = bindings_.extract(key.address);
+  if (binding.empty()) {
     return;
   }
-  Location& location = entry->second;
-  std::vector<CallPointer> calls = std::exchange(location.waiting_calls, {});
-  location.is_binding = false;
-  if (status == CallStatus::ok && !settings_.is_monitor) {
-    location.home_index = decode<std::uint32_t>(result);
+  if (status == CallStatus::ok && !settings_.is_monitor && decode<std::uint32_t>(result) != 0) {
+    home_indices_[key.address] = decode<std::uint32_t>(result);
   }
-  const bool has_failed = status != CallStatus::ok && location.home_index == 0;
-  if (location.home_index == 0) {
-    locations_.erase(entry);
-  }
+  const bool has_failed = status != CallStatus::ok && !home_indices_.contains(key.address);
+  std::vector<CallPointer>& calls = binding.mapped();
   for (CallPointer& call : calls) {
     if (has_failed && &call == calls.data()) {
       complete_call(*call, status);
@@ -102,13 +96,11 @@ void CallRouter::on_result(const CallPointer& call, OperationResult result) {
   if (result.status == CallStatus::reply_full) {
     push_call(call);
   } else if (result.status == CallStatus::has_home && call->key.address.home_index == 0) {
-    const auto [entry, is_new] = locations_.try_emplace(call->key.address);
-    entry->second.home_index = decode<std::uint32_t>(result.bytes);
-    if (is_new) {
-      entry->second.is_binding = true;
+    const auto home_index = decode<std::uint32_t>(result.bytes);
+    if (home_indices_.emplace(call->key.address, home_index).second && bindings_.try_emplace(call->key.address).second) {
       start_binding(call->key, 0);
     }
-    call->key.address.home_index = entry->second.home_index;
+    call->key.address.home_index = home_index;
     push_call(call);
   } else {
     complete_call(*call, result.status, result.bytes);
@@ -176,9 +168,10 @@ void CallRouter::complete_all_calls(CallStatus status, BytesView detail, bool en
   for (RequestStream& stream : streams_) {
     stream.take_calls(calls, ends_sessions);
   }
-  for (auto& [id, location] : std::exchange(locations_, {})) {
-    std::ranges::move(location.waiting_calls, std::back_inserter(calls));
+  for (auto& [address, waiting_calls] : std::exchange(bindings_, {})) {
+    std::ranges::move(waiting_calls, std::back_inserter(calls));
   }
+  home_indices_ = {};
   awaited_homes_.clear();
   for (const CallPointer& call : calls) {
     complete_call(*call, status, detail);

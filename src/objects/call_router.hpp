@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 #include <unordered_map>
@@ -40,14 +41,6 @@ class CallRouter {
   [[nodiscard]] bool is_idle() const;
 
  private:
-  /// What is known about the home of one id.
-  struct Location {
-    std::uint32_t home_index = 0;
-    /// A `bind` is on its way. Later calls wait here, so that they overtake none to the shard of the name.
-    bool is_binding = false;
-    std::vector<CallPointer> waiting_calls;
-  };
-
   void push_call(CallPointer call);
   void start_binding(const ObjectKey& key, std::uint32_t home_index);
   void finish_binding(const ObjectKey& key, CallStatus status, BytesView result);
@@ -60,7 +53,9 @@ class CallRouter {
   RoutingTable table_;
   std::deque<RequestStream> streams_;
   std::vector<CallPointer> unrouted_calls_;  ///< They wait for the pool.
-  std::unordered_map<ObjectAddress, Location, AddressHash> locations_;
+  boost::unordered_flat_map<ObjectAddress, std::uint32_t, AddressHash> home_indices_;
+  /// While a `bind` is on its way, later calls wait here, so that they overtake none to the shard of the name.
+  std::unordered_map<ObjectAddress, std::vector<CallPointer>, AddressHash> bindings_;
   std::map<NodeId, std::vector<ObjectKey>> awaited_homes_;
   bool may_have_calls_ = false;
 };

@@ -95,6 +95,7 @@ SharedBytes ObjectMachine::execute_batch(const ObjectRequest& request) {
   Bytes results;
   Encoder encoder(results);
   const bool is_read_only = request.kind == ObjectRequest::Kind::read_only;
+  store_.prefetch_objects(request.operations.get_view());
   visit_operations(request.operations.get_view(), [&](const Operation& operation) {
     const bool is_read = operation.opcode == Opcode::read || operation.opcode == Opcode::read_constant;
     if (is_read && results.size() >= max_reply_size) {

@@ -96,6 +96,14 @@ const StoredObject* ObjectStore::find_object(const ObjectKey& key) const {
   return group == groups_.end() ? nullptr : group->second.find_object(key.address);
 }
 
+void ObjectStore::prefetch_objects(BytesView batch) const {
+  visit_operations(batch, [this](const Operation& operation) {
+    if (const auto group = groups_.find(operation.key.group); group != groups_.end()) {
+      group->second.prefetch_object(operation.key.address);
+    }
+  });
+}
+
 CallStatus ObjectStore::store_state(const ObjectKey& key, TypeId type, BytesView state) {
   if (state.size() > max_object_size) {
     return CallStatus::too_large;
@@ -253,6 +261,7 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
 }
 
 void ObjectStore::apply_deferred_updates(BytesView batch) {
+  prefetch_objects(batch);
   visit_operations(batch, [this](const Operation& operation) {
     const OperationResult result = execute_operation(operation);
     if (result.status == CallStatus::ok || !summary_.failure.empty()) {

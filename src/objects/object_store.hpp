@@ -32,6 +32,9 @@ class ObjectStore {
   /// The result is valid until the next call. With `is_read_only`, the state does not change.
   OperationResult execute_operation(const Operation& operation, bool is_read_only = false);
 
+  /// Overlaps the cache misses of the operations of `batch`.
+  void prefetch_objects(BytesView batch) const;
+
   /// Executes a step of the set-up code of phase `phase_index` once, and then repeats its result.
   OperationResult execute_set_up_step(const Operation& operation, std::uint64_t phase_index);
 

@@ -50,6 +50,13 @@ const StoredObject* ObjectTable::find_object(const ObjectAddress& address) const
   return slot.id_high == 0 ? nullptr : &slot;
 }
 
+void ObjectTable::prefetch_object(const ObjectAddress& address) const {
+  const Page& page = *pages_[directory_[get_directory_index(address.id_high)]];
+  const StoredObject& slot = page.slots[(address.id_high >> 1U) & (page.slots.size() - 1)];
+  __builtin_prefetch(&slot);
+  __builtin_prefetch(&slot + 1);
+}
+
 ObjectTable::Page& ObjectTable::get_writable_page(std::uint64_t id_high) {
   std::shared_ptr<Page>& page = pages_[directory_[get_directory_index(id_high)]];
   if (page.use_count() > 1) {

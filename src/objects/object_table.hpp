@@ -42,6 +42,8 @@ class ObjectTable {
 
   [[nodiscard]] const StoredObject* find_object(const ObjectAddress& address) const;
 
+  void prefetch_object(const ObjectAddress& address) const;
+
   /// Returns the object for modification. A new one has type 0.
   StoredObject& upsert_object(const ObjectAddress& address);
   void erase_object(const ObjectAddress& address);

@@ -74,7 +74,7 @@ void ObjectConnection::read_directory() {
 }
 
 void ObjectConnection::submit_call(CallPointer call) {
-  if (session_.is_idle()) {
+  if (std::exchange(is_idle_, false)) {
     busy_start_time_ = get_time();
   }
   session_.submit_call(std::move(call));
@@ -82,7 +82,8 @@ void ObjectConnection::submit_call(CallPointer call) {
 
 void ObjectConnection::check_silence(Time now) {
   const Time silence_start = session_.get_silence_start();
-  if (silence_start == never || session_.is_idle()) {
+  is_idle_ = session_.is_idle();
+  if (silence_start == never || is_idle_) {
     return;
   }
   if (now >= std::max(silence_start, directory_time_) + directory_interval) {
@@ -92,6 +93,7 @@ void ObjectConnection::check_silence(Time now) {
   if (now >= std::max(silence_start, busy_start_time_) + timeout_) {
     session_.fail_calls(CallStatus::unreachable, last_failure_);
   }
+  is_idle_ = session_.is_idle();
 }
 
 void ObjectConnection::run_handlers(bool should_wait) {

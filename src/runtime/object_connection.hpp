@@ -41,6 +41,7 @@ class ObjectConnection final : private Environment {
   std::string token_;
   std::unique_ptr<Transport> transport_;  ///< Null until the token is known.
   ClientSession session_;
+  bool is_idle_ = true;  ///< No call has been pending since the last run_handlers().
   Time busy_start_time_{};
   Time directory_time_{};
   std::string last_failure_;

@@ -52,11 +52,11 @@ class ObjectJob:
         assert member
         return self.cluster.get_node(member)
 
-    def start_load(self, operation_count: int, client_count: int = 2) -> None:
+    def start_load(self, operation_count: int, client_count: int = 2, batch_size: int = 256) -> None:
         """Make the tasks and the clients operate until finish_load, and at least `operation_count` times."""
         self.start_file.touch()
         options: list[object] = ["--history", self.history_directory, "--start-file", self.start_file]
-        options += ["--operations", operation_count // client_count]
+        options += ["--operations", operation_count // client_count, "--batch-size", batch_size]
         self.clients = [self.start_tool("drive", *options) for _ in range(client_count)]
 
     def get_invocation_count(self) -> int:
