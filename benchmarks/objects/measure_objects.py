@@ -13,7 +13,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/cluster"))
 
 from cluster import Cluster  # noqa: E402
 from object_job import ObjectJob  # noqa: E402
-from processes import Document, Process  # noqa: E402
+from processes import Document, Process, wait_until  # noqa: E402
 
 
 def start_home(job: ObjectJob, node_count: int) -> Process:
@@ -61,7 +61,7 @@ def measure_move(job: ObjectJob, object_count: int, value_size: int) -> Document
     options += ["--batch-size", min(8192, (8 << 20) // value_size)]
     job.run_tool("create-blobs", "--home", home.get_node_id(), *options)
     job.start_load(0, client_count=1, batch_size=16)
-    time.sleep(1)
+    wait_until(lambda: job.get_invocation_count() > 4 * job.object_count, "operations")
     leave_seconds = measure_leave(job, home)
     (load,) = job.finish_load()
     job.run_tool("verify-blobs", *options)

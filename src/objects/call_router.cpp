@@ -97,7 +97,8 @@ void CallRouter::on_result(const CallPointer& call, OperationResult result) {
     push_call(call);
   } else if (result.status == CallStatus::has_home && call->key.address.home_index == 0) {
     const auto home_index = decode<std::uint32_t>(result.bytes);
-    if (home_indices_.emplace(call->key.address, home_index).second && bindings_.try_emplace(call->key.address).second) {
+    if (home_indices_.emplace(call->key.address, home_index).second &&
+        bindings_.try_emplace(call->key.address).second) {
       start_binding(call->key, 0);
     }
     call->key.address.home_index = home_index;

@@ -54,7 +54,8 @@ class CallRouter {
   std::deque<RequestStream> streams_;
   std::vector<CallPointer> unrouted_calls_;  ///< They wait for the pool.
   boost::unordered_flat_map<ObjectAddress, std::uint32_t, AddressHash> home_indices_;
-  /// While a `bind` is on its way, later calls wait here, so that they overtake none to the shard of the name.
+  /// While a `bind` is on its way, later calls wait here, so that they overtake none to the shard of the
+  /// name.
   std::unordered_map<ObjectAddress, std::vector<CallPointer>, AddressHash> bindings_;
   std::map<NodeId, std::vector<ObjectKey>> awaited_homes_;
   bool may_have_calls_ = false;

@@ -30,6 +30,7 @@ class ClientSession final : private RequestSender {
 
   /// The time since which the client has waited for a message from any member; `never` if it does not wait.
   [[nodiscard]] Time get_silence_start() const { return silence_start_; }
+  [[nodiscard]] bool has_reached_job() const { return run_id_ != RunId::none; }
   [[nodiscard]] bool is_idle() const { return router_.is_idle(); }
 
  private:

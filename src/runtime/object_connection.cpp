@@ -32,8 +32,7 @@ void ObjectConnection::connect_with_token(const std::string& token) {
           .on_connection_lost = [this](const Address& address) { on_failure(address, "connection lost"); },
           .on_connection_refused =
               [this](const Address& address) { on_failure(address, "connection refused"); },
-          .on_authentication_failure =
-              [this](const Address& address) { on_failure(address, "its token differs"); },
+          .on_authentication_failure = [this](const Address& address) { on_authentication_failure(address); },
           .on_unreachable = [this](const Address& address,
                                    const std::string& cause) { on_failure(address, cause); }});
 }
@@ -41,6 +40,20 @@ void ObjectConnection::connect_with_token(const std::string& token) {
 void ObjectConnection::on_failure(const Address& address, std::string_view cause) {
   last_failure_ = fmt::format("{}: {}", address, cause);
   session_.on_connection_failure(address);
+}
+
+/// Without a directory the token cannot change, so there is no reason to wait once all seeds have rejected
+/// it.
+void ObjectConnection::on_authentication_failure(const Address& address) {
+  on_failure(address, "authentication failed, because its token differs");
+  if (!location_.directory && std::ranges::count(location_.seeds, address) > 0) {
+    rejecting_seeds_.insert(address);
+    if (std::ranges::all_of(location_.seeds,
+                            [this](const Address& seed) { return rejecting_seeds_.contains(seed); }) &&
+        !session_.has_reached_job()) {
+      fail_calls(last_failure_);
+    }
+  }
 }
 
 Time ObjectConnection::get_time() const {

@@ -32,6 +32,7 @@ class ObjectConnection final : private Environment {
 
   void connect_with_token(const std::string& token);
   void on_failure(const Address& address, std::string_view cause);
+  void on_authentication_failure(const Address& address);
   void read_directory();
   void check_silence(Time now);
 
@@ -45,6 +46,7 @@ class ObjectConnection final : private Environment {
   Time busy_start_time_{};
   Time directory_time_{};
   std::string last_failure_;
+  std::set<Address> rejecting_seeds_;
 };
 
 }  // namespace lifeline::detail

@@ -6,10 +6,13 @@
 #include <deque>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <lifeline/client.hpp>
 #include <ranges>
+#include <thread>
 
 #include "object_history.hpp"
+#include "runtime/job_client.hpp"
 
 namespace {
 
@@ -141,6 +144,60 @@ std::string check_histories(const Options& options) {
   return fmt::format(R"("reply_count":{},"max_wait_ns":{},)", reply_count, max_wait_ns);
 }
 
+/// Waits until the client has started a quarter of its operations. Then makes the
+/// home leave. Returns the seconds until a view has removed it.
+double remove_home(lifeline::detail::JobClient& job, const Options& options) {
+  using namespace lifeline::detail;
+  const auto count_invocations = [&] {
+    const std::filesystem::directory_iterator file(options.history_directory);
+    return file == end(file) ? 0 : file->file_size() / sizeof(Entry);
+  };
+  while (count_invocations() < options.object_count + (options.operation_count / 4)) {
+    if (!std::filesystem::exists(options.start_file)) {
+      return 0;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  const NodeId home{options.home};
+  const std::int64_t start_ns = get_time_ns();
+  for (View view;
+       (view = job.fetch_description(options.client.timeout).value().view).find_member(home) != nullptr;) {
+    job.ask_members({view.find_member(home)->process.address}, LeaveRequest{view.run_id, {home}},
+                    std::chrono::seconds(1));
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  return static_cast<double>(get_time_ns() - start_ns) / 1e9;
+}
+
+/// The whole check of relocation under load, against any job in which the integers do not exist yet.
+std::string check_relocation(lifeline::Client& client, Options options) {
+  using namespace lifeline::detail;
+  JobLocation location{.seeds = options.client.seeds};
+  if (options.client.job_directory.empty()) {
+    location.token = read_token_file(options.client.token_file);
+  } else {
+    location.directory.emplace(options.client.job_directory);
+  }
+  JobClient job(location);
+  if (options.home == 0) {
+    const View view = job.fetch_description(options.client.timeout).value().view;
+    options.home = to_number(view.slots.at(view.slots.size() / 2));
+  }
+  create_integers(client, options);
+  std::filesystem::create_directories(options.history_directory);
+  options.start_file = options.history_directory + ".running";
+  std::ofstream(options.start_file).close();
+  const auto remove_start_file = [&](const void* /*unused*/) { std::filesystem::remove(options.start_file); };
+  std::future<double> leave_seconds = std::async(std::launch::async, [&] {
+    const std::shared_ptr<void> guard(nullptr, remove_start_file);
+    return remove_home(job, options);
+  });
+  const std::shared_ptr<void> guard(nullptr, remove_start_file);
+  const std::string load = drive_load(client, options);
+  return fmt::format(R"({}"home":{},"leave_seconds":{},"history":{{{}"is_linearizable":true}},)", load,
+                     options.home, leave_seconds.get(), check_histories(options));
+}
+
 std::string run_command(const std::string& command, const Options& options) {
   if (command == "check") {
     return check_histories(options);
@@ -148,6 +205,9 @@ std::string run_command(const std::string& command, const Options& options) {
   lifeline::Client client(options.client);
   if (command == "drive") {
     return drive_load(client, options);
+  }
+  if (command == "relocate") {
+    return check_relocation(client, options);
   }
   if (command == "create") {
     create_integers(client, options);
@@ -167,7 +227,7 @@ int main(int argc, char** argv) try {
   CLI::App application;
   application.add_option("command", command)
       ->required()
-      ->check(CLI::IsMember({"create", "create-blobs", "verify-blobs", "drive", "check"}));
+      ->check(CLI::IsMember({"create", "create-blobs", "verify-blobs", "drive", "check", "relocate"}));
   application.add_option("--job-dir", options.client.job_directory);
   application.add_option("--seed", options.client.seeds);
   application.add_option("--token-file", options.client.token_file);

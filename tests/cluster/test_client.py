@@ -123,3 +123,11 @@ def test_restart_never_takes_back_an_acknowledged_write(job):
     cluster.run_tool("restart").assert_exit_code(0)
     job.start_nodes(2)
     assert job.run_client([{"op": "read", "name": "x"}])[0]["value"] == 1
+
+
+def test_wrong_token_fails_before_the_timeout(job):
+    token_path = job.cluster.directory / "other-token"
+    token_path.write_text("0" * 64)
+    options = ["--seed", job.cluster.nodes[0].get_address(), "--token-file", token_path, "--timeout-s", 600]
+    (reply,) = job.run_client([{"op": "read", "name": "x"}], *options, expected_exit_code=1)
+    assert "token differs" in reply["message"]

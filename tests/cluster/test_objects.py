@@ -183,3 +183,13 @@ def test_example_finds_the_published_optimum(cluster):
     result = json.loads(process.read_stdout())["result"]
     assert result["best"]["value"] == 9 and len(set(result["best"]["witness"])) == 20
     assert result["pruned_lengths"]
+
+
+def test_relocation_check_needs_only_a_seed(cluster):
+    job = ObjectJob(cluster)
+    nodes = job.start_nodes(5)
+    options = ["--seed", nodes[0].get_address(), "--token-file", cluster.job_directory / "token"]
+    options += ["--objects", 2000, "--operations", 100_000, "--history", job.history_directory]
+    report = job.read_report(cluster.start_process("object-load", "relocate", *options))
+    cluster.assert_left(node for node in nodes if node.get_node_id() == report["home"])
+    assert job.finish_job()["reply_count"] == report["history"]["reply_count"] >= 100_000
