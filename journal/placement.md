@@ -23,3 +23,16 @@ shrinking to one node, and racks that arrive one after another.
 
 The coordinator's messages are proportional to the change, but its CPU time per view is O(N log N), because it plans
 on a copy of the view. It therefore batches requests for 20 µs per member.
+
+## A joiner behind a silent node
+
+The simulator showed a joiner that got work after 2.24 s, against the promised 2 s. A node had just crashed silently, and the
+joiner's shard could not serve before the eviction. Three changes close this:
+
+- The first primary of a new shard serves at once, since all logs are empty. This also saves every such joiner a round trip.
+- A joiner that waits half a lease for a spare shard gets one with other replicas, or a new one. New ones stop at twice the
+  node count, so the shard count stays bounded.
+- A joiner's only lifeline can be the silent node, so it also asks random victims until its first chunk arrives.
+
+A victim must still commit the transfer. If the silent node backs up every victim, as in a cluster of three or four, no
+work moves before the eviction.

@@ -38,6 +38,7 @@ void Thief::poll(const std::vector<ShardId>& sources) {
     return;
   }
   for (const ShardId source : sources) {
+    eager_retry_count_ = 0;
     if (const ShardConfig* shard = context_.get_view().find_shard(source)) {
       registered_lifelines_.erase(shard->owner);
     }
@@ -80,8 +81,15 @@ NodeId Thief::choose_victim() {
 void Thief::register_on_lifelines() {
   // A registration can be lost with a connection, so it is repeated on a slow timer.
   if (context_.is_due(registration_expiry_time_)) {
+    // A joiner may have a single lifeline. Until its first chunk it retries sooner, with random victims too.
+    const bool is_eager = eager_retry_count_ > 0;
+    if (is_eager && registration_expiry_time_ != Time{}) {
+      --eager_retry_count_;
+      remaining_attempt_count_ = context_.get_settings().random_steal_count;
+      context_.wake_at(context_.get_time());
+    }
     registered_lifelines_.clear();
-    registration_expiry_time_ = context_.schedule_after(context_.get_settings().lease / 2);
+    registration_expiry_time_ = context_.schedule_after(context_.get_settings().lease / (is_eager ? 8 : 2));
   }
   for (const NodeId lifeline : lifelines_) {
     if (registered_lifelines_.insert(lifeline).second) {

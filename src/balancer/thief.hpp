@@ -38,6 +38,7 @@ class Thief {
   Time rotation_time_{};
   std::uint32_t remaining_attempt_count_ = 0;  ///< A joiner starts with its lifelines.
   NodeId pending_victim_ = NodeId::none;
+  std::uint32_t eager_retry_count_ = 6;
   Time reply_deadline_{};
 };
 

@@ -10,7 +10,7 @@ Victim::Victim(MemberContext& context, Messenger& messenger, TaskService& tasks,
 void Victim::on_view() {
   std::erase_if(thieves_, [&](const WaitingThief& thief) {
     const Member* member = context_.get_view().find_member(thief.node);
-    return member == nullptr || !member->is_working();
+    return member == nullptr || member->task_shard != thief.shard;
   });
 }
 

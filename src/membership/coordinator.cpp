@@ -54,6 +54,7 @@ void Coordinator::on_view() {
     const ShardConfig* shard = view.find_shard(promotion.shard);
     return shard == nullptr || shard->version != promotion.version;
   });
+  requests_.blocked_shards.clear();
   next_phase_.reset();
   recovery_.merge(view.recovery);
   recovery_.suspension = view.recovery.suspension ? view.recovery.suspension : recovery_.suspension;
@@ -94,6 +95,7 @@ void Coordinator::on_report(const Sender& /*sender*/, Report report) {
     }
     needs_plan_ |= requests_.promotions.insert(promotion).second;
   }
+  needs_plan_ |= report.blocked_shard && requests_.blocked_shards.insert(*report.blocked_shard).second;
   needs_plan_ |= report.needs_object_pool && !std::exchange(requests_.needs_object_pool, true);
   for (const NodeId id : report.object_homes) {
     needs_plan_ |= requests_.object_homes.insert(id).second;

@@ -23,7 +23,9 @@ class Coordinator {
   [[nodiscard]] bool is_active() const;
 
   /// Whether a view is being decided or is about to be proposed.
-  [[nodiscard]] bool is_changing_view() const { return consensus_.is_proposing() || needs_plan_; }
+  [[nodiscard]] bool is_changing_view() const {
+    return consensus_.is_proposing() || (needs_plan_ && context_.get_time() >= deferral_end_time_);
+  }
 
   /// Defers all views but evictions for about the duration of two waves, or until resume_views() (R9).
   void defer_views();

@@ -114,6 +114,7 @@ struct Report {
   std::vector<NodeId> leaves;
   std::vector<Suspicion> suspicions;
   std::vector<Promotion> promotions;
+  std::optional<ShardId> blocked_shard;  ///< The sender's task shard, if taking it over lasts too long.
   bool needs_object_pool = false;
   std::vector<NodeId> object_homes;  ///< Members that a creator of objects has chosen.
   std::optional<EndRequest> end;

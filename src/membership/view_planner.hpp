@@ -20,6 +20,7 @@ struct ViewRequests {
   std::map<ProcessNonce, ProcessInfo> joins;
   std::set<NodeId> leaves;
   std::set<Promotion> promotions;
+  std::set<ShardId> blocked_shards;
   bool needs_object_pool = false;
   std::set<NodeId> object_homes;
   std::vector<NodeId> voters;

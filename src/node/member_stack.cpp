@@ -128,6 +128,7 @@ void MemberStack::poll_layers(Report report) {
   objects_.poll(report);
   replication_.poll();
   report.promotions = replication_.get_promotions();
+  report.blocked_shard = tasks_.find_blocked_shard();
   const RecoveryState& decided_recovery = context_.get_view().recovery;
   RecoveryState recovery = decided_recovery;
   recovery.merge(report.recovery.value_or(RecoveryState{}));

@@ -12,6 +12,12 @@ constexpr Duration deferral_time = std::chrono::milliseconds(1);
 
 Primary::Primary(MemberContext& context, Messenger& messenger, Replica& replica, const ShardConfig& config)
     : context_(context), messenger_(messenger), replica_(replica) {
+  if (config.is_first_term) {
+    // Every log is empty, so the primary serves without asking, even while a backup is silent.
+    for (const NodeId node : config.replicas | std::views::drop(1)) {
+      followers_[node].is_started = true;
+    }
+  }
   reconfigure(config);
 }
 

@@ -44,11 +44,23 @@ void TaskService::on_view() {
       (own_shard != own_shard_ || view.find_shard(own_shard)->term != active_term_ || view.has_ended())) {
     deactivate_shard();
   }
+  if (own_shard != own_shard_) {
+    activation_deadline_ = context_.get_time() + context_.get_settings().lease / 2;
+  }
   own_shard_ = view.has_ended() ? ShardId::none : own_shard;
   if (active_ != nullptr && phase_index_ != view.phase.index) {
     workers_.begin_phase(view.phase);
   }
   phase_index_ = view.phase.index;
+}
+
+std::optional<ShardId> TaskService::find_blocked_shard() {
+  if (active_ != nullptr || is_stopping_ || own_shard_ == ShardId::none ||
+      !context_.is_due(activation_deadline_)) {
+    return std::nullopt;
+  }
+  context_.trace_branch("task_shard_blocked");
+  return own_shard_;
 }
 
 void TaskService::activate_shard(Primary& primary) {

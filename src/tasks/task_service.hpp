@@ -33,6 +33,9 @@ class TaskService {
   /// Returns the shards from which the workers have received chunks since the last call.
   std::vector<ShardId> poll();
 
+  /// Returns this node's task shard if the node has waited too long to become its serving primary.
+  std::optional<ShardId> find_blocked_shard();
+
   /// Whether the workers run and can exchange chunks with other nodes.
   [[nodiscard]] bool is_working() const { return active_ != nullptr && !is_stopping_; }
 
@@ -77,6 +80,7 @@ class TaskService {
   const SolutionService& solutions_;
   const ObjectService& objects_;
   ShardId own_shard_ = ShardId::none;
+  Time activation_deadline_ = never;
   Primary* active_ = nullptr;  ///< The primary of `own_shard_`, once it serves on this node.
   Epoch active_term_ = 0;
   std::optional<PendingCheckpoint> pending_checkpoint_;

@@ -91,11 +91,37 @@ void apply_joins(View& next, const View& view, const std::map<ProcessNonce, Proc
   }
 }
 
+bool is_available_spare(const ShardConfig& shard) {
+  return shard.kind == ShardKind::tasks && shard.owner == NodeId::none && !shard.replicas.empty();
+}
+
+/// A joiner cannot take over a spare shard while one of its replicas is silent. It gets a spare shard with
+/// other replicas instead, or a new one as long as that keeps the shard count proportional to the node count.
+void replace_blocked_shards(View& next, const std::set<ShardId>& blocked_shards) {
+  for (Member& member : next.members) {
+    if (!blocked_shards.contains(member.task_shard) || next.find_shard(member.task_shard)->is_first_term) {
+      continue;
+    }
+    const ShardConfig blocked = *next.find_shard(member.task_shard);
+    const auto spare = std::ranges::find_if(next.shards, [&](const ShardConfig& shard) {
+      return is_available_spare(shard) &&
+             std::ranges::none_of(blocked.replicas, [&](NodeId id) { return shard.has_replica(id); });
+    });
+    const auto shard_count = std::ranges::count(next.shards, ShardKind::tasks, &ShardConfig::kind);
+    if (spare != next.shards.end() || shard_count < 2 * std::ssize(next.members)) {
+      ShardConfig& replacement = spare != next.shards.end() ? *spare : add_shard(next, ShardKind::tasks);
+      replacement.owner = member.id;
+      member.task_shard = replacement.id;
+      next.shards[to_number(blocked.id)].owner = NodeId::none;
+    }
+  }
+}
+
 /// Gives each working member without a task shard a spare one, or else a new one.
 void assign_task_shards(View& next) {
   std::vector<ShardId> spare_shards;
   for (const ShardConfig& shard : next.shards) {
-    if (shard.kind == ShardKind::tasks && shard.owner == NodeId::none && !shard.replicas.empty()) {
+    if (is_available_spare(shard)) {
       spare_shards.push_back(shard.id);
     }
   }
@@ -152,6 +178,7 @@ ViewDelta compute_delta(const View& view, const View& next) {
       changed.version = next.epoch;
       if (previous == nullptr || previous->get_primary() != shard.get_primary()) {
         changed.term = next.epoch;
+        changed.is_first_term = previous == nullptr;
       }
     }
   }
@@ -200,6 +227,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   apply_leaves(next, requests.leaves);
   apply_joins(next, view, requests.joins);
   assign_task_shards(next);
+  replace_blocked_shards(next, requests.blocked_shards);
   assign_object_shards(next, requests, object_shard_count_);
   place_replicas(next, replica_count_, view.shards.size(), requests.last_established_id);
   remove_finished_leavers(next, view);

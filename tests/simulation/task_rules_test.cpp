@@ -74,6 +74,22 @@ TEST_P(TaskRules, R7RetransmittedTransferToReusedShardIsAppliedOnce) {
   EXPECT_EQ(finish_run(), Verdict::finished);
 }
 
+TEST_P(TaskRules, JoinerGetsWorkWhileAReplicaOfItsSpareShardIsSilent) {
+  start_run(24);
+  Process& leaver = *get_non_voters().back();
+  const ShardId shard = get_task_shard(leaver);
+  get_faults().reclaim_processes({&leaver});
+  wait_until([&] { return !leaver.is_alive(); });
+  const std::vector<NodeId> replicas = get_config(shard).replicas;
+  const NodeId silent_node =
+      replicas.front() != get_view().voters.front() ? replicas.front() : replicas.back();
+  get_faults().crash_processes(get_processes({silent_node}), CloseMode::silent);
+  Process& joiner = get_cluster().start_process();
+  wait_until([&] { return joiner.get_workers().get_load().busy_worker_count > 0; }, 2s);
+  EXPECT_GT(count_branch("task_shard_blocked"), 0);
+  EXPECT_EQ(finish_run(), Verdict::finished);
+}
+
 TEST_P(TaskRules, R7TransferThatReachesSpareShardIsRun) {
   start_run(5);
   block_packets([](const Packet& packet) { return packet.get_type() == MessageType::channel_data; }, 500ms);
