@@ -199,9 +199,9 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
     peer.next_ping_time = now - now % interval + interval;
   }
   schedule_check(peer.next_ping_time);
-  // The first contact with a peer can take seconds on a large network, so it gets a second lease.
   const bool is_first_contact = !peer.has_answered && !peer.is_dead;
-  const Duration silence = get_silence(node) - (is_first_contact ? settings.lease : Duration{});
+  const Duration silence =
+      get_silence(node) - (is_first_contact ? get_first_contact_allowance() : Duration{});
   if (silence >= settings.lease / 2) {
     suspicions_.push_back(
         {.observer = context_.get_self(), .suspect = node, .is_accusation = silence >= settings.lease});
@@ -209,6 +209,14 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
       schedule_check(now + (settings.lease - silence));
     }
   }
+}
+
+/// The first contact with a peer can take seconds on a large network, so it gets up to a second lease. A
+/// small job would only pay for that: a broken link to a new neighbor stalls it until the accusation.
+Duration FailureDetector::get_first_contact_allowance() const {
+  constexpr std::ptrdiff_t large_member_count = 64;
+  const std::ptrdiff_t member_count = std::ssize(context_.get_view().members);
+  return context_.get_settings().lease * std::min(member_count, large_member_count) / large_member_count;
 }
 
 Duration FailureDetector::get_silence(NodeId node) const {

@@ -81,6 +81,7 @@ class FailureDetector {
   [[nodiscard]] bool is_reachable(NodeId node) const;
   [[nodiscard]] bool has_quorum() const;
   [[nodiscard]] QuorumReport make_quorum_report() const;
+  [[nodiscard]] Duration get_first_contact_allowance() const;
   [[nodiscard]] Duration get_voter_probe_age() const;
 
   MemberContext& context_;

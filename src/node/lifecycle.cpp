@@ -210,6 +210,12 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
   const Duration lease = member.get_context().get_settings().lease;
   const bool is_repeated = last_fence_time_ != never && get_time() - last_fence_time_ < lease * 30;
   rejoin_delay_ = is_repeated ? std::clamp(rejoin_delay_ * 2, lease / 2, lease * 4) : Duration{};
+  // A node that cannot reach a peer stalls the job again when it returns, so the job first gets time to
+  // finish.
+  if (std::ranges::any_of(member.get_membership().get_detector().get_suspicions(),
+                          &Suspicion::is_accusation)) {
+    rejoin_delay_ = std::max(rejoin_delay_, lease / 2);
+  }
   last_fence_time_ = get_time();
 
   earlier_rejected_message_count_ += member.get_status().rejected_message_count;
