@@ -39,6 +39,7 @@ struct JobDefinition {
   JobSettings settings;
   std::uint64_t start_unix_time_ns = 0;
   std::uint32_t run_number = 1;
+  std::uint64_t run_directory_inode = 0;  ///< As the founder sees it. A copy of the directory has another.
 };
 
 }  // namespace lifeline::detail

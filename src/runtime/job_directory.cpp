@@ -176,6 +176,11 @@ bool JobDirectory::claim_run(std::uint32_t run_number) const {
   return std::filesystem::create_directory(get_run_path(run_number));
 }
 
+std::uint64_t JobDirectory::read_run_inode(std::uint32_t run_number) const {
+  struct stat status{};
+  return ::stat(get_run_path(run_number).c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
 std::optional<std::string> JobDirectory::read_token() const {
   return parse_token(read_shared_file(path_ / token_name).value_or(""));
 }

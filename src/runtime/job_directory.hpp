@@ -79,6 +79,9 @@ class JobDirectory {
   /// Returns true in at most one process for each `run_number`: the founder of that run.
   [[nodiscard]] bool claim_run(std::uint32_t run_number) const;
 
+  /// Returns 0 if the directory of `run_number` does not exist.
+  [[nodiscard]] std::uint64_t read_run_inode(std::uint32_t run_number) const;
+
   [[nodiscard]] std::optional<std::string> read_token() const;
 
   /// For a founder: returns the token of the new run, after storing it if needed. That is `required_token` if

@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <future>
+#include <system_error>
 #include <utility>
 
 #include "runtime/job_client.hpp"
@@ -120,7 +121,7 @@ class NodeProcess {
       awaited_run_liveness_ = {};
     }
     awaited_run_liveness_.observe_contacts(state.contacts, read_time, get_monotonic_time());
-    if (awaited_run_liveness_.is_dead(true, std::nullopt, {})) {
+    if (awaited_run_liveness_.is_contact_file_stale()) {
       dead_run_number_ = state.run_number;
       return std::nullopt;
     }
@@ -162,7 +163,8 @@ class NodeProcess {
                  .problem = SharedBytes(std::move(*problem)),
                  .settings = served_job_ ? served_job_->settings : settings_.job,
                  .start_unix_time_ns = get_unix_time_ns(),
-                 .run_number = run_number},
+                 .run_number = run_number,
+                 .run_directory_inode = directory_.read_run_inode(run_number)},
                 state.run_end ? fmt::format("ended ({})", state.run_end->cause) : "does not answer");
     } catch (const std::exception& error) {
       // The run never had a member, so another node can found the next one without a timeout.
@@ -278,10 +280,16 @@ class NodeProcess {
         !path.empty() && result.state == RunState::finished) {
       solutions.emplace(path, end.job).publish_file();
     }
-    const std::optional<ResultDocument> stored_result =
-        settings_.has_shared_directory()
-            ? store_result(directory_, run_number, *end.view, end.last_node_id, result)
-            : directory_.record_result(result);
+    std::optional<ResultDocument> stored_result;
+    try {
+      stored_result = settings_.has_shared_directory()
+                          ? store_result(directory_, run_number, *end.view, end.last_node_id, result)
+                          : directory_.record_result(result);
+    } catch (const std::system_error&) {
+      // With a full disk, the output is the only copy, and a launcher has none either.
+      detail::report_result(result, settings_.prints_json);
+      throw;
+    }
     if (solutions) {
       solutions->remove_parts();
     }

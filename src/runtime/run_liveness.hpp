@@ -19,6 +19,9 @@ class RunLiveness {
   [[nodiscard]] bool is_dead(bool are_all_contacts_absent, std::optional<Time> last_answer_time,
                              Duration recovery_timeout) const;
 
+  /// True if the file has stayed the same for longer than a live run would leave it.
+  [[nodiscard]] bool is_contact_file_stale() const { return is_dead(true, std::nullopt, {}); }
+
   [[nodiscard]] bool has_seen_refresh() const { return has_seen_refresh_; }
 
  private:

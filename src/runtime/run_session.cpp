@@ -70,7 +70,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
       prober_(
           transport_, address_,
           [this](const Address& member) {
-            if (node_.get_id() == NodeId::none && !end_) {
+            if (node_.get_id() == NodeId::none && !end_ && !may_have_directory_copy()) {
               has_started_node_ = true;
               node_.join({member});
             }
@@ -80,6 +80,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
   if (context.get_settings().has_shared_directory()) {
     directory_agent_.emplace(context.get_directory(), options_.run_number, context.get_disk_thread(),
                              context.get_log());
+    run_directory_inode_ = context.get_directory().read_run_inode(options_.run_number);
     set_crash_record_path(RecoveryFiles(context.get_directory()).get_crash_path(options_.run_number, nonce_));
   }
   context.set_identity(NodeId::none, 0);
@@ -207,10 +208,18 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
   const JobDefinition* job = node_.get_job();
   const std::uint32_t run_number = job != nullptr ? job->run_number : options_.run_number;
   const bool is_other_run = summary && run_number != 0 && summary->run_number != run_number;
+  has_other_inode_ |=
+      directory_agent_ && summary && !is_other_run && summary->run_directory_inode != run_directory_inode_;
   prober_.on_reply(source, is_other_run ? std::nullopt : summary);
   if (is_other_run && !directory_agent_ && summary->run_number > run_number) {
     end_session(SessionEnd::Reason::superseded);
   }
+}
+
+/// A copy of the job directory names the live members and holds their token, but snapshots and markers that
+/// are written to it are lost. Inode numbers can differ between mounts, so a refresh is proof as well.
+bool RunSession::may_have_directory_copy() const {
+  return has_other_inode_ && !has_started_node_ && !liveness_.has_seen_refresh();
 }
 
 void RunSession::on_connection_refused(const Address& address) {
@@ -345,6 +354,12 @@ Time RunSession::poll_joining(Time now) {
     end_session(SessionEnd::Reason::join_refused, *prober_.get_reachability_error());
   } else if (is_token_rejected && !has_started_node_) {
     end_session(SessionEnd::Reason::join_refused, prober_.get_last_failure());
+  } else if (may_have_directory_copy() && liveness_.is_contact_file_stale()) {
+    end_session(
+        SessionEnd::Reason::join_refused,
+        fmt::format("{} is not the directory that the running members write to, but seems to be a copy; "
+                    "give their directory as --job-dir, or use --seed",
+                    context_->get_directory().get_path().string()));
   } else if (now >= deadline) {
     const std::string& failure = prober_.get_last_failure();
     end_session(SessionEnd::Reason::join_timeout,

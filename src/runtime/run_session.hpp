@@ -84,6 +84,7 @@ class RunSession final : private Environment {
   Time poll_lingering_node();
   Time poll_signals(Time now);
   Time poll_joining(Time now);
+  [[nodiscard]] bool may_have_directory_copy() const;
   void update_identity();
   void end_session(SessionEnd::Reason reason, std::string cause = {});
 
@@ -101,6 +102,8 @@ class RunSession final : private Environment {
   ContactProber prober_;
   std::optional<DirectoryAgent> directory_agent_;
   RunLiveness liveness_;
+  std::uint64_t run_directory_inode_ = 0;
+  bool has_other_inode_ = false;  ///< A member has reported a value other than `run_directory_inode_`.
   NodeId last_node_id_ = NodeId::none;
   Epoch published_epoch_ = 0;
   std::uint64_t peak_connection_count_ = 0;
