@@ -261,6 +261,13 @@ class NodeProcess {
         context_.log_event("quorum_lost", end.cause);
         return is_leave_requested() ? NextStep(report_error_unless_ended(end.cause, ExitCode::suspended))
                                     : std::nullopt;
+      case SessionEnd::Reason::run_silent:
+        // A successor could not start, and its directory would make the paused members discard their state.
+        if (RecoveryFiles(directory_).has_unsaved_client_operations(run_number)) {
+          return report_suspension(fmt::format("run {} does not answer, and {}", run_number,
+                                               make_blocked_run_end("an earlier state").cause));
+        }
+        [[fallthrough]];
       case SessionEnd::Reason::run_dead:
         dead_run_number_ = run_number;
         break;

@@ -126,6 +126,14 @@ void RecoveryFiles::write_marker(std::uint32_t run_number, SnapshotId snapshot,
   }
 }
 
+bool RecoveryFiles::has_unsaved_client_operations(std::uint32_t run_number) const {
+  const std::vector<SnapshotId> markers = list_numbers(run_number, marker_prefix);
+  return !markers.empty() &&
+         std::ranges::none_of(list_numbers(run_number, snapshot_prefix), [&](SnapshotId id) {
+           return id > markers.front() && fs::exists(get_snapshot_path(run_number, id) / manifest_name);
+         });
+}
+
 void RecoveryFiles::delete_markers(std::uint32_t run_number) const {
   for (const SnapshotId id : list_numbers(run_number, marker_prefix)) {
     fs::remove(get_marker_path(run_number, id));

@@ -53,6 +53,8 @@ class RecoveryFiles {
   /// Throws std::runtime_error if a later run exists once the marker is durable (R13).
   void write_marker(std::uint32_t run_number, SnapshotId snapshot,
                     const std::string& problem_fingerprint) const;
+  /// Returns whether the run has a marker and no later snapshot. Loads nothing, so it trusts each manifest.
+  [[nodiscard]] bool has_unsaved_client_operations(std::uint32_t run_number) const;
   void delete_markers(std::uint32_t run_number) const;
   void write_waiver(std::uint32_t run_number) const;
 

@@ -244,7 +244,8 @@ void RunSession::on_observation(const DirectoryObservation& observation, Time no
     }
     if (liveness_.is_dead(prober_.are_all_contacts_absent(), prober_.get_last_answer_time(),
                           context_->get_settings().job.recovery_timeout)) {
-      end_session(SessionEnd::Reason::run_dead);
+      end_session(prober_.are_all_contacts_absent() ? SessionEnd::Reason::run_dead
+                                                    : SessionEnd::Reason::run_silent);
     }
   }
 }

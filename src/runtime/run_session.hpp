@@ -36,6 +36,7 @@ struct SessionEnd {
     join_timeout,
     superseded,  ///< There is a stored result, a stored end of this run, or a later run.
     run_dead,    ///< See RunLiveness.
+    run_silent,  ///< Like `run_dead`, but some contacts may only be paused or cut off.
     signal,      ///< A signal arrived before the join, or a requested suspension timed out.
   };
 
