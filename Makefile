@@ -7,6 +7,8 @@ INSTALL_PACKAGES ?= yes
 
 # Each cluster test starts several nodes with several workers each.
 PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
+# The outage tests mostly wait for timeouts, and their tasks sleep.
+OUTAGE_JOBS ?= $(shell echo $$(( $(JOBS) / 2 + 2 )))
 CTEST_FLAGS ?=
 PYTEST_FLAGS ?=
 
@@ -28,7 +30,9 @@ build-tests: packages-test
 
 test: build-tests
 	ctest --preset $(PRESET) --parallel $(JOBS) $(CTEST_FLAGS)
-	$(PYTHON) -m pytest -ra --numprocesses $(PYTEST_JOBS) $(PYTEST_FLAGS) tests/cluster
+	$(PYTHON) -m pytest -ra --numprocesses $(PYTEST_JOBS) $(PYTEST_FLAGS) tests/cluster \
+	  --ignore tests/cluster/outages
+	$(PYTHON) -m pytest -ra --numprocesses $(OUTAGE_JOBS) $(PYTEST_FLAGS) tests/cluster/outages
 
 test-installation: packages-ci build-tests
 	$(PYTHON) -m pytest -ra tests/installation

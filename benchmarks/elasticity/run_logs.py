@@ -18,6 +18,9 @@ class NodeProcess:
     launcher_events: list[Record] = field(default_factory=list)
     node_events: list[Record] = field(default_factory=list)
 
+    def get_pid(self) -> int:
+        return int(self.launcher_events[0]["pid"])
+
     def get_times(self, *names: str) -> list[float]:
         events = self.launcher_events + self.node_events
         return sorted(event["unix_time_ns"] / 1e9 for event in events if event["event"] in names)
@@ -46,10 +49,20 @@ def read_json_lines(path: Path) -> list[Record]:
     return [json.loads(line) for line in lines if line.endswith("\n")]
 
 
+def find_process(processes: list[NodeProcess], record: Record) -> NodeProcess:
+    """Returns the process that had the record's pid at the record's time. A long run reuses pids."""
+    candidates = [process for process in processes if process.launcher_events[0]["pid"] == record["pid"]]
+    for process in candidates[:-1]:
+        if record["unix_time_ns"] <= process.launcher_events[-1]["unix_time_ns"]:
+            return process
+    return candidates[-1]
+
+
 def read_run_logs(directories: list[Path]) -> RunLogs:
     """Each directory holds one machine's processes.jsonl, events.jsonl and result.json."""
     logs = RunLogs(processes=[], results=[])
     for directory in directories:
+        first_index = len(logs.processes)
         by_pid: dict[int, NodeProcess] = {}
         for event in read_json_lines(directory / "processes.jsonl"):
             if event["event"] == "start":
@@ -57,6 +70,6 @@ def read_run_logs(directories: list[Path]) -> RunLogs:
                 logs.processes.append(by_pid[event["pid"]])
             by_pid[event["pid"]].launcher_events.append(event)
         for event in read_json_lines(directory / "events.jsonl"):
-            by_pid[event["pid"]].node_events.append(event)
+            find_process(logs.processes[first_index:], event).node_events.append(event)
         logs.results += read_json_lines(directory / "result.json")
     return logs

@@ -21,6 +21,7 @@ class Cluster:
         self.job_directory = directory / "job"
         self.program = "lifeline-uts"
         self.listen_address: str | None = "127.0.0.1:0"  # None selects the program's default.
+        self.command_prefix: list[str] = []  # Selects the network namespace of the next processes.
         self.processes: list[Process] = []
         self.nodes: list[Process] = []
         self.killed_nodes: list[Process] = []
@@ -31,7 +32,8 @@ class Cluster:
 
     def start_process(self, program: str, *arguments: object) -> Process:
         """Start `program`, which is a name in LIFELINE_BIN_DIR or an absolute path."""
-        self.processes.append(Process([BIN_DIRECTORY / program, *arguments], self._get_log_prefix(program)))
+        command = [*self.command_prefix, BIN_DIRECTORY / program, *arguments]
+        self.processes.append(Process(command, self._get_log_prefix(program)))
         return self.processes[-1]
 
     def run_process(self, program: str, *arguments: object, timeout_s: float = DEFAULT_TIMEOUT_S) -> Process:
@@ -67,6 +69,7 @@ class Cluster:
     def get_status(self) -> Document | None:
         """Return the output of `lifeline status --json`, or None if the command fails."""
         command = [str(BIN_DIRECTORY / "lifeline"), "status", "--json", "--job-dir", str(self.job_directory)]
+        command = self.command_prefix + command
         completed = subprocess.run(command, capture_output=True, text=True, timeout=DEFAULT_TIMEOUT_S)
         assert completed.returncode in (0, 1, 2, 75), f"status exited with {completed}"
         if completed.returncode != 0:
@@ -141,6 +144,19 @@ class Cluster:
                 self.killed_nodes.append(node)
         assert not self.has_ended(), f"the job ended before signal {signal_number}"
 
+    def kill_nodes(self, nodes: Sequence[Process]) -> None:
+        """Stop the nodes first, so that none of them reacts to the crash of another."""
+        self.signal_nodes(nodes, signal.SIGSTOP)
+        self.signal_nodes(nodes, signal.SIGKILL)
+        for node in nodes:
+            node.wait_for_exit()
+
+    def take_snapshot(self) -> int:
+        """Return a task count, above zero, that the snapshot includes."""
+        status = self.wait_for_status(lambda status: status["task_count"] > 0, "committed tasks")
+        self.run_tool("snapshot").assert_exit_code(0)
+        return int(status["task_count"])
+
     def assert_left(self, nodes: Iterable[Process]) -> None:
         """Assert that `nodes` leave within the notice, exit with code 0, and that the job continues."""
         for node in nodes:
@@ -175,8 +191,10 @@ class Cluster:
         assert self.has_ended(), "all nodes exited without writing result.json"
         return self.read_result()
 
-    def assert_finished(self, expected_result: Document, failed_nodes: Iterable[Process] = ()) -> Document:
-        """Assert the exact result in one run, done within 5 s of the last task, and the exit of all nodes.
+    def assert_finished(
+        self, expected_result: Document, failed_nodes: Iterable[Process] = (), run_count: int = 1
+    ) -> Document:
+        """Assert the exact result, done within 5 s of the last task, and the exit of all nodes.
 
         Every node must exit with code 0, except `failed_nodes` and those killed by signal_nodes.
         """
@@ -184,7 +202,7 @@ class Cluster:
         assert document["state"] == "finished", document
         assert document["result"] == expected_result
         statistics = document["statistics"]
-        assert statistics["run_count"] == 1
+        assert statistics["run_count"] == run_count
         assert statistics["task_count"] == expected_result.get("task_count", statistics["task_count"])
         done_unix_time_ns = (self.job_directory / "result.json").stat().st_mtime_ns
         assert (done_unix_time_ns - statistics["last_task_unix_time_ns"]) / 1e9 <= DONE_LATENCY_LIMIT_S

@@ -65,9 +65,9 @@ class ControlledSearch:
     def release_final_task(self) -> None:
         (self.control_directory / "release").touch()
 
-    def finish_job(self, failed_nodes: Iterable[Process] = ()) -> Document:
+    def finish_job(self, failed_nodes: Iterable[Process] = (), run_count: int = 1) -> Document:
         """Let the job run to its end, and apply Cluster.assert_finished."""
         assert not self.cluster.has_ended(), self.cluster.read_result()
         self.accelerate()
         self.release_final_task()
-        return self.cluster.assert_finished(self.get_result(), failed_nodes)
+        return self.cluster.assert_finished(self.get_result(), failed_nodes, run_count)

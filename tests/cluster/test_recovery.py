@@ -14,21 +14,6 @@ LONG_JOB = SMALL_TREE.get_timed_arguments(600, 8)
 FAULTY_LEAF_COUNT = 1024
 
 
-def take_snapshot(cluster):
-    """Return a task count, above zero, that the snapshot includes."""
-    status = cluster.wait_for_status(lambda status: status["task_count"] > 0, "committed tasks")
-    cluster.run_tool("snapshot").assert_exit_code(0)
-    return status["task_count"]
-
-
-def kill_nodes(cluster, nodes):
-    """Stop the nodes first, so that none of them reacts to the crash of another."""
-    cluster.signal_nodes(nodes, signal.SIGSTOP)
-    cluster.signal_nodes(nodes, signal.SIGKILL)
-    for node in nodes:
-        node.wait_for_exit()
-
-
 def suspend_job(cluster, nodes):
     cluster.signal_nodes(nodes[:1], signal.SIGINT)
     for node in nodes:
@@ -70,10 +55,10 @@ def get_non_voters(cluster, nodes):
 @pytest.mark.sanitizer
 def test_killed_job_resumes_from_its_snapshot_on_another_node_count(cluster):
     nodes = cluster.start_busy_nodes(3, *JOB)
-    saved_task_count = take_snapshot(cluster)
+    saved_task_count = cluster.take_snapshot()
     status = cluster.get_status()
     assert status["latest_snapshot"] > 0 and status["snapshot_age_seconds"] < 30
-    kill_nodes(cluster, nodes)
+    cluster.kill_nodes(nodes)
     assert assert_resumed(cluster, cluster.start_nodes(5), saved_task_count)["statistics"]["run_count"] == 2
 
 
@@ -104,7 +89,7 @@ def test_job_whose_nodes_all_leave_resumes_later(cluster):
 
 def test_damaged_snapshot_falls_back_to_the_previous_one(cluster):
     nodes = cluster.start_busy_nodes(2, *JOB)
-    saved_task_count = take_snapshot(cluster)
+    saved_task_count = cluster.take_snapshot()
     suspend_job(cluster, nodes)
     snapshots = sorted(
         (path.parent for path in cluster.job_directory.glob("run-1/snapshot-*/manifest")),
@@ -138,12 +123,12 @@ def test_failing_disk_fails_the_snapshot_and_not_the_job(cluster):
 @pytest.mark.sanitizer
 def test_lost_shard_restarts_the_job_and_the_tools_follow(cluster):
     nodes = cluster.start_busy_nodes(4, "--replicas", 1, *JOB)
-    saved_task_count = take_snapshot(cluster)
+    saved_task_count = cluster.take_snapshot()
     waiter = cluster.start_process("lifeline", "wait", "--job-dir=job")
     watcher = cluster.start_process("lifeline", "status", "--watch", "--json", "--job-dir=job")
     wait_until(watcher.read_stdout, "the first line of --watch")
     [victim] = get_non_voters(cluster, nodes)
-    kill_nodes(cluster, [victim])
+    cluster.kill_nodes([victim])
     nodes.remove(victim)
     document = assert_resumed(cluster, nodes, saved_task_count)
     [message] = get_restart_messages(nodes)
@@ -159,8 +144,8 @@ def test_survivors_restart_the_job_after_the_loss_of_most_voters(cluster):
     nodes = cluster.start_busy_nodes(6, *JOB)
     survivors = get_non_voters(cluster, nodes)
     survivors.append(next(node for node in nodes if node not in survivors))
-    saved_task_count = take_snapshot(cluster)
-    kill_nodes(cluster, [node for node in nodes if node not in survivors])
+    saved_task_count = cluster.take_snapshot()
+    cluster.kill_nodes([node for node in nodes if node not in survivors])
     cluster.wait_for_status(lambda status: status["run_count"] == 2, "the second run", timeout_s=25)
     assert_resumed(cluster, [*survivors, *cluster.start_nodes(2)], saved_task_count)
 
@@ -191,7 +176,7 @@ def test_nodes_with_seeds_restart_from_the_root_tasks(cluster, keeps_founder):
         cluster.signal_nodes([founder], signal.SIGTERM)
         founder.assert_exit_code(0)
     [victim] = get_non_voters(cluster, nodes)
-    kill_nodes(cluster, [victim])
+    cluster.kill_nodes([victim])
     nodes.remove(victim)
     for node in [*nodes, waiter]:
         node.assert_exit_code(0)
@@ -203,8 +188,8 @@ def test_nodes_with_seeds_restart_from_the_root_tasks(cluster, keeps_founder):
 
 def test_marker_blocks_every_start_until_restart(cluster):
     nodes = cluster.start_busy_nodes(2, *JOB)
-    saved_task_count = take_snapshot(cluster)
-    kill_nodes(cluster, nodes)
+    saved_task_count = cluster.take_snapshot()
+    cluster.kill_nodes(nodes)
     (cluster.job_directory / "run-1/marker-1000").touch()
     for _ in range(2):
         for node in cluster.start_nodes(3):
@@ -218,7 +203,7 @@ def test_marker_blocks_every_start_until_restart(cluster):
 
 def test_restart_reopens_a_cancelled_job_but_no_running_or_finished_one(cluster):
     nodes = cluster.start_busy_nodes(2, *JOB)
-    saved_task_count = take_snapshot(cluster)
+    saved_task_count = cluster.take_snapshot()
     cluster.run_tool("restart").assert_exit_code(1)
     cluster.run_tool("cancel").assert_exit_code(0)
     for node in nodes:
@@ -231,7 +216,7 @@ def test_restart_reopens_a_cancelled_job_but_no_running_or_finished_one(cluster)
 
 def test_other_build_resumes_only_after_it_is_accepted(cluster):
     nodes = cluster.start_busy_nodes(2, *JOB)
-    saved_task_count = take_snapshot(cluster)
+    saved_task_count = cluster.take_snapshot()
     suspend_job(cluster, nodes)
     other_build = cluster.directory / "other-build"
     other_build.write_bytes(Path(nodes[0].command[0]).read_bytes() + b"\0")

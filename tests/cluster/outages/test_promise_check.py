@@ -1,0 +1,155 @@
+"""A seeded run passes the promise check, and each check fails on a record that breaks its promise."""
+
+import copy
+import math
+import subprocess
+import sys
+
+import promise_checks as checks
+import pytest
+from namespace_network import is_network_supported
+from run_record import Disruption, NodeProcess, Operation, RunRecord
+
+from processes import BIN_DIRECTORY, REPOSITORY_DIRECTORY
+
+TOOL_DIRECTORY = REPOSITORY_DIRECTORY / "tools/promises"
+TASK_COUNT = 10_000
+END_TIME = 100
+
+
+def make_event(name, time, **fields):
+    return {"event": name, "unix_time_ns": int(time * 1e9), "pid": 0, "node_id": 0, "epoch": 0, **fields}
+
+
+def make_process(node_id):
+    return NodeProcess(
+        worker_count=1,
+        launcher_events=[make_event("start", 0), make_event("exit", END_TIME + 1, exit_code=0)],
+        node_events=[
+            make_event("joined", 0.1, node_id=node_id),
+            make_event("all_workers_busy", 0.2, node_id=node_id),
+            make_event("finished", END_TIME + 0.2, node_id=node_id),
+        ],
+    )
+
+
+@pytest.fixture(name="record")
+def make_correct_record():
+    """Node 2 is paused from second 10 to 15, and evicted at 12.5."""
+    processes = [make_process(1), make_process(2)]
+    processes[0].node_events.append(make_event("evicted", 12.5, node_id=1, epoch=5, detail="node 2 at x"))
+    values = checks.compute_expected_values(TASK_COUNT, 16)
+    names = "task_count", "square_sum", "claim_count", "claimed_key_sum"
+    search = {name: values.pop(name) for name in names}
+    search |= {"task_time_ns": 180e9, "stalled_time_ns": 0, "last_task_unix_time_ns": END_TIME * 1e9}
+    values |= {"search": search, "search_end_unix_time_ns": (END_TIME + 0.1) * 1e9}
+    report = {"expected_task_count": TASK_COUNT, "key_count": 16, "values": values}
+    report["final_task_unix_time_ns"] = (END_TIME + 0.1) * 1e9
+    history = [
+        Operation("fetch_add", "x", 1, 2, value=0),
+        Operation("fetch_add", "x", 3, 6, value=1),
+        Operation("read", "x", 4, 5, value=1),
+        Operation("read", "x", 97, 98, value=2),
+        Operation("fetch_add", "x", 99),
+    ]
+    return RunRecord(
+        processes=processes,
+        results=[{"state": "finished", "result": report, "statistics": {"run_count": 1}}],
+        disruptions=[Disruption(processes[1], "pause", 10, 15)],
+        histories=[history],
+        resource_samples=[[{"resident_bytes": 10 << 20, "descriptor_count": 30} for _ in range(100)]],
+    )
+
+
+def get_values(record):
+    return record.results[0]["result"]["values"]
+
+
+def add_other_result(record):
+    record.results.append(copy.deepcopy(record.results[0]))
+    record.results[1]["result"]["key_count"] += 1
+
+
+def add_leak(record, name, growth):
+    for index, sample in enumerate(record.resource_samples[0]):
+        sample[name] += growth * index // 100
+
+
+def add_event(record, *arguments, **fields):
+    record.processes[1].node_events.append(make_event(*arguments, **fields))
+
+
+def add_operation(record, *arguments, **fields):
+    record.histories[0].append(Operation(*arguments, **fields))
+
+
+def add_unexcused_stall(record):
+    get_values(record)["search"].update(task_time_ns=150e9, stalled_time_ns=45e9)
+
+
+DEFECTS = {
+    checks.check_result: {
+        "did not finish": lambda record: record.results.clear(),
+        "different results": add_other_result,
+        "task_count is": lambda record: get_values(record)["search"].update(task_count=TASK_COUNT + 1),
+        "claim_count is": lambda record: get_values(record)["search"].update(claim_count=17),
+        "accumulators is": lambda record: get_values(record)["accumulators"].reverse(),
+        "witness is": lambda record: get_values(record).update(witness=1),
+        "run_count is": lambda record: record.results[0]["statistics"].update(run_count=2),
+    },
+    checks.check_termination: {
+        "round 0 ended 5.1": lambda record: get_values(record).update(search_end_unix_time_ns=105.1e9),
+        "the job ended -": lambda record: add_event(record, "finished", END_TIME),
+        "did not exit": lambda record: record.processes[0].launcher_events.pop(),
+    },
+    checks.check_references: {
+        "stale value": lambda record: add_operation(record, "read", "x", 7, 8, value=1),
+        "lost increment": lambda record: add_operation(record, "fetch_add", "x", 3, 6, value=1),
+        "repeated increment": lambda record: add_operation(record, "read", "x", 98.1, 98.2, value=3),
+        "got no value:": lambda record: add_operation(record, "read", "x", 7, 8, error="not_found"),
+        "longest wait": lambda record: add_operation(record, "read", "x", 7, math.inf),
+        "got no value in the last": lambda record: record.histories.append([]),
+    },
+    checks.check_fencing: {
+        "was a member": lambda record: record.processes[0].node_events.pop(),
+        "admitted twice": lambda record: add_event(record, "joined", 16, node_id=2),
+        "acted under an id": lambda record: add_event(record, "view_changed", 16, node_id=2, epoch=6),
+        "healthy node 1": lambda record: add_event(record, "evicted", 13, detail="node 1 at x"),
+    },
+    checks.check_elasticity: {
+        "all workers busy": lambda record: record.processes[0].node_events[1].update(unix_time_ns=2.1e9),
+        "efficiency 84": lambda record: get_values(record)["search"].update(task_time_ns=165e9),
+        "efficiency 80": add_unexcused_stall,
+    },
+    checks.check_resources: {
+        "MiB": lambda record: add_leak(record, "resident_bytes", 10 << 20),
+        "descriptors": lambda record: add_leak(record, "descriptor_count", 40),
+    },
+}
+
+
+def list_messages(check, record, message_type):
+    return [message for message in check(record, checks.Settings()) if isinstance(message, message_type)]
+
+
+@pytest.mark.parametrize("check", checks.CHECKS)
+def test_check_passes_a_correct_record_and_no_empty_one(record, check):
+    assert list_messages(check, record, (checks.Violation, checks.Untested)) == []
+    assert list_messages(check, RunRecord(), (checks.Violation, checks.Untested))
+
+
+@pytest.mark.parametrize("check, text", [(check, text) for check in checks.CHECKS for text in DEFECTS[check]])
+def test_check_detects_a_defect(record, check, text):
+    DEFECTS[check][text](record)
+    assert any(text in message for message in list_messages(check, record, checks.Violation))
+
+
+def test_seeded_run_keeps_every_promise(cluster):
+    directory = cluster.directory / "record"
+    options = ["--bin-directory", BIN_DIRECTORY, "--duration-s", 50, "--random-seed", 1, directory]
+    recorder = cluster.run_process(sys.executable, TOOL_DIRECTORY / "record_run.py", *options, timeout_s=240)
+    recorder.assert_exit_code(0)
+    assert (directory / "partitions.jsonl").exists() == is_network_supported()
+    command = [sys.executable, TOOL_DIRECTORY / "check_run.py", directory]
+    checker = subprocess.run(command, capture_output=True, text=True)
+    assert checker.returncode == 0 and "6 of 6 checks passed" in checker.stdout, checker

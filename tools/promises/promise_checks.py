@@ -1,0 +1,254 @@
+"""One check for each promise of docs/guarantees.md. Each yields figures, and a Violation for each failure.
+
+A check that had nothing to examine yields Untested, so that an empty record does not pass.
+"""
+
+from __future__ import annotations
+
+import bisect
+import collections
+import itertools
+import math
+import re
+import statistics
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from run_record import Operation, RunRecord
+
+ACCUMULATOR_COUNT = 64
+CLAIM_STRIDE = 256
+COST_MULTIPLIER = 2_654_435_761
+
+DONE_LIMIT_S = 5.0
+WORK_LIMIT_S = 2.0
+MIN_EFFICIENCY = 0.85
+MAX_OPERATION_WAIT_S = 15.0
+MAX_RESIDENT_MIB = 64
+MAX_RESIDENT_GROWTH_MIB = 4
+MAX_DESCRIPTOR_GROWTH = 16
+MIN_SAMPLE_COUNT = 40  # A quarter of them outlasts a partition, during which a node dials more peers.
+
+
+class Violation(str):
+    pass
+
+
+class Untested(str):
+    pass
+
+
+@dataclass
+class Settings:
+    lease_s: float = 2.0
+    clock_tolerance_s: float = 0.0
+
+
+def compute_expected_values(task_count: int, key_count: int) -> dict[str, object]:
+    """Return the exact result of promise_search.cpp."""
+    claim_count = min(key_count, -(-task_count // CLAIM_STRIDE))
+    residues = [range(index, task_count, ACCUMULATOR_COUNT) for index in range(ACCUMULATOR_COUNT)]
+    return {
+        "task_count": task_count,
+        "square_sum": (task_count - 1) * task_count * (2 * task_count - 1) // 6 % 2**64,
+        "claim_count": claim_count,
+        "claimed_key_sum": claim_count * (claim_count - 1) // 2,
+        "accumulators": [len(part) * (part[0] + part[-1]) // 2 if part else 0 for part in residues],
+        "optimum": 0,
+        "witness": -(task_count // 2) * pow(COST_MULTIPLIER, -1, task_count) % task_count,
+    }
+
+
+def check_result(record: RunRecord, settings: Settings) -> Iterator[str]:
+    """1. The result is exact, and needed no restart."""
+    if not record.results or any(document["state"] != "finished" for document in record.results):
+        yield Violation(f"the job did not finish; result documents: {record.results[:1]}")
+        return
+    report = record.results[0]["result"]
+    if any(document["result"] != report for document in record.results):
+        yield Violation("the machines report different results")
+    values = {**report["values"], **report["values"]["search"]}
+    for name, expected in compute_expected_values(report["expected_task_count"], report["key_count"]).items():
+        if values[name] != expected:
+            yield Violation(f"{name} is {values[name]}, expected {expected}")
+    if (run_count := record.results[0]["statistics"]["run_count"]) != 1:
+        yield Violation(f"run_count is {run_count}, expected 1")
+    counts = collections.Counter(item["event"] for node in record.processes for item in node.launcher_events)
+    partition_count = sum(disruption.kind != "pause" for disruption in record.disruptions)
+    yield (
+        f"{values['task_count']} tasks; nodes: {counts['start']} started, {counts['leave']} told to leave, "
+        f"{counts['crash']} killed, {counts['pause']} paused, {partition_count} partitioned"
+    )
+
+
+def check_termination(record: RunRecord, settings: Settings) -> Iterator[str]:
+    """2. Done comes after the last task and within 5 s of it, and every node exits with code 0."""
+    if not record.results or not (report := record.results[0]["result"]):
+        yield Violation("the job did not report done")
+        return
+    values = report["values"]
+    delays_s = {
+        "round 0": (values["search_end_unix_time_ns"] - values["search"]["last_task_unix_time_ns"]) / 1e9,
+        "the job": record.get_done_time() - report["final_task_unix_time_ns"] / 1e9,
+    }
+    for name, delay_s in delays_s.items():
+        message = f"{name} ended {delay_s:.3f} s after its last task"
+        yield message if -settings.clock_tolerance_s <= delay_s <= DONE_LIMIT_S else Violation(message)
+    for node in record.processes:
+        exits = [event for event in node.launcher_events if event["event"] == "exit"]
+        if not node.get_times("crash") and [event.get("exit_code") for event in exits] != [0]:
+            yield Violation(f"pid {node.get_pid()} did not exit with code 0: {exits}")
+
+
+def check_counter(operations: list[Operation], tolerance_s: float) -> Iterator[str]:
+    """Check the history of one counter. An increment without a value may or may not have happened."""
+    increment_times = sorted(item.start_time for item in operations if item.kind == "fetch_add")
+    answers = [(item, item.value) for item in operations if item.value is not None]
+    answers.sort(key=lambda answer: answer[0].end_time)
+    end_times = [item.end_time for item, _ in answers]
+    new_values = [value + (item.kind == "fetch_add") for item, value in answers]
+    lower_bounds: list[int] = list(itertools.accumulate([0, *new_values], max))
+    incremented_values = set()
+    for (item, value), new_value in zip(answers, new_values):
+        lower_bound = lower_bounds[bisect.bisect_left(end_times, item.start_time - tolerance_s)]
+        if value < lower_bound:
+            yield Violation(f"stale value: {item} started after the counter had reached {lower_bound}")
+        if new_value > bisect.bisect_right(increment_times, item.end_time + tolerance_s):
+            yield Violation(f"repeated increment: the value of {item} exceeds the increments sent so far")
+        if item.kind == "fetch_add":
+            if value in incremented_values:
+                yield Violation(f"lost increment: {item} is the second to return this value")
+            incremented_values.add(value)
+
+
+def check_references(record: RunRecord, settings: Settings) -> Iterator[str]:
+    """3. No client sees a stale or lost value, and each gets answers until the job ends."""
+    last_time = record.get_done_time() - DONE_LIMIT_S
+    counters = collections.defaultdict(list)
+    longest_wait_s = 0.0
+    for index, history in enumerate(record.histories):
+        if not any(item.value is not None and item.end_time > last_time - DONE_LIMIT_S for item in history):
+            yield Violation(f"client {index} got no value in the last {2 * DONE_LIMIT_S} s of the job")
+        for item in history:
+            if item.kind == "create" and item.error in (None, "already_exists"):
+                continue
+            counters[item.name].append(item)
+            if item.end_time < last_time and item.value is None:
+                yield Violation(f"client {index} got no value: {item}")
+            longest_wait_s = max(longest_wait_s, min(item.end_time, last_time) - item.start_time)
+    for operations in counters.values():
+        yield from check_counter(operations, settings.clock_tolerance_s)
+    message = f"{sum(map(len, counters.values()))} operations; longest wait {longest_wait_s:.3f} s"
+    if longest_wait_s > MAX_OPERATION_WAIT_S:
+        yield Violation(message)
+    else:
+        yield message if counters else Untested("no client history")
+
+
+def check_fencing(record: RunRecord, settings: Settings) -> Iterator[str]:
+    """4. A node that is silent past its lease is fenced, its id is dead, and no other node is evicted."""
+    events = [(node, event) for node in record.processes for event in node.node_events]
+    joins = [(event["node_id"], node) for node, event in events if event["event"] == "joined"]
+    owners = dict(joins)
+    if len(owners) != len(joins):
+        yield Violation("a node id was admitted twice")
+    grace_s = 2 * settings.lease_s
+    eviction_times = {}
+    for _, event in events:
+        if event["event"] == "evicted" and (match := re.match(r"node (\d+)", event["detail"])):
+            eviction_times[int(match[1])] = event["epoch"], event["unix_time_ns"] / 1e9
+        elif event["event"] == "fenced":  # The coordinator may have been killed before it wrote its event.
+            eviction_times.setdefault(event["node_id"], (math.inf, event["unix_time_ns"] / 1e9))
+    for node, event in events:
+        epoch, _ = eviction_times.get(event["node_id"], (math.inf, 0))
+        if event["event"] in ("view_changed", "snapshot_saved", "first_task") and event["epoch"] > epoch:
+            yield Violation(f"pid {node.get_pid()} acted under an id that epoch {epoch} evicted: {event}")
+    for node_id, (_, time) in eviction_times.items():
+        if (owner := owners.get(node_id)) and not owner.get_times("crash", "kill"):
+            disruptions = (item for item in record.disruptions if item.process is owner)
+            if not any(0 <= time - item.start_time <= item.get_duration() + grace_s for item in disruptions):
+                yield Violation(f"healthy node {node_id}, pid {owner.get_pid()}, was evicted at {time:.3f}")
+    fenced_count = 0
+    for item in record.disruptions:
+        deadline = item.start_time + grace_s
+        earlier_joins = [
+            event["node_id"]
+            for event in item.process.node_events
+            if event["event"] == "joined" and event["unix_time_ns"] / 1e9 < item.start_time
+        ]
+        is_member = earlier_joins and (item.process.get_time("leave", "crash") or math.inf) > deadline
+        if is_member and item.kind != "broken_link" and deadline < min(item.end_time, record.get_done_time()):
+            fenced_count += 1
+            if eviction_times.get(earlier_joins[-1], (0, math.inf))[1] > deadline:
+                yield Violation(f"silent node {earlier_joins[-1]} was a member at {deadline:.3f}")
+    rejected_count = sum(
+        counters["rejected_message_count"] for node in record.processes for counters in node.get_statistics()
+    )
+    message = f"{fenced_count} nodes silent for two leases; {len(eviction_times)} evictions"
+    yield f"{message}; {rejected_count} messages rejected" if fenced_count else Untested(message)
+
+
+def check_elasticity(record: RunRecord, settings: Settings) -> Iterator[str]:
+    """5. Every worker of a new node has work within 2 s, and the efficiency is at least 85%."""
+    if not record.results or not (report := record.results[0]["result"]):
+        yield Untested("no result")
+        return
+    search = report["values"]["search"]
+    search_end_time = search["last_task_unix_time_ns"] / 1e9
+    delays_s = []
+    granted_s = 0.0
+    for node in record.processes:
+        start_time, end_time = node.get_interval()
+        granted_s += node.worker_count * max(0.0, min(end_time, search_end_time) - start_time)
+        # A join may need a silent node until its eviction, so the limit applies from the end of the silence.
+        ready_time = start_time
+        for item in sorted(record.disruptions, key=lambda item: item.start_time):
+            if item.start_time < ready_time + WORK_LIMIT_S:
+                eviction_time = math.inf if item.process is node else item.start_time + 2 * settings.lease_s
+                ready_time = max(ready_time, min(item.end_time, eviction_time))
+        busy_time = node.get_time("all_workers_busy") or math.inf
+        last_time = min(node.get_time("leave", "crash") or math.inf, search_end_time - DONE_LIMIT_S)
+        if min(busy_time, last_time) > ready_time + WORK_LIMIT_S:
+            yield Violation(f"pid {node.get_pid()} had all workers busy after {busy_time - start_time:.3f} s")
+        if busy_time != math.inf:
+            delays_s.append(busy_time - start_time)
+    if delays_s:
+        yield f"all workers busy after: median {statistics.median(delays_s):.3f} s, max {max(delays_s):.3f} s"
+    for item in record.disruptions:
+        end_time = min(item.end_time, item.process.get_interval()[1], search_end_time)
+        if item.kind != "broken_link":
+            granted_s -= item.process.worker_count * max(0.0, end_time - item.start_time)
+    # No static run exceeds 100%, so this is a lower bound of the ratio to one.
+    task_s, stalled_s = search["task_time_ns"] / 1e9, search["stalled_time_ns"] / 1e9
+    yield f"efficiency {task_s / granted_s:.1%} on the nodes that were not paused or partitioned"
+    # A claim waits for the eviction of a silent replica. Only a disruption excuses that, up to two leases.
+    silence_s = sum(min(item.get_duration(), 2 * settings.lease_s) for item in record.disruptions)
+    job_start_time = min(node.get_interval()[0] for node in record.processes)
+    mean_worker_count = granted_s / (search_end_time - job_start_time)
+    efficiency = task_s / (granted_s - min(stalled_s, silence_s * mean_worker_count))
+    message = f"efficiency {efficiency:.1%} without the claims that waited for those nodes"
+    yield message if efficiency >= MIN_EFFICIENCY else Violation(message)
+
+
+def check_resources(record: RunRecord, settings: Settings) -> Iterator[str]:
+    """Memory and descriptors are flat: each process's minimum in its last quarter against its second."""
+    series = [samples for samples in record.resource_samples if len(samples) >= MIN_SAMPLE_COUNT]
+    if not series:
+        yield Untested(f"no process has {MIN_SAMPLE_COUNT} samples")
+        return
+    for name, divisor, unit, growth_limit, limit in [
+        ("resident_bytes", 2**20, "MiB", MAX_RESIDENT_GROWTH_MIB, MAX_RESIDENT_MIB),
+        ("descriptor_count", 1, "descriptors", MAX_DESCRIPTOR_GROWTH, math.inf),
+    ]:
+        growth = peak = -math.inf
+        for samples in series:
+            values = [sample[name] / divisor for sample in samples]
+            count = len(values) // 4
+            growth = max(growth, min(values[-count:]) - min(values[count:][:count]))
+            peak = max(peak, *values)
+        sample_count = max(map(len, series))
+        message = f"{unit}: peak {peak:.1f}, largest growth {growth:.1f}, in up to {sample_count} samples"
+        yield message if growth <= growth_limit and peak <= limit else Violation(message)
+
+
+CHECKS = [check_result, check_termination, check_references, check_fencing, check_elasticity, check_resources]

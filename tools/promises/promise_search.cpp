@@ -1,0 +1,141 @@
+// The workload of the promise check. promise_checks.py computes its result in closed form.
+//
+// Round 0 has one task for each index below task_count. A task sleeps, adds its index to an accumulator, and
+// proposes a solution if it beats the cached bound. Every 256th task claims a key. Round 1 has a single task,
+// and carries the values of the shared objects to the report.
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "lifeline/lifeline.hpp"
+
+namespace {
+
+constexpr std::uint64_t accumulator_count = 64;
+constexpr std::uint64_t claim_stride = 256;
+constexpr std::int64_t min_stall_ns = 500'000'000;
+constexpr std::uint64_t cost_multiplier = 2'654'435'761;  // A prime above every task_count.
+
+std::int64_t get_unix_time_ns() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+struct PromiseSearch {
+  /// Visits index `begin`, and spawns the rest of the interval.
+  struct Task {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+  };
+
+  struct Result {
+    lifeline::Sum<> task_count;
+    lifeline::Sum<> square_sum;
+    lifeline::Sum<> claim_count;
+    lifeline::Sum<> claimed_key_sum;
+    lifeline::Sum<std::int64_t> task_time_ns;     ///< Without the waits for shared objects.
+    lifeline::Sum<std::int64_t> stalled_time_ns;  ///< In claims that took longer than min_stall_ns.
+    lifeline::Maximum<std::int64_t> last_task_unix_time_ns;
+  };
+
+  struct Round {
+    std::int64_t search_end_unix_time_ns = 0;  ///< 0 in round 0.
+    Result search;
+    std::vector<std::uint64_t> accumulators;
+    std::optional<std::int64_t> optimum;
+    std::uint64_t witness = 0;
+  };
+
+  struct Report {
+    std::uint64_t expected_task_count;
+    std::uint64_t key_count;
+    Round values;
+    lifeline::Maximum<std::int64_t> final_task_unix_time_ns;
+  };
+
+  using Accumulator = lifeline::GlobalRef<lifeline::Accumulator<std::uint64_t>>;
+  using Incumbent = lifeline::GlobalRef<lifeline::MinimumRecord<std::int64_t, std::uint64_t>>;
+  using Claims = lifeline::GlobalRef<lifeline::Table<std::uint64_t, std::uint64_t>>;
+
+  std::uint64_t task_count = 1;
+  std::uint32_t task_sleep_us = 1000;
+  std::uint64_t key_count = 1024;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("--task-count", "The number of tasks", task_count, 1, cost_multiplier - 1);
+    arguments.add("--task-sleep-us", "The duration of a task", task_sleep_us);
+    arguments.add("--key-count", "The number of keys that the tasks compete for", key_count, 1);
+  }
+
+  [[nodiscard]] Task make_root() const { return {0, task_count}; }
+
+  void execute(const Task& task, lifeline::Context<PromiseSearch>& context) const {
+    if (context.get_round().search_end_unix_time_ns == 0) {
+      visit_index(task.begin, context);
+      const std::uint64_t middle = task.begin + 1 + (task.end - task.begin - 1) / 2;
+      for (const Task child : {Task{task.begin + 1, middle}, Task{middle, task.end}}) {
+        if (child.begin < child.end) {
+          context.spawn(child);
+        }
+      }
+    }
+    context.get_result().last_task_unix_time_ns.add(get_unix_time_ns());
+  }
+
+  void visit_index(std::uint64_t index, lifeline::Context<PromiseSearch>& context) const {
+    const std::int64_t start_time_ns = get_unix_time_ns();
+    std::this_thread::sleep_for(std::chrono::microseconds(task_sleep_us));
+    context.get_result().task_time_ns.add(get_unix_time_ns() - start_time_ns);
+    context.get_result().task_count.add(1);
+    context.get_result().square_sum.add(index * index);
+
+    Accumulator("sum", index % accumulator_count).add(context, index);
+    const Incumbent incumbent("incumbent");
+    const auto cost = static_cast<std::int64_t>((index * cost_multiplier + task_count / 2) % task_count);
+    if (cost < incumbent.get_cached_bound(context)) {
+      incumbent.propose(context, cost, index);
+    }
+    if (index % claim_stride == 0) {
+      claim_key(index / claim_stride % key_count, index, context);
+    }
+  }
+
+  static void claim_key(std::uint64_t key, std::uint64_t owner, lifeline::Context<PromiseSearch>& context) {
+    const std::int64_t start_time_ns = get_unix_time_ns();
+    if (Claims("claims").claim(context, key, owner)) {
+      context.get_result().claim_count.add(1);
+      context.get_result().claimed_key_sum.add(key);
+    }
+    if (const std::int64_t wait_ns = get_unix_time_ns() - start_time_ns; wait_ns > min_stall_ns) {
+      context.get_result().stalled_time_ns.add(wait_ns);
+    }
+  }
+
+  static std::optional<Round> set_up_next_round(const Round& round, const Result& result,
+                                                lifeline::SetupContext& context) {
+    if (round.search_end_unix_time_ns != 0) {
+      return std::nullopt;
+    }
+    Round next_round;
+    next_round.search_end_unix_time_ns = get_unix_time_ns();
+    next_round.search = result;
+    for (std::uint64_t index = 0; index < accumulator_count; ++index) {
+      next_round.accumulators.push_back(Accumulator("sum", index).read(context));
+    }
+    const auto record = Incumbent("incumbent").read(context);
+    next_round.optimum = record.value;
+    next_round.witness = record.witness;
+    return next_round;
+  }
+
+  [[nodiscard]] Report report(const Round& round, const Result& result) const {
+    return {task_count, key_count, round, result.last_task_unix_time_ns};
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return lifeline::run_main<PromiseSearch>(argc, argv);
+}
