@@ -26,6 +26,9 @@ The check was written from the documents, by someone who had not written the sys
 4. **One node that started during a long pause destroyed an intact run.** It claimed the next run, found a restart
    marker and stopped, and the paused nodes then saw a successor and dropped the clients' writes. Now it looks for the
    marker first if any contact is only silent. The check after the claim stays, since that is the one that R13 needs.
+5. **A coordinator that was cut off from three of six voters hung the job** if its successor was not among them. It
+   chose to evict itself, but an eviction must leave a responsive majority, and it counted only the three that it
+   reached. It now also counts voters that others have probed for it.
 
 ## Wrong guesses in the checker
 

@@ -94,7 +94,10 @@ std::vector<Eviction> EvictionPolicy::find_evictions(Time coordination_start_tim
 bool EvictionPolicy::keeps_voter_majority(const std::vector<Eviction>& evictions) const {
   const std::vector<NodeId>& voters = context_.get_view().voters;
   const auto remaining_count = std::ranges::count_if(voters, [&](NodeId voter) {
-    return detector_.is_responsive(voter) && std::ranges::count(evictions, voter, &Eviction::node) == 0;
+    // A coordinator with broken links must count the voters behind them, or it could never evict itself.
+    const bool is_alive =
+        detector_.is_responsive(voter) || is_reached_by_others({context_.get_self(), voter});
+    return is_alive && std::ranges::count(evictions, voter, &Eviction::node) == 0;
   });
   return remaining_count * 2 > std::ssize(voters);
 }

@@ -27,7 +27,7 @@ def start_racks(network, has_failure_domains):
 def assert_member_count(nodes, member_count):
     """Assert the latest view that `nodes` have decided, with no request that could reach the other side."""
     events = [event for node in nodes for event in node.read_events("view_changed")]
-    assert max(events, key=lambda event: event["unix_time_ns"])["detail"] == f"{member_count} members"
+    assert max(events, key=lambda event: event["epoch"])["detail"].startswith(f"{member_count} members;")
 
 
 @pytest.mark.parametrize("has_failure_domains", [True, False])
@@ -118,6 +118,20 @@ def test_job_finishes_over_one_broken_link(cluster, search, network, role, relat
     time.sleep(5 * LEASE_S)
     search.finish_job()
     assert set(cluster.list_evicted_nodes()) <= set(endpoints)
+
+
+def test_coordinator_that_reaches_a_bare_majority_evicts_itself(cluster, search, network):
+    """Its successor still reaches it, so no other voter takes over."""
+    nodes = {node.get_node_id(): node for node in network.start_job(7)}
+    coordinator = cluster.get_coordinator()
+    voters = coordinator.read_events("view_changed")[-1]["detail"].partition("voters")[2].split()
+    assert len(voters) == 7 and nodes[int(voters[0])] is coordinator
+    network.drop_packets([coordinator], [nodes[int(id)] for id in voters[4:]])
+    coordinator.wait_for_event("fenced", timeout_s=5 * LEASE_S)
+    network.repair_links()
+    cluster.wait_for_progress(cluster.nodes)
+    search.finish_job()
+    assert cluster.list_evicted_nodes() == [coordinator]
 
 
 def test_hosts_with_an_unreachable_interface_need_no_options(cluster, search, network):
