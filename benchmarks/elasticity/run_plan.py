@@ -22,7 +22,7 @@ MACHINES_PER_RACK = 50
 
 @dataclass
 class Client:
-    """One machine's command during a job. It may contain {bin}, {scripts}, {seed} and {token_file}."""
+    """A command during a job. It may contain {bin}, {seed}, {token_file} and {scratch_directory}."""
 
     machine: int
     start_s: float
@@ -97,13 +97,14 @@ def submit_run(pool: ThreadPoolExecutor, run: Run, base_port: int, options: argp
         "bin": options.bin_directory,
         "seed": f"{hosts[-1]}:{base_port}",
         "token_file": options.token_file,
-        "scripts": Path(__file__).parent,
     }
     for index, table in enumerate(run.clients):
         client = Client(**table)  # type: ignore[arg-type]
         if client.machine == options.machine_index:
             directory.mkdir(parents=True, exist_ok=True)
-            command = [word.format(**values) for word in client.command]
+            scratch_directory = directory / f"scratch-{index}"
+            scratch_directory.mkdir()
+            command = [word.format(**values, scratch_directory=scratch_directory) for word in client.command]
             output_path = directory / f"client-{index}"
             pool.submit(run_command, command, start_time + client.start_s, end_time, output_path)
 
