@@ -19,7 +19,11 @@ void BoundSpreader::on_view() {
 }
 
 void BoundSpreader::on_announcement(const Sender& sender, const BoundAnnouncement& announcement) {
-  merge_updates(announcement.phase_index, announcement.updates, sender.id);
+  try {
+    merge_updates(announcement.phase_index, announcement.updates, sender.id);
+  } catch (const std::runtime_error&) {  // A malformed record, or a type that cannot be combined.
+    messenger_.count_rejection();
+  }
 }
 
 void BoundSpreader::merge_updates(std::uint64_t phase_index, const std::vector<BoundUpdate>& updates,

@@ -103,7 +103,11 @@ void ObjectService::on_request(const Sender& sender, ObjectRequest request) {
 }
 
 void ObjectService::on_reply(const Sender& /*sender*/, ObjectReply reply) {
-  router_.on_reply(std::move(reply));
+  try {
+    router_.on_reply(std::move(reply));
+  } catch (const DecodeError&) {
+    messenger_.count_rejection();
+  }
 }
 
 void ObjectService::send_request(const Route& route, const ObjectRequest& request) {
