@@ -52,7 +52,7 @@ fuzz: packages-ci
 lint: packages-ci
 	git ls-files -z '*.cpp' '*.hpp' | xargs -0 clang-format-19 --dry-run --Werror
 	git ls-files -z '*.py' | xargs -0 $(PYTHON) -m flake8
-	git ls-files -z '*.py' ':!tests/' | xargs -0 --no-run-if-empty $(PYTHON) -m mypy --strict
+	git ls-files -z '*.py' ':!tests/' | MYPYPATH=tests/cluster xargs -0 --no-run-if-empty $(PYTHON) -m mypy --strict
 	cmake --preset debug
 	$(PYTHON) "$$(command -v run-clang-tidy-19)" -quiet -j $(JOBS) -p build/debug '^(?!$(CURDIR)/build/)'
 

@@ -82,7 +82,7 @@ void verify_blobs(lifeline::Client& client, const Options& options) {
 std::string drive_load(lifeline::Client& client, const Options& options) {
   Recorder recorder(options.history_directory, options.object_count);
   const auto read_all_objects = [&] {
-    run_in_batches(options, [&](auto indices) {
+    run_in_batches({.object_count = options.object_count, .batch_size = 1024}, [&](auto indices) {
       std::vector<Entry> entries;
       std::ranges::transform(indices, std::back_inserter(entries),
                              [](auto index) { return Entry{.object = index}; });
@@ -101,7 +101,7 @@ std::string drive_load(lifeline::Client& client, const Options& options) {
   };
   const std::int64_t start_ns = get_time_ns();
   std::uint64_t count = 0;
-  for (; count < options.operation_count || std::filesystem::exists(options.start_file);
+  for (; count == 0 || count < options.operation_count || std::filesystem::exists(options.start_file);
        count += options.batch_size) {
     batches.push_back(recorder.start_batch(client, recorder.draw_entries(options.batch_size, kinds)));
     if (batches.size() == options.batch_count) {

@@ -89,8 +89,8 @@ def test_crash_during_a_move(cluster, role, view_count):
     home = start_loaded_home(job, nodes)
     blob_options = ["--objects", 256, "--value-size", 256 << 10]
     job.run_tool("create-blobs", "--home", home.get_node_id(), "--batch-size", 16, *blob_options)
-    replicas = next(node for node in cluster.get_status()["nodes"] if node["pid"] == home.pid)["object_shards"]
-    backup_ids = max(replicas, key=lambda shard: shard["index"])["replicas"][1:]
+    shards = next(node for node in cluster.get_status()["nodes"] if node["pid"] == home.pid)["object_shards"]
+    backup_ids = shards[-1]["replicas"][1:]
     others = [node for node in nodes if node is not home]
     victim = {
         "leaver": home,

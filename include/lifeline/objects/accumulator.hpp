@@ -26,9 +26,9 @@ struct TopK {
       items.resize(std::min(items.size(), Count));
     }
   }
-  void combine(TopK other) {
-    for (T& item : other.items) {
-      add(std::move(item));
+  void combine(const TopK& other) {
+    for (const T& item : other.items) {
+      add(item);
     }
   }
   [[nodiscard]] const std::vector<T>& report() const { return items; }

@@ -58,7 +58,7 @@ class NamedRef {
 
 /// A reference to one object. If `IsImplicit`, an object that was never created has the state `State{}`.
 template <typename Ref, typename State, TypeId Type, bool IsImplicit = true>
-class ObjectRef : public NamedRef {
+class ObjectRef : public NamedRef {  // NOLINT(bugprone-crtp-*): `Ref` inherits the constructors.
   static_assert(Serializable<State>, "lifeline: the state of an object must be serializable");
 
  public:
