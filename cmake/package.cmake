@@ -4,7 +4,7 @@ add_library(lifeline_library INTERFACE)
 add_library(lifeline::lifeline ALIAS lifeline_library)
 set_target_properties(lifeline_library PROPERTIES EXPORT_NAME lifeline)
 # LINK_ONLY keeps the internal headers and the I/O libraries off the program's include path.
-target_link_libraries(lifeline_library INTERFACE lifeline_headers $<LINK_ONLY:lifeline_runtime>)
+target_link_libraries(lifeline_library INTERFACE lifeline_headers $<LINK_ONLY:lifeline_launcher>)
 
 if(NOT PROJECT_IS_TOP_LEVEL)
   return()

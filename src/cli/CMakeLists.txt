@@ -16,4 +16,4 @@ lifeline_add_program(lifeline
     subprocess.cpp
     time_chart.cpp
     wait.cpp
-  DEPENDS lifeline_runtime)
+  DEPENDS lifeline_launcher)

@@ -2,7 +2,7 @@
 
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
-#include "runtime/system.hpp"
+#include "os/system.hpp"
 
 namespace lifeline::detail {
 namespace {

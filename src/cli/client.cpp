@@ -9,9 +9,9 @@
 #include "cli/client_protocol.hpp"
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
+#include "client/object_connection.hpp"
 #include "lifeline/detail/callers.hpp"
-#include "runtime/console.hpp"
-#include "runtime/object_connection.hpp"
+#include "os/console.hpp"
 
 namespace lifeline::detail {
 namespace {

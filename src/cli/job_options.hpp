@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "runtime/command_line.hpp"
-#include "runtime/job_client.hpp"
+#include "client/job_client.hpp"
+#include "launcher/command_line.hpp"
 
 namespace lifeline::detail {
 

@@ -4,8 +4,8 @@
 
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
-#include "runtime/backoff.hpp"
-#include "runtime/system.hpp"
+#include "os/backoff.hpp"
+#include "os/system.hpp"
 
 namespace lifeline::detail {
 namespace {

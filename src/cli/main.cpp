@@ -3,7 +3,7 @@
 #include <string>
 
 #include "cli/subcommands.hpp"
-#include "runtime/system.hpp"
+#include "os/system.hpp"
 
 int main(int argc, char** argv) {
   using namespace lifeline::detail;

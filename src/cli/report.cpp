@@ -6,8 +6,8 @@
 #include "cli/job_options.hpp"
 #include "cli/report_page.hpp"
 #include "cli/subcommands.hpp"
-#include "runtime/console.hpp"
-#include "runtime/files.hpp"
+#include "os/console.hpp"
+#include "os/files.hpp"
 
 namespace lifeline::detail {
 namespace {

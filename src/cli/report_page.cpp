@@ -9,7 +9,7 @@
 #include <span>
 
 #include "cli/time_chart.hpp"
-#include "runtime/quantities.hpp"
+#include "os/quantities.hpp"
 
 namespace lifeline::detail {
 namespace {

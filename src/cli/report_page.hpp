@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "runtime/timeline_file.hpp"
+#include "storage/timeline_file.hpp"
 
 namespace lifeline::detail {
 

@@ -2,9 +2,9 @@
 
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
-#include "runtime/console.hpp"
-#include "runtime/recovery_files.hpp"
-#include "runtime/run_liveness.hpp"
+#include "os/console.hpp"
+#include "storage/recovery_files.hpp"
+#include "storage/run_liveness.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -9,8 +9,8 @@
 #include <sstream>
 
 #include "cli/subprocess.hpp"
-#include "runtime/files.hpp"
-#include "runtime/system.hpp"
+#include "os/files.hpp"
+#include "os/system.hpp"
 
 namespace lifeline::detail {
 namespace {

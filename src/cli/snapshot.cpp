@@ -2,9 +2,9 @@
 
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
-#include "runtime/backoff.hpp"
-#include "runtime/console.hpp"
-#include "runtime/job_status.hpp"
+#include "client/job_status.hpp"
+#include "os/backoff.hpp"
+#include "os/console.hpp"
 
 namespace lifeline::detail {
 namespace {

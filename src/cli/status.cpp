@@ -5,8 +5,8 @@
 
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
-#include "runtime/console.hpp"
-#include "runtime/job_status.hpp"
+#include "client/job_status.hpp"
+#include "os/console.hpp"
 
 namespace lifeline::detail {
 namespace {

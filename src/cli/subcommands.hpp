@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "runtime/command_line.hpp"
+#include "launcher/command_line.hpp"
 
 namespace lifeline::detail {
 

@@ -9,13 +9,13 @@
 #include "cli/slurm_queue.hpp"
 #include "cli/subcommands.hpp"
 #include "cli/subprocess.hpp"
-#include "runtime/backoff.hpp"
-#include "runtime/console.hpp"
-#include "runtime/files.hpp"
-#include "runtime/job_directory.hpp"
-#include "runtime/shell_quoting.hpp"
-#include "runtime/system.hpp"
-#include "runtime/timeline_file.hpp"
+#include "os/backoff.hpp"
+#include "os/console.hpp"
+#include "os/files.hpp"
+#include "os/shell_quoting.hpp"
+#include "os/system.hpp"
+#include "storage/job_directory.hpp"
+#include "storage/timeline_file.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -11,7 +11,7 @@
 #include <memory>
 #include <system_error>
 
-#include "runtime/files.hpp"
+#include "os/files.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -8,7 +8,7 @@
 #include <cmath>
 #include <map>
 
-#include "runtime/quantities.hpp"
+#include "os/quantities.hpp"
 
 namespace lifeline::detail {
 namespace {

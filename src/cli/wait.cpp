@@ -1,6 +1,6 @@
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
-#include "runtime/console.hpp"
+#include "os/console.hpp"
 
 namespace lifeline::detail {
 

@@ -1,47 +1,16 @@
 lifeline_add_layer(runtime
   SOURCES
-    background_thread.cpp
-    child_processes.cpp
-    client.cpp
-    command_line.cpp
-    console.cpp
     contact_prober.cpp
     directory_agent.cpp
-    disk_snapshot_store.cpp
-    event_loop.cpp
-    files.cpp
     guarded_application.cpp
-    job_client.cpp
-    job_directory.cpp
-    job_monitors.cpp
-    job_status.cpp
-    launcher.cpp
     listen_address.cpp
     node_context.cpp
     node_log.cpp
     node_process.cpp
-    object_connection.cpp
-    program_main.cpp
-    progress_estimator.cpp
     progress_sampler.cpp
-    record_file.cpp
-    recovery_files.cpp
-    result_comparison.cpp
-    result_document.cpp
-    result_fields.cpp
-    run_end.cpp
-    run_liveness.cpp
     run_session.cpp
     run_storage.cpp
-    search_check.cpp
-    signals.cpp
-    solution_file.cpp
-    statistics_json.cpp
-    status_format.cpp
-    system.cpp
     task_crash.cpp
-    timeline_file.cpp
     timeline_recorder.cpp
     tool_server.cpp
-  DEPENDS lifeline_node lifeline_schedule lifeline_transport lifeline_workers CLI11::CLI11 external_asio
-          external_xxhash nlohmann_json::nlohmann_json)
+  DEPENDS lifeline_client)

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/system.hpp"
+#include "os/system.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "runtime/backoff.hpp"
-#include "runtime/tool_messages.hpp"
+#include "client/tool_messages.hpp"
+#include "os/backoff.hpp"
 #include "transport/transport.hpp"
 
 namespace lifeline::detail {

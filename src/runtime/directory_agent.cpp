@@ -6,8 +6,8 @@
 #include <tuple>
 #include <utility>
 
-#include "runtime/signals.hpp"
-#include "runtime/system.hpp"
+#include "os/signals.hpp"
+#include "os/system.hpp"
 
 namespace lifeline::detail {
 namespace {

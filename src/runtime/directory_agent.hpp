@@ -6,10 +6,10 @@
 #include <random>
 
 #include "node/node.hpp"
-#include "runtime/background_thread.hpp"
-#include "runtime/backoff.hpp"
-#include "runtime/job_directory.hpp"
+#include "os/background_thread.hpp"
+#include "os/backoff.hpp"
 #include "runtime/node_log.hpp"
+#include "storage/job_directory.hpp"
 
 namespace lifeline::detail {
 

@@ -4,7 +4,7 @@
 
 #include <system_error>
 
-#include "runtime/exit_code.hpp"
+#include "os/exit_code.hpp"
 
 namespace lifeline::detail {
 namespace {

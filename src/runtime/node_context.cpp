@@ -3,8 +3,8 @@
 #include <utility>
 
 #include "objects/worker_access.hpp"
-#include "runtime/signals.hpp"
-#include "runtime/system.hpp"
+#include "os/signals.hpp"
+#include "os/system.hpp"
 #include "runtime/task_crash.hpp"
 
 namespace lifeline::detail {

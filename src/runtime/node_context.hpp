@@ -7,13 +7,13 @@
 #include <string>
 
 #include "objects/gateway.hpp"
-#include "runtime/background_thread.hpp"
-#include "runtime/job_directory.hpp"
+#include "os/background_thread.hpp"
 #include "runtime/node_log.hpp"
 #include "runtime/node_settings.hpp"
 #include "runtime/progress_sampler.hpp"
-#include "runtime/solution_file.hpp"
 #include "runtime/timeline_recorder.hpp"
+#include "storage/job_directory.hpp"
+#include "storage/solution_file.hpp"
 #include "workers/worker_pool.hpp"
 
 namespace lifeline::detail {

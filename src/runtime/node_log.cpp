@@ -4,11 +4,11 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "runtime/console.hpp"
-#include "runtime/exit_code.hpp"
-#include "runtime/json_text.hpp"
-#include "runtime/statistics_json.hpp"
-#include "runtime/system.hpp"
+#include "os/console.hpp"
+#include "os/exit_code.hpp"
+#include "os/json_text.hpp"
+#include "os/system.hpp"
+#include "storage/statistics_json.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -6,8 +6,8 @@
 #include <string_view>
 
 #include "node/node.hpp"
-#include "runtime/background_thread.hpp"
-#include "runtime/files.hpp"
+#include "os/background_thread.hpp"
+#include "os/files.hpp"
 #include "wire/types.hpp"
 
 namespace lifeline::detail {

@@ -10,11 +10,11 @@
 #include <system_error>
 #include <utility>
 
-#include "runtime/job_client.hpp"
+#include "client/job_client.hpp"
+#include "os/signals.hpp"
+#include "os/system.hpp"
 #include "runtime/run_session.hpp"
 #include "runtime/run_storage.hpp"
-#include "runtime/signals.hpp"
-#include "runtime/system.hpp"
 
 namespace lifeline::detail {
 namespace {

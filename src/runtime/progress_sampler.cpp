@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "objects/worker_access.hpp"
-#include "runtime/system.hpp"
+#include "os/system.hpp"
 #include "tasks/task_machine.hpp"
 
 namespace lifeline::detail {

@@ -6,7 +6,7 @@
 
 #include "node/node.hpp"
 #include "objects/gateway.hpp"
-#include "runtime/background_thread.hpp"
+#include "os/background_thread.hpp"
 #include "workers/tree_sampler.hpp"
 
 namespace lifeline::detail {

@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/signals.hpp"
+#include "os/system.hpp"
 #include "runtime/listen_address.hpp"
-#include "runtime/signals.hpp"
-#include "runtime/system.hpp"
 #include "runtime/task_crash.hpp"
 
 namespace lifeline::detail {

@@ -5,14 +5,14 @@
 #include <vector>
 
 #include "node/node.hpp"
+#include "os/event_loop.hpp"
 #include "runtime/contact_prober.hpp"
 #include "runtime/directory_agent.hpp"
-#include "runtime/disk_snapshot_store.hpp"
-#include "runtime/event_loop.hpp"
 #include "runtime/guarded_application.hpp"
 #include "runtime/node_context.hpp"
-#include "runtime/run_liveness.hpp"
 #include "runtime/tool_server.hpp"
+#include "storage/disk_snapshot_store.hpp"
+#include "storage/run_liveness.hpp"
 
 namespace lifeline::detail {
 

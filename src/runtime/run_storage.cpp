@@ -4,9 +4,9 @@
 #include <future>
 #include <thread>
 
-#include "runtime/backoff.hpp"
+#include "os/backoff.hpp"
+#include "os/system.hpp"
 #include "runtime/directory_agent.hpp"
-#include "runtime/system.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "runtime/recovery_files.hpp"
+#include "storage/recovery_files.hpp"
 
 namespace lifeline::detail {
 

@@ -15,7 +15,7 @@
 #include <mutex>
 #include <vector>
 
-#include "runtime/signals.hpp"
+#include "os/signals.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "runtime/system.hpp"
+#include "os/system.hpp"
 
 namespace lifeline::detail {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "runtime/background_thread.hpp"
+#include "os/background_thread.hpp"
 #include "runtime/node_log.hpp"
-#include "runtime/timeline_file.hpp"
+#include "storage/timeline_file.hpp"
 
 namespace lifeline::detail {
 

@@ -2,10 +2,10 @@
 
 #include <utility>
 
-#include "runtime/result_document.hpp"
-#include "runtime/run_end.hpp"
-#include "runtime/signals.hpp"
-#include "runtime/system.hpp"
+#include "os/signals.hpp"
+#include "os/system.hpp"
+#include "storage/result_document.hpp"
+#include "storage/run_end.hpp"
 
 namespace lifeline::detail {
 

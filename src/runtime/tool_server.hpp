@@ -4,8 +4,8 @@
 #include <random>
 #include <vector>
 
+#include "client/tool_messages.hpp"
 #include "runtime/node_context.hpp"
-#include "runtime/tool_messages.hpp"
 #include "transport/transport.hpp"
 
 namespace lifeline::detail {

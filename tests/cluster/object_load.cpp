@@ -11,8 +11,8 @@
 #include <ranges>
 #include <thread>
 
+#include "client/job_client.hpp"
 #include "object_history.hpp"
-#include "runtime/job_client.hpp"
 
 namespace {
 

@@ -17,7 +17,7 @@ endfunction()
 
 add_custom_target(fuzzers)
 lifeline_add_fuzzer(wire_fuzzer DEPENDS lifeline_transport)
-lifeline_add_fuzzer(snapshot_fuzzer DEPENDS lifeline_runtime)
+lifeline_add_fuzzer(snapshot_fuzzer DEPENDS lifeline_storage)
 if(TARGET solvers_common)
   lifeline_add_fuzzer(solver_input_fuzzer DEPENDS solvers_clique solvers_ising solvers_knapsack)
 endif()

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "lifeline/detail/codec.hpp"
-#include "runtime/record_file.hpp"
 #include "snapshots/snapshot_store.hpp"
+#include "storage/record_file.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {

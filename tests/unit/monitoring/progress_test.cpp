@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "client/progress_estimator.hpp"
 #include "lifeline/lifeline.hpp"
-#include "runtime/progress_estimator.hpp"
 #include "workers/tree_sampler.hpp"
 
 namespace lifeline::detail {

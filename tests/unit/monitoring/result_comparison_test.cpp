@@ -1,4 +1,4 @@
-#include "runtime/result_comparison.hpp"
+#include "launcher/result_comparison.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,10 +1,10 @@
-#include "runtime/timeline_file.hpp"
+#include "storage/timeline_file.hpp"
 
 #include <gtest/gtest.h>
 
 #include <fstream>
 
-#include "runtime/files.hpp"
+#include "os/files.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/record_file.hpp"
+#include "storage/record_file.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "runtime/disk_snapshot_store.hpp"
-#include "runtime/files.hpp"
-#include "runtime/system.hpp"
+#include "os/files.hpp"
+#include "os/system.hpp"
+#include "storage/disk_snapshot_store.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/background_thread.hpp"
+#include "os/background_thread.hpp"
 
 #include <gtest/gtest.h>
 

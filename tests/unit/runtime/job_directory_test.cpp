@@ -1,4 +1,4 @@
-#include "runtime/job_directory.hpp"
+#include "storage/job_directory.hpp"
 
 #include <gmock/gmock.h>
 
@@ -6,8 +6,8 @@
 #include <latch>
 #include <thread>
 
-#include "runtime/files.hpp"
-#include "runtime/system.hpp"
+#include "os/files.hpp"
+#include "os/system.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/result_document.hpp"
+#include "storage/result_document.hpp"
 
 #include <gmock/gmock.h>
 

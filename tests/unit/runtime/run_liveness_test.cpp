@@ -1,4 +1,4 @@
-#include "runtime/run_liveness.hpp"
+#include "storage/run_liveness.hpp"
 
 #include <gtest/gtest.h>
 

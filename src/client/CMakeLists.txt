@@ -1,0 +1,9 @@
+lifeline_add_layer(client
+  SOURCES
+    client.cpp
+    job_client.cpp
+    job_status.cpp
+    object_connection.cpp
+    progress_estimator.cpp
+    status_format.cpp
+  DEPENDS lifeline_storage)

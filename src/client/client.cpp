@@ -1,0 +1,94 @@
+#include "lifeline/client.hpp"
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "client/object_connection.hpp"
+
+namespace lifeline {
+namespace {
+
+constexpr auto background_interval = std::chrono::milliseconds(10);
+
+detail::JobLocation make_location(const ClientOptions& options) {
+  if (options.job_directory.empty() && (options.seeds.empty() || options.token_file.empty())) {
+    throw std::runtime_error("ClientOptions needs `job_directory`, or `seeds` and `token_file`");
+  }
+  detail::JobLocation location{.seeds = options.seeds};
+  if (!options.job_directory.empty()) {
+    location.directory.emplace(options.job_directory);
+  }
+  if (!options.token_file.empty()) {
+    location.token = detail::read_token_file(options.token_file);
+  }
+  return location;
+}
+
+}  // namespace
+
+/// A waiting caller runs the event loop itself, which spares two thread switches per operation. A background
+/// thread runs it in between, to follow the membership.
+class Client::Executor final : public detail::CallExecutor {
+ public:
+  explicit Executor(const ClientOptions& options)
+      : connection_(make_location(options), options.timeout, options.is_monitor),
+        thread_([this](const std::stop_token& stop_token) { run_in_background(stop_token); }) {}
+
+  void start_call(const detail::CallPointer& call, bool /*is_set_up*/) override {
+    const std::scoped_lock lock(mutex_);
+    connection_.submit_call(call);
+  }
+
+  void wait_for_call(const detail::Call& call) override {
+    const std::scoped_lock lock(mutex_);
+    while (call.is_done == 0) {
+      run_handlers(true);
+    }
+  }
+
+  void flush_calls() {
+    const std::scoped_lock lock(mutex_);
+    run_handlers(false);
+  }
+
+ private:
+  /// An exception, as from an unreadable job directory, may occur on either thread, so the calls report it.
+  void run_handlers(bool should_wait) {
+    try {
+      connection_.run_handlers(should_wait);
+    } catch (const std::exception& error) {
+      connection_.fail_calls(error.what());
+    }
+  }
+
+  void run_in_background(const std::stop_token& stop_token) {
+    std::mutex sleep_mutex;
+    std::unique_lock sleep_lock(sleep_mutex);
+    std::condition_variable_any sleeper;
+    while (!sleeper.wait_for(sleep_lock, stop_token, background_interval,
+                             [&] { return stop_token.stop_requested(); })) {
+      if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+        run_handlers(false);
+      }
+    }
+  }
+
+  std::mutex mutex_;
+  detail::ObjectConnection connection_;
+  std::jthread thread_;
+};
+
+Client::Client(const ClientOptions& options) : executor_(std::make_unique<Executor>(options)) {}
+
+Client::~Client() = default;
+
+void Client::flush_operations() {
+  executor_->flush_calls();
+}
+
+detail::CallExecutor& Client::get_executor() {
+  return *executor_;
+}
+
+}  // namespace lifeline

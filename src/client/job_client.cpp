@@ -1,0 +1,251 @@
+#include "client/job_client.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <asio/io_context.hpp>
+#include <utility>
+
+#include "os/backoff.hpp"
+#include "os/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The request id of all subscriptions. Other requests count from 1.
+constexpr std::uint64_t subscription_id = 0;
+constexpr std::size_t subscription_count = 3;
+constexpr Duration subscription_check_interval = 1s;
+/// The handshakes with many members advance together, so the first answer comes late on a busy client.
+constexpr Duration handshake_allowance = 10ms;
+constexpr Duration next_contact_delay = 100ms;
+/// The time in which the members store the end of a run, and in which a starting node founds the next.
+constexpr Duration directory_update_timeout = 2s;
+
+}  // namespace
+
+JobClient::JobClient(JobLocation location, const std::stop_token& stop_token)
+    : location_(std::move(location)),
+      io_context_(std::make_unique<asio::io_context>(1)),
+      stop_callback_(stop_token, [this] { io_context_->stop(); }),
+      random_generator_(generate_random_number()) {
+  // The context must stop only on request, never for lack of work.
+  io_context_->get_executor().on_work_started();
+  set_contacts(location_.seeds);
+  if (location_.token) {
+    connect_with_token(*location_.token);
+  }
+}
+
+JobClient::~JobClient() = default;
+
+void JobClient::connect_with_token(const std::string& token) {
+  token_ = token;
+  subscribed_members_.clear();
+  transport_ = std::make_unique<Transport>(
+      *io_context_, TransportOptions{.token = token},
+      TransportCallbacks{
+          .on_message = [this](const Address& source, BytesView message) { on_message(source, message); },
+          .on_connection_lost = [this](const Address& address) { on_failure(address, "connection lost"); },
+          .on_connection_refused =
+              [this](const Address& address) { on_failure(address, "connection refused"); },
+          .on_authentication_failure =
+              [this](const Address& address) {
+                addresses_with_other_token_.insert(address);
+                on_failure(address, "authentication failed, because its token differs");
+              },
+          .on_unreachable = [this](const Address& address,
+                                   const std::string& cause) { on_failure(address, cause); }});
+}
+
+void JobClient::read_directory() {
+  if (!location_.directory) {
+    return;
+  }
+  DirectoryState state = location_.directory->read_state();
+  pending_restart_.reset();
+  if (end_ && std::holds_alternative<RunEnd>(*end_)) {
+    end_.reset();
+  }
+  if (state.result) {
+    end_ = std::move(*state.result);
+  } else if (state.run_end && state.run_end->kind == RunEndKind::restarting) {
+    pending_restart_ = std::move(state.run_end);
+  } else if (state.run_end) {
+    end_ = std::move(*state.run_end);
+  } else if (state.contacts) {
+    const std::optional<std::string> token =
+        location_.token ? location_.token : location_.directory->read_token();
+    if (token && *token != token_) {
+      connect_with_token(*token);
+    }
+    set_contacts(state.contacts->addresses);
+  }
+}
+
+/// Keeps the subscribed members and the seeds, in front of and behind `addresses`.
+void JobClient::set_contacts(const std::vector<Address>& addresses) {
+  contacts_.assign(subscribed_members_.begin(), subscribed_members_.end());
+  for (std::vector<Address> group : {addresses, location_.seeds}) {
+    std::ranges::shuffle(group, random_generator_);
+    for (Address& address : group) {
+      if (std::ranges::count(contacts_, address) == 0) {
+        contacts_.push_back(std::move(address));
+      }
+    }
+  }
+}
+
+void JobClient::on_message(const Address& source, BytesView message) {
+  Decoder decoder(message);
+  const auto header = decoder.read<ToolHeader>();
+  if (!decoder.read<bool>()) {
+    on_failure(source, "the process is not a member");
+  } else if (header.request_id == subscription_id) {
+    on_summary(decode<RunSummary>(decoder.get_remainder()));
+  } else if (header.request_id == request_id_) {
+    replies_[source] = decoder.get_remainder();
+  }
+}
+
+void JobClient::on_summary(const RunSummary& summary) {
+  set_contacts(summary.contacts);
+  if (summary.run_end && summary.run_end->kind != RunEndKind::restarting) {
+    end_ = *summary.run_end;
+  } else if (std::optional<ResultDocument> result = parse_result_document(summary.result_text.value_or(""))) {
+    end_ = std::move(*result);
+  }
+}
+
+void JobClient::on_failure(const Address& address, std::string_view cause) {
+  failed_addresses_.insert(address);
+  subscribed_members_.erase(address);
+  last_failure_ = fmt::format("{}: {}", address, cause);
+}
+
+bool JobClient::run_until(const std::function<bool()>& is_done, Time deadline) {
+  while (!is_done() && get_monotonic_time() < deadline) {
+    io_context_->run_one_until(to_time_point(deadline));
+    if (io_context_->stopped()) {
+      throw ClientStoppedError();
+    }
+  }
+  return is_done();
+}
+
+std::optional<Address> JobClient::send_until_answered(const Bytes& message, Duration timeout) {
+  const Time deadline = get_monotonic_time() + timeout;
+  const auto is_answered = [this] { return !replies_.empty() || end_; };
+  Backoff backoff(5ms, 250ms);
+  for (read_directory(); !is_answered(); read_directory()) {
+    failed_addresses_.clear();
+    addresses_with_other_token_.clear();
+    const std::vector<Address> contacts = transport_ ? contacts_ : std::vector<Address>();
+    for (auto contact = contacts.begin(); contact != contacts.end() && !is_answered(); ++contact) {
+      transport_->send(*contact, message, Lane::control);
+      run_until([&] { return is_answered() || failed_addresses_.contains(*contact); },
+                get_monotonic_time() + next_contact_delay);
+    }
+    const bool is_token_rejected =
+        !location_.directory && addresses_with_other_token_.size() == contacts.size();
+    if (run_until(is_answered, get_monotonic_time() + backoff.take_delay())) {
+      break;
+    }
+    if (pending_restart_ && get_monotonic_time() >= deadline) {
+      end_ = *pending_restart_;  // The nodes that were to found the next run are gone.
+      break;
+    }
+    if (is_token_rejected || get_monotonic_time() >= deadline) {
+      throw JobUnreachableError(
+          contacts.empty() ? fmt::format("no job has started in {}", location_.directory->get_path().string())
+                           : fmt::format("no member of the job answers ({})",
+                                         last_failure_.empty() ? "timeout" : last_failure_));
+    }
+  }
+  return end_ ? std::nullopt : std::optional(replies_.begin()->first);
+}
+
+void JobClient::send_to_all(const std::vector<Address>& addresses, const Bytes& message, Duration timeout) {
+  std::set<Address> pending_addresses(addresses.begin(), addresses.end());
+  for (const Address& address : pending_addresses) {
+    transport_->send(address, message, Lane::control);
+  }
+  const auto count_outcomes = [this] { return replies_.size() + failed_addresses_.size(); };
+  while (!pending_addresses.empty()) {
+    const std::size_t outcome_count = count_outcomes();
+    const std::size_t missing_count = addresses.size() - std::min(outcome_count, addresses.size());
+    const Time deadline = get_monotonic_time() + timeout + handshake_allowance * missing_count;
+    if (!run_until([&] { return count_outcomes() != outcome_count; }, deadline)) {
+      return;
+    }
+    while (!pending_addresses.empty() && (replies_.contains(*pending_addresses.begin()) ||
+                                          failed_addresses_.contains(*pending_addresses.begin()))) {
+      pending_addresses.erase(pending_addresses.begin());
+    }
+  }
+}
+
+std::optional<RunDescription> JobClient::fetch_description(Duration timeout) {
+  std::optional<RunDescription> description = ask_any_member(RunDescriptionRequest{}, timeout);
+  if (description) {
+    set_contacts(sample_contacts(description->view, random_generator_));
+  }
+  return description;
+}
+
+void JobClient::renew_subscriptions() {
+  for (const Address& contact : contacts_) {
+    if (subscribed_members_.size() < subscription_count && subscribed_members_.insert(contact).second) {
+      transport_->send(contact, encode_request(subscription_id, SummaryRequest{.is_subscription = true}),
+                       Lane::control);
+    }
+  }
+}
+
+bool JobClient::follow_job(Duration duration, Duration timeout) {
+  const Time deadline = get_monotonic_time() + duration;
+  while (get_monotonic_time() < deadline) {
+    const std::optional<RunSummary> summary = ask_any_member(SummaryRequest{}, timeout);
+    if (!summary) {
+      return true;
+    }
+    // A subscribed member that is paused or cut off sends no summaries, so the one that answered replaces it.
+    const Address member = replies_.begin()->first;
+    if (!subscribed_members_.contains(member)) {
+      subscribed_members_.clear();
+    }
+    on_summary(*summary);
+    contacts_.insert(contacts_.begin(), member);
+    renew_subscriptions();
+    const std::size_t member_count = subscribed_members_.size();
+    run_until([&] { return end_ || subscribed_members_.size() < member_count; },
+              std::min(deadline, get_monotonic_time() + subscription_check_interval));
+    if (end_) {
+      return true;
+    }
+  }
+  return false;
+}
+
+const JobEnd& JobClient::wait_for_end(Duration timeout) {
+  do {
+    while (!follow_job(subscription_check_interval, timeout)) {
+    }
+    // Callers may read result.json next, and a starting node may be about to resume a suspended job.
+    const Time deadline = get_monotonic_time() + directory_update_timeout;
+    Backoff backoff(1ms, 100ms);
+    while (location_.directory && !location_.directory->read_result() && get_monotonic_time() < deadline) {
+      run_until([] { return false; }, get_monotonic_time() + backoff.take_delay());
+    }
+    const JobEnd reported_end = *end_;
+    read_directory();
+    if (!end_ && pending_restart_ && std::get<RunEnd>(reported_end).kind == RunEndKind::restarting) {
+      end_ = reported_end;
+    }
+  } while (!end_);
+  return *end_;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,125 @@
+#include "client/object_connection.hpp"
+
+#include <fmt/format.h>
+
+#include "os/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// After this much silence, and then at this interval, the client looks for news in the job directory.
+constexpr Duration directory_interval = std::chrono::milliseconds(50);
+
+}  // namespace
+
+ObjectConnection::ObjectConnection(JobLocation location, Duration timeout, bool is_monitor)
+    : location_(std::move(location)), timeout_(timeout), session_(*this, is_monitor) {
+  io_context_.get_executor().on_work_started();
+  session_.add_contacts(location_.seeds);
+  if (location_.token) {
+    connect_with_token(*location_.token);
+  }
+  read_directory();
+}
+
+void ObjectConnection::connect_with_token(const std::string& token) {
+  token_ = token;
+  transport_ = std::make_unique<Transport>(
+      io_context_, TransportOptions{.token = token},
+      TransportCallbacks{
+          .on_message = [this](const Address& source,
+                               BytesView bytes) { session_.on_message(source, bytes); },
+          .on_connection_lost = [this](const Address& address) { on_failure(address, "connection lost"); },
+          .on_connection_refused =
+              [this](const Address& address) { on_failure(address, "connection refused"); },
+          .on_authentication_failure = [this](const Address& address) { on_authentication_failure(address); },
+          .on_unreachable = [this](const Address& address,
+                                   const std::string& cause) { on_failure(address, cause); }});
+}
+
+void ObjectConnection::on_failure(const Address& address, std::string_view cause) {
+  last_failure_ = fmt::format("{}: {}", address, cause);
+  session_.on_connection_failure(address);
+}
+
+/// Without a directory the token cannot change, so there is no reason to wait once all seeds have rejected
+/// it.
+void ObjectConnection::on_authentication_failure(const Address& address) {
+  on_failure(address, "authentication failed, because its token differs");
+  if (!location_.directory && std::ranges::count(location_.seeds, address) > 0) {
+    rejecting_seeds_.insert(address);
+    if (std::ranges::all_of(location_.seeds,
+                            [this](const Address& seed) { return rejecting_seeds_.contains(seed); }) &&
+        !session_.has_reached_job()) {
+      fail_calls(last_failure_);
+    }
+  }
+}
+
+Time ObjectConnection::get_time() const {
+  return get_monotonic_time();
+}
+
+void ObjectConnection::send(const Address& address, Bytes message, Lane lane) {
+  if (transport_) {
+    transport_->send(address, std::move(message), lane);
+  }
+}
+
+void ObjectConnection::read_directory() {
+  if (!location_.directory) {
+    return;
+  }
+  const DirectoryState state = location_.directory->read_state();
+  if (state.result) {
+    session_.fail_calls(CallStatus::job_ended,
+                        fmt::format("its state is {}", get_state_name(state.result->state)));
+  } else if (state.run_end && state.run_end->kind != RunEndKind::restarting) {
+    session_.fail_calls(CallStatus::job_ended, fmt::format("it is suspended: {}", state.run_end->cause));
+  } else if (state.contacts) {
+    const std::optional<std::string> token =
+        location_.token ? location_.token : location_.directory->read_token();
+    if (token && *token != token_) {
+      connect_with_token(*token);
+    }
+    session_.add_contacts(state.contacts->addresses);
+  }
+}
+
+void ObjectConnection::submit_call(CallPointer call) {
+  if (std::exchange(is_idle_, false)) {
+    busy_start_time_ = get_time();
+  }
+  session_.submit_call(std::move(call));
+}
+
+void ObjectConnection::check_silence(Time now) {
+  const Time silence_start = session_.get_silence_start();
+  is_idle_ = session_.is_idle();
+  if (silence_start == never || is_idle_) {
+    return;
+  }
+  if (now >= std::max(silence_start, directory_time_) + directory_interval) {
+    directory_time_ = now;
+    read_directory();
+  }
+  if (now >= std::max(silence_start, busy_start_time_) + timeout_) {
+    session_.fail_calls(CallStatus::unreachable, last_failure_);
+  }
+  is_idle_ = session_.is_idle();
+}
+
+void ObjectConnection::run_handlers(bool should_wait) {
+  const Time wake_time = session_.poll();
+  if (transport_) {
+    transport_->flush();
+  }
+  if (should_wait) {
+    io_context_.run_one_until(to_time_point(wake_time));
+  } else {
+    io_context_.poll();
+  }
+  check_silence(get_time());
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <memory>
+
+#include "client/job_client.hpp"
+#include "objects/client_session.hpp"
+
+namespace lifeline::detail {
+
+/// A ClientSession wired to the network and to the job directory. One thread at a time may call it.
+class ObjectConnection final : private Environment {
+ public:
+  ObjectConnection(JobLocation location, Duration timeout, bool is_monitor);
+
+  /// The next run_handlers() sends the call.
+  void submit_call(CallPointer call);
+
+  /// Sends what is due and handles the events that are ready. With `should_wait`, blocks until the next event
+  /// or timer first.
+  void run_handlers(bool should_wait);
+
+  void fail_calls(std::string_view cause) { session_.fail_calls(CallStatus::unreachable, cause); }
+
+  /// Another thread may post to it.
+  asio::io_context& get_io_context() { return io_context_; }
+
+ private:
+  [[nodiscard]] Time get_time() const override;
+  void send(const Address& address, Bytes message, Lane lane) override;
+  void log_event(std::string_view /*event*/, std::string_view /*detail*/) override {}
+
+  void connect_with_token(const std::string& token);
+  void on_failure(const Address& address, std::string_view cause);
+  void on_authentication_failure(const Address& address);
+  void read_directory();
+  void check_silence(Time now);
+
+  JobLocation location_;
+  Duration timeout_;
+  asio::io_context io_context_{1};
+  std::string token_;
+  std::unique_ptr<Transport> transport_;  ///< Null until the token is known.
+  ClientSession session_;
+  bool is_idle_ = true;  ///< No call has been pending since the last run_handlers().
+  Time busy_start_time_{};
+  Time directory_time_{};
+  std::string last_failure_;
+  std::set<Address> rejecting_seeds_;
+};
+
+}  // namespace lifeline::detail

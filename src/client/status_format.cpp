@@ -1,0 +1,234 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "client/job_status.hpp"
+#include "os/json_text.hpp"
+#include "os/quantities.hpp"
+#include "os/system.hpp"
+#include "storage/statistics_json.hpp"
+#include "topology/topology.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// Fits into 80 columns.
+constexpr const char* row_format = "{:>5}  {:<21} {:>7}  {:<11} {:<11} {:>9} {:>7}\n";
+
+/// The object shards of which `node` is the home, with their replicas.
+nlohmann::ordered_json list_object_shards(const View& view, NodeId node) {
+  auto shards = nlohmann::ordered_json::array();
+  std::size_t index = 0;
+  for (const ShardConfig& shard : view.shards) {
+    if (shard.kind == ShardKind::objects && shard.get_primary() == node) {
+      shards.push_back({{"index", index}, {"replicas", shard.replicas}});
+    }
+    index += shard.kind == ShardKind::objects ? 1 : 0;
+  }
+  return shards;
+}
+
+nlohmann::ordered_json make_member_json(const MemberStatus& status, const RunDescription& run) {
+  const Member& member = status.member;
+  const NodeStatus node = status.node.value_or(NodeStatus{});
+  return {{"id", member.id},
+          {"pid", member.process.pid},
+          {"address", member.process.address},
+          {"host", member.process.host},
+          {"failure_domain", member.process.failure_domain},
+          {"state", status.get_state_name()},
+          {"worker_count", member.process.worker_count},
+          {"busy_worker_count", node.load.busy_worker_count},
+          {"task_count", node.task_count},
+          {"object_count", node.object_count},
+          {"object_shards", list_object_shards(run.view, member.id)},
+          {"is_voter", run.view.is_voter(member.id)},
+          {"is_coordinator", node.is_coordinator},
+          {"backup_neighbors", get_backup_neighbors(run.view, member.id)},
+          {"lifelines", get_lifelines(run.view, member.id, run.settings.lifeline_graph)},
+          {"rejected_message_count", node.rejected_message_count},
+          {"steal_request_count", node.steal_request_count},
+          {"sent_transfer_count", node.sent_transfer_count},
+          {"received_transfer_count", node.received_transfer_count},
+          {"statistics", make_statistics_json(node.own_statistics)}};
+}
+
+std::string format_count(std::uint64_t count, std::string_view singular, std::string_view plural) {
+  return fmt::format("{} {}", count, count == 1 ? singular : plural);
+}
+
+std::string describe_snapshots(const JobStatus& status) {
+  const RecoveryState& recovery = status.run->view.recovery;
+  std::string text = recovery.saved_snapshot == 0
+                         ? "no snapshot in this run"
+                         : fmt::format("latest snapshot: {}", recovery.saved_snapshot);
+  if (status.snapshot_age) {
+    text += fmt::format(", {:.0f} s ago", to_seconds(*status.snapshot_age));
+  }
+  if (const std::optional<std::string> obstacle = find_snapshot_obstacle(status.run->view)) {
+    text += fmt::format("; no snapshots are taken, because {}", *obstacle);
+  } else if (recovery.settled_snapshot > recovery.saved_snapshot) {
+    text += fmt::format("; snapshot {} failed", recovery.settled_snapshot);
+  }
+  return text;
+}
+
+std::string describe_nodes(const JobStatus& status) {
+  std::string text = std::to_string(status.members.size());
+  for (const std::string_view state : {"leaving", "unreachable"}) {
+    if (const auto count = std::ranges::count(status.members, state, &MemberStatus::get_state_name);
+        count > 0) {
+      text += fmt::format(", {} {}", count, state);
+    }
+  }
+  return text +
+         fmt::format("; {} of {} workers busy", status.get_busy_worker_count(), status.get_worker_count());
+}
+
+std::string describe_efficiency(const JobStatus& status) {
+  const auto granted_ns = static_cast<double>(std::max<std::uint64_t>(status.work.granted_worker_ns, 1));
+  return fmt::format(
+      "{:.1f}% of the granted time in tasks{}",
+      100 * static_cast<double>(status.work.busy_worker_ns) / granted_ns,
+      status.recent_efficiency ? fmt::format(", {:.0f}% recently", 100 * *status.recent_efficiency) : "");
+}
+
+std::string describe_progress(const JobStatus& status) {
+  if (!status.progress) {
+    return "no estimate";
+  }
+  if (status.progress->is_unreliable) {
+    return "no reliable estimate: the search keeps outgrowing the samples";
+  }
+  // Rounding down never shows 100% for a running search.
+  std::string text =
+      fmt::format("about {:.0f}%{} (estimate)", std::floor(100 * status.progress->get_fraction()),
+                  status.run->view.phase.index > 1 ? " of this round" : "");
+  if (const double rate = status.tasks_per_second.value_or(0); rate > 0) {
+    text += fmt::format(", about {} left", format_duration(status.progress->remaining_task_count / rate));
+  }
+  return text;
+}
+
+std::string format_summary(const JobStatus& status) {
+  const View& view = status.run->view;
+  std::string text = fmt::format("running: {}, run {}, epoch {}, {} rejected messages\n",
+                                 format_duration(to_seconds(status.run->elapsed_time)),
+                                 status.run->run_number, view.epoch, status.get_rejected_message_count());
+  const auto add_line = [&text](std::string_view label, std::string_view value) {
+    text += fmt::format("{:<12}{}\n", label, value);
+  };
+  add_line("nodes", describe_nodes(status));
+  add_line("tasks",
+           fmt::format("{} committed{}", format_quantity(static_cast<double>(status.work.task_count)),
+                       status.tasks_per_second
+                           ? fmt::format(", {} per second", format_quantity(*status.tasks_per_second))
+                           : ""));
+  add_line("efficiency", describe_efficiency(status));
+  if (status.best_bound) {
+    add_line("best bound", fmt::format("{}", *status.best_bound));
+  }
+  if (status.estimates_progress) {
+    add_line("progress", describe_progress(status));
+  }
+  add_line("crashes", "tolerates " + format_count(get_tolerated_crash_count(view), "simultaneous crash",
+                                                  "simultaneous crashes"));
+  add_line("snapshots", describe_snapshots(status));
+  return text;
+}
+
+std::string format_member_row(const MemberStatus& status, const View& view) {
+  const Member& member = status.member;
+  const std::string_view voter_role = view.is_voter(member.id) ? "voter" : "-";
+  return fmt::format(row_format, to_number(member.id), member.process.address, member.process.pid,
+                     status.get_state_name(), status.is_coordinator() ? "coordinator" : voter_role,
+                     fmt::format("{}/{}", status.node ? status.node->load.busy_worker_count : 0,
+                                 member.process.worker_count),
+                     status.node ? format_quantity(static_cast<double>(status.node->task_count)) : "?");
+}
+
+}  // namespace
+
+std::string format_status_json(const JobStatus& status) {
+  nlohmann::ordered_json document{{"state", get_state_name(status.state)},
+                                  {"epoch", status.epoch},
+                                  {"task_count", status.work.task_count},
+                                  {"rejected_message_count", status.get_rejected_message_count()}};
+  if (!status.cause.empty()) {
+    document["cause"] = status.cause;
+  }
+  if (status.run) {
+    document["run_count"] = status.run->run_number;
+    document["elapsed_seconds"] = to_seconds(status.run->elapsed_time);
+    document["tolerated_crash_count"] = get_tolerated_crash_count(status.run->view);
+    document["has_snapshots"] = status.run->view.has_shared_directory();
+    document["latest_snapshot"] = status.run->view.recovery.saved_snapshot;
+    document["unreported_shard_count"] = status.unreported_shard_count;
+    document["granted_worker_seconds"] = to_seconds(Duration(status.work.granted_worker_ns));
+    document["busy_worker_seconds"] = to_seconds(Duration(status.work.busy_worker_ns));
+  }
+  if (status.snapshot_age) {
+    document["snapshot_age_seconds"] = to_seconds(*status.snapshot_age);
+  }
+  if (status.tasks_per_second) {
+    document["tasks_per_second"] = *status.tasks_per_second;
+  }
+  if (status.recent_efficiency) {
+    document["recent_efficiency"] = *status.recent_efficiency;
+  }
+  if (status.best_bound) {
+    document["best_bound"] = *status.best_bound;
+  }
+  if (status.progress) {
+    document["progress_estimate"] = {{"fraction", status.progress->get_fraction()},
+                                     {"remaining_task_count", status.progress->remaining_task_count},
+                                     {"is_reliable", !status.progress->is_unreliable}};
+  }
+  document["nodes"] = nlohmann::ordered_json::array();
+  for (const MemberStatus& member : status.members) {
+    document["nodes"].push_back(make_member_json(member, *status.run));
+  }
+  return format_json(document) + '\n';
+}
+
+std::string format_progress_line(const JobStatus& status) {
+  std::string line = fmt::format(
+      "{:.0f} s, {}, {}/{} workers busy, {} tasks", status.run ? to_seconds(status.run->elapsed_time) : 0,
+      format_count(status.members.size(), "node", "nodes"), status.get_busy_worker_count(),
+      status.get_worker_count(), format_quantity(static_cast<double>(status.work.task_count)));
+  if (status.tasks_per_second) {
+    line += fmt::format(", {} tasks/s", format_quantity(*status.tasks_per_second));
+  }
+  if (status.best_bound) {
+    line += fmt::format(", best bound {}", *status.best_bound);
+  }
+  return status.progress ? fmt::format("{}, {}", line, describe_progress(status)) : line;
+}
+
+std::string format_status_table(const JobStatus& status, std::size_t max_row_count) {
+  if (!status.run) {
+    return fmt::format("{}{}{}\n", get_state_name(status.state), status.cause.empty() ? "" : ": ",
+                       status.cause);
+  }
+  const View& view = status.run->view;
+  std::string text = format_summary(status) + '\n';
+  text += fmt::format(row_format, "ID", "ADDRESS", "PID", "STATE", "ROLE", "BUSY", "TASKS");
+  std::vector<MemberStatus> members = status.members;
+  if (members.size() > max_row_count) {
+    std::ranges::stable_sort(members, {}, [](const MemberStatus& row) {
+      return std::pair(row.get_state_name() == "active",
+                       !row.node || row.node->load.busy_worker_count == row.member.process.worker_count);
+    });
+    members.resize(max_row_count);
+  }
+  for (const MemberStatus& member : members) {
+    text += format_member_row(member, view);
+  }
+  if (members.size() < status.members.size()) {
+    text += fmt::format("and {} more\n", status.members.size() - members.size());
+  }
+  return text;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,120 @@
+// Requests that tools and joining processes send to a node, outside the protocol.
+//
+// A request is its type, a request id and the encoded struct. The reply is `ToolMessageType::reply`, the same
+// id, and an optional `Reply` of the struct, which is empty if the process is not a member of a run.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "lifeline/detail/codec.hpp"
+#include "node/node.hpp"
+#include "node/timeline_sampler.hpp"
+#include "storage/run_end.hpp"
+#include "wire/message.hpp"
+
+namespace lifeline::detail {
+
+enum class ToolMessageType : std::uint8_t {
+  reply = to_number(MessageType::first_runtime_type),
+  summary_request,
+  view_request,
+  status_request,
+  timeline_request,
+  leave_request,
+  cancel_request,
+  snapshot_request,
+};
+
+struct ToolHeader {
+  ToolMessageType type{};
+  std::uint64_t request_id = 0;
+};
+
+struct RunSummary {
+  std::uint32_t run_number = 0;
+  std::uint64_t run_directory_inode = 0;
+  std::vector<Address> contacts;  ///< A random sample of the members.
+  std::optional<std::string> result_text;
+  std::optional<RunEnd> run_end;
+};
+
+struct SummaryRequest {
+  static constexpr ToolMessageType type = ToolMessageType::summary_request;
+  using Reply = RunSummary;
+
+  /// The node repeats the reply for each new view, and when it exits, for as long as the connection lasts.
+  bool is_subscription = false;
+};
+
+struct RunDescription {
+  View view;
+  JobSettings settings;
+  std::uint32_t run_number = 0;
+  Duration elapsed_time{};
+};
+
+struct RunDescriptionRequest {
+  static constexpr ToolMessageType type = ToolMessageType::view_request;
+  using Reply = RunDescription;
+};
+
+struct MemberReport {
+  NodeStatus node;
+  std::optional<Duration> snapshot_age;        ///< Of the latest snapshot, if the node was a member then.
+  std::optional<double> remaining_task_count;  ///< See ProgressSampler::request_estimate.
+};
+
+struct StatusRequest {
+  static constexpr ToolMessageType type = ToolMessageType::status_request;
+  using Reply = MemberReport;
+
+  bool estimates_progress = false;
+};
+
+/// Asks for the samples that the process has seen.
+struct TimelineRequest {
+  static constexpr ToolMessageType type = ToolMessageType::timeline_request;
+  using Reply = std::vector<TimelineSample>;
+};
+
+struct Acknowledgement {};
+
+/// The recipient leaves if it is one of the nodes.
+struct LeaveRequest {
+  static constexpr ToolMessageType type = ToolMessageType::leave_request;
+  using Reply = Acknowledgement;
+
+  RunId run_id = RunId::none;
+  std::set<NodeId> node_ids;
+};
+
+struct CancelRequest {
+  static constexpr ToolMessageType type = ToolMessageType::cancel_request;
+  using Reply = Acknowledgement;
+
+  std::string cause;
+};
+
+/// Starts a snapshot unless the run has started one with this id already.
+struct SnapshotRequest {
+  static constexpr ToolMessageType type = ToolMessageType::snapshot_request;
+  using Reply = Acknowledgement;
+
+  RunId run_id = RunId::none;
+  SnapshotId snapshot = 0;
+};
+
+inline bool is_tool_message(BytesView message) {
+  return !message.empty() &&
+         static_cast<std::uint8_t>(message.front()) >= to_number(MessageType::first_runtime_type);
+}
+
+template <typename Request>
+Bytes encode_request(std::uint64_t request_id, const Request& request) {
+  return encode(ToolHeader{.type = Request::type, .request_id = request_id}, request);
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,87 @@
+#include "launcher/command_line.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <utility>
+
+#include "os/console.hpp"
+#include "storage/job_directory.hpp"
+#include "transport/address.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+int report_error(std::string_view message, ExitCode exit_code) {
+  print_diagnostic(message);
+  return to_number(exit_code);
+}
+
+}  // namespace
+
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const std::string& type_name,
+                               const std::string& help, std::function<void(const std::string&)> parse_text) {
+  const auto parse_values = [name, parse_text = std::move(parse_text)](const CLI::results_t& values) {
+    try {
+      std::ranges::for_each(values, parse_text);
+    } catch (const std::runtime_error& error) {
+      throw ArgumentError(fmt::format("{}: {}", name, error.what()));
+    }
+    return true;
+  };
+  return command.add_option(name, parse_values, help)->type_name(type_name)->take_last();
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, const std::string& help,
+                                 Duration& target, Duration unit, double minimum) {
+  return add_parsed_option(command, name, "TIME", fmt::format("{} (default: {})", help, target / unit),
+                           [=, &target](const std::string& text) {
+                             const auto count = parse_number<double>(
+                                 text, minimum, static_cast<double>(max_option_duration / unit));
+                             target = Duration(std::llround(count * static_cast<double>(unit.count())));
+                           });
+}
+
+CLI::Option* add_token_option(CLI::App& command, std::optional<std::string>& token) {
+  return add_parsed_option(command, "--token-file", "FILE", "File with the job's token (default: DIR/token)",
+                           [&token](const std::string& path) { token = read_token_file(path); });
+}
+
+CLI::Option* add_seed_option(CLI::App& command, std::vector<Address>& seeds, CLI::Option* token_option) {
+  const auto add_seed = [&seeds](const std::string& text) {
+    const std::optional<HostAndPort> address = parse_address(text);
+    if (!address || address->port == 0) {
+      throw ArgumentError(fmt::format("expected HOST:PORT with a port from 1 to 65535, got '{}'", text));
+    }
+    seeds.push_back(text);
+  };
+  return add_parsed_option(command, "--seed", "HOST:PORT",
+                           "Any member, for use without a shared job directory; can be repeated", add_seed)
+      ->take_all()
+      ->needs(token_option);
+}
+
+int run_command_line(CLI::App& application, int argc, const char* const* argv,
+                     const std::function<ExitCode(const CLI::App& subcommand)>& run_command) {
+  try {
+    application.require_subcommand(0, 1);
+    application.parse(argc, argv);
+    if (application.get_subcommands().empty()) {
+      return report_error(fmt::format("a subcommand is required\n{}", application.help()),
+                          ExitCode::bad_input);
+    }
+    return to_number(run_command(*application.get_subcommands().front()));
+  } catch (const CLI::Success& request) {
+    return application.exit(request);
+  } catch (const CLI::ParseError& error) {
+    return report_error(fmt::format("{}; see --help", error.what()), ExitCode::bad_input);
+  } catch (const InputError& error) {
+    return report_error(error.what(), ExitCode::bad_input);
+  } catch (const ArgumentError& error) {
+    return report_error(error.what(), ExitCode::bad_input);
+  } catch (const std::exception& error) {
+    return report_error(error.what(), ExitCode::failure);
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,376 @@
+#include "launcher/launcher.hpp"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <future>
+#include <thread>
+#include <utility>
+
+#include "client/job_status.hpp"
+#include "launcher/child_processes.hpp"
+#include "launcher/job_monitors.hpp"
+#include "os/console.hpp"
+#include "os/shell_quoting.hpp"
+#include "os/signals.hpp"
+#include "os/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// From the end of the job to the kill of the nodes that have not exited.
+constexpr Duration exit_timeout = 2s;
+constexpr Duration role_query_timeout = 5s;
+constexpr std::size_t seed_count = 6;
+constexpr std::uint32_t initial_seed_fan_out = 10;
+
+std::string format_resume_command(const LauncherSettings& settings, const JobDirectory& directory) {
+  std::string command =
+      fmt::format("{} run --nodes {} --workers {} --job-dir {}", quote_for_shell(settings.program_name),
+                  settings.node_count, settings.node.worker_count, quote_for_shell(directory.get_path()));
+  for (const std::string& argument : settings.node_arguments) {
+    command += ' ' + quote_for_shell(argument);
+  }
+  return command;
+}
+
+class Launcher {
+ public:
+  Launcher(const LauncherSettings& settings, const JobDirectory& directory)
+      : settings_(settings),
+        directory_(directory),
+        children_(settings.process_log_path.empty() ? directory.get_path() / "processes.jsonl"
+                                                    : settings.process_log_path,
+                  settings.node.worker_count),
+        expander_(settings.schedule, settings.node_count),
+        random_generator_(generate_random_number()),
+        start_time_(get_monotonic_time()) {
+    if (settings.start_unix_time_s) {
+      start_time_ +=
+          std::chrono::duration_cast<Duration>(std::chrono::duration<double>(*settings.start_unix_time_s)) -
+          Duration(get_unix_time_ns());
+    }
+  }
+
+  /// Returns once no node remains and none is to start. Returns false if a node failed.
+  bool run_nodes() {
+    while (true) {
+      handle_signals();
+      handle_exits();
+      handle_remote_end();
+      while (get_monotonic_time() >= get_next_action_time()) {
+        apply_next_actions();
+      }
+      update_end_monitor();
+      const bool awaits_nodes = is_schedule_active_ && (!has_started_ || expander_.has_pending_start() ||
+                                                        (settings_.machine && !has_failed_node_));
+      if ((children_.get_children().empty() && !awaits_nodes) || get_monotonic_time() >= kill_time_) {
+        return !has_failed_node_;
+      }
+      wait_for_notification(std::min(get_next_action_time(), kill_time_));
+    }
+  }
+
+ private:
+  [[nodiscard]] Time get_next_action_time() const {
+    return is_schedule_active_ && expander_.get_next_time() != never ? start_time_ + expander_.get_next_time()
+                                                                     : never;
+  }
+
+  /// Continues the paused nodes, since their `resume` actions no longer run.
+  void stop_schedule(Duration kill_delay) {
+    kill_time_ = std::min(kill_time_, get_monotonic_time() + kill_delay);
+    is_schedule_active_ = false;
+    for (const std::uint32_t number : std::exchange(paused_numbers_, {})) {
+      children_.signal_child(number, SIGCONT, "resume");
+    }
+  }
+
+  void handle_signals() {
+    if (get_interrupt_count() > 0 && !std::exchange(has_forwarded_interrupt_, true)) {
+      children_.signal_all_children(SIGINT, "interrupt");
+      stop_schedule(suspension_timeout + exit_timeout);
+    }
+    if (get_interrupt_count() > 1) {
+      stop_schedule({});
+    }
+    if (is_leave_requested() && !std::exchange(has_forwarded_leave_, true)) {
+      children_.signal_all_children(SIGTERM, "leave");
+      stop_schedule(settings_.node.leave_timeout + exit_timeout);
+    }
+  }
+
+  void handle_exits() {
+    const std::vector<ChildExit> exits = children_.reap_children();
+    if (exits.empty() || has_result_) {
+      return;
+    }
+    has_result_ = directory_.read_result().has_value();
+    if (has_result_) {
+      stop_schedule(exit_timeout);
+      return;
+    }
+    for (const auto& [child, wait_status] : exits) {
+      const bool has_exited = WIFEXITED(wait_status);
+      const auto exit_code = static_cast<ExitCode>(WEXITSTATUS(wait_status));
+      if (has_exited ? exit_code == ExitCode::success || exit_code == ExitCode::suspended : child.is_killed) {
+        continue;
+      }
+      const std::string failure =
+          fmt::format("node process {} (instance {}) {}", child.pid, child.instance.number,
+                      has_exited ? fmt::format("exited with code {}", to_number(exit_code))
+                                 : fmt::format("was ended by signal {} ({})", WTERMSIG(wait_status),
+                                               ::strsignal(WTERMSIG(wait_status))));
+      if (has_exited && exit_code == ExitCode::bad_input) {
+        throw ArgumentError(failure);
+      }
+      print_diagnostic(failure);
+      has_failed_node_ = true;
+    }
+    // Further nodes would most probably fail in the same way.
+    if (has_failed_node_ && children_.get_children().empty() && !settings_.machine) {
+      stop_schedule({});
+    }
+  }
+
+  /// A machine may have no node when the job ends.
+  void handle_remote_end() {
+    if (!remote_end_.valid() || remote_end_.wait_for(0s) != std::future_status::ready) {
+      return;
+    }
+    const std::optional<JobEnd> end = remote_end_.get();
+    if (!end) {
+      print_diagnostic("no member of the job answers");
+      has_failed_node_ = true;
+    } else if (const auto* result = std::get_if<ResultDocument>(&*end)) {
+      directory_.record_result(*result);
+      has_result_ = true;
+      // A node that is still joining has nobody left to ask.
+      children_.signal_all_children(SIGTERM, "leave");
+    }
+    stop_schedule(end ? exit_timeout : settings_.node.join_timeout);
+  }
+
+  void apply_next_actions() {
+    const auto resolve_role = [this](Selection role) { return find_instances_with_role(role); };
+    for (const ScheduledAction& action : expander_.expand_next(resolve_role)) {
+      if (!settings_.machine || settings_.machine->has_slot(action.instance.slot)) {
+        apply_action(action);
+      }
+    }
+    established_instances_ = expander_.get_live_instances();
+    if (!std::exchange(has_started_, true)) {
+      start_progress_monitor();
+    }
+  }
+
+  void apply_action(const ScheduledAction& action) {
+    const std::uint32_t number = action.instance.number;
+    switch (action.kind) {
+      case ActionKind::start:
+        return start_node(action.instance);
+      case ActionKind::leave:
+        return children_.signal_child(number, SIGTERM, "leave");
+      case ActionKind::kill:
+        return children_.signal_child(number, SIGKILL, "kill");
+      case ActionKind::crash:
+        return children_.signal_child(number, SIGKILL, "crash");
+      case ActionKind::pause:
+        paused_numbers_.insert(number);
+        return children_.signal_child(number, SIGSTOP, "pause");
+      case ActionKind::resume:
+        paused_numbers_.erase(number);
+        return children_.signal_child(number, SIGCONT, "resume");
+    }
+  }
+
+  void start_node(NodeInstance instance) {
+    const std::uint32_t local_index =
+        settings_.machine ? settings_.machine->get_local_index(instance.slot) : instance.slot;
+    HostAndPort listen_address = *settings_.node.listen_address;
+    if (listen_address.port + local_index > UINT16_MAX) {
+      throw ArgumentError(fmt::format("--listen: port {} plus the node's index {} exceeds {}",
+                                      listen_address.port, local_index, UINT16_MAX));
+    }
+    const bool is_slot_occupied = std::ranges::any_of(children_.get_children(), [&](const auto& child) {
+      return child.second.instance.slot == instance.slot;
+    });
+    listen_address.port =
+        listen_address.port == 0 || is_slot_occupied ? 0 : listen_address.port + local_index;
+    std::vector<std::string> arguments{"node",      "--quiet",
+                                       "--job-dir", directory_.get_path(),
+                                       "--workers", std::to_string(settings_.node.worker_count),
+                                       "--listen",  format_address(listen_address)};
+    arguments.insert(arguments.end(), settings_.node_arguments.begin(), settings_.node_arguments.end());
+    if (directory_.is_temporary()) {
+      arguments.emplace_back("--temporary-job-dir");
+    }
+    if (settings_.machine && instance.number > 0) {
+      // The initial nodes form a tree, so that the founder is not the seed of all. Later ones ask nodes that
+      // have had time to join.
+      const std::vector<NodeInstance> parent{{.slot = (instance.slot - 1) / initial_seed_fan_out}};
+      for (const Address& seed : sample_addresses(has_started_ ? established_instances_ : parent)) {
+        arguments.insert(arguments.end(), {"--seed", seed});
+      }
+    }
+    std::vector<unsigned> cpus;
+    const std::size_t cpu_count = settings_.pins_nodes ? std::max(settings_.node.worker_count, 1U) : 0;
+    cpus.reserve(cpu_count);
+    for (std::size_t index = 0; index < cpu_count; ++index) {
+      cpus.push_back(allowed_cpus_[((local_index * cpu_count) + index) % allowed_cpus_.size()]);
+    }
+    children_.start_child(instance, std::move(arguments), cpus);
+  }
+
+  std::vector<Address> sample_addresses(std::vector<NodeInstance> instances) {
+    const MachineShare& machine = *settings_.machine;
+    std::ranges::shuffle(instances, random_generator_);
+    instances.resize(std::clamp<std::size_t>(instances.size(), 1, seed_count));
+    std::vector<Address> addresses;
+    addresses.reserve(instances.size());
+    for (const NodeInstance& instance : instances) {
+      addresses.push_back(format_address(
+          {.host = machine.hosts[instance.slot % machine.hosts.size()],
+           .port = static_cast<std::uint16_t>(machine.base_port + machine.get_local_index(instance.slot))}));
+    }
+    return addresses;
+  }
+
+  JobLocation make_job_location() {
+    if (settings_.machine) {
+      return {.seeds = sample_addresses(established_instances_), .token = settings_.node.token};
+    }
+    return {.directory = directory_, .token = settings_.node.token};
+  }
+
+  void start_progress_monitor() {
+    if (::isatty(STDERR_FILENO) != 0) {
+      progress_thread_ = start_progress_line(make_job_location());
+    }
+  }
+
+  /// Only a machine without nodes follows the job, since that traffic would slow its workers.
+  void update_end_monitor() {
+    if (!settings_.machine || !has_started_ || !is_schedule_active_) {
+      return;
+    }
+    if (!children_.get_children().empty()) {
+      end_monitor_thread_ = {};
+      remote_end_ = {};
+    } else if (!end_monitor_thread_.joinable()) {
+      remote_end_promise_ = {};
+      remote_end_ = remote_end_promise_.get_future();
+      end_monitor_thread_ = start_end_monitor(make_job_location(), settings_.node.join_timeout,
+                                              [this](std::optional<JobEnd> end) {
+                                                remote_end_promise_.set_value(std::move(end));
+                                                send_notification();
+                                              });
+    }
+  }
+
+  std::vector<std::uint32_t> find_instances_with_role(Selection role) {
+    std::vector<std::uint32_t> numbers;
+    try {
+      JobClient client(make_job_location());
+      const JobStatus status = StatusCollector(client).collect_status(role_query_timeout);
+      for (const MemberStatus& member : status.members) {
+        const bool has_role =
+            role == Selection::voters ? status.run->view.is_voter(member.member.id) : member.is_coordinator();
+        for (const auto& [number, child] : children_.get_children()) {
+          if (has_role && std::cmp_equal(child.pid, member.member.process.pid)) {
+            numbers.push_back(number);
+          }
+        }
+      }
+      if (numbers.empty() && status.run) {
+        print_diagnostic("a rule of the schedule selects no node, because none of them has its role now");
+      }
+    } catch (const JobUnreachableError& error) {
+      print_diagnostic(fmt::format("a rule of the schedule selects no node: {}", error.what()));
+    }
+    return numbers;
+  }
+
+  const LauncherSettings& settings_;
+  const JobDirectory& directory_;
+  ChildProcesses children_;
+  ScheduleExpander expander_;
+  std::vector<unsigned> allowed_cpus_ = get_allowed_cpus();
+  std::mt19937_64 random_generator_;
+  std::vector<NodeInstance> established_instances_;  ///< Those that were live before the current actions.
+  std::set<std::uint32_t> paused_numbers_;
+  Time start_time_;
+  Time kill_time_ = never;
+  bool is_schedule_active_ = true;
+  bool has_started_ = false;
+  bool has_result_ = false;
+  bool has_failed_node_ = false;
+  bool has_forwarded_interrupt_ = false;
+  bool has_forwarded_leave_ = false;
+  std::promise<std::optional<JobEnd>> remote_end_promise_;
+  std::future<std::optional<JobEnd>> remote_end_;
+  std::jthread progress_thread_;
+  std::jthread end_monitor_thread_;
+};
+
+ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory) {
+  directory.create_directory();
+  const Bytes& problem = *settings.node.problem;
+  const Fingerprints fingerprints{.program = compute_program_fingerprint(),
+                                  .problem = compute_fingerprint(problem)};
+  DirectoryState state = directory.read_state();
+  directory.check_fingerprints(state, fingerprints);
+  bool have_nodes_succeeded = true;
+  if (!state.result) {
+    // The nodes take the problem from here, so an input file is read once and may be a pipe.
+    directory.record_job({.fingerprints = fingerprints, .start_unix_time_ns = get_unix_time_ns()}, problem);
+    have_nodes_succeeded = Launcher(settings, directory).run_nodes();
+    state = directory.read_state();
+  }
+  if (state.result) {
+    return settings.node.is_quiet ? state.result->get_exit_code()
+                                  : report_result(*state.result, settings.node.prints_json);
+  }
+  if (!have_nodes_succeeded && get_interrupt_count() == 0) {
+    print_diagnostic("no node remains, and the job has no result");
+    return ExitCode::failure;
+  }
+  if (settings.node.is_quiet) {
+    return ExitCode::suspended;
+  }
+  if (settings.machine) {
+    print_diagnostic("this machine has no node left, and the job has no result");
+    return is_leave_requested() ? ExitCode::success : ExitCode::suspended;
+  }
+  print_diagnostic(fmt::format("the job is suspended{}; to resume it, run:\n  {}",
+                               state.run_end ? ": " + state.run_end->cause : "",
+                               format_resume_command(settings, directory)));
+  return ExitCode::suspended;
+}
+
+}  // namespace
+
+ExitCode run_launcher(const LauncherSettings& settings) {
+  if (!settings.node.job_directory.empty()) {
+    return run_job(settings, JobDirectory(settings.node.job_directory));
+  }
+  const JobDirectory directory(create_temporary_directory("lifeline-job-"), true);
+  std::error_code ignored_error;
+  try {
+    const ExitCode exit_code = run_job(settings, directory);
+    if (exit_code != ExitCode::suspended) {
+      std::filesystem::remove_all(directory.get_path(), ignored_error);
+    }
+    return exit_code;
+  } catch (...) {
+    std::filesystem::remove_all(directory.get_path(), ignored_error);
+    throw;
+  }
+}
+
+}  // namespace lifeline::detail

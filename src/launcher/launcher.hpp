@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "os/exit_code.hpp"
+#include "runtime/node_settings.hpp"
+#include "schedule/schedule.hpp"
+
+namespace lifeline::detail {
+
+/// One machine's share of a schedule that several launchers execute. Slot s belongs to the machine with index
+/// s % hosts.size(), and listens at port base_port + s / hosts.size().
+struct MachineShare {
+  std::vector<std::string> hosts;
+  std::uint32_t machine_index = 0;
+  std::uint16_t base_port = 0;
+
+  [[nodiscard]] bool has_slot(std::uint32_t slot) const { return slot % hosts.size() == machine_index; }
+  [[nodiscard]] std::uint32_t get_local_index(std::uint32_t slot) const {
+    return static_cast<std::uint32_t>(slot / hosts.size());
+  }
+};
+
+/// The command line of `APP run`.
+struct LauncherSettings {
+  NodeSettings node;  ///< Has a problem. An empty job directory stands for a temporary one.
+  std::vector<std::string> node_arguments;  ///< The options that every node receives unchanged.
+  std::uint32_t node_count = 1;
+  Schedule schedule;
+  std::optional<double> start_unix_time_s;
+  std::optional<MachineShare> machine;
+  bool pins_nodes = false;
+  std::filesystem::path process_log_path;  ///< Empty for processes.jsonl in the job directory.
+  std::string program_name;                ///< As the user typed it.
+};
+
+/// Runs `APP run`. Requires install_signal_handlers().
+ExitCode run_launcher(const LauncherSettings& settings);
+
+}  // namespace lifeline::detail

@@ -1,0 +1,338 @@
+// The subcommands of every search program.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "launcher/command_line.hpp"
+#include "launcher/launcher.hpp"
+#include "launcher/search_check.hpp"
+#include "lifeline/detail/program.hpp"
+#include "os/files.hpp"
+#include "os/signals.hpp"
+#include "os/system.hpp"
+#include "runtime/node_process.hpp"
+#include "storage/job_directory.hpp"
+#include "storage/solution_file.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t max_worker_count = 4096;
+constexpr std::uint32_t max_node_count = 10'000;
+constexpr std::uint32_t max_replica_count = 7;
+constexpr std::size_t max_schedule_size = std::size_t{16} << 20U;
+constexpr std::uint16_t default_base_port = 24600;
+/// The options in this help group reach the nodes of a launcher unchanged.
+constexpr const char* node_group = "Node options";
+
+std::string parse_host(const std::string& text) {
+  const bool is_bracketed = text.starts_with('[') && text.ends_with(']');
+  std::string host = is_bracketed ? text.substr(1, text.size() - 2) : text;
+  // An IPv6 address has two colons or more.
+  if (host.empty() || std::ranges::count(host, ':') == 1 ||
+      host.find_first_of(" \t[]") != std::string::npos) {
+    throw ArgumentError(fmt::format("expected a host name or an IP address without a port, got '{}'", text));
+  }
+  return host;
+}
+
+class ProgramCommands {
+ public:
+  ProgramCommands(std::shared_ptr<Program> program, std::string program_name, Time start_time)
+      : program_(std::move(program)),
+        start_time_(start_time),
+        launcher_{.program_name = std::move(program_name)} {
+    node_.failure_domain = get_default_failure_domain();
+  }
+
+  /// Only the selected subcommand gets its options, since adding them takes time at every start.
+  void add_subcommands(CLI::App& application, std::string_view selected_name) {
+    CLI::App* sequential =
+        application.add_subcommand("sequential", "Run the search in one thread, with no runtime");
+    CLI::App* run = application.add_subcommand("run", "Run the search on node processes of this machine");
+    CLI::App* node = application.add_subcommand("node", "Run one node, which founds, joins or resumes a job");
+    CLI::App* check =
+        application.add_subcommand("check", "Compare runs under random crashes and leaves with `sequential`");
+    if (selected_name == "sequential") {
+      add_common_options(*sequential);
+    } else if (selected_name == "check") {
+      add_check_options(*check, check_);
+      add_problem_options(*check);
+    } else if (selected_name == "run") {
+      add_run_options(*run);
+    } else if (selected_name == "node") {
+      add_node_options(*node);
+    }
+  }
+
+  ExitCode run_command(const CLI::App& command) {
+    if (command.get_name() == "sequential") {
+      return report_result(run_sequential_search(program_->parse_problem(problem_values_)),
+                           node_.prints_json);
+    }
+    if (command.get_name() == "check") {
+      return run_check(check_, *program_, problem_values_,
+                       [this](const Bytes& problem) { return run_sequential_search(problem); });
+    }
+    raise_descriptor_limit();
+    if (node_.job.snapshot_interval == Duration{}) {
+      node_.job.snapshot_interval = max_option_duration;
+    }
+    if (command.get_name() == "run") {
+      return run_launcher_command(command);
+    }
+    if (has_problem_arguments() || uses_default_problem_ || problem_values_.empty()) {
+      node_.problem = program_->parse_problem(problem_values_);
+    }
+    set_default_worker_count(command, 1);
+    run_node_process(program_, node_, start_time_);
+  }
+
+ private:
+  void add_common_options(CLI::App& command) {
+    command.add_flag("--json", node_.prints_json, "Print the result document on standard output");
+    add_problem_options(command);
+  }
+
+  void add_problem_options(CLI::App& command) {
+    const std::vector<ArgumentDescription> arguments = program_->describe_arguments();
+    problem_values_.resize(arguments.size());
+    for (std::size_t index = 0; index < arguments.size(); ++index) {
+      const ArgumentDescription& argument = arguments[index];
+      std::optional<std::string>& value = problem_values_[index];
+      CLI::Option* option =
+          argument.is_flag
+              ? command.add_flag_callback(
+                    argument.name, [&value] { value = ""; }, argument.help)
+              : add_parsed_option(command, argument.name, argument.is_positional() ? "" : "VALUE",
+                                  argument.help, [&value](const std::string& text) { value = text; });
+      option->group("Problem options");
+    }
+  }
+
+  CLI::Option* add_text_option(CLI::App& command, const std::string& name, const std::string& type_name,
+                               const std::string& help, auto& target) {
+    return add_parsed_option(command, name, type_name, help, [&target](const std::string& text) {
+      if (text.empty()) {
+        throw ArgumentError("the value is empty");
+      }
+      target = text;
+    });
+  }
+
+  /// Adds the options that `run` and `node` share.
+  void add_runtime_options(CLI::App& command) {
+    add_common_options(command);
+    add_text_option(command, "--job-dir", "DIR", "The job directory", node_.job_directory);
+    add_integer_option(command, "--workers",
+                       "Compute threads of each node (default: its share of the allowed CPUs)",
+                       node_.worker_count, 0, max_worker_count);
+    add_parsed_option(command, "--listen", "HOST:PORT", "Address to listen at; port 0 selects a free port",
+                      [this](const std::string& text) {
+                        node_.listen_address = parse_address(text);
+                        if (!node_.listen_address) {
+                          throw ArgumentError(fmt::format("expected HOST:PORT, got '{}'", text));
+                        }
+                      });
+    command.option_defaults()->group(node_group);
+    add_parsed_option(command, "--advertise", "HOST", "Host at which other nodes reach this one",
+                      [this](const std::string& text) { node_.advertised_host = parse_host(text); });
+    add_text_option(command, "--failure-domain", "NAME", "The rack (default: from SLURM_TOPOLOGY_ADDR)",
+                    node_.failure_domain);
+    add_token_option(command, node_.token);
+    add_text_option(command, "--event-log", "FILE", "Append events to FILE as JSON lines",
+                    node_.event_log_path);
+    add_integer_option(command, "--replicas", "Copies of each shard (default: 3)", node_.job.replica_count, 1,
+                       max_replica_count);
+    add_duration_option(command, "--lease-ms", "Silence after which a node is evicted", node_.job.lease, 1ms,
+                        50);
+    add_duration_option(command, "--leave-timeout-ms", "Time allowed for a leave", node_.leave_timeout, 1ms,
+                        1);
+    add_duration_option(command, "--join-timeout-s", "Time allowed for a join", node_.join_timeout, 1s,
+                        0.001);
+    add_duration_option(command, "--recovery-timeout-s",
+                        "Time allowed for unreachable replicas or voters to return",
+                        node_.job.recovery_timeout, 1s, 0.001);
+    add_duration_option(command, "--snapshot-interval-s", "Time between snapshots; 0 for no periodic ones",
+                        node_.job.snapshot_interval, 1s, 0);
+    add_duration_option(command, "--checkpoint-interval-ms", "Longest time between checkpoints",
+                        node_.job.checkpoint_interval, 1ms, 1);
+    add_integer_option(command, "--random-steals",
+                       "Random victims that an idle node asks before it sleeps (default: 2)",
+                       node_.job.random_steal_count, 0, 64);
+    add_parsed_option(
+        command, "--lifeline-graph", "NAME", "hypercube (default), hashed-rings or none",
+        [this](const std::string& text) { node_.job.lifeline_graph = parse_lifeline_graph(text); });
+    command.option_defaults()->group("Options");
+  }
+
+  static LifelineGraph parse_lifeline_graph(const std::string& name) {
+    const std::map<std::string, LifelineGraph> graphs{{"hypercube", LifelineGraph::hypercube},
+                                                      {"hashed-rings", LifelineGraph::hashed_rings},
+                                                      {"none", LifelineGraph::none}};
+    if (!graphs.contains(name)) {
+      throw ArgumentError(fmt::format("expected hypercube, hashed-rings or none, got '{}'", name));
+    }
+    return graphs.at(name);
+  }
+
+  void add_node_options(CLI::App& command) {
+    add_runtime_options(command);
+    command.get_option("--job-dir")->required();
+    add_seed_option(command, node_.seeds, command.get_option("--token-file"));
+    command.add_flag("--default-problem", uses_default_problem_,
+                     "Found the job with the default problem if no problem argument is given");
+    command.add_flag("--quiet", node_.is_quiet, "Do not print how the job ended");
+    command.add_flag("--temporary-job-dir", node_.is_job_directory_temporary)
+        ->group("");  // For the launcher.
+  }
+
+  void add_run_options(CLI::App& command) {
+    add_runtime_options(command);
+    add_integer_option(command, "--nodes", "Initial number of nodes (default: 1)", launcher_.node_count, 1,
+                       max_node_count);
+    add_parsed_option(command, "--schedule", "FILE", "When nodes join, leave, pause and crash",
+                      [this](const std::string& path) {
+                        launcher_.schedule = parse_schedule(read_file(path, max_schedule_size));
+                      });
+    command.add_flag("--pin", launcher_.pins_nodes, "Pin each node to as many CPUs as it has workers");
+    add_text_option(command, "--process-log", "FILE",
+                    "Append each start, signal and exit to FILE (default: DIR/processes.jsonl)",
+                    launcher_.process_log_path);
+    command.option_defaults()->group("Options for one launcher on each machine");
+    CLI::Option* start_time =
+        add_parsed_option(command, "--start-time", "UNIX_S", "Time 0 of the schedule (default: now)",
+                          [this](const std::string& text) {
+                            launcher_.start_unix_time_s = parse_number<double>(text, 0, 9e9);
+                          });
+    CLI::Option* hosts =
+        add_parsed_option(command, "--hosts", "HOST,...", "All machines, in the same order for each launcher",
+                          [this](const std::string& text) {
+                            machine_.hosts = CLI::detail::split(text, ',');
+                            std::ranges::transform(machine_.hosts, machine_.hosts.begin(), parse_host);
+                          });
+    CLI::Option* machine_index = add_integer_option(
+        command, "--machine-index", "This machine's index in --hosts", machine_.machine_index, 0, UINT32_MAX);
+    add_integer_option(command, "--base-port",
+                       fmt::format("Port of a machine's first node (default: {})", default_base_port),
+                       machine_.base_port, 1, 60000)
+        ->needs(hosts)
+        ->excludes("--listen");
+    hosts->needs(start_time, machine_index, command.get_option("--token-file"));
+    machine_index->needs(hosts);
+  }
+
+  [[nodiscard]] bool has_problem_arguments() const {
+    return std::ranges::any_of(problem_values_, [](const auto& value) { return value.has_value(); });
+  }
+
+  void set_default_worker_count(const CLI::App& command, std::size_t local_node_count) {
+    if (command.count("--workers") == 0) {
+      node_.worker_count =
+          std::clamp<std::size_t>(get_allowed_cpus().size() / local_node_count, 1, max_worker_count);
+    }
+  }
+
+  ResultDocument run_sequential_search(const Bytes& problem) {
+    const JobDefinition job{.fingerprints = {compute_program_fingerprint(), compute_fingerprint(problem)},
+                            .start_unix_time_ns = get_unix_time_ns()};
+    program_->load_problem(problem);
+    View view;
+    try {
+      SequentialOutcome outcome = run_sequential_with_solutions(*program_, job);
+      view.outcome = {.state = RunState::finished,
+                      .text = SharedBytes(std::move(outcome.result_json)),
+                      .statistics = {.task_count = outcome.task_count}};
+    } catch (const std::exception& error) {
+      view.outcome = {.state = RunState::failed, .text = SharedBytes(describe_task_exception(error.what()))};
+    }
+    WorkStatistics& statistics = view.outcome.statistics;
+    statistics.last_task_unix_time_ns = get_unix_time_ns();
+    statistics.granted_worker_ns = statistics.last_task_unix_time_ns - job.start_unix_time_ns;
+    statistics.busy_worker_ns = statistics.granted_worker_ns;
+    return make_result_document(view, job, statistics.last_task_unix_time_ns);
+  }
+
+  ExitCode run_launcher_command(const CLI::App& command) {
+    if (command.count("--workers") > 0 && node_.worker_count == 0) {
+      throw ArgumentError("--workers: a job needs at least 1 worker");
+    }
+    // Without problem arguments, `run` resumes the job that its directory holds.
+    if (!has_problem_arguments() && !node_.job_directory.empty()) {
+      const JobDirectory directory(node_.job_directory);
+      directory.create_directory();
+      if (const std::optional<JobDescription> description = directory.read_state().description) {
+        node_.problem = directory.read_problem(description->fingerprints.problem);
+      }
+    }
+    if (!node_.problem) {
+      node_.problem = program_->parse_problem(problem_values_);
+    }
+    for (const CLI::Option* option : command.get_options()) {
+      if (option->get_group() == node_group && option->count() > 0) {
+        launcher_.node_arguments.push_back(
+            fmt::format("{}={}", option->get_name(), option->results().back()));
+      }
+    }
+    std::size_t local_node_count = launcher_.node_count;
+    if (command.count("--hosts") > 0) {
+      configure_machine();
+      local_node_count = machine_.get_local_index(launcher_.node_count - 1) + 1;
+    }
+    set_default_worker_count(command, local_node_count);
+    launcher_.node = node_;
+    launcher_.node.listen_address = node_.listen_address.value_or(HostAndPort{.host = "127.0.0.1"});
+    install_signal_handlers();
+    return run_launcher(launcher_);
+  }
+
+  void configure_machine() {
+    if (machine_.machine_index >= machine_.hosts.size()) {
+      throw ArgumentError(fmt::format("--machine-index: {} is not below the number of --hosts, which is {}",
+                                      machine_.machine_index, machine_.hosts.size()));
+    }
+    if (launcher_.schedule.selects_roles()) {
+      throw ArgumentError("--schedule: 'coordinator' and 'voters' cannot be selected together with --hosts");
+    }
+    const std::string& host = machine_.hosts[machine_.machine_index];
+    node_.listen_address = node_.listen_address.value_or(
+        HostAndPort{.host = get_wildcard_host(host), .port = machine_.base_port});
+    machine_.base_port = node_.listen_address->port;
+    if (machine_.base_port == 0) {
+      throw ArgumentError("--listen: the port must not be 0 together with --hosts");
+    }
+    launcher_.machine = machine_;
+    if (node_.advertised_host.empty()) {
+      launcher_.node_arguments.push_back("--advertise=" + host);
+    }
+  }
+
+  std::shared_ptr<Program> program_;
+  Time start_time_;
+  ArgumentValues problem_values_;
+  bool uses_default_problem_ = false;
+  NodeSettings node_;
+  LauncherSettings launcher_;
+  CheckSettings check_;
+  MachineShare machine_{.base_port = default_base_port};
+};
+
+}  // namespace
+
+int run_program(std::shared_ptr<Program> program, int argc, const char* const* argv) {
+  const Time start_time = get_monotonic_time();
+  const std::string_view command_name = argc > 1 ? argv[1] : "";
+  if (command_name == "node") {
+    install_signal_handlers();
+  }
+  CLI::App application("A search that runs on an elastic cluster. Each subcommand has its own --help.");
+  ProgramCommands commands(std::move(program), argv[0], start_time);
+  commands.add_subcommands(application, command_name);
+  return run_command_line(application, argc, argv,
+                          [&commands](const CLI::App& command) { return commands.run_command(command); });
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,251 @@
+#include "launcher/search_check.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "launcher/launcher.hpp"
+#include "launcher/result_comparison.hpp"
+#include "os/console.hpp"
+#include "os/files.hpp"
+#include "os/signals.hpp"
+#include "os/system.hpp"
+#include "storage/job_directory.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t node_count = 4;
+constexpr std::uint32_t worker_count = 2;
+constexpr long fault_count = 8;
+/// The time that the initial nodes get to start.
+constexpr Duration start_delay = 50ms;
+constexpr Duration min_fault_interval = 20ms;
+
+/// Returns a schedule in which single crashes alternate with leaves and pauses. A new node replaces each one
+/// that departs. It depends only on the arguments.
+std::string make_schedule_text(std::uint64_t seed, Duration duration) {
+  std::mt19937_64 generator(seed);
+  const long interval_ms = std::max(duration * 9 / 10 / fault_count, min_fault_interval) / 1ms;
+  std::string text = fmt::format("seed {}\n", seed);
+  for (long index = 0; index < fault_count; ++index) {
+    const long time_ms = (start_delay / 1ms) + (index * interval_ms) +
+                         static_cast<long>(generator() % static_cast<std::uint64_t>(interval_ms / 2));
+    const char* selection = std::array{"oldest", "random"}.at(generator() % 2);
+    const std::uint64_t variant = generator() % 3;
+    const bool is_crash = index % 2 == 1;
+    const std::uint64_t count = is_crash ? 1 : variant;
+    if (count == 0) {
+      text += fmt::format("{}ms pause 1 {} for={}ms\n", time_ms, selection, interval_ms / 3);
+    } else {
+      text += fmt::format("{0}ms {1} {2} {3}\n{0}ms join {2}\n", time_ms, is_crash ? "crash" : "leave", count,
+                          selection);
+    }
+  }
+  return text;
+}
+
+struct FaultCounts {
+  unsigned crash_count = 0;
+  unsigned leave_count = 0;
+};
+
+std::vector<nlohmann::json> read_json_lines(const std::filesystem::path& path) {
+  std::vector<nlohmann::json> lines;
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    if (nlohmann::json value = nlohmann::json::parse(line, nullptr, false); value.is_object()) {
+      lines.push_back(std::move(value));
+    }
+  }
+  return lines;
+}
+
+/// Counts the faults that happened while tasks were spread over several nodes.
+FaultCounts count_effective_faults(const std::filesystem::path& job_directory, const ResultDocument& result) {
+  std::vector<std::uint64_t> first_task_times;
+  for (const nlohmann::json& event : read_json_lines(job_directory / "events.jsonl")) {
+    if (event.at("event") == "founded") {
+      first_task_times.clear();  // A restart has erased the effects of the earlier faults.
+    } else if (event.at("event") == "first_task") {
+      first_task_times.push_back(event.at("unix_time_ns"));
+    }
+  }
+  std::ranges::sort(first_task_times);
+  const std::uint64_t last_task_time =
+      nlohmann::json::parse(result.text).at("statistics").at("last_task_unix_time_ns");
+  FaultCounts counts;
+  for (const nlohmann::json& event : read_json_lines(job_directory / "processes.jsonl")) {
+    const std::uint64_t time = event.at("unix_time_ns");
+    if (first_task_times.size() > 1 && time > first_task_times[1] && time < last_task_time) {
+      counts.crash_count += event.at("event") == "crash" ? 1 : 0;
+      counts.leave_count += event.at("event") == "leave" ? 1 : 0;
+    }
+  }
+  return counts;
+}
+
+class SearchCheck {
+ public:
+  SearchCheck(const CheckSettings& settings, const Program& program)
+      : settings_(settings), program_(program), directory_(create_temporary_directory("lifeline-check-")) {}
+
+  ~SearchCheck() {
+    if (std::error_code ignored_error; !keeps_directory_) {
+      std::filesystem::remove_all(directory_, ignored_error);
+    }
+  }
+  SearchCheck(const SearchCheck&) = delete;
+  SearchCheck& operator=(const SearchCheck&) = delete;
+
+  ExitCode run_trials(const ArgumentValues& problem_values, const SequentialRunner& run_reference) {
+    parse_problem(problem_values);
+    const Time start_time = get_monotonic_time();
+    reference_ = run_reference(problem_);
+    const Duration sequential_duration = get_monotonic_time() - start_time;
+    if (reference_.state != RunState::finished) {
+      return report_result(reference_, false);
+    }
+    reference_solutions_ = take_solution_digest("sequential");
+    print_output(fmt::format("sequential: {} tasks in {:.3g} s\n", reference_.task_count,
+                             to_seconds(sequential_duration)));
+    const auto speedup = std::min<long>(std::ssize(get_allowed_cpus()), long{node_count} * worker_count);
+    duration_ = std::chrono::ceil<std::chrono::milliseconds>(
+        settings_.schedule_duration > 0s ? settings_.schedule_duration : sequential_duration / speedup);
+    install_signal_handlers();
+    const std::uint64_t first_seed = settings_.schedule_seed.value_or(generate_random_number() % 1'000'000);
+    for (std::uint32_t index = 0; index < settings_.trial_count; ++index) {
+      if (!run_trial(first_seed + index)) {
+        return ExitCode::failure;
+      }
+    }
+    if (faults_.crash_count == 0) {
+      print_output(
+          fmt::format("INCONCLUSIVE: the results are equal, but the search was too short for any crash to "
+                      "hit it. Choose a "
+                      "problem that takes 5 s or more sequentially; this one takes {:.3g} s.\n",
+                      to_seconds(sequential_duration)));
+      return ExitCode::bad_input;
+    }
+    print_output(fmt::format("PASSED: the result equals the sequential one after {} crashes and {} leaves\n",
+                             faults_.crash_count, faults_.leave_count));
+    return ExitCode::success;
+  }
+
+ private:
+  /// Redirects the solutions, if the program has any, so that they are compared too.
+  void parse_problem(ArgumentValues values) {
+    const std::vector<ArgumentDescription> arguments = program_.describe_arguments();
+    if (program_.can_emit_solutions()) {
+      values.at(std::ranges::find(arguments, solutions_option, &ArgumentDescription::name) -
+                arguments.begin()) = directory_ / "solutions";
+    }
+    problem_ = program_.parse_problem(values);
+  }
+
+  [[nodiscard]] LineDigest take_solution_digest(const std::string& name) const {
+    const std::filesystem::path path = directory_ / (name + "-solutions.jsonl");
+    std::error_code ignored_error;
+    std::filesystem::rename(directory_ / "solutions", path, ignored_error);
+    return compute_line_digest(path);
+  }
+
+  bool run_trial(std::uint64_t seed) {
+    const std::string options =
+        fmt::format("--schedule-seed {} --schedule-duration-ms {}", seed, duration_ / 1ms);
+    print_output(fmt::format("{}: ", options));
+    const JobDirectory job(directory_ / "job");
+    std::filesystem::remove_all(job.get_path());
+    const std::string schedule_text = make_schedule_text(seed, duration_);
+    replace_file(directory_ / "schedule.txt", schedule_text);
+    // Checkpoints are frequent enough that a crash takes back a part of a node's work, not all of it.
+    const long checkpoint_interval_ms = std::clamp<long>(duration_ / fault_count / 4ms, 5, 500);
+    run_launcher(
+        {.node = {.job_directory = job.get_path(),
+                  .problem = problem_,
+                  .worker_count = worker_count,
+                  .listen_address = HostAndPort{.host = "127.0.0.1"},
+                  .is_quiet = true},
+         .node_arguments = {fmt::format("--checkpoint-interval-ms={}", checkpoint_interval_ms),
+                            "--recovery-timeout-s=2",
+                            fmt::format("--event-log={}", (job.get_path() / "events.jsonl").string())},
+         .node_count = node_count,
+         .schedule = parse_schedule(schedule_text)});
+    if (get_interrupt_count() > 0 || is_leave_requested()) {
+      print_output("interrupted\n");
+      return false;
+    }
+    const std::optional<ResultDocument> result = job.read_result();
+    if (const std::optional<std::string> failure = find_failure(result)) {
+      keeps_directory_ = true;
+      replace_file(directory_ / "sequential-result.json", reference_.text);
+      print_output(fmt::format(
+          "different\nFAILED: {}\nCommon causes are state that tasks share outside their fields and the "
+          "result, "
+          "and a `combine` that is not associative and commutative.\nTo repeat the schedule, add: --trials 1 "
+          "{}\nThe schedule, the logs and both results are in {}\n",
+          *failure, options, directory_.string()));
+      return false;
+    }
+    const FaultCounts faults = count_effective_faults(job.get_path(), *result);
+    faults_.crash_count += faults.crash_count;
+    faults_.leave_count += faults.leave_count;
+    print_output(fmt::format("equal; crashes: {}, leaves: {}\n", faults.crash_count, faults.leave_count));
+    return true;
+  }
+
+  [[nodiscard]] std::optional<std::string> find_failure(const std::optional<ResultDocument>& result) const {
+    if (!result || result->state != RunState::finished) {
+      return fmt::format("the job did not finish: {}", result ? result->error : "all nodes exited");
+    }
+    if (const LineDigest solutions = take_solution_digest("trial"); solutions != reference_solutions_) {
+      return fmt::format("the {} emitted solutions differ from the {} of the sequential search",
+                         solutions.line_count, reference_solutions_.line_count);
+    }
+    return find_result_difference(reference_.text, result->text, settings_.ignored_fields,
+                                  settings_.tolerance);
+  }
+
+  const CheckSettings& settings_;
+  const Program& program_;
+  std::filesystem::path directory_;
+  bool keeps_directory_ = false;
+  Bytes problem_;
+  ResultDocument reference_;
+  LineDigest reference_solutions_;
+  Duration duration_{};
+  FaultCounts faults_;
+};
+
+}  // namespace
+
+void add_check_options(CLI::App& command, CheckSettings& settings) {
+  add_integer_option(command, "--trials", "Runs under faults (default: 3)", settings.trial_count, 1, 100'000);
+  add_parsed_option(
+      command, "--schedule-seed", "N", "Seed of the first trial's schedule (default: random)",
+      [&settings](const std::string& text) { settings.schedule_seed = parse_number<std::uint32_t>(text); });
+  add_duration_option(command, "--schedule-duration-ms",
+                      "Time over which the faults are spread; 0 derives it from the sequential search",
+                      settings.schedule_duration, 1ms, 0);
+  add_parsed_option(command, "--ignore-field", "NAME",
+                    "A field of the result that may differ, like `witness`; can be repeated",
+                    [&settings](const std::string& name) { settings.ignored_fields.insert(name); })
+      ->take_all();
+  add_parsed_option(
+      command, "--result-tolerance", "X",
+      "Relative difference allowed in floating-point results (default: 1e-9)",
+      [&settings](const std::string& text) { settings.tolerance = parse_number<double>(text, 0, 1); });
+}
+
+ExitCode run_check(const CheckSettings& settings, const Program& program,
+                   const ArgumentValues& problem_values, const SequentialRunner& run_reference) {
+  return SearchCheck(settings, program).run_trials(problem_values, run_reference);
+}
+
+}  // namespace lifeline::detail

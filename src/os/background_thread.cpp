@@ -1,0 +1,54 @@
+#include "os/background_thread.hpp"
+
+#include <utility>
+
+namespace lifeline::detail {
+
+BackgroundThread::~BackgroundThread() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  has_changed_.notify_all();
+  if (thread_.joinable()) {
+    thread_.join();
+  }
+}
+
+bool BackgroundThread::post_operation(std::function<void()> operation) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (operations_.size() >= max_pending_count) {
+      return false;
+    }
+    operations_.push_back(std::move(operation));
+    if (!thread_.joinable()) {
+      thread_ = std::thread([this] { run_operations(); });
+    }
+  }
+  has_changed_.notify_all();
+  return true;
+}
+
+bool BackgroundThread::wait_until_idle(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  return has_changed_.wait_for(lock, timeout, [this] { return operations_.empty(); });
+}
+
+void BackgroundThread::run_operations() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    has_changed_.wait(lock, [this] { return is_stopping_ || !operations_.empty(); });
+    if (is_stopping_) {
+      return;
+    }
+    const std::function<void()> operation = std::move(operations_.front());
+    lock.unlock();
+    operation();
+    lock.lock();
+    operations_.pop_front();
+    has_changed_.notify_all();
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,154 @@
+#include "os/files.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <charconv>
+#include <system_error>
+
+#include "os/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+[[noreturn]] void throw_file_error(std::string_view operation, const std::filesystem::path& path,
+                                   int error_number = errno) {
+  throw std::system_error(error_number, std::generic_category(),
+                          fmt::format("cannot {} {}", operation, path.string()));
+}
+
+/// A uniquely named sibling of `target`, which the destructor removes.
+class TemporaryFile {
+ public:
+  explicit TemporaryFile(const std::filesystem::path& target)
+      : path_(target.parent_path() /
+              fmt::format(".{}.{:016x}", target.filename().string(), generate_random_number())) {}
+  ~TemporaryFile() { ::unlink(path_.c_str()); }
+  TemporaryFile(const TemporaryFile&) = delete;
+  TemporaryFile& operator=(const TemporaryFile&) = delete;
+
+  void write_contents(std::string_view contents, WriteOptions options) const {
+    const FileDescriptor file(path_, O_WRONLY | O_CREAT | O_EXCL, options.mode);
+    if (!write_fully(file.get_number(), contents) ||
+        (options.is_durable && ::fsync(file.get_number()) != 0)) {
+      throw_file_error("write", path_);
+    }
+  }
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+}  // namespace
+
+FileDescriptor::FileDescriptor(const std::filesystem::path& path, int flags, mode_t mode)
+    : number_(::open(path.c_str(), flags | O_CLOEXEC, mode)) {
+  if (number_ < 0) {
+    throw_file_error("open", path);
+  }
+}
+
+FileDescriptor::~FileDescriptor() {
+  ::close(number_);
+}
+
+bool write_fully(int descriptor, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = ::write(descriptor, bytes.data(), bytes.size());
+    if (size < 0) {
+      return false;
+    }
+    bytes.remove_prefix(static_cast<std::size_t>(size));
+  }
+  return true;
+}
+
+std::string read_file(const std::filesystem::path& path, std::size_t max_size) {
+  const FileDescriptor file(path, O_RDONLY);
+  std::string contents;
+  std::array<char, 16384> buffer{};
+  while (const ssize_t size = ::read(file.get_number(), buffer.data(), buffer.size())) {
+    if (size < 0) {
+      throw_file_error("read", path);
+    }
+    contents.append(buffer.data(), static_cast<std::size_t>(size));
+    if (contents.size() > max_size) {
+      throw_file_error(fmt::format("read more than {} bytes from", max_size), path, EFBIG);
+    }
+  }
+  return contents;
+}
+
+std::optional<std::string> read_shared_file(const std::filesystem::path& path) {
+  try {
+    // An NFS client caches the absence of a name until it revalidates the directory, which opening it forces.
+    const FileDescriptor directory(path.parent_path(), O_RDONLY | O_DIRECTORY);
+    return read_file(path);
+  } catch (const std::system_error& error) {
+    if (error.code().value() == ENOENT || error.code().value() == ESTALE) {
+      return std::nullopt;
+    }
+    throw;
+  }
+}
+
+std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& directory,
+                                                 std::string_view prefix) {
+  std::vector<std::uint64_t> numbers;
+  if (!std::filesystem::exists(directory)) {
+    return numbers;
+  }
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    std::uint64_t number = 0;
+    if (name.starts_with(prefix)) {
+      std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
+    }
+    if (name == fmt::format("{}{}", prefix, number)) {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
+}
+
+void replace_file(const std::filesystem::path& path, std::string_view contents, WriteOptions options) {
+  const TemporaryFile file(path);
+  file.write_contents(contents, options);
+  std::filesystem::rename(file.get_path(), path);
+}
+
+bool create_file_exclusively(const std::filesystem::path& path, std::string_view contents,
+                             WriteOptions options) {
+  const TemporaryFile file(path);
+  file.write_contents(contents, options);
+  if (::link(file.get_path().c_str(), path.c_str()) == 0) {
+    return true;
+  }
+  if (errno != EEXIST) {
+    throw_file_error("create", path);
+  }
+  // On NFS, a retransmitted link() reports EEXIST although the first request succeeded.
+  return std::filesystem::hard_link_count(file.get_path()) == 2;
+}
+
+std::filesystem::path create_temporary_directory(const std::string& prefix) {
+  std::string path = std::filesystem::temp_directory_path() / (prefix + "XXXXXX");
+  if (::mkdtemp(path.data()) == nullptr) {
+    throw_file_error("create", path);
+  }
+  return path;
+}
+
+void sync_path(const std::filesystem::path& path) {
+  const FileDescriptor file(path, O_RDONLY);
+  if (::fsync(file.get_number()) != 0 && errno != EINVAL) {
+    throw_file_error("sync", path);
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,129 @@
+#include "os/system.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdlib>
+#include <system_error>
+
+#include "os/files.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr const char* executable_link = "/proc/self/exe";
+
+void check_system_call(bool has_succeeded, const char* name) {
+  if (!has_succeeded) {
+    throw std::system_error(errno, std::generic_category(), name);
+  }
+}
+
+}  // namespace
+
+Time get_monotonic_time() {
+  return std::chrono::steady_clock::now().time_since_epoch();
+}
+
+std::uint64_t get_unix_time_ns() {
+  return static_cast<std::uint64_t>(Duration(std::chrono::system_clock::now().time_since_epoch()).count());
+}
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  check_system_call(::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0, "clock_gettime");
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+std::uint64_t get_peak_resident_bytes() {
+  // getrusage() would include the peak of the parent process before exec.
+  constexpr std::string_view label = "VmHWM:";
+  const std::string status = read_file("/proc/self/status");
+  const std::size_t offset = status.find(label);
+  return offset == std::string::npos ? 0 : std::stoull(status.substr(offset + label.size())) * 1024;
+}
+
+std::uint64_t generate_random_number() {
+  std::uint64_t number = 0;
+  check_system_call(::getentropy(&number, sizeof(number)) == 0, "getentropy");
+  return number;
+}
+
+std::vector<unsigned> get_allowed_cpus() {
+  std::array<cpu_set_t, max_cpu_count / CPU_SETSIZE> mask{};
+  check_system_call(::sched_getaffinity(0, sizeof(mask), mask.data()) == 0, "sched_getaffinity");
+  std::vector<unsigned> cpus;
+  for (unsigned cpu = 0; cpu < max_cpu_count; ++cpu) {
+    if (CPU_ISSET_S(cpu, sizeof(mask), mask.data())) {
+      cpus.push_back(cpu);
+    }
+  }
+  return cpus;
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+void request_short_time_slice() {
+  // The first version of the kernel's struct sched_attr, which the C library may not declare.
+  struct Attributes {
+    std::uint32_t size, policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0 &&
+      attributes.policy == SCHED_OTHER) {
+    attributes.runtime_ns = 100'000;  // The kernel's minimum. journal/node-process.md has the gain.
+    ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
+}
+
+std::string get_host_name() {
+  utsname names{};
+  check_system_call(::uname(&names) == 0, "uname");
+  return names.nodename;
+}
+
+std::string get_default_failure_domain() {
+  const char* variable = std::getenv("SLURM_TOPOLOGY_ADDR");
+  const std::string topology_address = variable != nullptr ? variable : "";
+  const std::size_t separator = topology_address.rfind('.');
+  return separator == std::string::npos ? "" : topology_address.substr(0, separator);
+}
+
+std::filesystem::path get_executable_path() {
+  return std::filesystem::read_symlink(executable_link);
+}
+
+std::string compute_fingerprint(BytesView bytes) {
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+std::string compute_program_fingerprint() {
+  const FileDescriptor file(executable_link, O_RDONLY);
+  const std::size_t size = std::filesystem::file_size(executable_link);
+  void* contents = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.get_number(), 0);
+  check_system_call(contents != MAP_FAILED, "mmap of the executable");
+  std::string fingerprint = compute_fingerprint({static_cast<const char*>(contents), size});
+  ::munmap(contents, size);
+  return fingerprint;
+}
+
+}  // namespace lifeline::detail

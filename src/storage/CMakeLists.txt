@@ -1,0 +1,14 @@
+lifeline_add_layer(storage
+  SOURCES
+    disk_snapshot_store.cpp
+    job_directory.cpp
+    record_file.cpp
+    recovery_files.cpp
+    result_document.cpp
+    result_fields.cpp
+    run_end.cpp
+    run_liveness.cpp
+    solution_file.cpp
+    statistics_json.cpp
+    timeline_file.cpp
+  DEPENDS lifeline_node lifeline_os lifeline_transport lifeline_workers external_xxhash)

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "os/background_thread.hpp"
+#include "snapshots/snapshot_store.hpp"
+#include "storage/recovery_files.hpp"
+
+namespace lifeline::detail {
+
+/// Writes one run's snapshots and markers to the job directory. Markers have a thread of their own, so that a
+/// client never waits for a snapshot. The directory and the threads must live until the process exits, since
+/// the destructor does not wait for a write.
+class DiskSnapshotStore final : public SnapshotStore {
+ public:
+  DiskSnapshotStore(const JobDirectory& directory, std::uint32_t run_number, std::string problem_fingerprint,
+                    BackgroundThread& snapshot_thread, BackgroundThread& marker_thread);
+
+  void begin_shard(RunId run_id, SnapshotId snapshot, ShardId shard) override;
+  void append_piece(Bytes piece) override;
+  void end_shard() override;
+  [[nodiscard]] bool is_congested() const override;
+  void write_manifest(SnapshotManifest manifest) override;
+  void write_marker(SnapshotId snapshot) override;
+  std::vector<StoreCompletion> take_completions() override;
+
+ private:
+  class Writer;
+
+  std::shared_ptr<Writer> writer_;  ///< Shared with the queued operations.
+  BackgroundThread* snapshot_thread_;
+  BackgroundThread* marker_thread_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,78 @@
+// The files of a job directory that decide where a new run starts.
+//
+//   run-N/snapshot-K/shard-I    one shard
+//   run-N/snapshot-K/manifest   written last
+//   run-N/marker-K              external clients were answered after the capture of snapshot K
+//   run-N/crash-NONCE           a task crashed that process
+//   run-N/waiver                the markers and crashes of runs 1 to N no longer prevent a start
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "snapshots/snapshot_store.hpp"
+#include "storage/job_directory.hpp"
+
+namespace lifeline::detail {
+
+/// The first record of a shard file.
+struct ShardFileHeader {
+  RunId run_id = RunId::none;
+  SnapshotId snapshot = 0;
+  ShardId shard = ShardId::none;
+
+  friend bool operator==(const ShardFileHeader&, const ShardFileHeader&) = default;
+};
+
+struct RestartPoint {
+  RestoredState state;
+  std::string description = "the root tasks";
+  std::vector<std::string> warnings;  ///< One for each damaged snapshot that was passed over.
+  /// A start from this point would take back what an external client wrote or read.
+  bool loses_client_operations = false;
+};
+
+/// Every function may block on the file system, and throws std::system_error if it fails. Thread-safe.
+class RecoveryFiles {
+ public:
+  explicit RecoveryFiles(const JobDirectory& directory) : directory_(&directory) {}
+
+  [[nodiscard]] std::filesystem::path get_shard_path(std::uint32_t run_number, SnapshotId snapshot,
+                                                     ShardId shard) const;
+  [[nodiscard]] std::filesystem::path get_crash_path(std::uint32_t run_number, ProcessNonce nonce) const;
+
+  /// Makes the snapshot durable, and deletes all earlier ones but the latest.
+  void publish_snapshot(std::uint32_t run_number, const SnapshotManifest& manifest,
+                        const std::string& problem_fingerprint) const;
+
+  /// Deletes the snapshots of the run before `snapshot` that have no manifest.
+  void delete_failed_snapshots(std::uint32_t run_number, SnapshotId snapshot) const;
+
+  /// Throws std::runtime_error if a later run exists once the marker is durable (R13).
+  void write_marker(std::uint32_t run_number, SnapshotId snapshot,
+                    const std::string& problem_fingerprint) const;
+  /// Returns whether the run has a marker and no later snapshot. Loads nothing, so it trusts each manifest.
+  [[nodiscard]] bool has_unsaved_client_operations(std::uint32_t run_number) const;
+  void delete_markers(std::uint32_t run_number) const;
+  void write_waiver(std::uint32_t run_number) const;
+
+  /// Loads the latest intact snapshot of runs 1 to `last_run_number`. The caller must have claimed the next
+  /// run, so that no earlier one can add a marker unseen (R13). Throws UnsupportedVersionError.
+  [[nodiscard]] RestartPoint find_restart_point(std::uint32_t last_run_number,
+                                                const std::string& problem_fingerprint) const;
+
+ private:
+  [[nodiscard]] std::filesystem::path get_snapshot_path(std::uint32_t run_number, SnapshotId snapshot) const;
+  [[nodiscard]] std::filesystem::path get_marker_path(std::uint32_t run_number, SnapshotId snapshot) const;
+  [[nodiscard]] std::vector<std::uint64_t> list_numbers(std::uint32_t run_number,
+                                                        std::string_view prefix) const;
+  void delete_old_snapshots(std::uint32_t run_number, SnapshotId snapshot) const;
+  [[nodiscard]] std::optional<RestoredState> load_snapshot(std::uint32_t run_number, SnapshotId snapshot,
+                                                           const std::string& problem_fingerprint) const;
+
+  const JobDirectory* directory_;
+};
+
+}  // namespace lifeline::detail

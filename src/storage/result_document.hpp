@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "membership/job_definition.hpp"
+#include "membership/view.hpp"
+#include "os/exit_code.hpp"
+
+namespace lifeline::detail {
+
+std::string_view get_state_name(RunState state);
+
+/// The contents of result.json.
+struct ResultDocument {
+  std::string text;
+  RunState state = RunState::finished;  ///< `finished`, `failed` or `cancelled`.
+  std::string error;                    ///< The cause, unless `finished`.
+  Fingerprints fingerprints;
+  std::uint64_t task_count = 0;
+  Epoch epoch = 0;
+
+  [[nodiscard]] ExitCode get_exit_code() const {
+    return state == RunState::finished ? ExitCode::success : ExitCode::failure;
+  }
+};
+
+/// Requires `is_final_state(view.outcome.state)`.
+ResultDocument make_result_document(const View& view, const JobDefinition& job, std::uint64_t unix_time_ns);
+
+/// Returns nothing if `text` is not a complete result document.
+std::optional<ResultDocument> parse_result_document(std::string text);
+
+/// Returns one "name: value" line for each field of the document's `result`, or one line if it is no object.
+std::string format_result_fields(std::string_view document_text);
+
+/// Prints the document if `is_json`, and otherwise the fields of a finished job's result. The cause of any
+/// other end goes to standard error. Returns the document's exit code.
+ExitCode report_result(const ResultDocument& document, bool is_json);
+
+/// Returns the cause of a job that failed because user code threw an exception with `message`.
+std::string describe_task_exception(std::string_view message);
+
+}  // namespace lifeline::detail

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "storage/job_directory.hpp"
+
+namespace lifeline::detail {
+
+inline constexpr Duration min_stale_timeout = 5 * contact_refresh_interval;
+
+/// Decides, for a process outside a run, whether the run has died without ending (R13): no contact answers
+/// and nobody refreshes the contact file. Only the observer's own clock is used.
+class RunLiveness {
+ public:
+  /// `read_time` precedes the read, so a stall of the observer or of its disk cannot make the file look old.
+  void observe_contacts(const std::optional<RunContacts>& contacts, Time read_time, Time now);
+
+  /// Contacts that are silent, not absent, may be paused or cut off, and get `recovery_timeout` to return.
+  [[nodiscard]] bool is_dead(bool are_all_contacts_absent, std::optional<Time> last_answer_time,
+                             Duration recovery_timeout) const;
+
+  /// True if the file has stayed the same for longer than a live run would leave it.
+  [[nodiscard]] bool is_contact_file_stale() const { return is_dead(true, std::nullopt, {}); }
+
+  [[nodiscard]] bool has_seen_refresh() const { return has_seen_refresh_; }
+
+ private:
+  std::optional<RunContacts> contacts_;
+  std::optional<Time> change_time_;
+  Time last_read_time_{};
+  bool has_seen_refresh_ = false;
+};
+
+}  // namespace lifeline::detail

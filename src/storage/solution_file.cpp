@@ -1,0 +1,130 @@
+#include "storage/solution_file.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "os/files.hpp"
+#include "os/signals.hpp"
+#include "os/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t sequential_write_size = std::size_t{8} << 20U;
+
+void check_call(bool has_succeeded, const std::filesystem::path& path) {
+  if (!has_succeeded) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+  }
+}
+
+/// Opens `path`, which revalidates its size on NFS, and checks that it holds `size` bytes.
+void check_file_size(const std::filesystem::path& path, std::uint64_t size) {
+  std::error_code error;
+  if (!std::filesystem::exists(path, error) ||
+      std::cmp_less(::lseek(FileDescriptor(path, O_RDONLY).get_number(), 0, SEEK_END), size)) {
+    throw std::runtime_error(
+        fmt::format("on {}, {} lacks the {} bytes that were written to it; it must be on a file system that "
+                    "all nodes share, and must not be changed",
+                    get_host_name(), path.string(), size));
+  }
+}
+
+}  // namespace
+
+SolutionFile::SolutionFile(std::filesystem::path path, const JobDefinition& job)
+    : path_(std::move(path)), job_start_unix_time_ns_(job.start_unix_time_ns), run_number_(job.run_number) {}
+
+std::filesystem::path SolutionFile::get_part_path(std::uint32_t run_number) const {
+  return fmt::format("{}.part-{:x}-{}", path_.string(), job_start_unix_time_ns_, run_number);
+}
+
+void SolutionFile::write_blocks(const SolutionWrite& write) const {
+  const std::filesystem::path path = get_part_path(run_number_);
+  const std::filesystem::path source_path = get_part_path(write.source_run_number);
+  const bool is_first_write = write.source_run_number != run_number_;
+  if (write.offset > 0) {
+    check_file_size(source_path, write.offset);
+  }
+  const FileDescriptor file(path, O_WRONLY | O_CREAT);
+  if (is_first_write && write.offset > 0) {
+    const FileDescriptor source(source_path, O_RDONLY);
+    for (std::uint64_t remaining_size = write.offset; remaining_size > 0;) {
+      const ssize_t size =
+          ::copy_file_range(source.get_number(), nullptr, file.get_number(), nullptr, remaining_size, 0);
+      check_call(size > 0, path);
+      remaining_size -= static_cast<std::uint64_t>(size);
+    }
+  }
+  check_call(::lseek(file.get_number(), static_cast<off_t>(write.offset), SEEK_SET) >= 0, path);
+  for (const SharedBytes& block : write.blocks) {
+    check_call(write_fully(file.get_number(), block.get_view()), path);
+  }
+  check_call(::fdatasync(file.get_number()) == 0, path);
+  if (is_first_write) {
+    sync_path(path.parent_path());
+  }
+}
+
+/// A link keeps the partial file, from which the job resumes if it crashes before its result is stored.
+void SolutionFile::publish_file() const {
+  const std::filesystem::path link_path = fmt::format("{}.{:x}", path_.string(), generate_random_number());
+  std::error_code error;
+  std::filesystem::create_hard_link(get_part_path(run_number_), link_path, error);
+  if (error == std::errc::no_such_file_or_directory) {
+    return;
+  }
+  if (error) {
+    throw std::system_error(error, "cannot link " + get_part_path(run_number_).string());
+  }
+  std::filesystem::rename(link_path, path_);
+  std::filesystem::remove(link_path);  // The rename does nothing if the file is published already.
+  sync_path(path_.parent_path());
+}
+
+void SolutionFile::remove_parts() const {
+  for (std::uint32_t run_number = 1; run_number <= run_number_; ++run_number) {
+    ::unlink(get_part_path(run_number).c_str());
+  }
+}
+
+void DiskSolutionStore::start_write(const JobDefinition& job, SolutionWrite write) {
+  is_busy_ = true;
+  disk_thread_.post_operation(
+      [this, file = SolutionFile(program_->get_solution_path(), job), write = std::move(write)] {
+        try {
+          file.write_blocks(write);
+          error_.reset();
+        } catch (const std::exception& error) {
+          error_ = fmt::format("--solutions: {}", error.what());
+        }
+        is_busy_ = false;
+        send_notification();
+      });
+}
+
+SequentialOutcome run_sequential_with_solutions(const Program& program, const JobDefinition& job,
+                                                WorkerService* service) {
+  if (program.get_solution_path().empty()) {
+    return run_sequential(program, service);
+  }
+  const SolutionFile file(program.get_solution_path(), job);
+  SolutionWrite write;
+  std::uint64_t end_offset = 0;
+  SequentialOutcome outcome = run_sequential(program, service, [&](Bytes lines) {
+    end_offset += lines.size();
+    write.blocks.emplace_back(std::move(lines));
+    if (end_offset - write.offset >= sequential_write_size) {
+      file.write_blocks(std::exchange(write, {.offset = end_offset, .source_run_number = job.run_number}));
+    }
+  });
+  file.write_blocks(write);
+  file.publish_file();
+  file.remove_parts();
+  return outcome;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,129 @@
+#include "storage/timeline_file.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <sstream>
+#include <system_error>
+
+#include "os/files.hpp"
+#include "os/json_text.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::uintmax_t max_file_size = std::uintmax_t{1} << 20U;
+constexpr std::size_t thinned_sample_count = 1200;
+
+std::filesystem::path get_timeline_path(const JobDirectory& directory) {
+  return directory.get_path() / "timeline.jsonl";
+}
+
+template <typename Sample, typename Visitor>
+void visit_fields(Sample& sample, const Visitor& visit) {
+  auto& work = sample.totals.work;
+  visit("unix_time_ns", sample.unix_time_ns);
+  visit("run_number", sample.run_number);
+  visit("node_count", sample.node_count);
+  visit("worker_count", sample.worker_count);
+  visit("busy_worker_count", sample.totals.busy_worker_count);
+  visit("join_count", sample.join_count);
+  visit("crash_count", sample.crash_count);
+  visit("task_count", work.task_count);
+  visit("granted_worker_ns", work.granted_worker_ns);
+  visit("busy_worker_ns", work.busy_worker_ns);
+  visit("joining_worker_ns", work.joining_worker_ns);
+  visit("waiting_worker_ns", work.waiting_worker_ns);
+  visit("object_wait_worker_ns", work.object_wait_worker_ns);
+  visit("publishing_worker_ns", work.publishing_worker_ns);
+  visit("leaving_worker_ns", work.leaving_worker_ns);
+}
+
+std::string format_sample(const TimelineSample& sample) {
+  nlohmann::ordered_json line;
+  visit_fields(sample, [&line](const char* name, auto value) { line[name] = value; });
+  return format_json(line) + '\n';
+}
+
+std::optional<TimelineSample> parse_sample(const std::string& text) {
+  try {
+    const auto line = nlohmann::json::parse(text);
+    TimelineSample sample;
+    visit_fields(sample, [&line](const char* name, auto& value) { line.at(name).get_to(value); });
+    const bool is_consistent = std::uint64_t{sample.node_count} + sample.crash_count <= sample.join_count;
+    return is_consistent ? std::optional(sample) : std::nullopt;
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+void sort_timeline(Timeline& timeline) {
+  const auto get_key = [](const TimelineSample& sample) {
+    return std::pair(sample.run_number, sample.unix_time_ns);
+  };
+  std::ranges::sort(timeline, {}, get_key);
+  timeline.erase(std::ranges::unique(timeline, {}, get_key).begin(), timeline.end());
+}
+
+void thin_timeline(Timeline& timeline, std::size_t max_sample_count) {
+  if (timeline.size() <= max_sample_count) {
+    return;
+  }
+  // The time between runs does not count, since a job may be suspended for much longer than it runs.
+  std::vector<std::uint64_t> offsets(timeline.size());
+  for (std::size_t index = 1; index < timeline.size(); ++index) {
+    const TimelineSample& previous = timeline[index - 1];
+    const bool is_same_run = previous.run_number == timeline[index].run_number;
+    const std::uint64_t time_ns = std::max(timeline[index].unix_time_ns, previous.unix_time_ns);
+    offsets[index] = offsets[index - 1] + (is_same_run ? time_ns - previous.unix_time_ns : 0);
+  }
+  const std::uint64_t interval_ns = (offsets.back() / (max_sample_count - 2)) + 1;
+  Timeline thinned{timeline.front()};
+  for (std::size_t index = 1; index + 1 < timeline.size(); ++index) {
+    // The last sample of a run has the run's totals. Beyond the limit, older runs lose theirs.
+    if (offsets[index] / interval_ns != offsets[index + 1] / interval_ns ||
+        timeline[index].run_number != timeline[index + 1].run_number) {
+      thinned.push_back(timeline[index]);
+    }
+  }
+  thinned.push_back(timeline.back());
+  for (std::size_t index = 1; thinned.size() > max_sample_count; index = (index % (thinned.size() - 2)) + 1) {
+    const bool is_run_end = thinned[index].run_number != thinned[index + 1].run_number;
+    if (!is_run_end || thinned.back().run_number - thinned.front().run_number + 2 > max_sample_count) {
+      thinned.erase(thinned.begin() + static_cast<std::ptrdiff_t>(index));
+    }
+  }
+  timeline = std::move(thinned);
+}
+
+Timeline read_timeline(const JobDirectory& directory) {
+  std::istringstream lines(read_shared_file(get_timeline_path(directory)).value_or(""));
+  Timeline timeline;
+  for (std::string line; std::getline(lines, line);) {
+    if (const std::optional<TimelineSample> sample = parse_sample(line)) {
+      timeline.push_back(*sample);
+    }
+  }
+  sort_timeline(timeline);
+  return timeline;
+}
+
+void append_to_timeline(const JobDirectory& directory, const TimelineSample& sample) {
+  const std::filesystem::path path = get_timeline_path(directory);
+  if (!write_fully(FileDescriptor(path, O_WRONLY | O_CREAT | O_APPEND).get_number(), format_sample(sample))) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+  }
+  if (std::filesystem::file_size(path) > max_file_size) {
+    Timeline timeline = read_timeline(directory);
+    thin_timeline(timeline, thinned_sample_count);
+    std::string text;
+    for (const TimelineSample& kept_sample : timeline) {
+      text += format_sample(kept_sample);
+    }
+    replace_file(path, text);
+  }
+}
+
+}  // namespace lifeline::detail

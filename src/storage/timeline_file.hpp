@@ -1,0 +1,26 @@
+// DIR/timeline.jsonl holds the job's samples, one JSON object per line.
+#pragma once
+
+#include <vector>
+
+#include "node/timeline_sampler.hpp"
+#include "storage/job_directory.hpp"
+
+namespace lifeline::detail {
+
+using Timeline = std::vector<TimelineSample>;
+
+/// Sorts `timeline` by run and time, and removes duplicates.
+void sort_timeline(Timeline& timeline);
+
+/// Reduces a sorted timeline to at most `max_sample_count` samples, which is 3 or more, that are evenly
+/// spread in time. Keeps the first and the last one.
+void thin_timeline(Timeline& timeline, std::size_t max_sample_count);
+
+/// Returns the sorted samples of the file, which may be absent, without damaged lines.
+Timeline read_timeline(const JobDirectory& directory);
+
+/// Appends to the file, and thins it when it exceeds 1 MiB. Throws std::system_error.
+void append_to_timeline(const JobDirectory& directory, const TimelineSample& sample);
+
+}  // namespace lifeline::detail
