@@ -14,6 +14,9 @@ constexpr std::uint64_t set_up_group = 2;
 /// The type of the record that stands for an object with a chosen home. Its state is the home index.
 constexpr TypeId home_record_type = 1;
 
+/// Restoring an object costs far more than copying its bytes, and requests queue behind a piece.
+constexpr std::size_t max_piece_object_count = 1024;
+
 struct GroupPage {
   std::uint64_t group = 0;
   std::shared_ptr<const ObjectTable::Page> page;
@@ -55,9 +58,11 @@ class StoreCapture final : public StateCapture {
     }
     Bytes piece;
     piece.reserve(piece_bytes + (piece_bytes / 8));
-    while (!pages_.empty() && piece.size() < piece_bytes) {
+    for (std::size_t object_count = 0;
+         !pages_.empty() && piece.size() < piece_bytes && object_count < max_piece_object_count;) {
       const auto& [group, page] = pages_.back();
       if (const StoredObject& object = page->slots[slot_index_]; object.id_high != 0) {
+        ++object_count;
         Encoder(piece).write(CapturedObject{group, object.id_high, object.id_low, object.is_watched,
                                             object.type, object.state.get_view()});
       }

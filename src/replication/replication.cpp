@@ -57,13 +57,18 @@ void Replication::process_commits() {
 void Replication::poll() {
   // The sets with the fewest staying members get most of the bandwidth.
   std::size_t fewest_staying_count = SIZE_MAX;
+  std::size_t copy_count = 0;
   for (const auto& [id, shard] : hosted_shards_) {
     if (!shard.primary.get_config().learners.empty() && shard.primary.is_copying()) {
       fewest_staying_count = std::min(fewest_staying_count, shard.staying_replica_count);
     }
+    copy_count += shard.primary.get_config().learners.empty() ? 0 : 1;
   }
+  // The copies share one window, because log entries queue behind their pieces.
+  const std::size_t piece_count =
+      std::max<std::size_t>(1, copy_window_piece_count / std::max<std::size_t>(1, copy_count));
   for (auto& [id, shard] : hosted_shards_) {
-    shard.primary.poll(shard.staying_replica_count <= fewest_staying_count ? copy_window_piece_count : 1);
+    shard.primary.poll(shard.staying_replica_count <= fewest_staying_count ? piece_count : 1);
     shard.channels.poll();
   }
 }
