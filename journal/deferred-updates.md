@@ -1,0 +1,26 @@
+# Deferred updates and bounds
+
+## When to flush
+
+A flush can send to all 64 object shards. At every checkpoint that is all-to-all traffic twice a second. Only at the end of a
+round, a monitor would see nothing for hours. A busy shard flushes every fourth checkpoint interval (2 s) or at 4 MiB. An idle
+shard must flush for the round to end, but in a deep, narrow tree a node is idle thousands of times a second, so idle
+flushes are 10 ms apart. These values come from reasoning, and were not tuned. With 276 µs tasks, 20,000 accumulators and 1%
+reads, 8 nodes reach an efficiency of 93% to 96% on an overloaded machine.
+
+A worker's `add` is a probe of a flat table with typed values, and nothing is encoded before a publication: 3.5 to 5.5 ns.
+
+## Where a proposal is kept (R11)
+
+| Option | Problem |
+|---|---|
+| In the proposing worker's deferred updates, with the node's bound improved at once | A second worker prunes with the bound and publishes first. After a crash, its progress is committed and the witness is gone. |
+| The same, with the bound improved only after the commit at the home | Safe, but the node's own workers prune two round trips late. |
+| In the node's gateway, which every checkpoint empties after it has collected the progress | None. Chosen. |
+
+The simulator's tasks record the best bound that any committed task used, and their solutions are never found twice. The
+record must end up at least as good. A test that drops one proposal shows that this check fails.
+
+Nodes learn a bound by flooding along the lifelines, with the witness, so that a skeleton can copy it into its result without
+another phase. A node asks the home only if it needs a record of which no neighbor has told it. On 32 nodes the median delay
+is 1.6 to 3.8 ms.
