@@ -5,3 +5,5 @@ lifeline_add_program(golomb_ruler NO_INSTALL SOURCES golomb_ruler.cpp DEPENDS li
 lifeline_add_program(queens_placement NO_INSTALL SOURCES queens_placement.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(queens_solutions NO_INSTALL SOURCES queens_solutions.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lattice_protein NO_INSTALL SOURCES lattice_protein.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(lattice_animals NO_INSTALL SOURCES lattice_animals.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(lattice_animals_recursive NO_INSTALL SOURCES lattice_animals_recursive.cpp DEPENDS lifeline_headers)

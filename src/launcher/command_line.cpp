@@ -63,18 +63,21 @@ CLI::Option* add_seed_option(CLI::App& command, std::vector<Address>& seeds, CLI
 
 int run_command_line(CLI::App& application, int argc, const char* const* argv,
                      const std::function<ExitCode(const CLI::App& subcommand)>& run_command) {
+  const auto report_missing_subcommand = [&application] {
+    return report_error(fmt::format("a subcommand is required\n{}", application.help()), ExitCode::bad_input);
+  };
   try {
     application.require_subcommand(0, 1);
     application.parse(argc, argv);
     if (application.get_subcommands().empty()) {
-      return report_error(fmt::format("a subcommand is required\n{}", application.help()),
-                          ExitCode::bad_input);
+      return report_missing_subcommand();
     }
     return to_number(run_command(*application.get_subcommands().front()));
   } catch (const CLI::Success& request) {
     return application.exit(request);
   } catch (const CLI::ParseError& error) {
-    return report_error(fmt::format("{}; see --help", error.what()), ExitCode::bad_input);
+    const int exit_code = report_error(fmt::format("{}; see --help", error.what()), ExitCode::bad_input);
+    return application.get_subcommands().empty() ? report_missing_subcommand() : exit_code;
   } catch (const InputError& error) {
     return report_error(error.what(), ExitCode::bad_input);
   } catch (const ArgumentError& error) {

@@ -34,6 +34,9 @@ std::string make_schedule_text(std::uint64_t seed, Duration duration) {
   std::mt19937_64 generator(seed);
   const long interval_ms = std::max(duration * 9 / 10 / fault_count, min_fault_interval) / 1ms;
   std::string text = fmt::format("seed {}\n", seed);
+  if (duration < start_delay) {
+    return text;  // Faults could hit only the start-up, and each would cost a restart.
+  }
   for (long index = 0; index < fault_count; ++index) {
     const long time_ms = (start_delay / 1ms) + (index * interval_ms) +
                          static_cast<long>(generator() % static_cast<std::uint64_t>(interval_ms / 2));

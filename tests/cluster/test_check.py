@@ -65,3 +65,4 @@ def test_short_search_is_inconclusive(cluster):
     process.assert_exit_code(2)
     assert "INCONCLUSIVE" in process.read_stdout()
     assert "too short" in process.read_stdout()
+    assert process.read_stderr() == ""

@@ -2,11 +2,8 @@
 
 import json
 import signal
-from pathlib import Path
 
 import pytest
-
-REPOSITORY = Path(__file__).parents[2]
 
 
 def run_for_result(cluster, program, *arguments):
@@ -15,15 +12,26 @@ def run_for_result(cluster, program, *arguments):
     return json.loads(process.read_stdout())["result"]
 
 
-def test_manual_quotes_the_example_unchanged():
-    assert (REPOSITORY / "examples/n_queens.cpp").read_text() in (REPOSITORY / "docs/api.md").read_text()
-
-
 @pytest.mark.parametrize("command", [["sequential"], ["run", "--nodes", 3, "--workers", 2]])
 def test_examples_print_the_known_answers(cluster, command):
     for size, solution_count in [(1, 1), (3, 0), (12, 14200)]:
         assert run_for_result(cluster, "n_queens", *command, size) == solution_count
     assert run_for_result(cluster, "iterative_deepening", *command, 191)["length"] == 11
+
+
+@pytest.mark.parametrize(("size", "animal_count", "tree_count"), [(1, 1, 1), (13, 1903890, 942651)])
+def test_lattice_animals_have_the_published_counts(cluster, size, animal_count, tree_count):
+    """The counts are from OEIS A001168 and A066158. A tree has size - 1 contacts."""
+    result = run_for_result(cluster, "lattice_animals", "run", "--nodes", 3, "--workers", 2, size)
+    assert result["animal_count"] == animal_count
+    assert result["contacts"][str(size - 1)] == tree_count
+
+
+def test_problem_without_a_subcommand_is_refused(cluster):
+    process = cluster.run_process("n_queens", 8)
+    process.assert_exit_code(2)
+    assert "a subcommand is required" in process.read_stderr()
+    assert "sequential" in process.read_stderr()
 
 
 @pytest.mark.parametrize("arguments", [[], ["0"], ["33"], ["eight"]])

@@ -71,6 +71,17 @@ def test_find_package_needs_no_header_only_library(prefix, tmp_path):
                    *disable_packages("fmt", "nlohmann_json", "CLI11"))
 
 
+def test_project_of_the_tutorial_builds(prefix, tmp_path):
+    tutorial = (REPOSITORY / "docs/tutorial.md").read_text()
+    (cmake_lists,) = re.findall(r"```cmake\n(.*?)```", tutorial, re.DOTALL)
+    (tmp_path / "CMakeLists.txt").write_text(cmake_lists)
+    for name in ["lattice_animal.hpp", "lattice_animals.cpp"]:
+        shutil.copy(REPOSITORY / "examples" / name, tmp_path)
+    run_command("cmake", "-S", tmp_path, "-B", tmp_path / "build", f"-DCMAKE_PREFIX_PATH={prefix}")
+    run_command("cmake", "--build", tmp_path / "build")
+    assert "animal_count: 19\n" in run_command(tmp_path / "build/lattice_animals", "sequential", 4)
+
+
 def test_fetch_content_builds_only_the_library(tmp_path):
     commit = run_command("git", "-C", REPOSITORY, "rev-parse", "HEAD").strip()
     check_consumer(tmp_path, f"-DLIFELINE_GIT_URL={REPOSITORY.as_uri()}", f"-DLIFELINE_GIT_TAG={commit}",

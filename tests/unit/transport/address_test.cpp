@@ -8,7 +8,7 @@ namespace lifeline::detail {
 namespace {
 
 TEST(Address, ParsesAndFormatsEachKindOfHost) {
-  for (const Address address : {"10.1.2.3:7000", "node17:0", "[::1]:65535"}) {
+  for (const Address address : {"10.1.2.3:7000", "host-a:0", "[::1]:65535"}) {
     EXPECT_EQ(format_address(parse_address(address).value()), address);
   }
   EXPECT_EQ(parse_address("[::1]:80").value().host, "::1");
