@@ -27,9 +27,9 @@ namespace detail {
 
 /// A `combine` that returns its result instead of storing it does not qualify.
 template <typename T>
-concept HasCombine = requires(T& target, T&& source) {
-  requires std::is_void_v<decltype(target.combine(std::move(source)))> ||
-               std::is_same_v<decltype(target.combine(std::move(source))), T&>;
+concept HasCombine = requires(T& target) {
+  requires std::is_void_v<decltype(target.combine(std::declval<T>()))> ||
+               std::is_same_v<decltype(target.combine(std::declval<T>())), T&>;
 };
 
 template <typename T>
