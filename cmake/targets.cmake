@@ -1,4 +1,4 @@
-# Helper functions that give every target of the project the same options.
+# Functions that give every target of the project the same options.
 
 function(lifeline_set_warnings target)
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wshadow -Wno-missing-field-initializers)
