@@ -9,7 +9,7 @@
 namespace lifeline::detail {
 
 /// Decides, from measured durations, how many tasks a worker runs between two looks at the clock and how
-/// often it publishes. journal/worker_pool.md has the measurements behind the constants.
+/// often it publishes. journal/worker-pool.md has the measurements behind the constants.
 class WorkerPacing {
  public:
   using Duration = WorkerClock::duration;

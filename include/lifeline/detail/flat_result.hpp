@@ -1,5 +1,5 @@
 // The form in which the network thread combines results. Maps and sets are sorted vectors here, because
-// merging those is over ten times as fast as inserting into node-based containers (journal/large_results.md).
+// merging those is over ten times as fast as inserting into node-based containers (journal/large-results.md).
 // A FlatResult<T> has the same encoding as a T.
 #pragma once
 

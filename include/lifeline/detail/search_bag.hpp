@@ -16,7 +16,7 @@ enum class ResultKind : std::uint8_t { search, set_up };
 /// The first byte of a chunk other than the root.
 enum class ChunkKind : std::uint8_t { bag, bag_and_result };
 
-/// A private bag is cut into chunks of about this size once it is twice as large (journal/worker_pool.md).
+/// A private bag is cut into chunks of about this size once it is twice as large (journal/worker-pool.md).
 inline constexpr std::size_t target_chunk_size = 8192;
 
 /// The WorkerBag of a search phase.

@@ -10,7 +10,7 @@
 namespace lifeline::detail {
 
 /// Copies `source` to both targets with one load per field. Compilers otherwise merge the loads, and a load
-/// that spans several recent stores stalls the processor (journal/simple_interface.md).
+/// that spans several recent stores stalls the processor (journal/simple-interface.md).
 template <typename T>
 [[gnu::always_inline]] inline void copy_by_field(T& local_target, T& shared_target, const T& source) {
   if constexpr (std::is_scalar_v<T>) {
