@@ -11,14 +11,6 @@ namespace lifeline::detail::simulator {
 
 using namespace std::chrono_literals;
 
-inline double to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
-inline Duration from_seconds(double seconds) {
-  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
-}
-
 /// Simulated time. Callbacks run in order of time, and in order of scheduling where the times are equal.
 class EventQueue {
  public:

@@ -85,12 +85,6 @@ void Network::remove_block(BlockId id) {
   }
 }
 
-void Network::remove_all_blocks() {
-  while (!blocks_.empty()) {
-    remove_block(blocks_.begin()->first);
-  }
-}
-
 std::size_t Network::count_connections(EndpointIndex endpoint) {
   auto& connections = endpoints_[endpoint].connections;
   boost::unordered::erase_if(connections, [this](const auto& entry) {

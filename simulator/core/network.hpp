@@ -89,7 +89,6 @@ class Network {
 
   BlockId add_block(PacketBlock block);
   void remove_block(BlockId id);
-  void remove_all_blocks();
 
   /// `interceptor` sees each packet when it is sent, and may change it.
   void add_interceptor(Interceptor interceptor) { interceptors_.push_back(std::move(interceptor)); }

@@ -189,7 +189,7 @@ std::string format_status_json(const JobStatus& status) {
   for (const MemberStatus& member : status.members) {
     document["nodes"].push_back(make_member_json(member, *status.run));
   }
-  return format_json(document) + '\n';
+  return dump_json(document) + '\n';
 }
 
 std::string format_progress_line(const JobStatus& status) {

@@ -124,7 +124,7 @@ void ChildProcesses::record_event(const ChildProcess& child, const char* event, 
   } else if (wait_status) {
     line["signal"] = WTERMSIG(*wait_status);
   }
-  write_fully(log_file_->get_number(), format_json(line) + '\n');
+  write_fully(log_file_->get_number(), dump_json(line) + '\n');
 }
 
 }  // namespace lifeline::detail

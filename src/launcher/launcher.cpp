@@ -14,6 +14,7 @@
 #include "launcher/child_processes.hpp"
 #include "launcher/job_monitors.hpp"
 #include "os/console.hpp"
+#include "os/files.hpp"
 #include "os/shell_quoting.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
@@ -51,9 +52,7 @@ class Launcher {
         random_generator_(generate_random_number()),
         start_time_(get_monotonic_time()) {
     if (settings.start_unix_time_s) {
-      start_time_ +=
-          std::chrono::duration_cast<Duration>(std::chrono::duration<double>(*settings.start_unix_time_s)) -
-          Duration(get_unix_time_ns());
+      start_time_ += from_seconds(*settings.start_unix_time_s) - Duration(get_unix_time_ns());
     }
   }
 
@@ -359,18 +358,12 @@ ExitCode run_launcher(const LauncherSettings& settings) {
   if (!settings.node.job_directory.empty()) {
     return run_job(settings, JobDirectory(settings.node.job_directory));
   }
-  const JobDirectory directory(create_temporary_directory("lifeline-job-"), true);
-  std::error_code ignored_error;
-  try {
-    const ExitCode exit_code = run_job(settings, directory);
-    if (exit_code != ExitCode::suspended) {
-      std::filesystem::remove_all(directory.get_path(), ignored_error);
-    }
-    return exit_code;
-  } catch (...) {
-    std::filesystem::remove_all(directory.get_path(), ignored_error);
-    throw;
+  TemporaryDirectory directory("lifeline-job-");
+  const ExitCode exit_code = run_job(settings, JobDirectory(directory.get_path(), true));
+  if (exit_code == ExitCode::suspended) {
+    directory.keep_directory();
   }
+  return exit_code;
 }
 
 }  // namespace lifeline::detail

@@ -97,15 +97,7 @@ FaultCounts count_effective_faults(const std::filesystem::path& job_directory, c
 class SearchCheck {
  public:
   SearchCheck(const CheckSettings& settings, const Program& program)
-      : settings_(settings), program_(program), directory_(create_temporary_directory("lifeline-check-")) {}
-
-  ~SearchCheck() {
-    if (std::error_code ignored_error; !keeps_directory_) {
-      std::filesystem::remove_all(directory_, ignored_error);
-    }
-  }
-  SearchCheck(const SearchCheck&) = delete;
-  SearchCheck& operator=(const SearchCheck&) = delete;
+      : settings_(settings), program_(program) {}
 
   ExitCode run_trials(const ArgumentValues& problem_values, const SequentialRunner& run_reference) {
     parse_problem(problem_values);
@@ -147,15 +139,15 @@ class SearchCheck {
     const std::vector<ArgumentDescription> arguments = program_.describe_arguments();
     if (program_.can_emit_solutions()) {
       values.at(std::ranges::find(arguments, solutions_option, &ArgumentDescription::name) -
-                arguments.begin()) = directory_ / "solutions";
+                arguments.begin()) = directory_.get_path() / "solutions";
     }
     problem_ = program_.parse_problem(values);
   }
 
   [[nodiscard]] LineDigest take_solution_digest(const std::string& name) const {
-    const std::filesystem::path path = directory_ / (name + "-solutions.jsonl");
+    const std::filesystem::path path = directory_.get_path() / (name + "-solutions.jsonl");
     std::error_code ignored_error;
-    std::filesystem::rename(directory_ / "solutions", path, ignored_error);
+    std::filesystem::rename(directory_.get_path() / "solutions", path, ignored_error);
     return compute_line_digest(path);
   }
 
@@ -163,10 +155,10 @@ class SearchCheck {
     const std::string options =
         fmt::format("--schedule-seed {} --schedule-duration-ms {}", seed, duration_ / 1ms);
     print_output(fmt::format("{}: ", options));
-    const JobDirectory job(directory_ / "job");
+    const JobDirectory job(directory_.get_path() / "job");
     std::filesystem::remove_all(job.get_path());
     const std::string schedule_text = make_schedule_text(seed, duration_);
-    replace_file(directory_ / "schedule.txt", schedule_text);
+    replace_file(directory_.get_path() / "schedule.txt", schedule_text);
     // Checkpoints are frequent enough that a crash takes back a part of a node's work, not all of it.
     const long checkpoint_interval_ms = std::clamp<long>(duration_ / fault_count / 4ms, 5, 500);
     run_launcher(
@@ -186,14 +178,14 @@ class SearchCheck {
     }
     const std::optional<ResultDocument> result = job.read_result();
     if (const std::optional<std::string> failure = find_failure(result)) {
-      keeps_directory_ = true;
-      replace_file(directory_ / "sequential-result.json", reference_.text);
+      directory_.keep_directory();
+      replace_file(directory_.get_path() / "sequential-result.json", reference_.text);
       print_output(fmt::format(
           "different\nFAILED: {}\nCommon causes are state that tasks share outside their fields and the "
           "result, "
           "and a `combine` that is not associative and commutative.\nTo repeat the schedule, add: --trials 1 "
           "{}\nThe schedule, the logs and both results are in {}\n",
-          *failure, options, directory_.string()));
+          *failure, options, directory_.get_path().string()));
       return false;
     }
     const FaultCounts faults = count_effective_faults(job.get_path(), *result);
@@ -217,8 +209,7 @@ class SearchCheck {
 
   const CheckSettings& settings_;
   const Program& program_;
-  std::filesystem::path directory_;
-  bool keeps_directory_ = false;
+  TemporaryDirectory directory_{"lifeline-check-"};
   Bytes problem_;
   ResultDocument reference_;
   LineDigest reference_solutions_;

@@ -136,12 +136,18 @@ bool create_file_exclusively(const std::filesystem::path& path, std::string_view
   return std::filesystem::hard_link_count(file.get_path()) == 2;
 }
 
-std::filesystem::path create_temporary_directory(const std::string& prefix) {
+TemporaryDirectory::TemporaryDirectory(const std::string& prefix) {
   std::string path = std::filesystem::temp_directory_path() / (prefix + "XXXXXX");
   if (::mkdtemp(path.data()) == nullptr) {
     throw_file_error("create", path);
   }
-  return path;
+  path_ = path;
+}
+
+TemporaryDirectory::~TemporaryDirectory() {
+  if (std::error_code ignored_error; !is_kept_) {
+    std::filesystem::remove_all(path_, ignored_error);
+  }
 }
 
 void sync_path(const std::filesystem::path& path) {

@@ -49,8 +49,22 @@ void replace_file(const std::filesystem::path& path, std::string_view contents, 
 bool create_file_exclusively(const std::filesystem::path& path, std::string_view contents,
                              WriteOptions options = {});
 
-/// Creates a directory with mode 0700 under TMPDIR.
-std::filesystem::path create_temporary_directory(const std::string& prefix);
+/// A new directory with mode 0700 under TMPDIR. The destructor removes it with its contents, unless
+/// keep_directory() was called.
+class TemporaryDirectory {
+ public:
+  explicit TemporaryDirectory(const std::string& prefix);
+  ~TemporaryDirectory();
+  TemporaryDirectory(const TemporaryDirectory&) = delete;
+  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  void keep_directory() { is_kept_ = true; }
+
+ private:
+  std::filesystem::path path_;
+  bool is_kept_ = false;
+};
 
 /// Flushes a file or a directory to the disk.
 void sync_path(const std::filesystem::path& path);

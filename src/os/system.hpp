@@ -17,10 +17,6 @@ std::uint64_t get_unix_time_ns();
 Duration get_thread_cpu_time();
 std::uint64_t get_peak_resident_bytes();
 
-inline double to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
 inline std::chrono::steady_clock::time_point to_time_point(Time time) {
   return std::chrono::steady_clock::time_point(time);
 }

@@ -35,7 +35,7 @@ std::string format_event(const Event& event) {
          {"peak_resident_bytes", statistics->peak_resident_bytes},
          {"network_thread_cpu_seconds", to_seconds(statistics->network_thread_cpu_time)}});
   }
-  return format_json(line) + '\n';
+  return dump_json(line) + '\n';
 }
 
 }  // namespace

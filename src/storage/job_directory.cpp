@@ -46,7 +46,7 @@ std::optional<Record> read_record(const std::filesystem::path& path) {
 
 template <typename Record>
 std::string format_record(const Record& record) {
-  return format_json(nlohmann::json(record)) + '\n';
+  return dump_json(nlohmann::json(record)) + '\n';
 }
 
 /// Returns what `read_existing` finds at `path`. If the file is absent or damaged, writes `contents` and

@@ -41,12 +41,12 @@ ResultDocument make_result_document(const View& view, const JobDefinition& job, 
     payload = fmt::format(R"("result":{})", outcome.text.get_view());
   } else {
     document.error = outcome.text.get_view();
-    payload = fmt::format(R"("result":null,"error":{})", format_json(document.error));
+    payload = fmt::format(R"("result":null,"error":{})", dump_json(document.error));
   }
   document.text = fmt::format(
       "{{\"state\":\"{}\",{},\"statistics\":{},\"fingerprints\":{}}}\n", get_state_name(document.state),
-      payload, format_json(make_statistics(view, job, unix_time_ns)),
-      format_json({{"program", job.fingerprints.program}, {"problem", job.fingerprints.problem}}));
+      payload, dump_json(make_statistics(view, job, unix_time_ns)),
+      dump_json({{"program", job.fingerprints.program}, {"problem", job.fingerprints.problem}}));
   return document;
 }
 

@@ -19,7 +19,7 @@ class ResultPrinter final : public nlohmann::json_sax<nlohmann::json> {
   bool number_integer(number_integer_t value) override { return append_value(std::to_string(value)); }
   bool number_unsigned(number_unsigned_t value) override { return append_value(std::to_string(value)); }
   bool number_float(number_float_t /*value*/, const string_t& text) override { return append_value(text); }
-  bool string(string_t& value) override { return append_value(is_nested() ? format_json(value) : value); }
+  bool string(string_t& value) override { return append_value(is_nested() ? dump_json(value) : value); }
   bool binary(binary_t& /*value*/) override { return false; }
   bool start_array(std::size_t /*size*/) override { return open_container("["); }
   bool end_array() override { return close_container("]"); }
@@ -35,7 +35,7 @@ class ResultPrinter final : public nlohmann::json_sax<nlohmann::json> {
     if (depth_ == result_depth) {
       return !std::exchange(is_in_result_, name == "result");
     }
-    append_value(is_nested() ? format_json(name) + ':' : name + ": ");
+    append_value(is_nested() ? dump_json(name) + ':' : name + ": ");
     needs_separator_ = false;
     return true;
   }

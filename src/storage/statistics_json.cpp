@@ -1,6 +1,6 @@
 #include "storage/statistics_json.hpp"
 
-#include "os/system.hpp"
+#include "wire/types.hpp"
 
 namespace lifeline::detail {
 

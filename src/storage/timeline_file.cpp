@@ -42,7 +42,7 @@ void visit_fields(Sample& sample, const Visitor& visit) {
 std::string format_sample(const TimelineSample& sample) {
   nlohmann::ordered_json line;
   visit_fields(sample, [&line](const char* name, auto value) { line[name] = value; });
-  return format_json(line) + '\n';
+  return dump_json(line) + '\n';
 }
 
 std::optional<TimelineSample> parse_sample(const std::string& text) {

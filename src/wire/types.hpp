@@ -29,6 +29,14 @@ using Address = std::string;
 
 using Duration = std::chrono::nanoseconds;
 
+inline double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+inline Duration from_seconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
 /// A reading of one node's monotonic clock. Readings of different nodes are not comparable.
 using Time = std::chrono::nanoseconds;
 inline constexpr Time never = Time::max();

@@ -20,7 +20,8 @@ TimelineSample make_sample(std::uint32_t time_s, std::uint32_t run_number) {
 
 TEST(TimelineFileTest, StaysBoundedAndEvenlySpreadAndSkipsDamagedLines) {
   constexpr std::uint32_t sample_count = 20'000;
-  const JobDirectory directory(create_temporary_directory("lifeline-test-"));
+  const TemporaryDirectory temporary_directory("lifeline-test-");
+  const JobDirectory directory(temporary_directory.get_path());
   const std::filesystem::path path = directory.get_path() / "timeline.jsonl";
   std::ofstream(path) << "{\"unix_time\n{}\n";
   for (std::uint32_t time_s = 0; time_s < sample_count; ++time_s) {
@@ -28,7 +29,6 @@ TEST(TimelineFileTest, StaysBoundedAndEvenlySpreadAndSkipsDamagedLines) {
     ASSERT_LE(std::filesystem::file_size(path), 1U << 20U);
   }
   const Timeline timeline = read_timeline(directory);
-  std::filesystem::remove_all(directory.get_path());
   EXPECT_EQ(timeline.front().unix_time_ns, 0U);
   EXPECT_EQ(timeline.back().join_count, sample_count);
   for (std::size_t index = 1; index < timeline.size(); ++index) {

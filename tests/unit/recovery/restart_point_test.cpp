@@ -19,7 +19,6 @@ class RestartPointTest : public testing::Test {
     static_cast<void>(directory_.establish_token(std::nullopt));
     ASSERT_TRUE(directory_.claim_run(1));
   }
-  void TearDown() override { fs::remove_all(directory_.get_path()); }
 
   /// Runs `write(store)`, and returns the last error that it caused, or "".
   template <typename Write>
@@ -63,7 +62,8 @@ class RestartPointTest : public testing::Test {
   }
 
   std::string fingerprint_ = compute_fingerprint("problem");
-  JobDirectory directory_{create_temporary_directory("lifeline-test-")};
+  TemporaryDirectory temporary_directory_{"lifeline-test-"};
+  JobDirectory directory_{temporary_directory_.get_path()};
   RecoveryFiles files_{directory_};
   BackgroundThread thread_;
 };

@@ -38,9 +38,8 @@ void run_concurrently(const std::function<void(int)>& function) {
 
 class JobDirectoryTest : public testing::Test {
  protected:
-  void TearDown() override { fs::remove_all(path); }
-
-  const fs::path path = create_temporary_directory("lifeline-unit-");
+  const TemporaryDirectory temporary_directory{"lifeline-test-"};
+  const fs::path path = temporary_directory.get_path();
   const JobDirectory directory{path};
 };
 
