@@ -24,14 +24,13 @@ nanoseconds get_clock_read_duration() {
   return duration;
 }
 
-/// Uses at most `duration` of CPU time, and no system call.
+}  // namespace
+
 void spin_for(nanoseconds duration) {
   const auto deadline = std::chrono::steady_clock::now() + duration;
   while (std::chrono::steady_clock::now() < deadline) {
   }
 }
-
-}  // namespace
 
 nanoseconds read_thread_cpu_time() {
   timespec time{};

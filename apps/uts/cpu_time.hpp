@@ -6,6 +6,9 @@ namespace uts {
 
 std::chrono::nanoseconds read_thread_cpu_time();
 
+/// Uses at most `duration` of CPU time, and no system call.
+void spin_for(std::chrono::nanoseconds duration);
+
 /// Extends the calling thread's CPU time between construction and destruction to `duration`. The error of one
 /// scope is carried over to the thread's next scope, so the total over many scopes is accurate.
 class CpuTimeScope {

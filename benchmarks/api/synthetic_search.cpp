@@ -7,18 +7,14 @@
 #include <thread>
 #include <unordered_map>
 
+#include "cpu_time.hpp"
+
 namespace {
 
 std::uint64_t mix_bits(std::uint64_t value) {
   value = (value ^ (value >> 30U)) * 0xBF58476D1CE4E5B9U;
   value = (value ^ (value >> 27U)) * 0x94D049BB133111EBU;
   return value ^ (value >> 31U);
-}
-
-void spin_for(std::uint64_t duration_ns) {
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::nanoseconds(duration_ns);
-  while (std::chrono::steady_clock::now() < deadline) {
-  }
 }
 
 struct SyntheticSearch {
@@ -68,11 +64,11 @@ struct SyntheticSearch {
       trace_task(task.first_index);
     }
     if (long_task_period > 0 && task.first_index % long_task_period == long_task_period - 1) {
-      spin_for(long_task_ns);
+      uts::spin_for(std::chrono::nanoseconds(long_task_ns));
     } else if (sleeps) {
       std::this_thread::sleep_for(std::chrono::nanoseconds(task_ns));
     } else if (task_ns > 0) {
-      spin_for(task_ns);
+      uts::spin_for(std::chrono::nanoseconds(task_ns));
     }
     context.get_result().index_sum.add(task.first_index);
     if (key_count > 0) {

@@ -73,8 +73,9 @@ def measure_move(job: ObjectJob, object_count: int, value_size: int) -> Document
     }
 
 
-def run_search(job: ObjectJob, *arguments: object) -> Document:
-    process = job.cluster.run_process("reference-benchmark", "run", "--json", *arguments, timeout_s=300)
+def run_search(job: ObjectJob, program: str, node_count: int, *arguments: object) -> Document:
+    options = ["--json", "--nodes", node_count, "--workers", 1]
+    process = job.cluster.run_process(program, "run", *options, *arguments, timeout_s=300)
     process.assert_exit_code(0)
     document: Document = json.loads(process.read_stdout())
     return document
@@ -82,7 +83,7 @@ def run_search(job: ObjectJob, *arguments: object) -> Document:
 
 def measure_traffic(job: ObjectJob) -> Document:
     task_count = 200_000
-    statistics = run_search(job, "--nodes", 8, "--workers", 1, "--tasks", task_count, "traffic")["statistics"]
+    statistics = run_search(job, "reference-traffic", 8, "--task-count", task_count)["statistics"]
     return {
         "efficiency": task_count * 276e-6 / statistics["granted_worker_seconds"],
         "object_wait_share": statistics["object_wait_worker_seconds"] / statistics["granted_worker_seconds"],
@@ -95,8 +96,8 @@ MEASUREMENTS = {
     "relocation": measure_relocation,
     "move_gibibyte": lambda job: measure_move(job, 16384, 65536),
     "move_million": lambda job: measure_move(job, 1_000_000, 1074),
-    "local": lambda job: run_search(job, "--nodes", 4, "--workers", 1, "local")["result"],
-    "bounds": lambda job: run_search(job, "--nodes", 32, "--workers", 1, "--tasks", 32, "bounds")["result"],
+    "local": lambda job: run_search(job, "reference-benchmark", 4, "local")["result"],
+    "bounds": lambda job: run_search(job, "reference-benchmark", 32, "--tasks", 32, "bounds")["result"],
     "traffic": measure_traffic,
 }
 

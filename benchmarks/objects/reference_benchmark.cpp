@@ -3,10 +3,7 @@
 //
 //   local    the cost of `add` and `get_cached_bound`, and the latency of remote operations
 //   bounds   the time from `propose` until each other task sees the bound (on one machine)
-//   traffic  tasks of 276 us that read a bound, add to one of 20,000 accumulators, and 1% of which read one
-#include <ctime>
 #include <lifeline/lifeline.hpp>
-#include <numeric>
 #include <set>
 #include <thread>
 
@@ -33,14 +30,14 @@ struct ReferenceBenchmark {
   using Context = lifeline::Context<ReferenceBenchmark>;
 
   void declare_arguments(lifeline::Arguments& arguments) {
-    arguments.add("mode", "local, bounds or traffic", mode);
+    arguments.add("mode", "local or bounds", mode);
     arguments.add("--tasks", "The number of measuring tasks; for `bounds`, the number of workers", task_count,
                   1);
   }
 
   void validate() const {
-    if (mode != "local" && mode != "bounds" && mode != "traffic") {
-      throw lifeline::InputError("mode: expected local, bounds or traffic");
+    if (mode != "local" && mode != "bounds") {
+      throw lifeline::InputError("mode: expected local or bounds");
     }
   }
 
@@ -52,10 +49,8 @@ struct ReferenceBenchmark {
       context.spawn({task.first, task.count / 2});
     } else if (mode == "local") {
       measure_operations(context);
-    } else if (mode == "bounds") {
-      measure_bounds(task, context);
     } else {
-      run_traffic_task(task, context);
+      measure_bounds(task, context);
     }
   }
 
@@ -115,33 +110,7 @@ struct ReferenceBenchmark {
     }
   }
 
-  static std::int64_t get_cpu_time_ns() {
-    timespec time{};
-    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return (time.tv_sec * 1'000'000'000) + time.tv_nsec;
-  }
-
-  void run_traffic_task(const Task& task, Context& context) const {
-    const std::int64_t end_ns = get_cpu_time_ns() + 276'000;
-    const Sum& sum = get_sums()[static_cast<std::uint16_t>(task.first)];
-    sum.add(context, bound.get_cached_bound(context) < 0 ? 1U : 0U);
-    while (get_cpu_time_ns() < end_ns) {
-    }
-    if (task.first % 100 == 0) {
-      static_cast<void>(sum.read(context));
-    }
-  }
-
-  std::map<std::string, std::array<double, 3>> report(const Result& result,
-                                                      lifeline::SetupContext& context) const {
-    if (mode == "traffic") {
-      std::vector<Sum> sums;
-      std::generate_n(std::back_inserter(sums), accumulator_count, [&] { return Sum("sum", sums.size()); });
-      const std::vector<std::uint64_t> values = lifeline::read_all(context, sums);
-      if (std::reduce(values.begin(), values.end()) != task_count) {
-        throw std::runtime_error("the accumulators differ from the task count");
-      }
-    }
+  static std::map<std::string, std::array<double, 3>> report(const Result& result) {
     std::map<std::string, std::array<double, 3>> percentiles;
     for (const auto& [name, values] : result) {
       const std::vector sorted(values.begin(), values.end());
