@@ -117,7 +117,7 @@ int run_command_line(int argument_count, char** argument_values) {
   try {
     app.parse(argument_count, argument_values);
     if (study->parsed()) {
-      return run_study(make_study_settings(study_arguments), std::cout).verdict == Verdict::finished ? 0 : 1;
+      return run_study(make_study_settings(study_arguments), std::cout).status == RunStatus::finished ? 0 : 1;
     }
   } catch (const ScheduleError& error) {
     fmt::print(stderr, "--schedule: {}\n", error.what());

@@ -32,7 +32,7 @@ JobSettings draw_job_settings(Random& random) {
           .lifeline_graph = random.draw_element({LifelineGraph::hypercube, LifelineGraph::hashed_rings})};
 }
 
-/// These conditions last for the whole simulation, so they are too mild to justify an eviction.
+/// These conditions last for the whole simulation, so they are too small to justify an eviction.
 NetworkConditions draw_network_conditions(Random& random) {
   return {.minimum_delay = random.draw_log_uniform_duration(20us, 2ms),
           .maximum_jitter = random.draw_log_uniform_duration(10us, 3ms),
@@ -103,10 +103,10 @@ void complete_run(Simulation& simulation, const std::function<void()>& drive, Si
   Cluster& cluster = simulation.get_cluster();
   try {
     drive();
-    report.verdicts.push_back(simulation.finish_run());
-    cluster.trace(nullptr, "RUN {} {}", report.verdicts.size(), get_name(report.verdicts.back()));
+    report.run_statuses.push_back(simulation.finish_run());
+    cluster.trace(nullptr, "RUN {} {}", report.run_statuses.size(), get_name(report.run_statuses.back()));
   } catch (const std::exception& error) {
-    report.failure = fmt::format("{} (run {}, {:.6f} s)", error.what(), report.verdicts.size() + 1,
+    report.failure = fmt::format("{} (run {}, {:.6f} s)", error.what(), report.run_statuses.size() + 1,
                                  to_seconds(cluster.get_time()));
   }
   report.has_exceeded_budget =
@@ -126,12 +126,13 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   workload.padding_size = seed % padded_seed_period == 0 ? piece_bytes * 3 / 2 : 0;
   JobDirectory directory(draw_disk_conditions(random));
   SimulationReport report;
-  for (; report.failure.empty() && (report.verdicts.empty() || report.verdicts.back() != Verdict::finished);
+  for (; report.failure.empty() &&
+         (report.run_statuses.empty() || report.run_statuses.back() != RunStatus::finished);
        plan = draw_plan(random)) {
     plan.cluster.workload = workload;
     plan.cluster.job.object_shard_count = 1 + (seed % 5);
     plan.cluster.trace_level = options.trace_level;
-    if (report.verdicts.size() >= maximum_faulty_run_count) {
+    if (report.run_statuses.size() >= maximum_faulty_run_count) {
       plan.fault_phase_duration = 0s;
     }
     Simulation simulation(plan.cluster, directory, {.respects_budget = plan.respects_budget});

@@ -13,15 +13,15 @@ struct RandomSimulationOptions {
 };
 
 struct SimulationReport {
-  std::string failure;            ///< Empty if all checks passed, and so the job had the exact result.
-  std::vector<Verdict> verdicts;  ///< Of each run.
+  std::string failure;                  ///< Empty if all checks passed, and so the job had the exact result.
+  std::vector<RunStatus> run_statuses;  ///< Of each run.
   bool has_exceeded_budget = false;
   Duration simulated_time{};
   std::uint64_t event_count = 0;
   Cluster::BranchCounts branch_counts;
 };
 
-/// Calls `drive`, runs the liveness phase of `simulation`, and adds the verdict or the failure to `report`.
+/// Calls `drive`, runs the liveness phase of `simulation`, and adds the status or the failure to `report`.
 void complete_run(Simulation& simulation, const std::function<void()>& drive, SimulationReport& report);
 
 /// Runs one job with settings and faults drawn from `seed`. Three runs in four keep the faults within the

@@ -16,9 +16,9 @@ void add_report(SweepSummary& summary, std::uint64_t seed, const SimulationRepor
     summary.failures[seed] = report.failure;
   }
   summary.exceeded_budget_count += report.has_exceeded_budget ? 1 : 0;
-  summary.single_run_count += report.verdicts == std::vector{Verdict::finished} ? 1 : 0;
-  for (const Verdict verdict : report.verdicts) {
-    ++summary.verdict_counts[verdict];
+  summary.single_run_count += report.run_statuses == std::vector{RunStatus::finished} ? 1 : 0;
+  for (const RunStatus status : report.run_statuses) {
+    ++summary.status_counts[status];
   }
   for (const auto& [branch, count] : report.branch_counts) {
     ++summary.branch_seed_counts[branch];
@@ -56,8 +56,8 @@ std::string format_summary(const SweepSummary& summary) {
   for (const auto& [branch, count] : summary.branch_seed_counts) {
     text += fmt::format("{:9} seeds reached {}\n", count, branch);
   }
-  for (const auto& [verdict, count] : summary.verdict_counts) {
-    text += fmt::format("{:9} runs {}\n", count, get_name(verdict));
+  for (const auto& [status, count] : summary.status_counts) {
+    text += fmt::format("{:9} runs {}\n", count, get_name(status));
   }
   return text +
          fmt::format(

@@ -13,7 +13,7 @@ struct SweepSummary {
   std::map<std::uint64_t, std::string> failures;  ///< By seed.
   std::uint64_t exceeded_budget_count = 0;        ///< Seeds.
   std::uint64_t single_run_count = 0;             ///< Seeds whose first run finished.
-  std::map<Verdict, std::uint64_t> verdict_counts;
+  std::map<RunStatus, std::uint64_t> status_counts;
   std::map<std::string, std::uint64_t> branch_seed_counts;  ///< How many seeds reached each branch.
   double simulated_seconds = 0;
   std::uint64_t event_count = 0;

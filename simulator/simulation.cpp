@@ -4,8 +4,8 @@
 
 namespace lifeline::detail::simulator {
 
-std::string get_name(Verdict verdict) {
-  return std::array{"finished", "suspended", "lost", "abandoned"}.at(to_number(verdict));
+std::string get_name(RunStatus status) {
+  return std::array{"finished", "suspended", "lost", "abandoned"}.at(to_number(status));
 }
 
 Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, SimulationOptions options)
@@ -14,7 +14,7 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
       membership_checker_(cluster_, faults_),
       shard_checker_(cluster_),
       liveness_checker_(cluster_, faults_.get_budget()) {
-  // The checkers precede the fault injector, so that an error exit cannot serve as its own excuse.
+  // The checkers precede the fault injector, so that an error exit is not counted as an injected fault.
   cluster_.add_observer(membership_checker_);
   cluster_.add_observer(liveness_checker_);
   if (options.checks_shards) {
@@ -28,7 +28,7 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
                                      const RestoredState& snapshot) { check_snapshot(snapshot, workload); });
 }
 
-Verdict Simulation::finish_run() {
+RunStatus Simulation::finish_run() {
   const Workload& workload = cluster_.get_settings().workload;
   const Duration sequential_time = workload.get_duration(workload.get_all_tasks());
   const Time deadline =
@@ -44,15 +44,15 @@ Verdict Simulation::finish_run() {
   switch (cluster_.get_report_time() == never ? RunState::running
                                               : cluster_.get_latest_view().outcome.state) {
     case RunState::finished:
-      return Verdict::finished;
+      return RunStatus::finished;
     case RunState::suspended:
-      return Verdict::suspended;
+      return RunStatus::suspended;
     case RunState::lost:
-      return Verdict::lost;
+      return RunStatus::lost;
     default:
       check_property(faults_.get_budget().is_exceeded(), "unjustified outcome",
                      "all processes ended, and none reported an outcome");
-      return Verdict::abandoned;
+      return RunStatus::abandoned;
   }
 }
 

@@ -10,7 +10,7 @@
 namespace lifeline::detail::simulator {
 
 /// How a run that passed all checks ended.
-enum class Verdict : std::uint8_t {
+enum class RunStatus : std::uint8_t {
   finished,   ///< With the exact result.
   suspended,  ///< On request, or because all nodes left.
   // These are accepted only if the faults exceeded the budget.
@@ -18,7 +18,7 @@ enum class Verdict : std::uint8_t {
   abandoned,  ///< Every process crashed or exited with an error, such as quorum_lost.
 };
 
-std::string get_name(Verdict verdict);
+std::string get_name(RunStatus status);
 
 struct SimulationOptions {
   bool respects_budget = false;  ///< See FaultInjector.
@@ -41,7 +41,7 @@ class Simulation {
   ObjectChecker& get_objects() { return object_checker_.value(); }
 
   /// The liveness phase: waits for the injected faults to end, and then for all processes to exit.
-  Verdict finish_run();
+  RunStatus finish_run();
 
  private:
   void supply_worker();

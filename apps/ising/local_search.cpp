@@ -20,7 +20,7 @@ Spins find_low_energy_state(const std::vector<Energy>& matrix, SpinIndex spin_co
   const unsigned step_count = std::min(10 * spin_count * spin_count, 200'000U);
   for (unsigned step = 0; step < step_count; ++step) {
     auto spin = static_cast<SpinIndex>(random() % spin_count);
-    // A few random flips at regular intervals leave the current valley.
+    // A few random flips at regular intervals leave the current local minimum.
     if (step % (20 * spin_count) >= spin_count / 4) {
       Energy best_gain = std::numeric_limits<Energy>::min();
       for (SpinIndex index = 0; index < spin_count; ++index) {

@@ -1,8 +1,8 @@
 // Checks a history of operations on integer objects for linearizability, in O(n log n) time.
 //
 // The general problem is NP-complete. Here every object starts at 0, no operation lowers it, and each returns
-// the value that it found. So the values dictate the order of the updates, and it remains to check that they
-// form one chain and that the order respects real time.
+// the value that it found. So the values determine the order of the updates, and it remains to check that
+// they form one chain and that the order respects real time.
 #pragma once
 
 #include <cstdint>

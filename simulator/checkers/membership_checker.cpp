@@ -42,7 +42,7 @@ void MembershipChecker::check_shard(const View& view, const ShardConfig& shard) 
 }
 
 void MembershipChecker::check_evictions(const View& view) {
-  // If the voters are on the isolated side of a partition, they rightly evict the other side. That holds
+  // If the voters are on the isolated side of a partition, they correctly evict the other side. That holds
   // until the repair time is over, even if the voters change meanwhile.
   const FaultBudget& budget = faults_->get_budget();
   if (view.epoch > 1 && is_quorum_impaired(previous_view_)) {
@@ -102,7 +102,8 @@ void MembershipChecker::on_end(const Process& process) {
     case ExitReason::left:
       is_justified = process.is_leaving();
       break;
-    case ExitReason::leave_timeout:  // LivenessChecker has an earlier deadline for a leaver without excuse.
+    case ExitReason::leave_timeout:  // LivenessChecker has an earlier deadline for a leaver that no fault
+                                     // delays.
     case ExitReason::join_timeout:
       is_justified = has_had_fault || budget.is_exceeded();
       break;

@@ -64,7 +64,7 @@ class Network {
   using BlockId = std::uint64_t;
   using Interceptor = std::function<void(Packet&)>;
 
-  /// A connection without traffic for this long is closed, and the next packet pays for a handshake.
+  /// A connection without traffic for this long is closed, and the next packet needs a new handshake.
   static constexpr Duration idle_connection_timeout = 10s;
 
   Network(EventQueue& events, Random& random) : events_(&events), random_(&random) {}

@@ -216,7 +216,7 @@ void Process::on_timer(Time scheduled_time) {
   const Time now = cluster_->get_time();
   bool must_poll = poll_time_ <= now;
   if (workers_->get_next_event_time() <= now) {
-    must_poll = workers_->advance() || must_poll;
+    must_poll = workers_->advance_tasks() || must_poll;
     if (workers_->get_load().busy_worker_count == spec_.worker_count) {
       history_.all_workers_busy_time = std::min(history_.all_workers_busy_time, now);
     }

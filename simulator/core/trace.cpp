@@ -34,8 +34,8 @@ std::string get_name(MessageType type) {
   // Each group of types is numbered consecutively from its first one.
   static const std::map<MessageType, std::vector<const char*>, std::greater<>> groups{
       {MessageType::join_request,
-       {"join_request", "join_refusal", "welcome", "rejection", "view_request", "view_update", "ping", "pong",
-        "report", "prepare", "promise", "accept", "accepted", "leave_command", "probe_request",
+       {"join_request", "join_refusal", "join_acceptance", "rejection", "view_request", "view_update", "ping",
+        "pong", "report", "prepare", "promise", "accept", "accepted", "leave_command", "probe_request",
         "probe_reply"}},
       {MessageType::sync_request,
        {"sync_request", "sync_reply", "append", "append_reply", "copy_piece", "copy_reply", "channel_data",

@@ -13,7 +13,7 @@ struct ProcessMix {
 };
 
 /// Injects joins, leaves and faults at random times. Each instance enables a random subset of the kinds,
-/// since rare interleavings of a few kinds would otherwise be crowded out by the rest.
+/// since rare interleavings of a few kinds would otherwise almost never be drawn.
 class RandomFaults {
  public:
   RandomFaults(Cluster& cluster, FaultInjector& faults, ProcessMix mix);

@@ -92,7 +92,7 @@ WorkerLoad ModelWorkers::get_load() const {
           .has_published = unpublished_worker_count_ == 0};
 }
 
-bool ModelWorkers::advance() {
+bool ModelWorkers::advance_tasks() {
   const Time now = get_time();
   const std::size_t previous_available_count = ledger_.get_available_count();
   // Finished workers go first, so that the others see their demand. A random one answers it.

@@ -46,7 +46,7 @@ class ModelWorkers final : public Workers {
   [[nodiscard]] Time get_next_event_time() const { return next_event_time_; }
 
   /// Runs the events that are due. Returns true if the Workers interface requires a poll of the node.
-  bool advance();
+  bool advance_tasks();
 
   void pause();
   void resume();

@@ -115,16 +115,16 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
   Cluster& cluster = simulation.get_cluster();
   LoadMonitor monitor(cluster, settings.report_interval, output);
   ScheduleDriver driver(settings, simulation);
-  StudyResult result{.verdict = simulation.finish_run(),
+  StudyResult result{.status = simulation.finish_run(),
                      .maximum_connection_count = monitor.get_maximum_connection_count()};
   for (const Process& process : cluster.get_processes()) {
     result.fencing_count += process.get_history().fencing_count;
   }
   output << fmt::format(
       "run {} after {:.3f} simulated seconds, {} processes, {} views, {} fencings, {} events\n",
-      get_name(result.verdict), to_seconds(cluster.get_time()), cluster.get_processes().size(),
+      get_name(result.status), to_seconds(cluster.get_time()), cluster.get_processes().size(),
       cluster.get_latest_view().epoch, result.fencing_count, cluster.get_events().get_event_count());
-  if (result.verdict != Verdict::finished) {
+  if (result.status != RunStatus::finished) {
     return result;
   }
   const Workload& workload = settings.cluster.workload;

@@ -19,7 +19,7 @@ struct StudySettings {
 };
 
 struct StudyResult {
-  Verdict verdict = Verdict::abandoned;
+  RunStatus status = RunStatus::abandoned;
   /// Task count times task duration, divided by the worker time from each process's start to its exit.
   double efficiency = 0;
   std::uint64_t fencing_count = 0;

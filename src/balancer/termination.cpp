@@ -23,7 +23,7 @@ void TerminationDetector::on_view(const TreePosition& position) {
 
 void TerminationDetector::poll() {
   if (!coordinator_.is_active()) {
-    is_complete_ = false;  // The coordinator forgets its proposal when it steps down.
+    is_complete_ = false;  // The coordinator discards its proposal when it steps down.
     final_summary_.reset();
   } else if (final_summary_) {
     poll_outcome(*final_summary_);

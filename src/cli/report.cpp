@@ -62,7 +62,7 @@ ExitCode write_report(const JobOptions& job, const ReportOptions& options) {
     data.result = data.result ? data.result : other.result;
   }
   sort_timeline(data.timeline);
-  thin_timeline(data.timeline, max_drawn_sample_count);
+  downsample_timeline(data.timeline, max_drawn_sample_count);
   const std::string page = format_report_page(data);
   if (options.output_path == "-") {
     print_output(page);

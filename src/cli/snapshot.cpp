@@ -24,8 +24,8 @@ RunDescription fetch_running_job(JobClient& client, Duration timeout) {
 /// Returns a run whose latest saved snapshot started after the call, or nothing if the snapshot failed.
 std::optional<RunDescription> take_snapshot(JobClient& client, Duration timeout) {
   RunDescription run = fetch_running_job(client, timeout);
-  if (const std::optional<std::string> obstacle = find_snapshot_obstacle(run.view)) {
-    throw std::runtime_error(fmt::format("cannot take a snapshot, because {}", *obstacle));
+  if (const std::optional<std::string> reason = find_snapshot_blocker(run.view)) {
+    throw std::runtime_error(fmt::format("cannot take a snapshot, because {}", *reason));
   }
   const SnapshotRequest request{.run_id = run.view.run_id,
                                 .snapshot = run.view.recovery.started_snapshot + 1};

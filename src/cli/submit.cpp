@@ -75,8 +75,8 @@ class Submitter {
       const QueueState state = queue_.read_state();
       print_queue_state(state);
       count_failures(state);
-      is_hopeless_ = failure_count_ >= max_failed_submission_count && state.running_ids.empty();
-      if (!is_hopeless_) {
+      has_reached_failure_limit_ = failure_count_ >= max_failed_submission_count && state.running_ids.empty();
+      if (!has_reached_failure_limit_) {
         adjust_job_count(state);
       }
     } catch (const std::runtime_error& error) {
@@ -87,7 +87,7 @@ class Submitter {
       print_diagnostic(fmt::format("warning: {}", error.what()));
       submission_time_ = get_monotonic_time() + retry_backoff_.take_delay();
     }
-    if (is_hopeless_ && !directory_.read_result()) {
+    if (has_reached_failure_limit_ && !directory_.read_result()) {
       queue_.cancel_all_jobs(false);
       throw std::runtime_error(
           fmt::format("the nodes of {} submissions exited without progress, so no more are submitted; {}",
@@ -171,7 +171,7 @@ class Submitter {
   unsigned failure_count_ = 0;
   bool has_had_jobs_ = false;
   bool has_new_submission_ = false;
-  bool is_hopeless_ = false;
+  bool has_reached_failure_limit_ = false;
   Backoff retry_backoff_ = make_backoff();
   Time submission_time_{};
 };

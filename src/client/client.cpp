@@ -65,9 +65,9 @@ class Client::Executor final : public detail::CallExecutor {
   void run_in_background(const std::stop_token& stop_token) {
     std::mutex sleep_mutex;
     std::unique_lock sleep_lock(sleep_mutex);
-    std::condition_variable_any sleeper;
-    while (!sleeper.wait_for(sleep_lock, stop_token, background_interval,
-                             [&] { return stop_token.stop_requested(); })) {
+    std::condition_variable_any stop_condition;
+    while (!stop_condition.wait_for(sleep_lock, stop_token, background_interval,
+                                    [&] { return stop_token.stop_requested(); })) {
       if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
         run_handlers(false);
       }

@@ -154,7 +154,7 @@ std::optional<Address> JobClient::send_until_answered(const Bytes& message, Dura
       break;
     }
     if (pending_restart_ && get_monotonic_time() >= deadline) {
-      end_ = *pending_restart_;  // The nodes that were to found the next run are gone.
+      end_ = *pending_restart_;  // The nodes that were to found the next run have exited.
       break;
     }
     if (is_token_rejected || get_monotonic_time() >= deadline) {

@@ -35,7 +35,7 @@ std::uint64_t sum_over_nodes(const std::vector<MemberStatus>& members, const Get
 
 }  // namespace
 
-std::optional<std::string> find_snapshot_obstacle(const View& view) {
+std::optional<std::string> find_snapshot_blocker(const View& view) {
   if (!view.has_shared_directory()) {
     return "a node that was started with --seed does not share the job directory";
   }

@@ -11,7 +11,7 @@
 namespace lifeline::detail {
 
 /// Returns why the run cannot take snapshots now, if it cannot.
-std::optional<std::string> find_snapshot_obstacle(const View& view);
+std::optional<std::string> find_snapshot_blocker(const View& view);
 
 struct MemberStatus {
   Member member;

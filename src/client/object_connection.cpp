@@ -7,7 +7,7 @@
 namespace lifeline::detail {
 namespace {
 
-/// After this much silence, and then at this interval, the client looks for news in the job directory.
+/// After this much silence, and then at this interval, the client rereads the job directory.
 constexpr Duration directory_interval = std::chrono::milliseconds(50);
 
 }  // namespace

@@ -66,8 +66,8 @@ std::string describe_snapshots(const JobStatus& status) {
   if (status.snapshot_age) {
     text += fmt::format(", {:.0f} s ago", to_seconds(*status.snapshot_age));
   }
-  if (const std::optional<std::string> obstacle = find_snapshot_obstacle(status.run->view)) {
-    text += fmt::format("; no snapshots are taken, because {}", *obstacle);
+  if (const std::optional<std::string> reason = find_snapshot_blocker(status.run->view)) {
+    text += fmt::format("; no snapshots are taken, because {}", *reason);
   } else if (recovery.settled_snapshot > recovery.saved_snapshot) {
     text += fmt::format("; snapshot {} failed", recovery.settled_snapshot);
   }

@@ -149,7 +149,7 @@ class Launcher {
     } else if (const auto* result = std::get_if<ResultDocument>(&*end)) {
       directory_.record_result(*result);
       has_result_ = true;
-      // A node that is still joining has nobody left to ask.
+      // A node that is still joining has no member left to contact.
       children_.signal_all_children(SIGTERM, "leave");
     }
     stop_schedule(end ? exit_timeout : settings_.node.join_timeout);

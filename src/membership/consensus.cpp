@@ -90,7 +90,7 @@ bool Consensus::count_reply(const Sender& sender, Stage stage, Ballot promised) 
   if (promised > proposal_->ballot) {
     next_round_ = std::max(next_round_, promised.round + 1);
     proposal_->stage = Stage::backoff;
-    // The limit grows with the round, so that rival proposers separate however slow the voters are.
+    // The limit grows with the round, so that competing proposers separate however slow the voters are.
     const Duration limit =
         context_.get_settings().get_retry_interval() * (1 << std::min(next_round_ / 2, 4U));
     const auto limit_ns = static_cast<std::size_t>(limit.count());

@@ -89,7 +89,7 @@ std::vector<Eviction> EvictionPolicy::find_evictions(Time coordination_start_tim
   return evictions.empty() || keeps_voter_majority(evictions) ? evictions : std::vector<Eviction>();
 }
 
-/// An evicted voter forgets its acceptor state, so the others must be able to finish the instance without it.
+/// An evicted voter loses its acceptor state, so the others must be able to finish the instance without it.
 /// A proposal made without a majority would also linger, and evict healthy nodes once the majority returns.
 bool EvictionPolicy::keeps_voter_majority(const std::vector<Eviction>& evictions) const {
   const std::vector<NodeId>& voters = context_.get_view().voters;

@@ -9,7 +9,7 @@
 
 namespace lifeline::detail {
 
-/// The coordinator's judgment of suspicions. It evicts an accused node whose own probe fails too (R3), and
+/// The coordinator's evaluation of suspicions. It evicts an accused node whose own probe fails too (R3), and
 /// one endpoint of a link that stays broken while both endpoints answer (R4). Other voters probe for it when
 /// it is the accuser, so the endpoint can be the coordinator itself.
 class EvictionPolicy {

@@ -151,7 +151,7 @@ void FailureDetector::poll() {
   if (has_quorum()) {
     last_quorum_time_ = now;
   } else if (!suspicions_.empty() && now - last_quorum_time_ >= get_voter_probe_age()) {
-    // The other nodes wait for their neighbors' verdict, since pings from all would overload slow voters.
+    // The other nodes wait for their neighbors' reports, since pings from all would overload slow voters.
     for (const NodeId voter : context_.get_view().voters) {
       watch_node(voter);
     }

@@ -23,7 +23,7 @@ class FailureDetector {
  public:
   FailureDetector(MemberContext& context, Messenger& messenger);
 
-  /// Replaces the permanently watched members, and forgets those that the view no longer contains.
+  /// Replaces the permanently watched members, and removes those that the view no longer contains.
   void set_neighbors(const WatchedNodes& neighbors);
 
   /// Pings `node` at every heartbeat for half a lease from now.
@@ -39,7 +39,7 @@ class FailureDetector {
   void record_epoch(NodeId node, Epoch epoch);
   void poll();
 
-  /// Zero for a node that is not watched. `Duration::max()` for one whose process is gone.
+  /// Zero for a node that is not watched. `Duration::max()` for one whose process has exited.
   [[nodiscard]] Duration get_silence(NodeId node) const;
   [[nodiscard]] bool is_dead(NodeId node) const { return get_silence(node) == Duration::max(); }
 

@@ -58,9 +58,9 @@ void Joiner::on_message(const Address& source, BytesView message) {
     return;
   }
   const auto& [header, body] = *parts;
-  if (header.type == MessageType::welcome) {
-    if (auto welcome = try_decode<Welcome>(body)) {
-      on_welcome(std::move(*welcome));
+  if (header.type == MessageType::join_acceptance) {
+    if (auto acceptance = try_decode<JoinAcceptance>(body)) {
+      on_join_acceptance(std::move(*acceptance));
     }
   } else if (header.type == MessageType::join_refusal) {
     if (const auto refusal = try_decode<JoinRefusal>(body);
@@ -77,12 +77,12 @@ void Joiner::on_message(const Address& source, BytesView message) {
   }
 }
 
-void Joiner::on_welcome(Welcome welcome) {
-  const View& view = welcome.view;
+void Joiner::on_join_acceptance(JoinAcceptance acceptance) {
+  const View& view = acceptance.view;
   const Member* member = view.find_process(request_.process.nonce);
   if ((run_id_ == RunId::none || run_id_ == view.run_id) &&
       (view.has_ended() || (member != nullptr && member->id > previous_id_))) {
-    welcome_ = std::move(welcome);
+    acceptance_ = std::move(acceptance);
   }
 }
 

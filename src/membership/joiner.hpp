@@ -25,18 +25,18 @@ class Joiner {
   /// Returns the time of the next call.
   Time poll();
 
-  std::optional<Welcome> take_welcome() { return std::exchange(welcome_, std::nullopt); }
+  std::optional<JoinAcceptance> take_join_acceptance() { return std::exchange(acceptance_, std::nullopt); }
   [[nodiscard]] const std::optional<std::string>& get_refusal() const { return refusal_; }
   [[nodiscard]] const std::vector<Address>& get_contacts() const { return contacts_; }
 
   /// Whether a request may have reached a member.
   [[nodiscard]] bool may_be_admitted() const { return request_count_ > refused_connection_count_; }
 
-  /// Returns the messages that arrived before the welcome.
+  /// Returns the messages that arrived before the acceptance.
   std::vector<MessageBuffer::Entry> take_early_messages() { return early_messages_.take_messages(); }
 
  private:
-  void on_welcome(Welcome welcome);
+  void on_join_acceptance(JoinAcceptance acceptance);
   void send_request(const Address& address);
 
   Environment& environment_;
@@ -51,7 +51,7 @@ class Joiner {
   Time next_request_time_;
   Time next_neighbor_request_time_{};
   MessageBuffer early_messages_;
-  std::optional<Welcome> welcome_;
+  std::optional<JoinAcceptance> acceptance_;
   std::optional<std::string> refusal_;
 };
 

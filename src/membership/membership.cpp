@@ -56,7 +56,7 @@ void Membership::on_message(const Address& source, BytesView message) {
   }
   const auto& [header, body] = *parts;
   const Sender sender{.id = header.sender, .epoch = header.epoch, .address = source};
-  if (is_removed_ || header.type == MessageType::welcome || !check_identities(header, sender)) {
+  if (is_removed_ || header.type == MessageType::join_acceptance || !check_identities(header, sender)) {
     return;
   }
   if (header.type != MessageType::rejection) {
@@ -139,7 +139,7 @@ void Membership::on_join_request(const Sender& sender, JoinRequest request) {
   if (auto cause = describe_mismatch(context_.get_job().fingerprints, request.fingerprints)) {
     messenger_.reply(sender, JoinRefusal{.nonce = request.process.nonce, .cause = std::move(*cause)});
   } else if (view.has_ended() || view.find_process(request.process.nonce) != nullptr) {
-    messenger_.reply(sender, Welcome{.job = context_.get_job(), .view = view});
+    messenger_.reply(sender, JoinAcceptance{.job = context_.get_job(), .view = view});
   } else {
     reporter_.send_report({.joins = {std::move(request.process)}});
   }

@@ -27,8 +27,8 @@ struct JoinRefusal {
 };
 
 /// Answers the JoinRequest of a process that `view` contains, or of any process once the run has ended.
-struct Welcome {
-  static constexpr MessageType type = MessageType::welcome;
+struct JoinAcceptance {
+  static constexpr MessageType type = MessageType::join_acceptance;
   static constexpr Lane lane = Lane::data;
   JobDefinition job;
   View view;

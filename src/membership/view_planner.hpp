@@ -11,7 +11,7 @@ namespace lifeline::detail {
 
 struct Eviction {
   NodeId node = NodeId::none;
-  bool is_dead = false;  ///< The process is gone, so its replicas cannot return.
+  bool is_dead = false;  ///< The process has exited, so its replicas cannot return.
 };
 
 /// The changes that the next view must contain. Entries that do not apply to the current view are ignored.

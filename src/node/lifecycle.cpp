@@ -108,11 +108,11 @@ void Node::Lifecycle::check_task_crashes(const View& view) {
 }
 
 Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
-  if (std::optional<Welcome> welcome = joiner.take_welcome()) {
+  if (std::optional<JoinAcceptance> acceptance = joiner.take_join_acceptance()) {
     const std::vector<MessageBuffer::Entry> early_messages = joiner.take_early_messages();
     joiner_.reset();
-    load_job(std::move(welcome->job));
-    start_member(dependencies_.view_factory->adopt_view(std::move(welcome->view)));
+    load_job(std::move(acceptance->job));
+    start_member(dependencies_.view_factory->adopt_view(std::move(acceptance->view)));
     for (const MessageBuffer::Entry& entry : early_messages) {
       if (member_) {
         member_->on_message(entry.source, entry.message);

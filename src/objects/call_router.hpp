@@ -26,7 +26,7 @@ class CallRouter {
   /// Sends what is due, and returns the time of the next call.
   Time poll(Time now);
 
-  /// Completes every call with `status`, and forgets the sessions and homes.
+  /// Completes every call with `status`, and clears the sessions and homes.
   void fail_calls(CallStatus status, BytesView detail = {});
 
   /// Cancels the calls of the previous phase.

@@ -44,7 +44,7 @@ class ObjectGateway {
 
   // For the network thread.
 
-  /// Cancels the queued calls, and forgets the bounds. The workers must be idle or rolled back.
+  /// Cancels the queued calls, and clears the bounds. The workers must be idle or rolled back.
   void begin_generation(std::uint64_t phase_index);
   std::vector<CallPointer> take_calls();
   void merge_bound(const BoundUpdate& update);

@@ -16,11 +16,13 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
       fingerprints_{.program = compute_program_fingerprint(),
                     .problem = settings_.problem ? compute_fingerprint(*settings_.problem) : ""},
       log_(settings_.event_log_path),
-      object_gateway_(std::make_shared<ObjectGateway>(
-          send_notification,
-          [this](std::shared_ptr<void> garbage) {
-            disposal_thread_.post_operation([garbage = std::move(garbage)]() mutable { garbage.reset(); });
-          })),
+      object_gateway_(std::make_shared<ObjectGateway>(send_notification,
+                                                      [this](std::shared_ptr<void> garbage) {
+                                                        deallocation_thread_.post_operation(
+                                                            [garbage = std::move(garbage)]() mutable {
+                                                              garbage.reset();
+                                                            });
+                                                      })),
       workers_(program_, {.worker_count = settings_.worker_count,
                           .process_start_time = to_time_point(start_time),
                           .callbacks = make_worker_callbacks(),

@@ -66,7 +66,7 @@ class NodeContext {
   std::atomic<Epoch> epoch_ = 0;
   std::mutex task_exception_mutex_;
   std::optional<std::string> task_exception_;
-  BackgroundThread disposal_thread_;  ///< Frees large object shards.
+  BackgroundThread deallocation_thread_;  ///< Frees large object shards.
   std::shared_ptr<ObjectGateway> object_gateway_;
   ProgressSampler progress_sampler_{*program_, object_gateway_, settings_.worker_count};
   WorkerPool workers_;

@@ -131,12 +131,12 @@ class NodeProcess {
     return wait_for_directory(state.contacts ? "has no token" : "has no contact file");
   }
 
-  NextStep wait_for_directory(std::string_view deficiency) {
+  NextStep wait_for_directory(std::string_view cause) {
     const Time now = get_monotonic_time();
     if (now >= join_deadline_) {
       return report_join_timeout(fmt::format("after --join-timeout-s {:g}, {} {}",
                                              to_seconds(settings_.join_timeout),
-                                             directory_.get_path().string(), deficiency));
+                                             directory_.get_path().string(), cause));
     }
     wait_for_notification(std::min(now + directory_backoff_.take_delay(), join_deadline_));
     return std::nullopt;

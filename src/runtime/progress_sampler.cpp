@@ -102,8 +102,8 @@ bool ProgressSampler::wait_for_budget() {
   const Time now = get_monotonic_time();
   const Duration cpu_time = get_thread_cpu_time();
   const Duration duration = cpu_time - std::exchange(charged_cpu_time_, cpu_time);
-  repayment_time_ = std::max(repayment_time_, now) + scale_duration(duration, 1 / time_share_);
-  if (const Time wake_time = repayment_time_ - scale_duration(burst_duration, 1 / time_share_);
+  budget_refill_time_ = std::max(budget_refill_time_, now) + scale_duration(duration, 1 / time_share_);
+  if (const Time wake_time = budget_refill_time_ - scale_duration(burst_duration, 1 / time_share_);
       wake_time > now) {
     std::this_thread::sleep_for(std::max<Duration>(wake_time - now, 50ms));
   }

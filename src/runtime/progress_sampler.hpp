@@ -47,7 +47,7 @@ class ProgressSampler {
   std::mt19937_64 random_generator_;
   double population_size_;
   Duration charged_cpu_time_{};
-  Time repayment_time_{};  ///< When the budget will have covered all time that was used.
+  Time budget_refill_time_{};  ///< When the budget will have covered all time that was used.
 
   BackgroundThread thread_;
 };

@@ -17,7 +17,7 @@ void TimelineRecorder::on_sample(const TimelineSample& sample, bool is_own) {
   timeline_.push_back(sample);
   if (timeline_.size() == max_sample_count) {
     sort_timeline(timeline_);
-    thin_timeline(timeline_, max_sample_count / 2);
+    downsample_timeline(timeline_, max_sample_count / 2);
   }
   if (!is_own && is_directory_shared_) {
     return;

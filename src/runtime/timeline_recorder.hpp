@@ -6,9 +6,9 @@
 
 namespace lifeline::detail {
 
-/// Keeps the samples that this process has seen, thinned to a fixed number, and stores them. In a shared job
-/// directory the node that took a sample stores it; a node with a private directory stores all that it sees.
-/// The arguments, and the recorder itself, must live until the process exits.
+/// Keeps the samples that this process has seen, downsampled to a fixed number, and stores them. In a shared
+/// job directory the node that took a sample stores it; a node with a private directory stores all that it
+/// sees. The arguments, and the recorder itself, must live until the process exits.
 class TimelineRecorder final : public TimelineObserver {
  public:
   TimelineRecorder(const JobDirectory& directory, bool is_directory_shared, NodeLog& log)

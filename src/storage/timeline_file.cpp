@@ -13,7 +13,7 @@ namespace lifeline::detail {
 namespace {
 
 constexpr std::uintmax_t max_file_size = std::uintmax_t{1} << 20U;
-constexpr std::size_t thinned_sample_count = 1200;
+constexpr std::size_t retained_sample_count = 1200;
 
 std::filesystem::path get_timeline_path(const JobDirectory& directory) {
   return directory.get_path() / "timeline.jsonl";
@@ -67,7 +67,7 @@ void sort_timeline(Timeline& timeline) {
   timeline.erase(std::ranges::unique(timeline, {}, get_key).begin(), timeline.end());
 }
 
-void thin_timeline(Timeline& timeline, std::size_t max_sample_count) {
+void downsample_timeline(Timeline& timeline, std::size_t max_sample_count) {
   if (timeline.size() <= max_sample_count) {
     return;
   }
@@ -80,22 +80,23 @@ void thin_timeline(Timeline& timeline, std::size_t max_sample_count) {
     offsets[index] = offsets[index - 1] + (is_same_run ? time_ns - previous.unix_time_ns : 0);
   }
   const std::uint64_t interval_ns = (offsets.back() / (max_sample_count - 2)) + 1;
-  Timeline thinned{timeline.front()};
+  Timeline retained{timeline.front()};
   for (std::size_t index = 1; index + 1 < timeline.size(); ++index) {
     // The last sample of a run has the run's totals. Beyond the limit, older runs lose theirs.
     if (offsets[index] / interval_ns != offsets[index + 1] / interval_ns ||
         timeline[index].run_number != timeline[index + 1].run_number) {
-      thinned.push_back(timeline[index]);
+      retained.push_back(timeline[index]);
     }
   }
-  thinned.push_back(timeline.back());
-  for (std::size_t index = 1; thinned.size() > max_sample_count; index = (index % (thinned.size() - 2)) + 1) {
-    const bool is_run_end = thinned[index].run_number != thinned[index + 1].run_number;
-    if (!is_run_end || thinned.back().run_number - thinned.front().run_number + 2 > max_sample_count) {
-      thinned.erase(thinned.begin() + static_cast<std::ptrdiff_t>(index));
+  retained.push_back(timeline.back());
+  for (std::size_t index = 1; retained.size() > max_sample_count;
+       index = (index % (retained.size() - 2)) + 1) {
+    const bool is_run_end = retained[index].run_number != retained[index + 1].run_number;
+    if (!is_run_end || retained.back().run_number - retained.front().run_number + 2 > max_sample_count) {
+      retained.erase(retained.begin() + static_cast<std::ptrdiff_t>(index));
     }
   }
-  timeline = std::move(thinned);
+  timeline = std::move(retained);
 }
 
 Timeline read_timeline(const JobDirectory& directory) {
@@ -117,7 +118,7 @@ void append_to_timeline(const JobDirectory& directory, const TimelineSample& sam
   }
   if (std::filesystem::file_size(path) > max_file_size) {
     Timeline timeline = read_timeline(directory);
-    thin_timeline(timeline, thinned_sample_count);
+    downsample_timeline(timeline, retained_sample_count);
     std::string text;
     for (const TimelineSample& kept_sample : timeline) {
       text += format_sample(kept_sample);

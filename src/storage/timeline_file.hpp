@@ -15,7 +15,7 @@ void sort_timeline(Timeline& timeline);
 
 /// Reduces a sorted timeline to at most `max_sample_count` samples, which is 3 or more, that are evenly
 /// spread in time. Keeps the first and the last one.
-void thin_timeline(Timeline& timeline, std::size_t max_sample_count);
+void downsample_timeline(Timeline& timeline, std::size_t max_sample_count);
 
 /// Returns the sorted samples of the file, which may be absent, without damaged lines.
 Timeline read_timeline(const JobDirectory& directory);

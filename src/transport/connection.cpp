@@ -10,7 +10,7 @@ namespace {
 /// A stall lasts at least this many round trips, so that slow links get time to retransmit.
 constexpr int min_stall_round_trips = 8;
 
-/// Client connections never close for idleness, so only the kernel can notice that the other host is gone.
+/// Client connections never close for idleness, so only the kernel can notice that the other host is down.
 constexpr std::chrono::seconds client_keepalive_interval(10);
 
 }  // namespace

@@ -76,7 +76,7 @@ struct TransportContext {
   const TlsContext tls;
 
   /// Timeouts are counted in ticks of this period, not read from a clock. So the message path reads no clock,
-  /// and a process that was itself paused does not blame its peers.
+  /// and a process that was itself paused does not time out its peers.
   const Duration tick_period;
 
   Address advertised_address;  ///< Empty for a client.

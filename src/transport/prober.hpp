@@ -9,7 +9,7 @@ namespace lifeline::detail {
 
 /// Both roles of the dial-back probe. The requester opens a probe_request connection with a nonce. The
 /// responder dials the requester's advertised address, presents the nonce, and closes the request once that
-/// attempt has ended. Neither connection belongs to a Peer, so a wrong address cannot disturb its rightful
+/// attempt has ended. Neither connection belongs to a Peer, so a wrong address cannot disturb its actual
 /// owner.
 class Prober final : public ConnectionObserver {
  public:

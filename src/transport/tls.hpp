@@ -61,7 +61,7 @@ class TlsSession {
   /// Whether this server has verified a ClientHello that was made with the key.
   [[nodiscard]] bool has_accepted_key() const;
 
-  /// Decrypts one record into `plaintext`, which must have room for 16 KiB. Returns an empty view after
+  /// Decrypts one record into `plaintext`, which must hold at least 16 KiB. Returns an empty view after
   /// consuming all of `input` without completing a record.
   BytesView read_record(BytesView& input, std::span<char> plaintext);
 

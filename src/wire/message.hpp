@@ -10,7 +10,7 @@ enum class MessageType : std::uint8_t {
   // membership
   join_request = 1,
   join_refusal,
-  welcome,
+  join_acceptance,
   rejection,
   view_request,
   view_update,

@@ -7,9 +7,9 @@
 
 namespace lifeline::detail {
 
-/// Keeps one worker's uncollected result deltas from piling up in the ledger. It holds copies of them, so the
-/// user's `combine` runs on the worker and outside the pool's lock. It combines them only once their size has
-/// doubled, so the total cost is proportional to the size of the deltas.
+/// Keeps one worker's uncollected result deltas from accumulating in the ledger. It holds copies of them, so
+/// the user's `combine` runs on the worker and outside the pool's lock. It combines them only once their size
+/// has doubled, so the total cost is proportional to the size of the deltas.
 class ResultCompactor {
  public:
   /// Sets `publication.combined_result` if that is due. `collection_count` is a recent value of the ledger's.

@@ -77,7 +77,7 @@ void verify_blobs(lifeline::Client& client, const Options& options) {
   });
 }
 
-/// Continues until it has made `operation_count` operations and the start file is gone. Then reads every
+/// Continues until it has made `operation_count` operations and the start file is removed. Then reads every
 /// object, so that the history shows each lost update.
 std::string drive_load(lifeline::Client& client, const Options& options) {
   Recorder recorder(options.history_directory, options.object_count);

@@ -77,7 +77,7 @@ def test_nodes_that_start_while_the_job_ends_all_exit(cluster, search):
     cluster.assert_finished(search.get_result())
 
 
-def test_node_that_finds_nobody_exits_after_the_join_timeout(cluster):
+def test_node_that_finds_no_member_exits_after_the_join_timeout(cluster):
     token_path = cluster.directory / "token"
     token_path.touch(mode=0o600)
     token_path.write_text("0123456789abcdef" * 4)

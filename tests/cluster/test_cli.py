@@ -278,7 +278,7 @@ def test_wait_and_watch_outlive_their_seed(cluster):
     assert (statuses[-1]["state"], task_counts[-1]) == ("finished", SMALL_TREE.task_count)
 
 
-def test_leave_refuses_an_unknown_id_and_removes_nobody(cluster):
+def test_leave_refuses_an_unknown_id_and_removes_no_node(cluster):
     nodes = cluster.start_busy_nodes(2, *LONG_JOB)
     process = cluster.run_tool("leave", nodes[0].get_node_id(), 99)
     process.assert_exit_code(2)

@@ -63,14 +63,14 @@ def test_two_nodes_paused_at_once_are_fenced(cluster, search, first_rank, second
 
 
 @pytest.mark.parametrize("role", ["coordinator", "member"])
-def test_pause_shorter_than_the_lease_evicts_nobody(cluster, search, role):
+def test_pause_shorter_than_the_lease_evicts_no_node(cluster, search, role):
     nodes = search.start_job(5)
     pause_nodes(cluster, [select_node(cluster, nodes, role)], 0.6 * LEASE_S)
     assert_no_eviction(cluster, nodes)
     search.finish_job()
 
 
-def test_pause_of_all_nodes_past_the_lease_evicts_nobody(cluster, search):
+def test_pause_of_all_nodes_past_the_lease_evicts_no_node(cluster, search):
     nodes = search.start_job(5)
     cluster.signal_nodes(nodes, signal.SIGTSTP)
     pause_nodes(cluster, nodes, 2 * LEASE_S)
@@ -87,7 +87,7 @@ def test_node_that_resumes_after_the_end_of_the_job_exits(cluster, search):
     assert cluster.read_result() == document
 
 
-def test_cpu_and_disk_load_evict_nobody(cluster):
+def test_cpu_and_disk_load_evict_no_node(cluster):
     """32 compute threads share one core with the network threads, while the job's disk syncs."""
     allowed_cpus = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {max(allowed_cpus)})

@@ -13,7 +13,7 @@ import pytest
 from processes import BIN_DIRECTORY, wait_until
 from trees import SMALL_TREE
 
-HOSTILE_TEXT = "<img src=x onerror='document.title=1'>&amp;\"<script>"
+MARKUP_TEXT = "<img src=x onerror='document.title=1'>&amp;\"<script>"
 
 
 class Page(HTMLParser):
@@ -112,10 +112,10 @@ def test_report_works_without_a_shared_directory(cluster):
     cluster.kill_processes()
 
 
-def write_hostile_report(cluster):
-    cluster.job_directory = cluster.directory / HOSTILE_TEXT
+def write_report_with_markup(cluster):
+    cluster.job_directory = cluster.directory / MARKUP_TEXT
     cluster.start_node("--tree", "T1").assert_exit_code(0)
-    document = cluster.read_result() | {"result": {HOSTILE_TEXT: "</pre>" + HOSTILE_TEXT}}
+    document = cluster.read_result() | {"result": {MARKUP_TEXT: "</pre>" + MARKUP_TEXT}}
     (cluster.job_directory / "result.json").write_text(json.dumps(document))
     process = cluster.run_tool("report")
     process.assert_exit_code(0)
@@ -124,13 +124,13 @@ def write_hostile_report(cluster):
 
 
 def assert_text_stays_text(page):
-    assert page.fields["outcome"] == f"{HOSTILE_TEXT}: </pre>{HOSTILE_TEXT}\n"
-    assert page.text.count(HOSTILE_TEXT) == 4
+    assert page.fields["outcome"] == f"{MARKUP_TEXT}: </pre>{MARKUP_TEXT}\n"
+    assert page.text.count(MARKUP_TEXT) == 4
     assert {"script", "img", "link"}.isdisjoint(page.tags)
 
 
 def test_report_is_self_contained_and_keeps_text_as_text(cluster):
-    text = write_hostile_report(cluster).read_text()
+    text = write_report_with_markup(cluster).read_text()
     assert_text_stays_text(Page(text))
     assert not re.search(r"href=|url\(|@import", text)
 
@@ -140,7 +140,7 @@ def test_browser_parses_the_report_in_the_same_way(cluster):
     command = ["chromium", "--headless", "--dump-dom", f"--user-data-dir={cluster.directory}/profile"]
     command += ["--host-resolver-rules=MAP * ~NOTFOUND", "--disable-background-networking"]
     command += ["--no-sandbox"] * (os.geteuid() == 0)
-    command.append(write_hostile_report(cluster).as_uri())
+    command.append(write_report_with_markup(cluster).as_uri())
     browser = subprocess.run(command, capture_output=True, timeout=60)
     assert_text_stays_text(Page(browser.stdout.decode()))
 

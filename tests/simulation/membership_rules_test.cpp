@@ -24,7 +24,7 @@ TEST_P(MembershipRules, R1DoneFollowsCrashesOfBackupAndCoordinatorWithinFiveSeco
 
   wait_for_branch("coordinator_takeover");
   EXPECT_LT(get_cluster().get_time() - first_crash_time, get_settings().job.lease);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_LT(get_cluster().get_report_time() - get_cluster().get_work_context().last_task_time, 5s);
 }
 
@@ -33,7 +33,7 @@ TEST_P(MembershipRules, R1ResultSurvivesCrashOfCoordinatorThatProposedIt) {
   wait_for_packet(proposes_outcome);
   get_faults().crash_processes({&get_coordinator()}, CloseMode::silent);
   wait_for_branch("accepted_value_adopted");
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(MembershipRules, R2OldVotersStayUntilNewVotersHaveTheDecision) {
@@ -52,7 +52,7 @@ TEST_P(MembershipRules, R2OldVotersStayUntilNewVotersHaveTheDecision) {
   EXPECT_EQ(get_view().epoch, epoch);
   EXPECT_TRUE(std::ranges::all_of(old_voters, &Process::is_alive));
   wait_until([&] { return std::ranges::none_of(old_voters, &Process::is_alive); }, 3s);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(MembershipRules, R3RackWithInboundLossGetsNoHealthyNodeEvicted) {
@@ -71,7 +71,7 @@ TEST_P(MembershipRules, R3RackWithInboundLossGetsNoHealthyNodeEvicted) {
                                   }},
                              rack, 3s);
   wait_for_branch("accused_node_answered_probe");
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
   for (const Process& process : get_cluster().get_processes()) {
     EXPECT_EQ(process.get_history().fencing_count, is_in_rack(process.get_endpoint()) ? 1 : 0);
   }
@@ -81,7 +81,7 @@ TEST_P(MembershipRules, R3StalledCoordinatorAccusesNobody) {
   start_run(8, 8s);
   get_faults().pause_processes({&get_coordinator()}, 1500ms);
   wait_for_branch("own_stall_discounted");
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_EQ(count_fencings(), 0);
 }
 
@@ -99,7 +99,7 @@ TEST_P(MembershipRules, R4BrokenLinkWithCommittedTransferGetsOneEndpointEvicted)
   get_faults().break_link(*find_non_voter(transfer.source), *find_non_voter(transfer.destination), 60s);
   wait_for_branch("link_endpoint_evicted");
   wait_until([this] { return get_view().has_ended(); }, 30s);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(MembershipRules, R4PrimaryThatHearsNoBackupDoesNotRemainAsOnlyReplica) {
@@ -118,20 +118,20 @@ TEST_P(MembershipRules, R4PrimaryThatHearsNoBackupDoesNotRemainAsOnlyReplica) {
     return get_config(shard).get_primary() != primary_id;
   });
   get_faults().crash_processes({&primary}, CloseMode::silent);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(MembershipRules, R5NetworkOutageFencesNobody) {
   start_run(9, 8s);
   block_packets([](const Packet& /*packet*/) { return true; }, 3s);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_EQ(count_fencings(), 0);
 }
 
 TEST_P(MembershipRules, R5PauseOfWholeJobFencesNobody) {
   start_run(9, 4s);
   get_faults().pause_processes(get_cluster().get_live_processes(), 60s);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_EQ(count_branch("own_stall_discounted"), 9);
   EXPECT_EQ(count_fencings(), 0);
 }
@@ -144,7 +144,7 @@ TEST_P(MembershipRules, R5OnlyDecidedViewFencesPausedNode) {
   block_packets([](const Packet& packet) { return packet.get_type() == MessageType::rejection; }, 4s);
   wait_for_branch("evicted_sender_rejected");
   wait_until([&] { return paused.get_id() > first_id; });
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_EQ(count_fencings(), 1);
 }
 
@@ -167,7 +167,7 @@ TEST_P(MembershipRules, PlacementConvergesAfterShrinkingAndGrowingInTwoRacks) {
     get_faults().reclaim_processes(get_cluster().get_random().draw_sample(processes, processes.size() - 4));
     get_cluster().run_for(300ms);
   }
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MembershipRules, get_scenario_seeds());

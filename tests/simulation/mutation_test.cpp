@@ -105,7 +105,7 @@ TEST_P(Mutations, ProposerThatIgnoresAcceptedValuesIsCaught) {
 TEST_P(Mutations, UnchangedProposerPassesTheSameFaults) {
   crash_coordinator_after_secret_decision();
   wait_for_branch("accepted_value_adopted");
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(Mutations, AcknowledgementOfMissingEntriesIsCaught) {
@@ -138,11 +138,11 @@ TEST_P(Mutations, DivergingBackupIsCaught) {
   expect_failure("^log agreement: ");
 }
 
-TEST_P(Mutations, SleeperThatStaysAsleepIsCaught) {
+TEST_P(Mutations, IdleNodeThatNeverStealsIsCaught) {
   start_run(5, 60s);
-  const EndpointIndex sleeper = get_cluster().start_process().get_endpoint();
-  get_cluster().get_network().add_interceptor([sleeper](Packet& packet) {
-    packet.is_dropped = packet.source == sleeper && packet.get_type() == MessageType::steal_request;
+  const EndpointIndex idle_endpoint = get_cluster().start_process().get_endpoint();
+  get_cluster().get_network().add_interceptor([idle_endpoint](Packet& packet) {
+    packet.is_dropped = packet.source == idle_endpoint && packet.get_type() == MessageType::steal_request;
   });
   expect_failure("^liveness: p5 stays idle");
 }

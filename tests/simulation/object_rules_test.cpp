@@ -30,7 +30,7 @@ class ObjectRules : public Scenario {
   }
 
   /// Returns the nodes that neither vote nor hold the pool.
-  ProcessList get_bystanders() {
+  ProcessList get_nodes_without_role() {
     ProcessList processes = get_non_voters();
     std::erase_if(processes,
                   [&](Process* process) { return std::ranges::count(get_replicas(0), process) > 0; });
@@ -54,7 +54,7 @@ class ObjectRules : public Scenario {
 
   /// Returns the home of the odd integers.
   Process& start_traffic() {
-    Process& home = *get_bystanders().front();
+    Process& home = *get_nodes_without_role().front();
     get_objects().start_traffic(2ms, home.get_id());
     wait_for_replies();
     return home;
@@ -78,14 +78,14 @@ TEST_P(ObjectRules, R10RepeatedClaimSucceedsOnlyForItsOwner) {
     const ObjectKey key = make_entry_key(make_address("owners"), "key");
     return run_call(process, make_call(key, integer_type, Opcode::get_or_insert, owner))->result == owner;
   };
-  const ProcessList processes = get_bystanders();
+  const ProcessList processes = get_nodes_without_role();
   EXPECT_TRUE(claim(*processes.at(0), "first task"));
   crash_process(*processes.at(0));
   crash_process(*get_replicas(0).front());
   EXPECT_FALSE(claim(*processes.at(1), "second task"));
   EXPECT_TRUE(claim(*processes.at(1), "first task"));
   EXPECT_GT(count_branch("spare_shard_drained"), 0U);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(ObjectRules, R10RepeatedSetUpStepReturnsItsFirstResult) {
@@ -94,7 +94,7 @@ TEST_P(ObjectRules, R10RepeatedSetUpStepReturnsItsFirstResult) {
     return get_objects().make_integer_call(0, Opcode::fetch_add, encode(5L));
   };
   run_client_call(get_objects().make_integer_call(0, Opcode::create, encode(0L)));
-  const ProcessList processes = get_bystanders();
+  const ProcessList processes = get_nodes_without_role();
   EXPECT_EQ(run_call(*processes.at(0), make_addition(), true)->result, encode(0L));
   crash_process(*processes.at(0));
   crash_process(*get_replicas(0).front());
@@ -106,7 +106,7 @@ constexpr std::int64_t best_value = INT64_MAX / 2;
 
 TEST_P(ObjectRules, R11BoundSpreadsOnlyAfterItsWitnessIsCommitted) {
   start_object_run();
-  const ProcessList processes = get_bystanders();
+  const ProcessList processes = get_nodes_without_role();
   const EndpointIndex home = get_replicas(0).front()->get_endpoint();
   block_packets(
       [home](const Packet& packet) {
@@ -124,12 +124,12 @@ TEST_P(ObjectRules, R11BoundSpreadsOnlyAfterItsWitnessIsCommitted) {
   Process& joiner = get_cluster().start_process();
   wait_until([&] { return joiner.get_workers().get_load().busy_worker_count > 0; });
   wait_until([&] { return joiner.get_objects().get_cached_bound() == best_value; }, 10ms);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(ObjectRules, R11CheckpointKeepsTheWitnessOfALostProposal) {
   start_object_run();
-  Process& proposer = *get_bystanders().front();
+  Process& proposer = *get_nodes_without_role().front();
   block_packets(
       [source = proposer.get_endpoint()](const Packet& packet) {
         const std::optional<ChannelData> data = read_message<ChannelData>(packet);
@@ -140,11 +140,11 @@ TEST_P(ObjectRules, R11CheckpointKeepsTheWitnessOfALostProposal) {
       2s);
   proposer.get_objects().propose_solution(best_value);
   get_cluster().run_for(1200ms);
-  Process& observer = *get_bystanders().back();
+  Process& observer = *get_nodes_without_role().back();
   EXPECT_LT(observer.get_objects().get_cached_bound(), best_value);
   crash_process(proposer);
   wait_until([&] { return observer.get_objects().get_cached_bound() == best_value; });
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(ObjectRules, DeposedHomeAnswersNoRead) {
@@ -162,7 +162,7 @@ TEST_P(ObjectRules, DeposedHomeAnswersNoRead) {
   const CallPointer read = get_objects().make_integer_call(1, Opcode::read);
   read->key.address.home_index = 1;
   EXPECT_EQ(run_call(home, read)->status, CallStatus::cancelled);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(ObjectRules, RequestOfAnExpiredSessionIsNotApplied) {
@@ -215,7 +215,7 @@ TEST_P(ObjectRules, CheckerDetectsARepeatedDeferredUpdate) {
 
 TEST_P(ObjectRules, CheckerDetectsABoundWithoutWitness) {
   start_object_run();
-  ModelObjects& objects = get_bystanders().front()->get_objects();
+  ModelObjects& objects = get_nodes_without_role().front()->get_objects();
   objects.propose_solution(best_value);
   objects.get_gateway()->take_calls();
   objects.get_gateway()->take_proposals();
@@ -258,7 +258,7 @@ TEST_P(HomeMove, SurvivesACrashAtEachStep) {
   wait_for_replies();
   EXPECT_EQ(run_client_call(make_call({.address = make_address(encode(2U))}, 0, Opcode::read))->result.size(),
             piece_bytes);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 INSTANTIATE_TEST_SUITE_P(Steps, HomeMove, testing::Range<std::uint64_t>(0, 3 * move_step_count));

@@ -16,7 +16,7 @@ class RecoveryRules : public Scenario {
   /// Expects that a new run finishes the job, and executes only a part of its tasks.
   void expect_resumption(std::uint32_t node_count) {
     start_nodes(node_count);
-    EXPECT_EQ(finish_run(), Verdict::finished);
+    EXPECT_EQ(finish_run(), RunStatus::finished);
     EXPECT_LT(get_cluster().get_work_context().executed_task_count,
               get_settings().workload.get_all_tasks().get_size());
   }
@@ -40,7 +40,7 @@ TEST_P(RecoveryRules, R12EvictedBackupReturnsAsOnlyReplica) {
 
   wait_until([&] { return get_config(shard).replicas.empty(); });
   wait_for_branch("frozen_replica_resumed");
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(RecoveryRules, R13MarkerIsRecordedOnlyOnceItIsDurable) {
@@ -65,7 +65,7 @@ TEST_P(RecoveryRules, R13MarkerIsRecordedOnlyOnceItIsDurable) {
   get_directory().get_conditions().failure_probability = 0;
   wait_until([&] { return get_view().recovery.synced_marker.has_value(); });
   EXPECT_EQ(get_directory().get_marker(), 0);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(RecoveryRules, R14NodeThatSkipsSnapshotEpochCapturesBeforeLaterTransfers) {
@@ -83,7 +83,7 @@ TEST_P(RecoveryRules, R14NodeThatSkipsSnapshotEpochCapturesBeforeLaterTransfers)
   wait_until([&] { return get_view().recovery.saved_snapshot == 1; });
 
   get_faults().crash_processes(get_cluster().get_live_processes(), CloseMode::silent);
-  EXPECT_EQ(finish_run(), Verdict::abandoned);
+  EXPECT_EQ(finish_run(), RunStatus::abandoned);
   expect_resumption(3);
 }
 
@@ -105,7 +105,7 @@ TEST_P(RecoveryRules, R14PrimaryChangeBeforeSyncAbortsSnapshot) {
   wait_until([&] { return get_view().recovery.settled_snapshot == 1; });
   EXPECT_EQ(get_directory().get_latest_snapshot_id(), 0);
   wait_until([&] { return get_view().recovery.saved_snapshot > 1; });
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(RecoveryRules, CrashOfWholeReplicaSetEndsRunAsLost) {
@@ -113,7 +113,7 @@ TEST_P(RecoveryRules, CrashOfWholeReplicaSetEndsRunAsLost) {
   start_run(12);
   const ShardId shard = get_task_shard(*get_non_voters().front());
   get_faults().crash_processes(get_processes(get_config(shard).replicas), CloseMode::reset);
-  EXPECT_EQ(finish_run(), Verdict::lost);
+  EXPECT_EQ(finish_run(), RunStatus::lost);
   expect_resumption(9);
 }
 
@@ -122,7 +122,7 @@ TEST_P(RecoveryRules, CrashOfVoterMajorityEndsEveryProcessWithQuorumLost) {
   ProcessList voters = get_processes(get_view().voters);
   voters.resize(4);
   get_faults().crash_processes(voters, CloseMode::silent);
-  EXPECT_EQ(finish_run(), Verdict::abandoned);
+  EXPECT_EQ(finish_run(), RunStatus::abandoned);
   for (const Process& process : get_cluster().get_processes()) {
     const std::optional<NodeExit>& exit = process.get_history().exit;
     EXPECT_TRUE(process.get_state() == ProcessState::crashed ||
@@ -133,14 +133,14 @@ TEST_P(RecoveryRules, CrashOfVoterMajorityEndsEveryProcessWithQuorumLost) {
 TEST_P(RecoveryRules, LastNodesToLeaveSaveTheJob) {
   start_run(6);
   get_faults().reclaim_processes(get_cluster().get_live_processes());
-  EXPECT_EQ(finish_run(), Verdict::suspended);
+  EXPECT_EQ(finish_run(), RunStatus::suspended);
   expect_resumption(2);
 }
 
 TEST_P(RecoveryRules, RequestedSuspensionSavesTheJob) {
   start_run(6);
   get_faults().suspend_run(*get_non_voters().front());
-  EXPECT_EQ(finish_run(), Verdict::suspended);
+  EXPECT_EQ(finish_run(), RunStatus::suspended);
   expect_resumption(11);
 }
 

@@ -63,7 +63,7 @@ class Scenario : public testing::TestWithParam<std::uint64_t> {
   /// Stops the matching packets for `duration`. Any node may be evicted because of it.
   void block_packets(PacketPredicate predicate, Duration duration, bool retains_packets = false);
 
-  Verdict finish_run() { return simulation_->finish_run(); }
+  RunStatus finish_run() { return simulation_->finish_run(); }
 
  private:
   ClusterSettings settings_{.workload = {.task_duration = 1ms}};

@@ -22,7 +22,7 @@ StudyResult run_schedule(std::string_view schedule, std::uint32_t node_count, Du
 
 TEST(Study, ChurnCycleKeepsEfficiencyAndFencesNobody) {
   const StudyResult result = run_schedule("3s churn every=3s", 64, 20s);
-  EXPECT_EQ(result.verdict, Verdict::finished);
+  EXPECT_EQ(result.status, RunStatus::finished);
   EXPECT_GT(result.efficiency, 0.97);
   EXPECT_LE(result.efficiency, 1);
   EXPECT_EQ(result.fencing_count, 0);
@@ -30,14 +30,14 @@ TEST(Study, ChurnCycleKeepsEfficiencyAndFencesNobody) {
 
 TEST(Study, PausedTimeCountsAsGranted) {
   const StudyResult result = run_schedule("1s pause all for=10s", 8, 10s);
-  EXPECT_EQ(result.verdict, Verdict::finished);
+  EXPECT_EQ(result.status, RunStatus::finished);
   EXPECT_NEAR(result.efficiency, 0.5, 0.02);
 }
 
 TEST(Study, RulesSelectRoles) {
   const StudyResult result =
       run_schedule("1s crash coordinator\n5s leave all voters\n6s pause 1 for=4s", 16, 10s);
-  EXPECT_EQ(result.verdict, Verdict::finished);
+  EXPECT_EQ(result.status, RunStatus::finished);
   EXPECT_EQ(result.fencing_count, 1);
 }
 

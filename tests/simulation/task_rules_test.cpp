@@ -34,7 +34,7 @@ TEST_P(TaskRules, R6LearnerHoldsEntriesCommittedBeforeItsPromotion) {
   EXPECT_GT(get_commit_index(primary, shard), copied_index);
   get_faults().crash_processes({replicas.at(0), replicas.at(1)}, CloseMode::reset);
   wait_until([&] { return get_config(shard).get_primary() == learner; });
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(TaskRules, R6DelayedPromotionIsIgnoredAfterPrimaryMoved) {
@@ -52,7 +52,7 @@ TEST_P(TaskRules, R6DelayedPromotionIsIgnoredAfterPrimaryMoved) {
   const std::uint64_t ignored_count = count_branch("outdated_promotion_ignored");
   get_coordinator().on_packet(request);
   EXPECT_GT(count_branch("outdated_promotion_ignored"), ignored_count);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(TaskRules, R7RetransmittedTransferToReusedShardIsAppliedOnce) {
@@ -71,7 +71,7 @@ TEST_P(TaskRules, R7RetransmittedTransferToReusedShardIsAppliedOnce) {
   });
   get_cluster().run_for(100ms);
   EXPECT_GT(count_branch("duplicate_payload_ignored"), duplicate_count);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(TaskRules, JoinerGetsWorkWhileAReplicaOfItsSpareShardIsSilent) {
@@ -87,7 +87,7 @@ TEST_P(TaskRules, JoinerGetsWorkWhileAReplicaOfItsSpareShardIsSilent) {
   Process& joiner = get_cluster().start_process();
   wait_until([&] { return joiner.get_workers().get_load().busy_worker_count > 0; }, 2s);
   EXPECT_GT(count_branch("task_shard_blocked"), 0);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(TaskRules, R7TransferThatReachesSpareShardIsRun) {
@@ -100,7 +100,7 @@ TEST_P(TaskRules, R7TransferThatReachesSpareShardIsRun) {
   get_faults().reclaim_processes({&thief});
   wait_until([&] { return !thief.is_alive(); }, 400ms);
   wait_for_branch("spare_shard_drained");
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(TaskRules, R8LeaveAndCrashDoNotWaitForLongTasks) {
@@ -114,7 +114,7 @@ TEST_P(TaskRules, R8LeaveAndCrashDoNotWaitForLongTasks) {
   wait_until([&] { return !leaver.is_alive(); }, 200ms);
   EXPECT_GT(count_branch("checkpoint_without_running_task"), checkpoint_count);
   get_faults().crash_processes({processes.at(2)}, CloseMode::silent);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(TaskRules, R8PartsOfUnfinishedCheckpointHaveNoEffect) {
@@ -130,7 +130,7 @@ TEST_P(TaskRules, R8PartsOfUnfinishedCheckpointHaveNoEffect) {
   get_faults().crash_processes({&primary}, CloseMode::silent);
   get_cluster().run_for(3s);
   get_cluster().start_process();
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(TaskRules, R9ShardThatMovesDuringWavesRestartsThem) {
@@ -147,7 +147,7 @@ TEST_P(TaskRules, R9ShardThatMovesDuringWavesRestartsThem) {
   get_cluster().run_for(290ms);
   EXPECT_GT(get_view().epoch, epoch);
   wait_for_branch("outdated_wave_ignored");
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(TaskRules, R9PhaseDoesNotEndBeforeItsRootTasksCommit) {
@@ -166,7 +166,7 @@ TEST_P(TaskRules, R9PhaseDoesNotEndBeforeItsRootTasksCommit) {
   EXPECT_EQ(get_view().phase.index, 1);
   EXPECT_FALSE(get_view().has_ended());
   EXPECT_EQ(get_cluster().get_work_context().executed_task_count, 20'000);
-  EXPECT_EQ(finish_run(), Verdict::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TaskRules, get_scenario_seeds());

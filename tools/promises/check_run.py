@@ -21,18 +21,18 @@ def main() -> None:
     options = parser.parse_args()
     record = read_run_record(options.directories)
     settings = Settings(options.lease_ms / 1000, options.clock_tolerance_ms / 1000)
-    verdicts = []
+    statuses = []
     for check in CHECKS:
         messages = sorted(check(record, settings), key=lambda message: isinstance(message, Violation))
         types = set(map(type, messages))
-        verdicts.append("FAIL" if Violation in types else "UNTESTED" if Untested in types else "PASS")
-        print(f"{verdicts[-1]}: {check.__doc__}")
+        statuses.append("FAIL" if Violation in types else "UNTESTED" if Untested in types else "PASS")
+        print(f"{statuses[-1]}: {check.__doc__}")
         for message in messages[:MAX_PRINTED_MESSAGE_COUNT]:
             print(f"    {'violation: ' if isinstance(message, Violation) else ''}{message}")
         if len(messages) > MAX_PRINTED_MESSAGE_COUNT:
             print(f"    and {len(messages) - MAX_PRINTED_MESSAGE_COUNT} more")
-    print(f"{verdicts.count('PASS')} of {len(verdicts)} checks passed")
-    sys.exit(1 if "FAIL" in verdicts else 0)
+    print(f"{statuses.count('PASS')} of {len(statuses)} checks passed")
+    sys.exit(1 if "FAIL" in statuses else 0)
 
 
 if __name__ == "__main__":

@@ -221,7 +221,7 @@ def check_elasticity(record: RunRecord, settings: Settings) -> Iterator[str]:
     # No static run exceeds 100%, so this is a lower bound of the ratio to one.
     task_s, stalled_s = search["task_time_ns"] / 1e9, search["stalled_time_ns"] / 1e9
     yield f"efficiency {task_s / granted_s:.1%} on the nodes that were not paused or partitioned"
-    # A claim waits for the eviction of a silent replica. Only a disruption excuses that, up to two leases.
+    # A claim waits for the eviction of a silent replica. Only a disruption permits that, up to two leases.
     silence_s = sum(min(item.get_duration(), 2 * settings.lease_s) for item in record.disruptions)
     job_start_time = min(node.get_interval()[0] for node in record.processes)
     mean_worker_count = granted_s / (search_end_time - job_start_time)

@@ -22,7 +22,7 @@ class DeferredBuffer {
  public:
   virtual ~DeferredBuffer() = default;
 
-  /// Appends the updates to `batch`, and forgets them.
+  /// Appends the updates to `batch`, and clears them.
   virtual void take_updates(Bytes& batch) = 0;
 };
 

@@ -137,7 +137,7 @@ def test_node_with_a_seed_and_its_own_directory_changes_nothing(cluster, search,
     assert (private_directory / "result.json").exists()
 
 
-def test_node_with_an_old_copy_of_the_directory_spoils_no_snapshot(cluster, search):
+def test_node_with_an_old_copy_of_the_directory_corrupts_no_snapshot(cluster, search):
     """The copy names the live members and has the token, but files written to it never reach the others."""
     nodes = search.start_job(3)
     cluster.take_snapshot()

@@ -83,7 +83,7 @@ def add_operation(record, *arguments, **fields):
     record.histories[0].append(Operation(*arguments, **fields))
 
 
-def add_unexcused_stall(record):
+def add_stall_without_disruption(record):
     get_values(record)["search"].update(task_time_ns=150e9, stalled_time_ns=45e9)
 
 
@@ -119,7 +119,7 @@ DEFECTS = {
     checks.check_elasticity: {
         "all workers busy": lambda record: record.processes[0].node_events[1].update(unix_time_ns=2.1e9),
         "efficiency 84": lambda record: get_values(record)["search"].update(task_time_ns=165e9),
-        "efficiency 80": add_unexcused_stall,
+        "efficiency 80": add_stall_without_disruption,
     },
     checks.check_resources: {
         "MiB": lambda record: add_leak(record, "resident_bytes", 10 << 20),

@@ -36,17 +36,17 @@ TEST(TimelineFileTest, StaysBoundedAndEvenlySpreadAndSkipsDamagedLines) {
   }
 }
 
-TEST(TimelineFileTest, ThinningKeepsTheLastSampleOfEachRunWhileThereIsRoom) {
+TEST(TimelineFileTest, DownsamplingKeepsTheLastSampleOfEachRunUpToTheLimit) {
   Timeline timeline;
   for (std::uint32_t time_s = 0; time_s < 5000; ++time_s) {
     timeline.push_back(make_sample(time_s, 1 + (time_s / 100)));
   }
-  thin_timeline(timeline, 100);
+  downsample_timeline(timeline, 100);
   EXPECT_LE(timeline.size(), 100U);
   EXPECT_EQ(std::ranges::count_if(timeline,
                                   [](const TimelineSample& sample) { return sample.join_count % 100 == 0; }),
             50);
-  thin_timeline(timeline, 10);
+  downsample_timeline(timeline, 10);
   EXPECT_LE(timeline.size(), 10U);
   EXPECT_EQ(timeline.back().join_count, 5000U);
 }

@@ -192,7 +192,7 @@ TEST(WorkerPool, ReportsAnExceptionAndNeverBecomesIdle) {
 }
 
 /// Each task of a chain leaves one leaf on the stack, so the stack grows to the chain's length.
-struct Caterpillar {
+struct ChainWithLeaves {
   std::uint32_t length = 0;
 
   using Task = std::uint32_t;
@@ -200,7 +200,7 @@ struct Caterpillar {
 
   [[nodiscard]] Task make_root() const { return length; }
 
-  static void execute(Task remaining_length, Context<Caterpillar>& context) {
+  static void execute(Task remaining_length, Context<ChainWithLeaves>& context) {
     context.get_result().add(remaining_length % 4);
     if (remaining_length > 0) {
       context.spawn(0);
@@ -211,7 +211,7 @@ struct Caterpillar {
 
 TEST(WorkerPool, CheckpointsOfADeepStackCostWhatChanged) {
   constexpr std::uint32_t length = 1'000'000;
-  PoolDriver driver(load_program(Caterpillar{.length = length}), 1);
+  PoolDriver driver(load_program(ChainWithLeaves{.length = length}), 1);
   driver.begin_phase();
   std::size_t total_size = 0;
   std::size_t commit_count = 0;
@@ -223,7 +223,8 @@ TEST(WorkerPool, CheckpointsOfADeepStackCostWhatChanged) {
       total_size += chunk.bytes.size();
     }
   }
-  EXPECT_LE(total_size, (2 * sizeof(Caterpillar::Task) * length) + (commit_count * 3 * target_chunk_size));
+  EXPECT_LE(total_size,
+            (2 * sizeof(ChainWithLeaves::Task) * length) + (commit_count * 3 * target_chunk_size));
   EXPECT_EQ(driver.finish_job(), R"({"0":1250001,"1":250000,"2":250000,"3":250000})");
 }
 
@@ -300,7 +301,7 @@ TEST(WorkerPool, DeferredUpdatesCommitWithTheirTasks) {
 }
 
 TEST(WorkerPool, ResultDeltasDoNotPileUpAndTimeIsAccountedFor) {
-  PoolDriver driver(load_program(Caterpillar{.length = 300'000}), 4);
+  PoolDriver driver(load_program(ChainWithLeaves{.length = 300'000}), 4);
   driver.begin_phase();
   ASSERT_TRUE(driver.wait_until(&WorkerLoad::is_idle));
   const Progress progress = driver.commit_progress();
