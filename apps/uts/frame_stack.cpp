@@ -113,7 +113,7 @@ void FrameStack::divide_intervals(std::size_t frame_count) {
   }
 }
 
-void FrameStack::grow(std::size_t capacity) {
+void FrameStack::grow_capacity(std::size_t capacity) {
   // The offset of 9 cache lines maps equal indices of the columns to different cache sets.
   const std::size_t stride = std::bit_ceil(capacity) + 9 * 16;
   std::vector<std::uint32_t> words(column_count * stride);

@@ -64,7 +64,7 @@ class FrameStack {
   /// Makes the elements below index `capacity` of every column accessible.
   void reserve(std::size_t capacity) {
     if (capacity > stride_) {
-      grow(capacity);
+      grow_capacity(capacity);
     }
   }
 
@@ -75,7 +75,7 @@ class FrameStack {
 
  private:
   void set_frame(std::size_t index, const Frame& frame);
-  void grow(std::size_t capacity);
+  void grow_capacity(std::size_t capacity);
 
   std::vector<std::uint32_t> words_;
   std::size_t stride_ = 0;

@@ -31,16 +31,16 @@ struct NQueens {
     }
   }
 
-  static Result recurse(std::uint32_t columns, std::uint32_t left, std::uint32_t right) {
+  static Result count_recursively(std::uint32_t columns, std::uint32_t left, std::uint32_t right) {
     Result count = columns == 0 ? 1 : 0;
     for (std::uint32_t safe = columns & ~(left | right); safe != 0; safe &= safe - 1) {
       const std::uint32_t queen = safe & -safe;
-      count += recurse(columns ^ queen, (left | queen) << 1U, (right | queen) >> 1U);
+      count += count_recursively(columns ^ queen, (left | queen) << 1U, (right | queen) >> 1U);
     }
     return count;
   }
 
-  [[nodiscard]] Result run_recursion() const { return recurse(make_root().free_columns, 0, 0); }
+  [[nodiscard]] Result run_recursion() const { return count_recursively(make_root().free_columns, 0, 0); }
 };
 
 double measure_nanoseconds(const auto& function) {

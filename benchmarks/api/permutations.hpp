@@ -34,13 +34,13 @@ struct Permutations {
     }
   }
 
-  static Result recurse(const Task& task) {
+  static Result count_recursively(const Task& task) {
     Result count = task.remaining.empty() ? 1 : 0;
     for (std::size_t index = 0; index < task.remaining.size(); ++index) {
-      count += recurse(make_child(task, index));
+      count += count_recursively(make_child(task, index));
     }
     return count;
   }
 
-  [[nodiscard]] Result run_recursion() const { return recurse(make_root()); }
+  [[nodiscard]] Result run_recursion() const { return count_recursively(make_root()); }
 };

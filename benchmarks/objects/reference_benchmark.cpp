@@ -67,8 +67,8 @@ struct ReferenceBenchmark {
   }
 
   template <typename Function>
-  static void measure(Context& context, const std::string& name, int sample_count, int call_count,
-                      Function call) {
+  static void measure_calls(Context& context, const std::string& name, int sample_count, int call_count,
+                            Function call) {
     for (int sample = 0; sample < sample_count; ++sample) {
       const std::int64_t start_ns = get_time_ns();
       for (int index = 0; index < call_count; ++index) {
@@ -84,12 +84,13 @@ struct ReferenceBenchmark {
     const GlobalRef<lifeline::Table<int, int>> table("table");
     volatile std::int64_t sink = 0;
     int key = 0;
-    measure(context, "get_cached_bound", 50, 1 << 20, [&](auto) { sink = bound.get_cached_bound(context); });
-    measure(context, "add_one", 50, 1 << 20, [&](auto) { sums[0].add(context, 1U); });
-    measure(context, "add_zipf", 50, 1 << 20, [&](auto index) { sums[index].add(context, 1U); });
-    measure(context, "read", 3000, 1, [&](auto) { sink = table.find(context, ++key).value_or(0); });
-    measure(context, "claim", 3000, 1, [&](auto) { sink = table.claim(context, ++key, 0) ? 1 : 0; });
-    measure(context, "claim_4096", 100, 1, [&](auto) {
+    measure_calls(context, "get_cached_bound", 50, 1 << 20,
+                  [&](auto) { sink = bound.get_cached_bound(context); });
+    measure_calls(context, "add_one", 50, 1 << 20, [&](auto) { sums[0].add(context, 1U); });
+    measure_calls(context, "add_zipf", 50, 1 << 20, [&](auto index) { sums[index].add(context, 1U); });
+    measure_calls(context, "read", 3000, 1, [&](auto) { sink = table.find(context, ++key).value_or(0); });
+    measure_calls(context, "claim", 3000, 1, [&](auto) { sink = table.claim(context, ++key, 0) ? 1 : 0; });
+    measure_calls(context, "claim_4096", 100, 1, [&](auto) {
       key += 4096;
       sink = table.claim_all(context, std::views::iota(key - 4096, key), 0).back() ? 1 : 0;
     });

@@ -122,7 +122,7 @@ class EchoServer {
 class Client {
  public:
   /// Sends `count` messages of `size` bytes, with at most `window` unanswered.
-  Timing exchange(const Address& address, std::size_t size, int window, int count) {
+  Timing exchange_messages(const Address& address, std::size_t size, int window, int count) {
     int unsent_count = count;
     int unanswered_count = count;
     const auto send_next = [&] {
@@ -206,7 +206,7 @@ void run_round() {
   print_cost("connect, handshake and first round trip", measure_time([&] {
                for (int index = 0; index < handshake_count; ++index) {
                  client.disconnect(address);
-                 client.exchange(address, small_size, 1, 1);
+                 client.exchange_messages(address, small_size, 1, 1);
                }
              }),
              handshake_count);
@@ -214,17 +214,18 @@ void run_round() {
              round_trip_count);
   print_cost("round trip, raw TCP, epoll", measure_raw(true, small_size, 1, round_trip_count),
              round_trip_count);
-  print_cost("round trip, transport", client.exchange(address, small_size, 1, round_trip_count),
+  print_cost("round trip, transport", client.exchange_messages(address, small_size, 1, round_trip_count),
              round_trip_count);
   print_cost("request and reply, transport, 1,000 pipelined",
-             client.exchange(address, small_size, 1000, 2'000'000), 2'000'000);
+             client.exchange_messages(address, small_size, 1000, 2'000'000), 2'000'000);
   print_cost("TLS alone, encrypt and decrypt 64 bytes", measure_tls_records(small_size, 200'000), 200'000);
   constexpr std::size_t mebibyte = std::size_t{1} << 20U;
   print_cost("1 MiB, TLS alone, encrypt and decrypt", measure_tls_records(16384, 64 * 256), 256);
   print_cost("1 MiB, raw TCP", measure_raw(true, mebibyte, 1024, 1), 1024);
-  print_cost("1 MiB, transport, messages of 1 MiB", client.exchange(address, mebibyte, 8, 1024), 1024);
-  print_cost("1 MiB, transport, one message of 1 GiB", client.exchange(address, max_message_size, 1, 1),
+  print_cost("1 MiB, transport, messages of 1 MiB", client.exchange_messages(address, mebibyte, 8, 1024),
              1024);
+  print_cost("1 MiB, transport, one message of 1 GiB",
+             client.exchange_messages(address, max_message_size, 1, 1), 1024);
   fmt::print("\n");
 }
 

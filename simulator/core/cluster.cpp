@@ -26,7 +26,7 @@ Process& Cluster::start_process(ProcessSpec spec) {
                             .settings = settings_.job,
                             .run_number = directory_->begin_run()};
     process.apply_input(
-        [&](Node& node) { node.found(RunId{job.run_number}, job, directory_->read_latest_snapshot()); });
+        [&](Node& node) { node.found_run(RunId{job.run_number}, job, directory_->read_latest_snapshot()); });
   }
   poll_job_directory(process);
   return process;
@@ -44,7 +44,7 @@ void Cluster::poll_job_directory(Process& process) {
       for (const NodeId voter : latest_view_->voters) {
         contacts.push_back(network_.get_address(get_process(voter).get_endpoint()));
       }
-      process.apply_input([&contacts](Node& node) { node.join(contacts); });
+      process.apply_input([&contacts](Node& node) { node.join_run(contacts); });
     }
   }
   if (process.is_alive()) {

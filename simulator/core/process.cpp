@@ -60,7 +60,7 @@ void Process::apply_input(std::function<void(Node&)> input) {
 
 void Process::announce_leave() {
   history_.leave_time = std::min(history_.leave_time, cluster_->get_time());
-  apply_input([](Node& node) { node.leave(); });
+  apply_input([](Node& node) { node.leave_run(); });
 }
 
 void Process::pause() {

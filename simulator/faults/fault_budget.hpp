@@ -7,8 +7,8 @@
 namespace lifeline::detail::simulator {
 
 /// Decides whether the injected faults exceeded what the backups cover. It looks only at the faults and at
-/// the number of nodes, never at replica sets, so a protocol that fails to restore its redundancy gets no
-/// excuse.
+/// the number of nodes, never at replica sets, so a protocol that fails to restore its redundancy is still
+/// reported.
 ///
 /// A process is impaired from the start of a fault that affects it until the repair time after its end. The
 /// budget is exceeded when

@@ -13,7 +13,7 @@ constexpr Duration rotation_interval = std::chrono::seconds(2);
 
 Thief::Thief(MemberContext& context, Messenger& messenger, const TaskService& tasks, const Workers& workers)
     : context_(context), messenger_(messenger), tasks_(tasks), workers_(workers) {
-  messenger.subscribe(this, &Thief::on_steal_refusal);
+  messenger.register_handler(this, &Thief::on_steal_refusal);
 }
 
 void Thief::on_view() {

@@ -4,7 +4,7 @@ namespace lifeline::detail {
 
 Victim::Victim(MemberContext& context, Messenger& messenger, TaskService& tasks, Workers& workers)
     : context_(context), messenger_(messenger), tasks_(tasks), workers_(workers) {
-  messenger.subscribe(this, &Victim::on_steal_request);
+  messenger.register_handler(this, &Victim::on_steal_request);
 }
 
 void Victim::on_view() {

@@ -4,10 +4,10 @@ namespace lifeline::detail {
 
 Consensus::Consensus(MemberContext& context, Messenger& messenger, DecisionHandler on_decision)
     : context_(context), messenger_(messenger), on_decision_(std::move(on_decision)) {
-  messenger.subscribe(this, &Consensus::on_prepare);
-  messenger.subscribe(this, &Consensus::on_promise);
-  messenger.subscribe(this, &Consensus::on_accept);
-  messenger.subscribe(this, &Consensus::on_accepted);
+  messenger.register_handler(this, &Consensus::on_prepare);
+  messenger.register_handler(this, &Consensus::on_promise);
+  messenger.register_handler(this, &Consensus::on_accept);
+  messenger.register_handler(this, &Consensus::on_accepted);
 }
 
 void Consensus::on_view() {

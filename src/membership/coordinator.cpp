@@ -29,7 +29,7 @@ Coordinator::Coordinator(MemberContext& context, Messenger& messenger, FailureDe
       planner_(planner),
       eviction_policy_(context, messenger, detector),
       sampled_last_node_id_(context.get_self()) {
-  messenger.subscribe(this, &Coordinator::on_report);
+  messenger.register_handler(this, &Coordinator::on_report);
 }
 
 bool Coordinator::is_active() const {

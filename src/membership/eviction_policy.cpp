@@ -6,8 +6,8 @@ namespace lifeline::detail {
 
 EvictionPolicy::EvictionPolicy(MemberContext& context, Messenger& messenger, FailureDetector& detector)
     : context_(context), messenger_(messenger), detector_(detector) {
-  messenger.subscribe(this, &EvictionPolicy::on_probe_request);
-  messenger.subscribe(this, &EvictionPolicy::on_probe_reply);
+  messenger.register_handler(this, &EvictionPolicy::on_probe_request);
+  messenger.register_handler(this, &EvictionPolicy::on_probe_reply);
 }
 
 void EvictionPolicy::request_probes(NodeId suspect) {

@@ -8,8 +8,8 @@ FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
       next_check_time_(context.get_time()),
       last_poll_time_(context.get_time()),
       last_quorum_time_(context.get_time()) {
-  messenger.subscribe(this, &FailureDetector::on_ping);
-  messenger.subscribe(this, &FailureDetector::on_pong);
+  messenger.register_handler(this, &FailureDetector::on_ping);
+  messenger.register_handler(this, &FailureDetector::on_pong);
 }
 
 void FailureDetector::set_neighbors(const WatchedNodes& neighbors) {

@@ -40,8 +40,8 @@ Membership::Membership(MemberContext& context, Messenger& messenger, ViewFactory
       consensus_(context, messenger, [this](const SharedBytes& delta) { on_decision(delta); }),
       coordinator_(context, messenger, detector_, consensus_, planner),
       reporter_(context, messenger, detector_) {
-  messenger.subscribe(this, &Membership::on_join_request);
-  messenger.subscribe(this, &Membership::on_rejection);
+  messenger.register_handler(this, &Membership::on_join_request);
+  messenger.register_handler(this, &Membership::on_rejection);
 }
 
 void Membership::start() {
@@ -63,7 +63,7 @@ void Membership::on_message(const Address& source, BytesView message) {
     detector_.record_epoch(sender.id, sender.epoch);
   }
   if (header.epoch <= context_.get_view().epoch || is_independent_of_view(header.type)) {
-    messenger_.dispatch(header.type, sender, body);
+    messenger_.dispatch_message(header.type, sender, body);
   } else {
     future_messages_.push_message(source, message);
   }

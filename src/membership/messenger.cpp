@@ -14,7 +14,7 @@ std::optional<std::pair<MessageHeader, BytesView>> split_message(BytesView messa
   }
 }
 
-void Messenger::dispatch(MessageType type, const Sender& sender, BytesView body) {
+void Messenger::dispatch_message(MessageType type, const Sender& sender, BytesView body) {
   const auto handler = handlers_.find(type);
   if (handler == handlers_.end() || !handler->second(sender, body)) {
     count_rejection();

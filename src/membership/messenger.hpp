@@ -62,7 +62,7 @@ class Messenger {
 
   /// Calls `(target->*handler)(sender, message)` for each received message of that type.
   template <typename Target, typename Message>
-  void subscribe(Target* target, void (Target::*handler)(const Sender&, Message)) {
+  void register_handler(Target* target, void (Target::*handler)(const Sender&, Message)) {
     using Value = std::remove_cvref_t<Message>;
     handlers_[Value::type] = [target, handler](const Sender& sender, BytesView body) {
       std::optional<Value> message = try_decode<Value>(body);
@@ -73,7 +73,7 @@ class Messenger {
     };
   }
 
-  void dispatch(MessageType type, const Sender& sender, BytesView body);
+  void dispatch_message(MessageType type, const Sender& sender, BytesView body);
 
   /// Counts a message that relied on an outdated view, and makes its sender catch up.
   void reject_outdated(const Sender& sender);

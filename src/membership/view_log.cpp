@@ -11,8 +11,8 @@ constexpr std::size_t max_delta_bytes = std::size_t{1} << 20U;
 ViewLog::ViewLog(MemberContext& context, Messenger& messenger, ViewFactory& factory,
                  InstallHandler on_install)
     : context_(context), messenger_(messenger), factory_(factory), on_install_(std::move(on_install)) {
-  messenger.subscribe(this, &ViewLog::on_view_request);
-  messenger.subscribe(this, &ViewLog::on_view_update);
+  messenger.register_handler(this, &ViewLog::on_view_request);
+  messenger.register_handler(this, &ViewLog::on_view_update);
 }
 
 void ViewLog::install_decision(const SharedBytes& delta) {

@@ -41,7 +41,7 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(), tasks_,
                    *dependencies.application),
       timeline_(context_, messenger_, tasks_, workers_, dependencies.timeline_observer) {
-  messenger_.subscribe(this, &MemberStack::on_leave_command);
+  messenger_.register_handler(this, &MemberStack::on_leave_command);
   membership_.start();
 }
 

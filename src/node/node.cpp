@@ -9,11 +9,11 @@ Node::Node(NodeOptions options, NodeDependencies dependencies)
 
 Node::~Node() = default;
 
-void Node::found(RunId run_id, JobDefinition job, RestoredState state) {
+void Node::found_run(RunId run_id, JobDefinition job, RestoredState state) {
   lifecycle_->found_run(run_id, std::move(job), std::move(state));
 }
 
-void Node::join(std::vector<Address> contacts) {
+void Node::join_run(std::vector<Address> contacts) {
   if (lifecycle_->joiner_) {
     lifecycle_->joiner_->set_contacts(std::move(contacts));
   } else if (!lifecycle_->member_ && !lifecycle_->exit_) {
@@ -21,7 +21,7 @@ void Node::join(std::vector<Address> contacts) {
   }
 }
 
-void Node::leave() {
+void Node::leave_run() {
   lifecycle_->begin_leave();
 }
 

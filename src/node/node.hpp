@@ -72,9 +72,9 @@ struct NodeStatus {
 };
 
 /// The protocol layers of one process in one run: a single-threaded state machine with no sockets, threads or
-/// clocks. The owner calls found() or join(), passes in events, and calls poll() after each batch of events
-/// and at the time that poll() last returned. Once get_exit() has a value, the owner flushes the queued
-/// messages and destroys the node. A fenced node joins again under a new id by itself.
+/// clocks. The owner calls found_run() or join_run(), passes in events, and calls poll() after each batch of
+/// events and at the time that poll() last returned. Once get_exit() has a value, the owner flushes the
+/// queued messages and destroys the node. A fenced node joins again under a new id by itself.
 ///
 /// Logs the events "joined", "leaving", "left" and "fenced"; on the coordinator also "evicted" and
 /// "view_changed".
@@ -86,13 +86,13 @@ class Node {
   Node& operator=(const Node&) = delete;
 
   /// Starts a run with this node as its only member.
-  void found(RunId run_id, JobDefinition job, RestoredState state = {});
+  void found_run(RunId run_id, JobDefinition job, RestoredState state = {});
 
   /// Joins the run of any of `contacts`. A repeated call replaces the contacts.
-  void join(std::vector<Address> contacts);
+  void join_run(std::vector<Address> contacts);
 
   /// Announces a leave. Repeated calls change nothing.
-  void leave();
+  void leave_run();
 
   /// Asks the coordinator to end the run as `failed`, `cancelled` or, after a final snapshot, `suspended`.
   void request_end(RunState state, std::string cause);

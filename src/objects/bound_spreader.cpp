@@ -9,7 +9,7 @@ namespace lifeline::detail {
 
 BoundSpreader::BoundSpreader(MemberContext& context, Messenger& messenger, ObjectGateway& gateway)
     : context_(context), messenger_(messenger), gateway_(gateway) {
-  messenger.subscribe(this, &BoundSpreader::on_announcement);
+  messenger.register_handler(this, &BoundSpreader::on_announcement);
 }
 
 void BoundSpreader::on_view() {

@@ -6,8 +6,8 @@ namespace lifeline::detail {
 
 ConstantCache::ConstantCache(MemberContext& context, Messenger& messenger, CallRouter& router)
     : context_(context), messenger_(messenger), router_(router) {
-  messenger.subscribe(this, &ConstantCache::on_request);
-  messenger.subscribe(this, &ConstantCache::on_reply);
+  messenger.register_handler(this, &ConstantCache::on_request);
+  messenger.register_handler(this, &ConstantCache::on_reply);
 }
 
 void ConstantCache::on_view(NodeId parent) {

@@ -27,8 +27,8 @@ ObjectService::ObjectService(MemberContext& context, Messenger& messenger, Failu
                  [this](std::uint64_t phase_index, const std::vector<BoundUpdate>& updates) {
                    bounds_.merge_updates(phase_index, updates);
                  }}) {
-  messenger.subscribe(this, &ObjectService::on_request);
-  messenger.subscribe(this, &ObjectService::on_reply);
+  messenger.register_handler(this, &ObjectService::on_request);
+  messenger.register_handler(this, &ObjectService::on_reply);
 }
 
 ObjectService::~ObjectService() {

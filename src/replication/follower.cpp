@@ -9,9 +9,9 @@ FollowerService::FollowerService(MemberContext& context, Messenger& messenger, F
       detector_(detector),
       replicas_(replicas),
       make_machine_(make_machine) {
-  messenger.subscribe(this, &FollowerService::on_sync_request);
-  messenger.subscribe(this, &FollowerService::on_append);
-  messenger.subscribe(this, &FollowerService::on_copy_piece);
+  messenger.register_handler(this, &FollowerService::on_sync_request);
+  messenger.register_handler(this, &FollowerService::on_append);
+  messenger.register_handler(this, &FollowerService::on_copy_piece);
 }
 
 void FollowerService::on_view() {

@@ -18,10 +18,10 @@ Primary::Primary(MemberContext& context, Messenger& messenger, Replica& replica,
       followers_[node].is_started = true;
     }
   }
-  reconfigure(config);
+  apply_config(config);
 }
 
-void Primary::reconfigure(const ShardConfig& config) {
+void Primary::apply_config(const ShardConfig& config) {
   config_ = config;
   std::erase_if(followers_, [&](const auto& entry) {
     const Learner* learner = config.find_learner(entry.first);

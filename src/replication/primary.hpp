@@ -24,7 +24,7 @@ class Primary {
   Primary(MemberContext& context, Messenger& messenger, Replica& replica, const ShardConfig& config);
 
   /// Applies a later configuration of the same term.
-  void reconfigure(const ShardConfig& config);
+  void apply_config(const ShardConfig& config);
 
   /// Whether every backup has reported its log and this primary has adopted the longest.
   [[nodiscard]] bool is_serving() const { return is_serving_; }

@@ -19,11 +19,11 @@ Replication::Replication(MemberContext& context, Messenger& messenger, FailureDe
       replicas_(replicas),
       make_machine_(std::move(make_machine)),
       followers_(context, messenger, detector, replicas, make_machine_) {
-  messenger.subscribe(this, &Replication::on_sync_reply);
-  messenger.subscribe(this, &Replication::on_append_reply);
-  messenger.subscribe(this, &Replication::on_copy_reply);
-  messenger.subscribe(this, &Replication::on_channel_data);
-  messenger.subscribe(this, &Replication::on_channel_reply);
+  messenger.register_handler(this, &Replication::on_sync_reply);
+  messenger.register_handler(this, &Replication::on_append_reply);
+  messenger.register_handler(this, &Replication::on_copy_reply);
+  messenger.register_handler(this, &Replication::on_channel_data);
+  messenger.register_handler(this, &Replication::on_channel_reply);
 }
 
 void Replication::on_view() {
@@ -39,7 +39,7 @@ void Replication::on_view() {
     }
     HostedShard& shard = hosted_shards_.try_emplace(config.id, *this, config).first->second;
     if (shard.primary.get_config().version != config.version) {
-      shard.primary.reconfigure(config);
+      shard.primary.apply_config(config);
     }
     shard.staying_replica_count = static_cast<std::size_t>(
         std::ranges::count_if(config.replicas, [&](NodeId id) { return !view.find_member(id)->is_leaving; }));

@@ -72,7 +72,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
           [this](const Address& member) {
             if (node_.get_id() == NodeId::none && !end_ && !may_have_directory_copy()) {
               has_started_node_ = true;
-              node_.join({member});
+              node_.join_run({member});
             }
           },
           [this] { loop_.schedule_poll(); }) {
@@ -127,7 +127,7 @@ NodeOptions RunSession::make_node_options() const {
 
 void RunSession::found_run(JobDefinition job, RestoredState state) {
   has_started_node_ = true;
-  node_.found(generate_identifier<RunId>(), std::move(job), std::move(state));
+  node_.found_run(generate_identifier<RunId>(), std::move(job), std::move(state));
   update_identity();
   context_->log_event("founded", fmt::format("run {}", node_.get_job()->run_number));
 }
@@ -335,7 +335,7 @@ Time RunSession::poll_signals(Time now) {
     node_.request_end(RunState::suspended, interrupt_cause);
   }
   if (is_leave_requested() && !std::exchange(has_requested_leave_, true)) {
-    node_.leave();
+    node_.leave_run();
   }
   return suspension_deadline_;
 }

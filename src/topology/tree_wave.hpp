@@ -45,8 +45,8 @@ class TreeWave {
 
   TreeWave(MemberContext& context, Messenger& messenger, Policy& policy)
       : context_(context), messenger_(messenger), policy_(policy) {
-    messenger.subscribe(this, &TreeWave::on_request);
-    messenger.subscribe(this, &TreeWave::on_reply);
+    messenger.register_handler(this, &TreeWave::on_request);
+    messenger.register_handler(this, &TreeWave::on_reply);
   }
 
   void on_view(const TreePosition& position) {

@@ -15,8 +15,8 @@ constexpr std::chrono::seconds client_keepalive_interval(10);
 
 }  // namespace
 
-std::shared_ptr<Connection> Connection::dial(TransportContext& context, ConnectionObserver& observer,
-                                             Hello hello) {
+std::shared_ptr<Connection> Connection::dial_peer(TransportContext& context, ConnectionObserver& observer,
+                                                  Hello hello) {
   auto connection = std::make_shared<Connection>(context, observer);
   connection->is_dialer_ = true;
   connection->hello_ = std::move(hello);
@@ -83,7 +83,7 @@ void Connection::on_connected() {
   wait_for(Socket::wait_read, &Connection::on_readable);
 }
 
-void Connection::establish() {
+void Connection::complete_handshake() {
   phase_ = Phase::established;
   was_established_ = true;
   ++context_.counters.established_connection_count;

@@ -39,8 +39,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   };
 
   /// Dials `hello.dialed_address`, and sends `hello` with the last handshake message.
-  static std::shared_ptr<Connection> dial(TransportContext& context, ConnectionObserver& observer,
-                                          Hello hello);
+  static std::shared_ptr<Connection> dial_peer(TransportContext& context, ConnectionObserver& observer,
+                                               Hello hello);
 
   Connection(TransportContext& context, ConnectionObserver& observer);
 
@@ -96,7 +96,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void collect_client_hello(BytesView input);
   void validate_frame(const Frame& frame);
   void process_frame(const Frame& frame);
-  void establish();
+  void complete_handshake();
 
   void on_writable();
   void write_frame(FrameKind kind, BytesView payload = {});

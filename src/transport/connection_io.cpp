@@ -85,7 +85,7 @@ bool Connection::continue_handshake(BytesView& input) {
   }
   if (is_dialer_) {
     write_frame(FrameKind::hello, encode(hello_));
-    establish();
+    complete_handshake();
   } else {
     phase_ = Phase::awaiting_hello;
   }
@@ -125,7 +125,7 @@ void Connection::process_frame(const Frame& frame) {
   if (frame.kind == FrameKind::message) {
     observer_->on_message(frame.payload);
   } else if (frame.kind == FrameKind::hello) {
-    establish();
+    complete_handshake();
   } else {
     has_received_close_ = true;
     begin_close();

@@ -19,7 +19,7 @@ constexpr int dials_per_stall_timeout = 4;
 Peer::Peer(TransportContext& context, Address address)
     : context_(context), address_(std::move(address)), redial_timer_(context.io_context) {}
 
-bool Peer::enqueue(Bytes message, Lane lane) {
+bool Peer::enqueue_message(Bytes message, Lane lane) {
   if (queue_.get_byte_count(lane) >= context_.options.max_queued_bytes ||
       (connections_.empty() && is_client_address(address_))) {
     return false;
@@ -40,7 +40,7 @@ void Peer::flush() {
   if (sender_ == nullptr) {
     sender_ = find_connection(Phase::established);
     if (sender_ != nullptr) {
-      queue_.rewind();
+      queue_.rewind_partial_messages();
       sender_->attach_queue(queue_);
     }
   }
@@ -61,7 +61,7 @@ void Peer::flush() {
 
 void Peer::dial_when_allowed() {
   if (Clock::now() >= next_dial_time_) {
-    dial();
+    dial_peer();
   } else if (!std::exchange(is_redial_scheduled_, true)) {
     redial_timer_.expires_at(next_dial_time_);
     redial_timer_.async_wait(context_.guard_handler([this](const std::error_code& /*error*/) {
@@ -71,9 +71,9 @@ void Peer::dial_when_allowed() {
   }
 }
 
-void Peer::dial() {
+void Peer::dial_peer() {
   next_dial_time_ = Clock::now() + context_.options.redial_interval;
-  connections_.push_back(Connection::dial(
+  connections_.push_back(Connection::dial_peer(
       context_, *this, {.advertised_address = context_.advertised_address, .dialed_address = address_}));
 }
 
@@ -86,7 +86,7 @@ void Peer::cancel_dials() {
   });
 }
 
-void Peer::adopt(Connection& connection) {
+void Peer::adopt_connection(Connection& connection) {
   connection.set_observer(*this);
   connections_.push_back(connection.shared_from_this());
   on_established(connection);
@@ -145,7 +145,7 @@ void Peer::on_tick() {
   if (!queue_.empty() && !connections_.empty() && is_only_connecting &&
       connections_.size() <= dials_per_stall_timeout &&
       connections_.back()->get_age() >= context_.options.stall_timeout / dials_per_stall_timeout) {
-    dial();
+    dial_peer();
   }
 }
 

@@ -16,13 +16,13 @@ class Peer final : public ConnectionObserver {
   Peer(TransportContext& context, Address address);
 
   /// Returns false if the lane is full or the peer is a disconnected client.
-  bool enqueue(Bytes message, Lane lane);
+  bool enqueue_message(Bytes message, Lane lane);
 
   /// Writes queued messages, or dials. Called only by TransportContext::flush().
   void flush();
 
   /// Takes over an accepted connection that was just established.
-  void adopt(Connection& connection);
+  void adopt_connection(Connection& connection);
 
   /// Discards the connections and the queue.
   void reset();
@@ -43,7 +43,7 @@ class Peer final : public ConnectionObserver {
  private:
   using Clock = std::chrono::steady_clock;
 
-  void dial();
+  void dial_peer();
   void dial_when_allowed();
   void cancel_dials();
   void settle_duplicate(Connection& older, Connection& newer) const;

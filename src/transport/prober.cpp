@@ -8,31 +8,31 @@ void Prober::start_probe(const Address& peer, Duration timeout, std::function<vo
   std::random_device random_device;
   const std::uint64_t nonce = std::uniform_int_distribution<std::uint64_t>()(random_device);
   // The responder gives up early enough for its answer to arrive within `timeout`.
-  Probe probe{Connection::dial(context_, *this,
-                               {.purpose = Purpose::probe_request,
-                                .advertised_address = context_.advertised_address,
-                                .dialed_address = peer,
-                                .probe_nonce = nonce,
-                                .probe_timeout = timeout / 2}),
+  Probe probe{Connection::dial_peer(context_, *this,
+                                    {.purpose = Purpose::probe_request,
+                                     .advertised_address = context_.advertised_address,
+                                     .dialed_address = peer,
+                                     .probe_nonce = nonce,
+                                     .probe_timeout = timeout / 2}),
               asio::steady_timer(context_.io_context, timeout), std::move(on_result)};
   probes_.emplace(nonce, std::move(probe))
       .first->second.timer.async_wait(context_.guard_handler(
           [this, nonce](const std::error_code& /*error*/) { finish_probe(nonce, ProbeResult::no_answer); }));
 }
 
-void Prober::adopt(Connection& connection) {
+void Prober::adopt_connection(Connection& connection) {
   connection.set_observer(*this);
   const Hello& hello = connection.get_hello();
   if (hello.purpose == Purpose::probe_callback) {
     finish_probe(hello.probe_nonce, ProbeResult::reachable);
     return;
   }
-  const auto callback = Connection::dial(context_, *this,
-                                         {.purpose = Purpose::probe_callback,
-                                          .advertised_address = context_.advertised_address,
-                                          .dialed_address = hello.advertised_address,
-                                          .probe_nonce = hello.probe_nonce,
-                                          .probe_timeout = hello.probe_timeout});
+  const auto callback = Connection::dial_peer(context_, *this,
+                                              {.purpose = Purpose::probe_callback,
+                                               .advertised_address = context_.advertised_address,
+                                               .dialed_address = hello.advertised_address,
+                                               .probe_nonce = hello.probe_nonce,
+                                               .probe_timeout = hello.probe_timeout});
   requests_[callback.get()] = connection.weak_from_this();
 }
 

@@ -18,7 +18,7 @@ class Prober final : public ConnectionObserver {
   void start_probe(const Address& peer, Duration timeout, std::function<void(ProbeResult)> on_result);
 
   /// Takes over an accepted probe connection that was just established.
-  void adopt(Connection& connection);
+  void adopt_connection(Connection& connection);
 
   /// Ends all probes without a result.
   void close();

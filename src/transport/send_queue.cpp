@@ -59,7 +59,7 @@ bool SendQueue::frame_first_message(Lane lane, Bytes& record) {
   return queue.framed_size == message.size();
 }
 
-void SendQueue::rewind() {
+void SendQueue::rewind_partial_messages() {
   for (LaneQueue& queue : lanes_) {
     queue.framed_size = 0;
   }

@@ -17,7 +17,7 @@ class SendQueue {
   std::size_t fill_record(Bytes& record);
 
   /// Makes partly framed messages start again from their first byte, for a new connection.
-  void rewind();
+  void rewind_partial_messages();
 
   /// Discards all messages and returns their number.
   std::size_t clear();

@@ -44,7 +44,8 @@ class Router {
       throw std::length_error(
           fmt::format("message of {} bytes exceeds the limit of {} bytes", message.size(), max_message_size));
     }
-    const bool is_queued = !context_.is_closing && get_peer(address).enqueue(std::move(message), lane);
+    const bool is_queued =
+        !context_.is_closing && get_peer(address).enqueue_message(std::move(message), lane);
     context_.counters.dropped_message_count += is_queued ? 0 : 1;
     return is_queued;
   }
@@ -103,11 +104,11 @@ class Router {
     static std::atomic<std::uint64_t> client_count;
     const Hello& hello = connection.get_hello();
     if (hello.purpose != Purpose::messages) {
-      prober_.adopt(connection);
+      prober_.adopt_connection(connection);
     } else if (hello.advertised_address.empty()) {
-      get_peer(make_client_address(++client_count)).adopt(connection);
+      get_peer(make_client_address(++client_count)).adopt_connection(connection);
     } else {
-      get_peer(hello.advertised_address).adopt(connection);
+      get_peer(hello.advertised_address).adopt_connection(connection);
     }
   }
 

@@ -86,7 +86,7 @@ TEST(ProgressEstimatorTest, AveragesNoisySamples) {
   EXPECT_FALSE(estimate.is_unreliable);
 }
 
-TEST(ProgressEstimatorTest, RejectsEstimatesThatTheTaskCountExceeds) {
+TEST(ProgressEstimatorTest, IsUnreliableOnceTheTaskCountExceedsEarlierEstimates) {
   ProgressEstimator estimator;
   for (std::uint64_t task_count = 1000; task_count < 5000; task_count += 1000) {
     estimator.add_sample(task_count, 100);

@@ -39,7 +39,7 @@ RC_GTEST_PROP(Frame, InterleavedLanesArriveCompleteAndInOrder,
     queue.push(message, lane);
     transfer_record();
     if (*rc::gen::arbitrary<std::uint8_t>() % 16 == 1) {
-      queue.rewind();
+      queue.rewind_partial_messages();
       decoder = FrameDecoder();
     }
   }
