@@ -1,7 +1,6 @@
 #include "clique/local_search.hpp"
 
 #include <algorithm>
-#include <numeric>
 #include <random>
 
 namespace solvers::clique {

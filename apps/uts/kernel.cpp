@@ -3,7 +3,6 @@
 #include "kernel.hpp"
 
 #include <algorithm>
-#include <stdexcept>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "kernel.cpp"

@@ -7,7 +7,6 @@
 #include "cli/report_page.hpp"
 #include "cli/subcommands.hpp"
 #include "os/console.hpp"
-#include "os/files.hpp"
 
 namespace lifeline::detail {
 namespace {

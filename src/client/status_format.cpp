@@ -1,12 +1,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 
 #include "client/job_status.hpp"
 #include "os/json_text.hpp"
 #include "os/quantities.hpp"
-#include "os/system.hpp"
 #include "storage/statistics_json.hpp"
 #include "topology/topology.hpp"
 

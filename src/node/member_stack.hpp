@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "balancer/termination.hpp"
 #include "balancer/thief.hpp"
 #include "balancer/victim.hpp"

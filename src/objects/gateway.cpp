@@ -1,6 +1,5 @@
 #include "objects/gateway.hpp"
 
-#include <cstring>
 #include <utility>
 
 namespace lifeline::detail {

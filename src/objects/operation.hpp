@@ -1,8 +1,6 @@
 // Operations as they appear in requests, log entries and deferred updates. A batch is their concatenation.
 #pragma once
 
-#include <optional>
-
 #include "lifeline/detail/callers.hpp"
 
 namespace lifeline::detail {

@@ -7,7 +7,6 @@
 #include "os/console.hpp"
 #include "os/exit_code.hpp"
 #include "os/json_text.hpp"
-#include "os/system.hpp"
 #include "storage/statistics_json.hpp"
 
 namespace lifeline::detail {

@@ -13,7 +13,6 @@
 #include <cstring>
 #include <forward_list>
 #include <mutex>
-#include <vector>
 
 #include "os/signals.hpp"
 

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <random>
-#include <vector>
 
 #include "client/tool_messages.hpp"
 #include "runtime/node_context.hpp"

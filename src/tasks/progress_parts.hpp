@@ -3,7 +3,6 @@
 // They take effect with the checkpoint's own entry, or never.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "tasks/workers.hpp"

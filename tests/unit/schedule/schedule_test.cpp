@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
-#include <algorithm>
 #include <string>
 
 #include "schedule/schedule_expander.hpp"
