@@ -1,0 +1,1 @@
+lifeline_add_test(client_test SOURCES progress_test.cpp DEPENDS lifeline_client)

@@ -1,0 +1,1 @@
+lifeline_add_test(launcher_test SOURCES result_comparison_test.cpp DEPENDS lifeline_launcher)

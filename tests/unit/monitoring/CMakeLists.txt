@@ -1,1 +1,0 @@
-lifeline_add_test(monitoring_test SOURCES progress_test.cpp result_comparison_test.cpp timeline_file_test.cpp DEPENDS lifeline_launcher)

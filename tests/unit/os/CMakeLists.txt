@@ -1,0 +1,1 @@
+lifeline_add_test(os_test SOURCES background_thread_test.cpp DEPENDS lifeline_os)

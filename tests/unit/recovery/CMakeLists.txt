@@ -1,1 +1,0 @@
-lifeline_add_test(recovery_test SOURCES record_file_test.cpp restart_point_test.cpp DEPENDS lifeline_storage)
