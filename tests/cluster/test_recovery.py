@@ -107,13 +107,13 @@ def test_damaged_snapshot_falls_back_to_the_previous_one(cluster):
 def test_failing_disk_fails_the_snapshot_and_not_the_job(cluster):
     nodes = cluster.start_busy_nodes(2, *LONG_JOB)
     latest_snapshot = cluster.get_status()["latest_snapshot"]
-    blocking_paths = [cluster.job_directory / f"run-1/snapshot-{latest_snapshot + step}" for step in range(1, 99)]
-    for path in blocking_paths:
+    blockers = [cluster.job_directory / f"run-1/snapshot-{latest_snapshot + step}" for step in range(1, 99)]
+    for path in blockers:
         path.touch()
     process = cluster.run_tool("snapshot")
     process.assert_exit_code(1)
     assert "failed" in process.read_stderr()
-    for path in blocking_paths:
+    for path in blockers:
         path.unlink(missing_ok=True)
     cluster.run_tool("snapshot").assert_exit_code(0)
     assert cluster.wait_for_members(nodes)["run_count"] == 1
