@@ -1,0 +1,51 @@
+# Design review
+
+One review of the whole tree against the style guide and the layer order. It used a search for repeated lines, a scan
+for names that are defined twice or never used, a list of every word in the source, and a reading of the matches, the
+process and file code, and the queues. It did not read every file. The product's behavior is unchanged.
+
+## Changed
+
+| Finding | Change |
+|---|---|
+| `src/runtime` held five jobs in one library, so the build could not keep their dependencies in one direction. | The layers `os`, `storage`, `client`, `runtime` and `launcher`. There was no include cycle, so files only moved. |
+| The unit tests of those layers were grouped by feature. | One directory and test program for each layer. |
+| Five callers each removed their own temporary directory. | `TemporaryDirectory`. |
+| The simulator and the runtime each converted between seconds and durations. | `to_seconds` and `from_seconds` in `wire/types.hpp`. |
+| `format_json` named both the serializer of JSON documents and the public template for results, in one namespace. The includes decided which one a string reached. | The former is `dump_json`. |
+| Two benchmarks ran the same reference traffic. | `reference-traffic` stays, and the measurement `traffic` runs it. Unlike the removed mode it also proposes bounds, so earlier figures of that measurement are not comparable. |
+| Two spin loops. | `uts::spin_for`. |
+| One function without a caller, and 20 unused includes. | Deleted. |
+| Everyday words: `Verdict`, `Welcome`, `thin_timeline`, `is_hopeless_`, `repayment_time_`, `get_bystanders` and others, also in comments and test names. | `RunStatus`, `JoinAcceptance`, `downsample_timeline`, and so on. |
+| Verbs without a noun: `found`, `adopt`, `establish`, `subscribe`, `reconfigure` and others. | `found_run`, `adopt_connection`, `complete_handshake`, `register_handler`, `apply_config`. |
+
+No source file exceeds 450 lines.
+
+## Queues
+
+| Queue | Limit |
+|---|---|
+| Messages for a peer | `max_queued_bytes` |
+| Operations of a background thread | `max_pending_count` |
+| Replies that wait for a client marker | `max_client_reply_count` |
+| View deltas | `max_delta_count` and `max_delta_bytes` |
+| Results that wait to be merged | `max_backlog_size`; the producer blocks |
+| Batches of a request stream | `max_batch_count` |
+| Calls that wait for a batch | None. The caller decides how many `_async` operations it starts before it waits. |
+| Callbacks that wait for a commit | None of its own. One for each request, until the commit or the eviction of the silent replica. |
+
+## Left as it is
+
+| Finding | Reason |
+|---|---|
+| Three bit mixers: `mix_hash`, and `mix_bits` in `synthetic-search` and in the conservation test | Each defines object addresses or the shape of a measured or tested tree. |
+| `Context` and `BagContext` repeat four one-line accessors | A common base would add a public type and save eight lines. |
+| `WorkerPool` forwards ten calls to `WorkerCoordinator` | Detached workers keep the coordinator alive after the pool is destroyed. |
+| `read_file` in `os` and in `workers/arguments.cpp` | The errors differ: the second throws `InputError` with text for the user. |
+| `Backoff`, and two shifts in `view_log.cpp` and `snapshot_service.cpp` | The growth rates differ, so merging would change protocol timing. |
+| `fork` in the launcher and `posix_spawnp` in the tool | Only the launcher needs a parent-death signal and an affinity mask before `exec`. |
+| The test harness and the benchmark suite each have a process class, a table of trees and a reader of JSON lines | One polls sessions and the other times a process with `wait4`. The tables and the two-line reader could be shared, but the directories have no common package. |
+| The public JSON formatter is hand-written | It keeps nlohmann-json off users' include path, and calls that library for strings and floating-point numbers. |
+| `reset`, `stop`, `close`, `flush`, `push`, `poll` and `listen` have no noun | They follow the standard library and POSIX. |
+| The file `waiver` and the run end `vacated` | They are part of the job directory's format. |
+| `objects/gateway` has a mutex in a protocol layer | It is the queue between the workers and the network thread. |
