@@ -24,7 +24,7 @@ int main(int argc, char** argv) {
   }
   std::map<int, std::uint64_t> contacts;
   count_animals(Animal{}, size, contacts);
-  for (const auto [contact_count, animal_count] : contacts) {
+  for (const auto& [contact_count, animal_count] : contacts) {
     std::cout << contact_count << " contacts: " << animal_count << '\n';
   }
 }
