@@ -16,7 +16,7 @@ process and file code, and the queues. It did not read every file. The product's
 | Two benchmarks ran the same reference traffic. | `reference-traffic` stays, and the measurement `traffic` runs it. Unlike the removed mode it also proposes bounds, so earlier figures of that measurement are not comparable. |
 | Two spin loops. | `uts::spin_for`. |
 | One function without a caller, and 20 unused includes. | Deleted. |
-| Everyday words: `Verdict`, `Welcome`, `thin_timeline`, `is_hopeless_`, `repayment_time_`, `get_bystanders` and others, also in comments and test names. | `RunStatus`, `JoinAcceptance`, `downsample_timeline`, and so on. |
+| Everyday words: `Verdict`, `Welcome`, `thin_timeline`, `is_hopeless_`, `owes_publication`, `get_bystanders` and others, also in comments and test names. | `RunStatus`, `JoinAcceptance`, `downsample_timeline`, `has_publication_request`, and so on. |
 | Verbs without a noun: `found`, `adopt`, `establish`, `subscribe`, `reconfigure` and others. | `found_run`, `adopt_connection`, `complete_handshake`, `register_handler`, `apply_config`. |
 
 No source file exceeds 450 lines.

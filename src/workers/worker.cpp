@@ -144,7 +144,7 @@ void Worker::serve_requests() {
     bag_->isolate_next_task(released_bags_);
     publish_bag(NextStep::run_isolated_task);
   } else if (is_isolated_ || !released_bags_.empty() || bag_->get_solution_size() >= solution_block_size ||
-             pacing_.is_publication_due(time_, coordinator_->owes_publication(index_))) {
+             pacing_.is_publication_due(time_, coordinator_->has_publication_request(index_))) {
     publish_bag(NextStep::continue_chunk);
   }
 }

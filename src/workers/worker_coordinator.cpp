@@ -26,10 +26,10 @@ class WorkerCoordinator::Transaction {
 
   ~Transaction() {
     WorkerCoordinator& self = *coordinator_;
-    boost::container::small_vector<WorkerSlot*, 8> sleepers;
+    boost::container::small_vector<WorkerSlot*, 8> slots_to_wake;
     while (!self.is_halted() && !self.idle_workers_.empty() && self.ledger_.get_available_count() > 0) {
       if (WorkerSlot& slot = self.slots_[self.idle_workers_.back()]; slot.is_sleeping) {
-        sleepers.push_back(&slot);
+        slots_to_wake.push_back(&slot);
       }
       self.assign_chunk(time_);
     }
@@ -39,7 +39,7 @@ class WorkerCoordinator::Transaction {
       self.is_backlog_full_.store(self.ledger_.get_solution_size() >= max_solution_backlog_size,
                                   std::memory_order_relaxed);
     }
-    const bool has_news =
+    const bool has_load_changed =
         load.needs_work != old_load_.needs_work || load.is_idle() != old_load_.is_idle() ||
         (load.has_published && !old_load_.has_published) ||
         (load.has_solution_batch && !old_load_.has_solution_batch) ||
@@ -47,13 +47,13 @@ class WorkerCoordinator::Transaction {
     const bool wakes_monitor = self.has_pending_request() && std::exchange(self.is_monitor_waiting_, false);
     lock_.unlock();
 
-    for (WorkerSlot* slot : sleepers) {
+    for (WorkerSlot* slot : slots_to_wake) {
       slot->wakeup.notify_one();
     }
     if (wakes_monitor) {
       self.monitor_wakeup_.notify_one();
     }
-    if (has_news) {
+    if (has_load_changed) {
       self.invoke_callback(&WorkerPoolCallbacks::wake_network_thread);
     }
   }
@@ -225,9 +225,9 @@ std::optional<std::uint64_t> WorkerCoordinator::publish(std::uint32_t worker_ind
     ledger_.publish(worker_index, std::move(publication));
     collection_count = ledger_.get_collection_count();
   }
-  // After stop(), a worker that continues may have missed the request, and owes the release of its bag.
+  // After stop(), a worker that continues may have missed the request, and must still release its bag.
   if (next_step != NextStep::continue_chunk || !is_halted()) {
-    clear_publication_debt(slot);
+    clear_publication_request(slot);
   }
   slot.is_isolated = next_step == NextStep::run_isolated_task;
   if (next_step == NextStep::wait_for_chunk) {
@@ -246,7 +246,7 @@ void WorkerCoordinator::report_exception(std::uint32_t worker_index, std::string
       is_halted_.store(true, std::memory_order_relaxed);
       raise_signal();
     }
-    clear_publication_debt(slots_[worker_index]);
+    clear_publication_request(slots_[worker_index]);
     make_idle(worker_index, transaction.get_time());
   }
   if (is_current) {
@@ -291,7 +291,7 @@ std::unique_lock<std::mutex> WorkerCoordinator::lock_state() const {
 WorkerLoad WorkerCoordinator::compute_load() const {
   WorkerLoad load{.busy_worker_count = ledger_.get_held_count(),
                   .available_chunk_count = ledger_.get_available_count(),
-                  .has_published = owed_publication_count_ == 0,
+                  .has_published = publication_request_count_ == 0,
                   .has_solution_batch = ledger_.get_solution_size() >= max_solution_backlog_size / 8};
   load.needs_work = !is_halted() && !idle_workers_.empty() && (load.is_idle() || starving_count_ > 0);
   return load;
@@ -302,15 +302,15 @@ void WorkerCoordinator::raise_signal() {
 }
 
 bool WorkerCoordinator::has_pending_request() const {
-  return owed_publication_count_ > 0 || (has_demand() && ledger_.get_held_count() > 0);
+  return publication_request_count_ > 0 || (has_demand() && ledger_.get_held_count() > 0);
 }
 
 void WorkerCoordinator::demand_publications() {
   for (WorkerSlot& slot : slots_) {
     // An isolated task is all that its worker has not published.
     if (!slot.is_idle && !slot.is_isolated && !slot.is_stale.load(std::memory_order_relaxed) &&
-        !slot.owes_publication.exchange(true, std::memory_order_relaxed)) {
-      ++owed_publication_count_;
+        !slot.has_publication_request.exchange(true, std::memory_order_relaxed)) {
+      ++publication_request_count_;
     }
   }
   raise_signal();
@@ -320,15 +320,15 @@ void WorkerCoordinator::invalidate_bags() {
   for (WorkerSlot& slot : slots_) {
     slot.is_stale.store(!slot.is_idle, std::memory_order_relaxed);
     slot.has_had_work = false;
-    clear_publication_debt(slot);
+    clear_publication_request(slot);
   }
   raise_signal();
 }
 
-void WorkerCoordinator::clear_publication_debt(WorkerSlot& slot) {
-  if (slot.owes_publication.load(std::memory_order_relaxed)) {
-    slot.owes_publication.store(false, std::memory_order_relaxed);
-    --owed_publication_count_;
+void WorkerCoordinator::clear_publication_request(WorkerSlot& slot) {
+  if (slot.has_publication_request.load(std::memory_order_relaxed)) {
+    slot.has_publication_request.store(false, std::memory_order_relaxed);
+    --publication_request_count_;
   }
 }
 

@@ -87,8 +87,8 @@ class WorkerCoordinator final : public Workers {
   [[nodiscard]] bool is_stale(std::uint32_t worker_index) const {
     return slots_[worker_index].is_stale.load(std::memory_order_relaxed);
   }
-  [[nodiscard]] bool owes_publication(std::uint32_t worker_index) const {
-    return slots_[worker_index].owes_publication.load(std::memory_order_relaxed);
+  [[nodiscard]] bool has_publication_request(std::uint32_t worker_index) const {
+    return slots_[worker_index].has_publication_request.load(std::memory_order_relaxed);
   }
   [[nodiscard]] bool is_halted() const { return is_halted_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool is_paused() const {
@@ -110,7 +110,7 @@ class WorkerCoordinator final : public Workers {
   struct alignas(cache_line_size) WorkerSlot {
     std::atomic<bool> has_assignment = false;  ///< Passes `assignment` to the worker, which clears it.
     std::atomic<bool> is_stale = false;        ///< The worker's bag predates the last reset().
-    std::atomic<bool> owes_publication = false;
+    std::atomic<bool> has_publication_request = false;
     bool is_idle = true;
     bool is_isolated = false;
     bool is_starving = false;
@@ -126,7 +126,7 @@ class WorkerCoordinator final : public Workers {
   [[nodiscard]] bool has_pending_request() const;
   void demand_publications();
   void invalidate_bags();
-  void clear_publication_debt(WorkerSlot& slot);
+  void clear_publication_request(WorkerSlot& slot);
   void make_idle(std::uint32_t worker_index, WorkerClock::time_point now);
   void assign_chunk(WorkerClock::time_point now);
   void account_idle_time(WorkerSlot& slot, WorkerClock::time_point now);
@@ -158,7 +158,7 @@ class WorkerCoordinator final : public Workers {
   std::vector<std::uint32_t> idle_workers_;  ///< The last one is the most likely to be still spinning.
   std::uint32_t thief_worker_count_ = 0;
   std::uint32_t starving_count_ = 0;
-  std::uint32_t owed_publication_count_ = 0;
+  std::uint32_t publication_request_count_ = 0;
   std::uint32_t started_worker_count_ = 0;
   bool is_shut_down_ = false;
   WorkStatistics idle_statistics_;
