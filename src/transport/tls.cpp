@@ -24,6 +24,14 @@ void check_success(bool is_success) {
   }
 }
 
+/// SSL_get_error() takes any queued error for the session's own, and a Client shares its thread with the
+/// program's other uses of OpenSSL.
+void clear_stale_errors() {
+  if (ERR_peek_error() != 0) {
+    ERR_clear_error();
+  }
+}
+
 unsigned copy_key(SSL* session, unsigned char* destination) {
   const auto& key = *static_cast<const TlsContext::Key*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
   std::ranges::copy(key, destination);
@@ -125,6 +133,7 @@ TlsSession::TlsSession(const TlsContext& context, TlsRole role, Bytes& output)
 
 bool TlsSession::continue_handshake(BytesView& input) {
   buffers_.input = &input;
+  clear_stale_errors();
   const int result = SSL_do_handshake(handle_.get());
   if (result != 1) {
     check_needs_input(result);
@@ -139,6 +148,7 @@ bool TlsSession::has_accepted_key() const {
 BytesView TlsSession::read_record(BytesView& input, std::span<char> plaintext) {
   buffers_.input = &input;
   std::size_t size = 0;
+  clear_stale_errors();
   if (SSL_read_ex(handle_.get(), plaintext.data(), plaintext.size(), &size) != 1) {
     check_needs_input(0);
   }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 
 #include <utility>
@@ -40,6 +41,15 @@ TEST_F(Tls, RecordIsEncryptedAndCannotBeReplayed) {
   EXPECT_THAT(record, testing::Not(testing::HasSubstr("confidential")));
   EXPECT_EQ(read_record(server_, record), "confidential");
   EXPECT_THROW(read_record(server_, record), TlsError);
+}
+
+TEST_F(Tls, UnrelatedErrorOfTheThreadDoesNotFailAPartialRecord) {
+  ASSERT_TRUE(run_handshake(server_));
+  client_.write_record("message");
+  const Bytes record = wire_;
+  ERR_raise(ERR_LIB_PEM, ERR_R_PEM_LIB);
+  EXPECT_EQ(read_record(server_, record.substr(0, 8)), "");
+  EXPECT_EQ(read_record(server_, record.substr(8)), "message");
 }
 
 TEST_F(Tls, ModifiedRecordIsRejected) {
