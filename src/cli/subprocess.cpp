@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdio>
 #include <memory>
 #include <system_error>
@@ -34,9 +35,24 @@ class CapturedStream {
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
 };
 
+/// Omits the variables that would hide jobs from squeue and scancel, or make sbatch wait for a job's end.
+std::vector<char*> make_environment() {
+  std::vector<char*> variables;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view variable = *entry;
+    if (!variable.starts_with("SQUEUE_") && !variable.starts_with("SCANCEL_") &&
+        !variable.starts_with("SBATCH_WAIT=")) {
+      variables.push_back(*entry);
+    }
+  }
+  variables.push_back(nullptr);
+  return variables;
+}
+
 }  // namespace
 
 std::string run_subprocess(std::vector<std::string> arguments) {
+  std::signal(SIGCHLD, SIG_DFL);  // If the parent process ignores it, waitpid() fails.
   const CapturedStream output;
   const CapturedStream errors;
   std::vector<char*> pointers(arguments.size() + 1);
@@ -47,7 +63,8 @@ std::string run_subprocess(std::vector<std::string> arguments) {
   ::posix_spawn_file_actions_adddup2(&actions, output.get_descriptor(), STDOUT_FILENO);
   ::posix_spawn_file_actions_adddup2(&actions, errors.get_descriptor(), STDERR_FILENO);
   pid_t pid = 0;
-  const int error = ::posix_spawnp(&pid, pointers.front(), &actions, nullptr, pointers.data(), environ);
+  const int error =
+      ::posix_spawnp(&pid, pointers.front(), &actions, nullptr, pointers.data(), make_environment().data());
   ::posix_spawn_file_actions_destroy(&actions);
   if (error != 0) {
     throw std::system_error(error, std::generic_category(), "cannot run " + arguments.front());

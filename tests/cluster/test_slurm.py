@@ -162,6 +162,35 @@ def test_second_submitter_takes_over_and_applies_its_node_limit(cluster, slurm):
     assert json.loads(second_submitter.read_stdout())["state"] == "cancelled"
 
 
+def test_filters_in_the_environment_do_not_hide_the_jobs(cluster, slurm):
+    slurm.start_rigid_job(RACKS["rack1"])
+    variables = ["SQUEUE_PARTITION=absent", "SQUEUE_ACCOUNT=absent", "SCANCEL_PARTITION=absent"]
+    command = [LIFELINE, "submit", "--max-nodes", 5, "--poll-interval-s", 0.2, "--cpus-per-node", 1]
+    command += ["--", UTS, *SMALL_TREE.get_timed_arguments(3, 3)]
+    submitter = slurm.start_process("/usr/bin/env", *variables, *command)
+    submitter.assert_exit_code(0)
+    assert len(slurm.list_jobs("all", "%A")) <= 1 + 5
+    assert slurm.list_jobs("PENDING") == []
+
+
+@pytest.mark.parametrize("uses_submitter", [True, False])
+def test_cancelled_jobs_hand_over_their_work(cluster, slurm, uses_submitter):
+    event_log = cluster.directory / "events.jsonl"
+    arguments = [*SMALL_TREE.get_timed_arguments(300, 3), "--event-log", event_log, "--workers", 1]
+    if uses_submitter:
+        submitter = start_submitter(slurm, 3, "--job-dir", cluster.job_directory, "--", UTS, *arguments)
+        wait_for_busy_members(slurm, cluster.job_directory, 3)
+        submitter.send_signal(signal.SIGKILL)
+    else:
+        script = REPOSITORY_DIRECTORY / "deploy/slurm/node.sbatch"
+        command = [UTS, "node", "--job-dir", cluster.job_directory, *arguments]
+        slurm.run_command("sbatch", "--array=1-3", script, *command)
+        wait_for_busy_members(slurm, cluster.job_directory, 3)
+    slurm.run_command("scancel", *slurm.list_jobs("RUNNING", "%i")[:2])
+    wait_for_busy_members(slurm, cluster.job_directory, 1)
+    wait_until(lambda: sum(event["event"] == "left" for event in read_events(event_log)) == 2, "two leaves")
+
+
 def test_rejected_submission_reports_the_cause(slurm):
     submitter = start_submitter(slurm, 4, "--partition", "absent", "--", UTS)
     submitter.assert_exit_code(1)
