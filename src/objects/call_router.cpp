@@ -67,7 +67,9 @@ void CallRouter::finish_binding(const ObjectKey& key, CallStatus status, BytesVi
   const bool has_failed = status != CallStatus::ok && !home_indices_.contains(key.address);
   std::vector<CallPointer>& calls = binding.mapped();
   for (CallPointer& call : calls) {
-    if (has_failed && &call == calls.data()) {
+    // The departure of a node must not fail the job, so set-up code gets an object without a chosen home.
+    const bool ignores_home = status == CallStatus::unknown_node && call->set_up_step != 0;
+    if (has_failed && &call == calls.data() && !ignores_home) {
       complete_call(*call, status);
     } else {
       submit_call(std::move(call));

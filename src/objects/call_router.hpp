@@ -32,7 +32,7 @@ class CallRouter {
   /// Cancels the calls of the previous phase.
   void begin_phase(std::uint64_t phase_index);
 
-  /// Fails the `create` calls that wait for `node` to become a home.
+  /// Fails the `create` calls that wait for `node` to become a home. Those of set-up code go to the pool.
   void reject_home(NodeId node);
 
   [[nodiscard]] const RoutingTable& get_routes() const { return table_; }

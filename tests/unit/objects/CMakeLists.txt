@@ -1,5 +1,5 @@
 lifeline_add_test(objects_test
-  SOURCES global_ref_test.cpp history_checker_test.cpp object_machine_test.cpp
+  SOURCES call_router_test.cpp global_ref_test.cpp history_checker_test.cpp object_machine_test.cpp
   DEPENDS lifeline_simulation)
 
 foreach(mistake IN ITEMS WRITE FETCH_ADD COMPARE_EXCHANGE APPLY)
