@@ -32,7 +32,9 @@ consteval std::uint64_t hash_encoding() {
   constexpr Encoding encoding = get_encoding<T>();
   std::uint64_t hash = mix_hash(1, static_cast<std::uint64_t>(encoding));
   if constexpr (encoding == Encoding::scalar || encoding == Encoding::opaque) {
-    return mix_hash(hash, (sizeof(T) * 4) + (std::is_floating_point_v<T> ? 2 : 0) + std::is_signed_v<T>);
+    // The signedness of `char` and `wchar_t` depends on the processor and on compiler options.
+    constexpr bool is_signed = std::is_signed_v<T> || std::is_same_v<T, char> || std::is_same_v<T, wchar_t>;
+    return mix_hash(hash, (sizeof(T) * 4) + (std::is_floating_point_v<T> ? 2 : 0) + (is_signed ? 1 : 0));
   } else if constexpr ((std::is_same_v<T, Ancestors> || ...)) {
     return hash;
   } else {
