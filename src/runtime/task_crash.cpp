@@ -82,7 +82,9 @@ void install_fatal_signal_handlers() {
 void watch_thread_for_crashes() {
   static std::once_flag installation;
   std::call_once(installation, install_fatal_signal_handlers);
-  is_worker_thread = true;
+  if (std::exchange(is_worker_thread, true)) {
+    return;
+  }
   // Each call of exit() consumes one registration, and all workers may call it at once.
   std::atexit(on_exit_call);
   stack_t stack{};
