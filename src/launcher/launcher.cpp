@@ -18,6 +18,7 @@
 #include "os/shell_quoting.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "storage/recovery_files.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -352,16 +353,42 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   return ExitCode::suspended;
 }
 
+/// Keeps a temporary directory that holds the only copy of a result or of the search's progress.
+void keep_if_needed(const LauncherSettings& settings, TemporaryDirectory& temporary_directory,
+                    bool has_reported_end) {
+  const JobDirectory directory(temporary_directory.get_path());
+  const DirectoryState state = directory.read_state();
+  if (state.result && state.result->state == RunState::finished && !has_reported_end) {
+    temporary_directory.keep_directory();
+    print_diagnostic(fmt::format("the result is in {}", (directory.get_path() / "result.json").string()));
+  } else if ((!state.result || state.result->state == RunState::failed) &&
+             RecoveryFiles(directory).has_snapshot(state.run_number)) {
+    temporary_directory.keep_directory();
+    print_diagnostic(
+        fmt::format("the job has a snapshot; to resume it, run:\n  lifeline restart --job-dir {}\n  {}",
+                    quote_for_shell(directory.get_path()), format_resume_command(settings, directory)));
+  }
+}
+
 }  // namespace
 
 ExitCode run_launcher(const LauncherSettings& settings) {
   if (!settings.node.job_directory.empty()) {
     return run_job(settings, JobDirectory(settings.node.job_directory));
   }
-  TemporaryDirectory directory("lifeline-job-");
-  const ExitCode exit_code = run_job(settings, JobDirectory(directory.get_path(), true));
+  TemporaryDirectory temporary_directory("lifeline-job-");
+  const JobDirectory directory(temporary_directory.get_path(), true);
+  ExitCode exit_code = ExitCode::failure;
+  try {
+    exit_code = run_job(settings, directory);
+  } catch (...) {
+    keep_if_needed(settings, temporary_directory, false);
+    throw;
+  }
   if (exit_code == ExitCode::suspended) {
-    directory.keep_directory();
+    temporary_directory.keep_directory();
+  } else {
+    keep_if_needed(settings, temporary_directory, true);
   }
   return exit_code;
 }

@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
 #include <charconv>
+#include <cstdio>
 #include <system_error>
 
 #include "os/system.hpp"
@@ -32,9 +34,19 @@ class TemporaryFile {
 
   void write_contents(std::string_view contents, WriteOptions options) const {
     const FileDescriptor file(path_, O_WRONLY | O_CREAT | O_EXCL, options.mode);
+    // NFS reports a full disk or quota only when it flushes, which it does on each close().
     if (!write_fully(file.get_number(), contents) ||
-        (options.is_durable && ::fsync(file.get_number()) != 0)) {
+        (options.is_durable ? ::fsync(file.get_number())
+                            : ::close(::fcntl(file.get_number(), F_DUPFD_CLOEXEC, 0))) != 0) {
       throw_file_error("write", path_);
+    }
+  }
+
+  void rename_to(const std::filesystem::path& target) const {
+    // On NFS, a retransmitted rename() reports ENOENT although the first request succeeded.
+    if (::rename(path_.c_str(), target.c_str()) != 0 &&
+        (errno != ENOENT || ::access(target.c_str(), F_OK) != 0)) {
+      throw_file_error("replace", target);
     }
   }
 
@@ -60,10 +72,14 @@ FileDescriptor::~FileDescriptor() {
 bool write_fully(int descriptor, std::string_view bytes) {
   while (!bytes.empty()) {
     const ssize_t size = ::write(descriptor, bytes.data(), bytes.size());
-    if (size < 0) {
+    if (size >= 0) {
+      bytes.remove_prefix(static_cast<std::size_t>(size));
+    } else if (errno == EAGAIN) {  // Another process can make an inherited pipe or terminal non-blocking.
+      pollfd output{.fd = descriptor, .events = POLLOUT};
+      ::poll(&output, 1, -1);
+    } else if (errno != EINTR) {
       return false;
     }
-    bytes.remove_prefix(static_cast<std::size_t>(size));
   }
   return true;
 }
@@ -97,6 +113,11 @@ std::optional<std::string> read_shared_file(const std::filesystem::path& path) {
   }
 }
 
+bool has_shared_file(const std::filesystem::path& path) {
+  ::close(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));  // As in read_shared_file.
+  return std::filesystem::exists(path);
+}
+
 std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& directory,
                                                  std::string_view prefix) {
   std::vector<std::uint64_t> numbers;
@@ -119,7 +140,20 @@ std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& di
 void replace_file(const std::filesystem::path& path, std::string_view contents, WriteOptions options) {
   const TemporaryFile file(path);
   file.write_contents(contents, options);
-  std::filesystem::rename(file.get_path(), path);
+  file.rename_to(path);
+}
+
+bool replace_with_link(const std::filesystem::path& path, const std::filesystem::path& source) {
+  const TemporaryFile file(path);
+  // The name is unique, so EEXIST comes from a retransmitted request of this call.
+  if (::link(source.c_str(), file.get_path().c_str()) != 0 && errno != EEXIST) {
+    if (errno == ENOENT || errno == ESTALE) {
+      return false;
+    }
+    throw_file_error("link", source);
+  }
+  file.rename_to(path);
+  return true;
 }
 
 bool create_file_exclusively(const std::filesystem::path& path, std::string_view contents,

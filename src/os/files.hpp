@@ -33,6 +33,9 @@ std::string read_file(const std::filesystem::path& path, std::size_t max_size = 
 /// Like read_file for a file that another machine may just have created. Returns nothing if it is absent.
 std::optional<std::string> read_shared_file(const std::filesystem::path& path);
 
+/// Returns whether `path` exists, also if another machine has just created it.
+bool has_shared_file(const std::filesystem::path& path);
+
 /// Returns each N for which `directory`, which may be absent, has an entry whose name is `prefix` and N.
 std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& directory,
                                                  std::string_view prefix);
@@ -44,6 +47,9 @@ struct WriteOptions {
 
 /// Creates or replaces `path`. A reader sees either the old or the new contents.
 void replace_file(const std::filesystem::path& path, std::string_view contents, WriteOptions options = {});
+
+/// Makes `path` a hard link to `source` atomically. Does nothing and returns false if `source` is absent.
+bool replace_with_link(const std::filesystem::path& path, const std::filesystem::path& source);
 
 /// Creates `path` with all of its contents at once. Does nothing and returns false if it exists.
 bool create_file_exclusively(const std::filesystem::path& path, std::string_view contents,

@@ -59,7 +59,9 @@ void install_signal_handlers() {
     throw std::system_error(errno, std::generic_category(), "eventfd");
   }
   std::ranges::for_each(handled_signals, install_handler);
+  // A closed pipe or RLIMIT_FSIZE must fail the write, not end the process.
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
 }
 
 void install_child_signal_handler() {

@@ -279,14 +279,19 @@ class NodeProcess {
   }
 
   NextStep conclude_job(const SessionEnd& end, std::uint32_t run_number) {
-    const ResultDocument result = make_result_document(*end.view, end.job, get_unix_time_ns());
-    log_end(result);
+    ResultDocument result = make_result_document(*end.view, end.job, get_unix_time_ns());
     // The solution file is complete before result.json appears.
     std::optional<SolutionFile> solutions;
     if (const std::string path = context_.get_program().get_solution_path();
         !path.empty() && result.state == RunState::finished) {
-      solutions.emplace(path, end.job).publish_file();
+      if (!publish_solutions(directory_, solutions.emplace(path, end.job), *end.view, end.last_node_id)) {
+        View view = *end.view;
+        view.outcome.state = RunState::failed;
+        view.outcome.text = SharedBytes(solutions->describe_missing_part());
+        result = make_result_document(view, end.job, get_unix_time_ns());
+      }
     }
+    log_end(result);
     std::optional<ResultDocument> stored_result;
     try {
       stored_result = settings_.has_shared_directory()
@@ -297,7 +302,7 @@ class NodeProcess {
       detail::report_result(result, settings_.prints_json);
       throw;
     }
-    if (solutions) {
+    if (solutions && stored_result && stored_result->state == RunState::finished) {
       solutions->remove_parts();
     }
     has_logged_end_ = stored_result.has_value();

@@ -201,6 +201,10 @@ void JobDirectory::sync_job(const std::string& problem_fingerprint) const {
        {path_ / token_name, path_ / description_name, get_problem_path(problem_fingerprint), path_}) {
     sync_path(path);
   }
+  // The job directory's own name. Its parent need not be readable.
+  if (::access((path_ / "..").c_str(), R_OK) == 0) {
+    sync_path(path_ / "..");
+  }
 }
 
 void JobDirectory::write_contacts(std::uint32_t run_number, const RunContacts& contacts) const {

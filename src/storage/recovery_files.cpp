@@ -89,7 +89,7 @@ void RecoveryFiles::delete_old_snapshots(std::uint32_t run_number, SnapshotId sn
         continue;
       }
       const fs::path path = get_snapshot_path(run, id);
-      if (!has_previous && fs::exists(path / manifest_name)) {
+      if (!has_previous && has_shared_file(path / manifest_name)) {
         has_previous = true;
       } else {
         delete_snapshot(path);
@@ -101,7 +101,7 @@ void RecoveryFiles::delete_old_snapshots(std::uint32_t run_number, SnapshotId sn
 void RecoveryFiles::delete_failed_snapshots(std::uint32_t run_number, SnapshotId snapshot) const {
   for (const SnapshotId id : list_numbers(run_number, snapshot_prefix)) {
     const fs::path path = get_snapshot_path(run_number, id);
-    if (id < snapshot && !fs::exists(path / manifest_name)) {
+    if (id < snapshot && !has_shared_file(path / manifest_name)) {
       delete_snapshot(path);
     }
   }
@@ -130,8 +130,19 @@ bool RecoveryFiles::has_unsaved_client_operations(std::uint32_t run_number) cons
   const std::vector<SnapshotId> markers = list_numbers(run_number, marker_prefix);
   return !markers.empty() &&
          std::ranges::none_of(list_numbers(run_number, snapshot_prefix), [&](SnapshotId id) {
-           return id > markers.front() && fs::exists(get_snapshot_path(run_number, id) / manifest_name);
+           return id > markers.front() && has_shared_file(get_snapshot_path(run_number, id) / manifest_name);
          });
+}
+
+bool RecoveryFiles::has_snapshot(std::uint32_t last_run_number) const {
+  for (std::uint32_t run = last_run_number; run > 0; --run) {
+    for (const SnapshotId id : list_numbers(run, snapshot_prefix)) {
+      if (has_shared_file(get_snapshot_path(run, id) / manifest_name)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 void RecoveryFiles::delete_markers(std::uint32_t run_number) const {
@@ -181,14 +192,14 @@ RestartPoint RecoveryFiles::find_restart_point(std::uint32_t last_run_number,
   RestartPoint point;
   std::set<ProcessNonce> crashed_processes;
   bool is_waived = false;
-  bool has_snapshot = false;
+  bool is_restored = false;
   for (std::uint32_t run = last_run_number; run > 0; --run) {
-    is_waived = is_waived || read_shared_file(directory_->get_run_path(run) / waiver_name).has_value();
+    is_waived = is_waived || has_shared_file(directory_->get_run_path(run) / waiver_name);
     for (const std::uint64_t nonce :
          is_waived ? std::vector<std::uint64_t>() : list_numbers(run, crash_prefix)) {
       crashed_processes.insert(ProcessNonce{nonce});
     }
-    if (has_snapshot) {
+    if (is_restored) {
       continue;
     }
     SnapshotId restored_id = 0;
@@ -197,7 +208,7 @@ RestartPoint RecoveryFiles::find_restart_point(std::uint32_t last_run_number,
         if (std::optional<RestoredState> state = load_snapshot(run, id, problem_fingerprint)) {
           point.state = std::move(*state);
           point.description = fmt::format("snapshot {} of run {}", id, run);
-          has_snapshot = true;
+          is_restored = true;
           restored_id = id;
           break;
         }

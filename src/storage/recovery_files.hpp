@@ -55,6 +55,9 @@ class RecoveryFiles {
                     const std::string& problem_fingerprint) const;
   /// Returns whether the run has a marker and no later snapshot. Loads nothing, so it trusts each manifest.
   [[nodiscard]] bool has_unsaved_client_operations(std::uint32_t run_number) const;
+  /// Returns whether one of runs 1 to `last_run_number` has a snapshot with a manifest.
+  [[nodiscard]] bool has_snapshot(std::uint32_t last_run_number) const;
+
   void delete_markers(std::uint32_t run_number) const;
   void write_waiver(std::uint32_t run_number) const;
 

@@ -23,8 +23,7 @@ void check_call(bool has_succeeded, const std::filesystem::path& path) {
 
 /// Opens `path`, which revalidates its size on NFS, and checks that it holds `size` bytes.
 void check_file_size(const std::filesystem::path& path, std::uint64_t size) {
-  std::error_code error;
-  if (!std::filesystem::exists(path, error) ||
+  if (!has_shared_file(path) ||
       std::cmp_less(::lseek(FileDescriptor(path, O_RDONLY).get_number(), 0, SEEK_END), size)) {
     throw std::runtime_error(
         fmt::format("on {}, {} lacks the {} bytes that were written to it; it must be on a file system that "
@@ -49,7 +48,8 @@ void SolutionFile::write_blocks(const SolutionWrite& write) const {
   if (write.offset > 0) {
     check_file_size(source_path, write.offset);
   }
-  const FileDescriptor file(path, O_WRONLY | O_CREAT);
+  // A deposed writer must not create the file again after remove_parts().
+  const FileDescriptor file(path, is_first_write || write.offset == 0 ? O_WRONLY | O_CREAT : O_WRONLY);
   if (is_first_write && write.offset > 0) {
     const FileDescriptor source(source_path, O_RDONLY);
     for (std::uint64_t remaining_size = write.offset; remaining_size > 0;) {
@@ -70,19 +70,16 @@ void SolutionFile::write_blocks(const SolutionWrite& write) const {
 }
 
 /// A link keeps the partial file, from which the job resumes if it crashes before its result is stored.
-void SolutionFile::publish_file() const {
-  const std::filesystem::path link_path = fmt::format("{}.{:x}", path_.string(), generate_random_number());
-  std::error_code error;
-  std::filesystem::create_hard_link(get_part_path(run_number_), link_path, error);
-  if (error == std::errc::no_such_file_or_directory) {
-    return;
+bool SolutionFile::publish_file() const {
+  const bool has_part = replace_with_link(path_, get_part_path(run_number_));
+  if (has_part) {
+    sync_path(path_.parent_path());
   }
-  if (error) {
-    throw std::system_error(error, "cannot link " + get_part_path(run_number_).string());
-  }
-  std::filesystem::rename(link_path, path_);
-  std::filesystem::remove(link_path);  // The rename does nothing if the file is published already.
-  sync_path(path_.parent_path());
+  return has_part;
+}
+
+std::string SolutionFile::describe_missing_part() const {
+  return fmt::format("--solutions: {} was deleted before the job ended", get_part_path(run_number_).string());
 }
 
 void SolutionFile::remove_parts() const {
@@ -122,7 +119,9 @@ SequentialOutcome run_sequential_with_solutions(const Program& program, const Jo
     }
   });
   file.write_blocks(write);
-  file.publish_file();
+  if (!file.publish_file()) {
+    throw std::runtime_error(file.describe_missing_part());
+  }
   file.remove_parts();
   return outcome;
 }

@@ -18,8 +18,13 @@ class SolutionFile {
   /// Returns when the blocks are durable. Can be repeated, also concurrently by several machines.
   void write_blocks(const SolutionWrite& write) const;
 
-  /// Gives the run's file its final name. Does nothing if remove_parts() has been called, on any machine.
-  void publish_file() const;
+  /// Gives the run's file its final name. Returns false if it is absent, as after remove_parts() on any
+  /// machine.
+  [[nodiscard]] bool publish_file() const;
+
+  [[nodiscard]] std::string describe_missing_part() const;
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] std::uint32_t get_run_number() const { return run_number_; }
 
   /// Removes the partial files of this run and the earlier ones. Ignores errors.
   void remove_parts() const;

@@ -169,6 +169,15 @@ def test_lost_partial_file_fails_the_job(cluster, solution_path, removes_directo
     assert not solution_path.exists()
 
 
+def test_partial_file_deleted_after_the_last_write_fails_the_job(cluster, solution_path):
+    solution_path.write_text("an older file\n")
+    (node,) = cluster.start_busy_nodes(1, *make_arguments(solution_path, 4, 2), "--defect", "silent")
+    wait_until(lambda: list(solution_path.parent.glob("*.part-*")), "the partial file")[0].unlink()
+    node.assert_exit_code(1)
+    assert "was deleted" in cluster.read_result()["error"]
+    assert solution_path.read_text() == "an older file\n"
+
+
 @pytest.mark.parametrize("name", ["", ".", "absent/file", "directory/"])
 def test_unusable_path_is_refused(cluster, name):
     process = cluster.run_process(PROGRAM, "run", 10, "--solutions", name)
