@@ -72,6 +72,14 @@ std::vector<std::uint64_t> RecoveryFiles::list_numbers(std::uint32_t run_number,
 void RecoveryFiles::publish_snapshot(std::uint32_t run_number, const SnapshotManifest& manifest,
                                      const std::string& problem_fingerprint) const {
   const fs::path path = get_snapshot_path(run_number, manifest.id);
+  // A member whose job directory is a clone reports shards that are not here.
+  for (std::uint32_t shard = 0; shard < manifest.shard_kinds.size(); ++shard) {
+    if (const fs::path shard_path = get_shard_path(run_number, manifest.id, ShardId{shard});
+        !has_shared_file(shard_path)) {
+      throw std::runtime_error(
+          fmt::format("{} is missing; all nodes must share this directory", shard_path.string()));
+    }
+  }
   directory_->sync_job(problem_fingerprint);
   sync_path(path);
   replace_file(path / manifest_name, encode_record_file({problem_fingerprint, encode(manifest)}),

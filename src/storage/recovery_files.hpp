@@ -43,7 +43,8 @@ class RecoveryFiles {
                                                      ShardId shard) const;
   [[nodiscard]] std::filesystem::path get_crash_path(std::uint32_t run_number, ProcessNonce nonce) const;
 
-  /// Makes the snapshot durable, and deletes all earlier ones but the latest.
+  /// Makes the snapshot durable, and deletes all earlier ones but the latest. Throws std::runtime_error
+  /// if the file of a shard is missing.
   void publish_snapshot(std::uint32_t run_number, const SnapshotManifest& manifest,
                         const std::string& problem_fingerprint) const;
 

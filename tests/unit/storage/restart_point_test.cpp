@@ -78,6 +78,18 @@ TEST_F(RestartPointTest, RestoresTheLatestSnapshotWithAManifest) {
   EXPECT_TRUE(find_point().warnings.empty());
 }
 
+TEST_F(RestartPointTest, SnapshotsWithAMissingShardDoNotReplaceAnIntactOne) {
+  save_snapshot(1, 1);
+  for (const SnapshotId id : {2, 3}) {
+    save_snapshot(1, id, false);
+    const SnapshotManifest manifest{
+        .run_id = RunId{1}, .id = id, .shard_kinds = std::vector(3, ShardKind::tasks)};
+    EXPECT_THAT(use_store(1, [&](SnapshotStore& store) { store.write_manifest(manifest); }),
+                HasSubstr("shard-2 is missing"));
+  }
+  EXPECT_EQ(find_restored_piece(), "1.1");
+}
+
 TEST_F(RestartPointTest, KeepsTwoSnapshotsAcrossRuns) {
   save_snapshot(1, 1);
   save_snapshot(1, 2);
