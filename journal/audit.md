@@ -1,0 +1,62 @@
+# Audit against the dependencies' documentation, and of the caveats
+
+A reader who had not written the code compared it with the manual pages and headers of what it relies on, reread the
+caveats in `docs/`, and read the parts that the simulator does not run. Nothing ran on NFS: those findings come from the
+manual pages, and their tests wrap the system calls. "Reproduced" means that the new test fails on the earlier binaries.
+
+## Fixed
+
+| Finding | Effect | Evidence |
+|---|---|---|
+| `run` deleted its temporary directory after every failure | When all nodes were killed, or a task threw after hours, the snapshots went too. So did a result that could not be printed. | Reproduced |
+| Publishing the solution file took a missing partial file for "already published" | If it was deleted after the last write, the job finished with no file, or with an older job's. | Reproduced |
+| A deposed writer could create the partial file again after its removal | A slow member could then publish a file with a hole over the complete one. | By reading; no test |
+| The manifest was written without a look at the shard files | With one node on a cloned directory, two incomplete snapshots replaced the intact ones. The caveat only said "not detected". | Unit test |
+| `create(..., this_node)` in set-up code threw `unknown_node` if the node got its notice before it became the home | A leave failed the job. So did re-executed set-up code that named a crashed node. | Unit test |
+| `squeue` and `scancel` take filters from `SQUEUE_*` and `SCANCEL_*` | With a partition in the user's profile, the submitter saw none of its jobs and submitted more. | Reproduced on Slurm |
+| `SSL_get_error` needs an empty error queue, and `SSL_read_ex` does not clear it | A `Client` in a program that also uses OpenSSL lost connections. | Unit test |
+| close(2): NFS can report a full disk only at `close` | An empty file replaced the contacts, the token or the problem. | Unit test |
+| rename(2), link(2): a retransmitted request can report failure | A stored manifest or a published solution file counted as an error. | Unit test |
+| Manifests were looked up without revalidating their directory | A cached "no such file" could get a complete snapshot deleted as failed. | By reading; no test |
+| The job directory's own name was never synced | POSIX allows a power loss to drop it, with all snapshots and markers. | By reading; no test |
+| SIGXFSZ had its default action | `ulimit -f` killed the node instead of failing the write. | Reproduced |
+| `write` to an inherited non-blocking pipe | The result was not printed. | Reproduced |
+| An inherited `SIG_IGN` for SIGCHLD makes `waitpid` fail | The submitter took each successful `sbatch` for a failure. | By reading; no test |
+| Type ids used `is_signed_v<char>` | Objects with strings had other ids on ARM or with `-funsigned-char`. | The sample snapshot, see below |
+| The progress sampler's thread had no crash handler | A task that crashed there was neither named nor counted. | By reading; no test |
+
+**Wrong guess.** I expected `exec srun` to turn the SIGTERM of `scancel` into SIGKILL. On Slurm 22.05 with
+`proctrack/linuxproc` the nodes leave cleanly, with both scripts. That is now a test. The first version of the filter test
+passed on the old code, because it also set `SBATCH_WAIT`, which blocked the submitter until the search had ended.
+
+## Checked and sound
+
+- **Asio.** A concurrency hint of 1 keeps the locks, so `post` and `stop` from other threads are safe. `async_wait`
+  rearms epoll, so one `recv` per wake-up loses no edge. A timer that fires while it is moved only causes a spare poll.
+- **OpenSSL.** A server without a certificate completes only with the key, and the client trusts no authority.
+- **Signals and fork.** Handlers use only atomics and async-signal-safe calls, and the child only such calls before `execv`.
+  The main thread forks, so `PR_SET_PDEATHSIG`, which follows the thread, is right, and `getppid` closes its race.
+- **Exclusive creation.** A retransmitted `mkdir` leaves a run without a founder, which the next node replaces after 5 s.
+- **Markers.** A damaged snapshot falls back only to a point that no marker forbids, also across runs.
+- **The monitor thread.** A worker that is descheduled between two tasks shows either no running slot or a task after which
+  it sees the signal. The held chunk carries the unpublished result, and the worker's next publication replaces both.
+- **The sampler.** It has its own bags and buffers, never samples set-up code, and sends no proposal or update.
+- **Cancelled calls.** The workers are reset before the object service cancels their calls, so `cancelled` fails no job.
+- **Restored sessions.** Session ids can repeat after a restart, but a request with another run's id is dropped.
+
+## Left alone
+
+- Two copies of one job directory that are resumed at the same time write to the same partial solution file.
+- Without a shared directory, only the writer notices a deleted partial file, and only if no older `FILE` exists.
+- A node on a block-level clone could still write a restart marker into the clone.
+- After a fall-back from a damaged snapshot, the damaged one counts as one of the two that are kept, for one interval.
+- The program's fingerprint covers the executable, not the shared libraries that it loads.
+- A task that gets its process killed by the OOM killer is not counted as a task crash. Under `lifeline submit`, the
+  lack of progress ends the submissions.
+
+## The sample snapshot
+
+A snapshot rarely catches chunks in an outbox, so the sample's search is a chain that keeps six nodes stealing, and the
+recorder takes snapshots every 10 ms until one has every feature. A resumed job must be told from one that silently started
+over: leaves count whether they ran in the recorded job. The sample has no solution file, whose absolute path is part of
+the problem, and no staged parts. g++ 12 wrote it. Builds with clang 19, and with `-funsigned-char`, resume it exactly.

@@ -1,0 +1,68 @@
+#!/usr/bin/env python3
+"""Usage: record_sample_snapshot.py ARCHIVE.tar.gz
+
+Records the job directory of a new format version for test_sample_snapshots.py. Never replace an archive.
+"""
+
+import contextlib
+import os
+import shutil
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+from cluster import Cluster
+from processes import wait_until
+from snapshot_format import SnapshotContents, read_snapshot
+
+PROGRAM = "lifeline-sample-search"
+SECOND_ROUND_PHASE_INDEX = 3
+# A register, two accumulators, two records, a table, a constant, a user's type and a chosen home.
+OBJECT_TYPE_COUNT = 9
+
+
+def has_every_feature(contents: SnapshotContents) -> bool:
+    return (
+        contents.phase_index == SECOND_ROUND_PHASE_INDEX
+        and min(contents.chunk_count, contents.outbox_chunk_count, contents.deferred_update_size) > 0
+        and len(contents.object_types) == OBJECT_TYPE_COUNT
+    )
+
+
+def copy_suitable_snapshot(cluster: Cluster, run_directory: Path) -> bool:
+    assert not cluster.has_ended(), "no snapshot had every feature; run this command again"
+    for manifest in list(cluster.job_directory.glob("run-1/snapshot-*/manifest")):
+        with contextlib.suppress(OSError):  # The job deletes its old snapshots.
+            copy = shutil.copytree(manifest.parent, run_directory / manifest.parent.name)
+            if has_every_feature(read_snapshot(copy)):
+                return True
+        shutil.rmtree(run_directory, ignore_errors=True)
+    return False
+
+
+def remove_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo:
+    entry.uid = entry.gid = entry.mtime = 0
+    entry.uname = entry.gname = ""
+    return entry
+
+
+def record_archive(archive_path: Path) -> None:
+    os.environ["LIFELINE_SAMPLE_RECORDING"] = "1"
+    with tempfile.TemporaryDirectory() as directory:
+        cluster = Cluster(Path(directory))
+        cluster.program = PROGRAM
+        sample_directory = cluster.directory / "sample"
+        try:
+            cluster.start_nodes(6, "--snapshot-interval-s", 0.01, worker_count=1)
+            wait_until(lambda: copy_suitable_snapshot(cluster, sample_directory / "run-1"), "a snapshot")
+        finally:
+            cluster.kill_processes()
+        for path in [cluster.job_directory / "job.json", *cluster.job_directory.glob("problem-*")]:
+            shutil.copy(path, sample_directory)
+        with tarfile.open(archive_path, "x:gz") as archive:
+            archive.add(sample_directory, "job", filter=remove_owner)
+
+
+if __name__ == "__main__":
+    record_archive(Path(sys.argv[1]))

@@ -1,0 +1,68 @@
+"""Every release resumes the job directories in tests/cluster/snapshots, which earlier builds wrote."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from record_sample_snapshot import PROGRAM, has_every_feature
+from snapshot_format import read_snapshot
+
+ARCHIVE_NAMES = ["version-1.tar.gz"]
+LEAF_COUNT = 2000
+
+
+@pytest.fixture(name="snapshot_directory", params=ARCHIVE_NAMES)
+def unpack_sample(cluster, request):
+    shutil.unpack_archive(Path(__file__).parent / "snapshots" / request.param, cluster.directory)
+    (snapshot_directory,) = cluster.job_directory.glob("run-1/snapshot-*")
+    return snapshot_directory
+
+
+def resume_job(cluster, node_count):
+    """Return the result. Only leaves that ran in the recorded job count in `recorded_leaf_count`."""
+    cluster.run_tool("restart", "--accept-build", "--timeout-s", 0.1).assert_exit_code(0)
+    options = ["--nodes", node_count, "--workers", 2, "--json", "--job-dir", cluster.job_directory]
+    process = cluster.run_process(PROGRAM, "run", *options)
+    process.assert_exit_code(0)
+    document = json.loads(process.read_stdout())
+    assert document["statistics"]["task_count"] == 2 * (LEAF_COUNT + LEAF_COUNT // 8)
+    return document["result"]
+
+
+def make_round_result(first_index, claim_count, recorded_leaf_count):
+    indices = range(first_index, first_index + LEAF_COUNT)
+    return {
+        "weight_sum": sum([2, 3, 5, 7][index % 4] * index for index in indices),
+        "claim_count": claim_count,
+        "recorded_leaf_count": recorded_leaf_count,
+        "residues": {"0": LEAF_COUNT // 2, "1": LEAF_COUNT // 2},
+    }
+
+
+def test_sample_has_the_documented_format_and_every_feature(snapshot_directory):
+    assert has_every_feature(read_snapshot(snapshot_directory))
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_sample_resumes_to_the_exact_result(cluster, snapshot_directory, node_count):
+    result = resume_job(cluster, node_count)
+    recorded_leaf_count = result["second_round"]["recorded_leaf_count"]
+    assert 0 < recorded_leaf_count < LEAF_COUNT
+    assert result == {
+        "first_round": make_round_result(0, 100, LEAF_COUNT),
+        "second_round": make_round_result(LEAF_COUNT, 0, recorded_leaf_count),
+        "counter": 42,
+        "total": sum(range(2 * LEAF_COUNT)),
+        "largest": [4000, 3999, 3998],
+        "minimum_witness": "leaf 77",
+        "maximum": 0.5,
+        "journal": ["first", "0", "2000"],
+    }
+
+
+def test_start_from_the_root_tasks_is_distinguishable(cluster, snapshot_directory):
+    (snapshot_directory / "shard-1").unlink()
+    assert resume_job(cluster, 1)["first_round"] == make_round_result(0, 100, 0)
