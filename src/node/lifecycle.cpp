@@ -15,8 +15,8 @@ constexpr Duration admission_timeout = std::chrono::seconds(1);
 
 Node::Lifecycle::Lifecycle(NodeOptions options, NodeDependencies dependencies)
     : options_(std::move(options)),
-      dependencies_(dependencies),
-      environment_(*dependencies.environment),
+      dependencies_(std::move(dependencies)),
+      environment_(*dependencies_.environment),
       random_(options_.random_seed) {
   if (!dependencies_.object_gateway) {
     dependencies_.object_gateway = std::make_shared<ObjectGateway>();

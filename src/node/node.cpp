@@ -5,7 +5,7 @@
 namespace lifeline::detail {
 
 Node::Node(NodeOptions options, NodeDependencies dependencies)
-    : lifecycle_(std::make_unique<Lifecycle>(std::move(options), dependencies)) {}
+    : lifecycle_(std::make_unique<Lifecycle>(std::move(options), std::move(dependencies))) {}
 
 Node::~Node() = default;
 

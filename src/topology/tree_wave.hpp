@@ -175,6 +175,7 @@ class TreeWave {
     }
   }
 
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): some policies take the summary by value.
   void complete_wave(Reply reply) {
     if (own_request_ && own_request_->number == reply.number) {
       const Query query = std::move(own_request_->query);
