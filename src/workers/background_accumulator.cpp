@@ -18,7 +18,7 @@ constexpr auto initial_wait_duration = std::chrono::milliseconds(1);
 template <typename Value>
 PendingValue<Value> make_pending_value(std::shared_future<Value> future) {
   future.wait_for(initial_wait_duration);
-  return [future] {
+  return [future = std::move(future)] {
     const bool is_ready = future.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
     return is_ready ? std::optional(future.get()) : std::nullopt;
   };
