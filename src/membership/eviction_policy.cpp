@@ -68,7 +68,12 @@ std::vector<Eviction> EvictionPolicy::find_evictions(Time coordination_start_tim
   const Duration probe_time = context_.get_settings().lease / 4;
   // R3: the silence that this node observed while it was cut off from the voters says nothing about its
   // peers.
-  const bool has_probed = !accusations_.empty() && context_.is_due(coordination_start_time + probe_time);
+  if (!accusations_.empty() && !keeps_voter_majority({})) {
+    last_minority_time_ = context_.get_time();
+  }
+  const bool has_probed =
+      !accusations_.empty() &&
+      context_.is_due(std::max(coordination_start_time, last_minority_time_) + probe_time);
   std::set<NodeId> silent_nodes;
   for (const auto& [link, accusation] : accusations_) {
     if ((has_probed || detector_.is_dead(link.second)) && detector_.get_silence(link.second) >= probe_time &&

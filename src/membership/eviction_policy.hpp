@@ -42,6 +42,7 @@ class EvictionPolicy {
   MemberContext& context_;
   Messenger& messenger_;
   FailureDetector& detector_;
+  Time last_minority_time_{};  ///< When no majority of the voters was last responsive.
   std::map<Link, Accusation> accusations_;
   std::map<NodeId, Time> probe_reply_times_;
   /// For each member, the peers that were evicted because their link to it was broken.
