@@ -11,7 +11,7 @@ constexpr Duration rotation_interval = std::chrono::seconds(2);
 
 }  // namespace
 
-Thief::Thief(MemberContext& context, Messenger& messenger, const TaskService& tasks, const Workers& workers)
+Thief::Thief(MemberContext& context, Messenger& messenger, TaskService& tasks, const Workers& workers)
     : context_(context), messenger_(messenger), tasks_(tasks), workers_(workers) {
   messenger.register_handler(this, &Thief::on_steal_refusal);
 }
@@ -61,6 +61,10 @@ void Thief::poll(const std::vector<ShardId>& sources) {
     messenger_.send(pending_victim_, StealRequest{});
   } else {
     register_on_lifelines();
+    // No work is in sight, so the phase may be ending, and its waves wait for these entries.
+    if (workers_.get_load().is_idle()) {
+      tasks_.release_entries();
+    }
   }
 }
 

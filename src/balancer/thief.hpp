@@ -13,7 +13,7 @@ namespace lifeline::detail {
 /// Finds work for this node: it asks a few random victims, then registers on its lifelines and sleeps.
 class Thief {
  public:
-  Thief(MemberContext& context, Messenger& messenger, const TaskService& tasks, const Workers& workers);
+  Thief(MemberContext& context, Messenger& messenger, TaskService& tasks, const Workers& workers);
 
   void on_view();
 
@@ -27,7 +27,7 @@ class Thief {
 
   MemberContext& context_;
   Messenger& messenger_;
-  const TaskService& tasks_;
+  TaskService& tasks_;
   const Workers& workers_;
   std::vector<NodeId> lifelines_;
   std::set<NodeId> registered_lifelines_;

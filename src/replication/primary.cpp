@@ -63,6 +63,13 @@ void Primary::submit_command(Bytes command, Urgency urgency) {
   append_entry({.kind = LogEntry::Kind::command, .bytes = SharedBytes(std::move(command))}, urgency);
 }
 
+void Primary::release_entries() {
+  if (release_time_ != never) {
+    release_time_ = context_.get_time();
+    context_.wake_at(release_time_);
+  }
+}
+
 void Primary::call_after_commit(std::function<void()> callback) {
   callbacks_.push_back({.index = replica_.get_last_index(), .callback = std::move(callback)});
   if (is_fully_committed()) {

@@ -33,6 +33,9 @@ class Primary {
   void append_entry(LogEntry entry, Urgency urgency);
   void submit_command(Bytes command, Urgency urgency);
 
+  /// Makes the deferred entries immediate.
+  void release_entries();
+
   /// Calls `callback` from a later poll, once all entries so far are committed. Drops it if the term ends
   /// first.
   void call_after_commit(std::function<void()> callback);

@@ -46,6 +46,9 @@ class TaskService {
   /// Requires !is_staging().
   void submit_checkpoint(std::vector<Transfer> transfers, Urgency urgency);
 
+  /// Replicates the deferred entries of the active shard now. Requires is_working().
+  void release_entries() { active_->release_entries(); }
+
   /// Stops the workers and commits what they publish from now on.
   void stop_workers();
   [[nodiscard]] bool is_final_checkpoint_committed() const;
