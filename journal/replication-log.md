@@ -42,4 +42,5 @@ after the receiver reports a gap.
 ## Deferred entries
 
 A steal commits a transfer, a delivery, an acknowledgement and usually an idle checkpoint: 19 messages with two
-backups. Only the transfer is on the thief's critical path. The other entries wait up to 1 ms for a batch.
+backups. Only the transfer is on the thief's critical path. The other entries wait up to 1 ms for a batch, or until
+the node sleeps (steal-tuning.md).
