@@ -1,5 +1,7 @@
 #include "runtime/node_context.hpp"
 
+#include <unistd.h>
+
 #include <utility>
 
 #include "objects/worker_access.hpp"
@@ -8,6 +10,20 @@
 #include "runtime/task_crash.hpp"
 
 namespace lifeline::detail {
+namespace {
+
+/// Workers that outnumber the cores yield to the network thread. With equal weights, a coordinator beside
+/// four workers on one core gets a fifth of it. See journal/many-machines.md.
+void prepare_worker_thread(std::uint32_t worker_count) {
+  constexpr int nice_increment = 10;
+  watch_thread_for_crashes();
+  if (worker_count > get_allowed_cpus().size()) {
+    // On Linux this affects the calling thread only. After a failure, its priority is merely unchanged.
+    [[maybe_unused]] const int nice_value = ::nice(nice_increment);
+  }
+}
+
+}  // namespace
 
 NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings, Time start_time)
     : program_(std::move(program)),
@@ -23,14 +39,15 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
                                                               garbage.reset();
                                                             });
                                                       })),
-      workers_(program_, {.worker_count = settings_.worker_count,
-                          .process_start_time = to_time_point(start_time),
-                          .callbacks = make_worker_callbacks(),
-                          .make_service =
-                              [this](std::uint32_t /*worker_index*/) {
-                                return std::make_unique<WorkerAccess>(object_gateway_);
-                              },
-                          .prepare_thread = watch_thread_for_crashes}) {}
+      workers_(program_,
+               {.worker_count = settings_.worker_count,
+                .process_start_time = to_time_point(start_time),
+                .callbacks = make_worker_callbacks(),
+                .make_service =
+                    [this](std::uint32_t /*worker_index*/) {
+                      return std::make_unique<WorkerAccess>(object_gateway_);
+                    },
+                .prepare_thread = [count = settings_.worker_count] { prepare_worker_thread(count); }}) {}
 
 WorkerPoolCallbacks NodeContext::make_worker_callbacks() {
   return {.wake_network_thread = send_notification,
