@@ -1,6 +1,6 @@
 # Runs on many machines
 
-docs/performance.md has the figures. This file has the path to them. About 690 core-hours were used.
+docs/performance.md has the figures. This file has the path to them. About 680 core-hours were used.
 
 ## Steps
 
@@ -28,3 +28,27 @@ Options:
    path as a fallback for a broken tree.
 3. Let a leaver exit once it is in no replica set, without the view that removes it. Not built; saves one view.
 4. A node with `--workers 0` as coordinator. Available today, but not a default.
+
+Option 1 (nice +10) on 300 one-core machines, alternately: 150 nodes, 150 joiners at once, then 150 leavers at once.
+
+| Workers' priority | Joiners busy, p50 and p99, ms | Notice to exit, p99, ms | Efficiency of the 20 s job |
+|---|---|---|---|
+| Unchanged | 698, 1,152; 503, 875; 415, 723 | 1,064; 902; 977 | 80.5%, 81.6%, 80.9% |
+| Lowered | 271, 472; 213, 314; 216, 336 | 780; 841; 726 | 83.1%, 83.6%, 83.7% |
+
+It is now the default. An earlier measurement elsewhere, in which nice 19 doubled the round trip, had argued against it. It has not run on
+1,000 machines. Leaves gain little, so they are probably bound by the number of views and of new connections: options 2 and 3.
+
+## Power loss
+
+Three nodes wrote a snapshot every 0.5 s to a disk limited to 40 operations a second, and the machine lost power and its unsynced writes.
+Snapshot 15 had its shard files and no manifest. Two nodes resumed from snapshot 14 and gave the exact result.
+
+## The promise check on 32 machines
+
+The record is incomplete: the logs of the two client machines, one of them the first coordinator, were too large for the collection and
+were lost. So promise 3 is untested there, and promise 4 fails for the one eviction that the lost log held (the node did log `fenced`).
+Promises 1 and 5 passed, and done came 30 ms after the last task.
+
+One real finding is open. A node without the job directory was paused and evicted, and the job ended during its pause. Nobody could tell it
+the outcome, so it tried to rejoin for 60 s and exited 75, not 0.
