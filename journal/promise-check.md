@@ -29,6 +29,11 @@ The check was written from the documents, by someone who had not written the sys
 5. **A coordinator that was cut off from three of six voters hung the job** if its successor was not among them. It
    chose to evict itself, but an eviction must leave a responsive majority, and it counted only the three that it
    reached. It now also counts voters that others have probed for it.
+6. **Object sessions never expired under churn.** Long-lived nodes grew from 15.4 to 26.5 MiB in 53 minutes. Plain churn
+   on loopback showed little (0.1 MiB in 200 replacements), but a snapshot did: one object shard held 1,378 sessions of
+   the 1,378 ever opened. An expiry required one primary for 150 to 300 leases, and primaries changed sooner. Now a
+   primary submits an expiry after every 2 leases of its term, and the replicated session counts them. Time in shorter
+   terms is not counted, which only delays an expiry. The soak has not been repeated with this change.
 
 ## Wrong guesses in the checker
 

@@ -133,7 +133,7 @@ void HomeService::expire_sessions() {
     return;
   }
   const bool is_first = expiry_time_ == never;
-  expiry_time_ = context_.schedule_after(context_.get_settings().lease * session_lease_count);
+  expiry_time_ = context_.schedule_after(context_.get_settings().lease * expiry_interval_lease_count);
   for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     // A shard that has just arrived may have had an expiry on its previous primary.
     const bool is_settled = primary->get_config().term <= expiry_epoch_;

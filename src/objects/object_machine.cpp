@@ -2,10 +2,15 @@
 
 #include <utility>
 
+#include "objects/request_stream.hpp"
+
 namespace lifeline::detail {
 namespace {
 
 constexpr std::uint32_t format_version = 1;
+
+constexpr int max_idle_interval_count = session_lease_count / expiry_interval_lease_count;
+static_assert(max_idle_interval_count < UINT8_MAX);
 
 /// Once a reply has this size, the remaining reads of the batch are returned to the sender.
 constexpr std::size_t max_reply_size = std::size_t{2} << 20U;
@@ -61,7 +66,8 @@ void ObjectMachine::apply_command(BytesView command, ChannelWriter& /*channels*/
     apply_session_batch(request);
   } else if (request.kind == ObjectRequest::Kind::expire_sessions) {
     for (auto entry = sessions_.begin(); entry != sessions_.end();) {
-      entry = std::exchange(entry->second.is_recent, false) ? std::next(entry) : sessions_.erase(entry);
+      entry = ++entry->second.idle_interval_count > max_idle_interval_count ? sessions_.erase(entry)
+                                                                            : std::next(entry);
     }
   }
 }
@@ -75,7 +81,7 @@ void ObjectMachine::apply_session_batch(const ObjectRequest& request) {
   }
   Session& session = entry->second;
   std::vector<SharedBytes>& replies = session.replies;
-  session.is_recent = true;
+  session.idle_interval_count = 0;
   if (request.sequence == session.last_sequence + 1) {
     const std::uint64_t needed_count =
         request.sequence - std::min(request.lowest_outstanding, request.sequence);

@@ -9,6 +9,10 @@
 
 namespace lifeline::detail {
 
+/// A primary submits an expiry command after each interval of this many leases for which it held the shard.
+/// The interval is short and the count is replicated, so that sessions also expire while primaries change.
+inline constexpr int expiry_interval_lease_count = 2;
+
 /// The state of an object shard: its objects, and the sessions that make requests take effect once. A command
 /// is an encoded ObjectRequest, and a channel payload is a batch of deferred updates.
 class ObjectMachine final : public ShardMachine {
@@ -31,8 +35,8 @@ class ObjectMachine final : public ShardMachine {
 
   struct Session {
     std::uint64_t last_sequence = 0;
-    bool is_recent = true;             ///< Used since the last expiry command.
-    std::vector<SharedBytes> replies;  ///< To the latest batches, up to `last_sequence`.
+    std::uint8_t idle_interval_count = 0;  ///< Expiry commands since the last use.
+    std::vector<SharedBytes> replies;      ///< To the latest batches, up to `last_sequence`.
   };
 
  private:

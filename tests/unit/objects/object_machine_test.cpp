@@ -5,6 +5,7 @@
 #include <random>
 
 #include "lifeline/global_ref.hpp"
+#include "objects/request_stream.hpp"
 #include "replication/replica.hpp"
 
 namespace lifeline::detail {
@@ -133,10 +134,16 @@ TEST_F(Sessions, BatchesApplyOnceAndInOrderAcrossAMove) {
   EXPECT_EQ(add_one(2), 1);
 }
 
-TEST_F(Sessions, OnlyASessionThatWasUnusedBetweenTwoExpiriesEnds) {
-  apply_request({.kind = Kind::expire_sessions});
+TEST_F(Sessions, IdleTimeAccumulatesAcrossPrimariesAndResetsOnUse) {
+  const auto run_idle_intervals = [&] {
+    for (int index = 0; index < session_lease_count / expiry_interval_lease_count; ++index) {
+      apply_request({.kind = Kind::expire_sessions});
+      move_shard();
+    }
+  };
+  run_idle_intervals();
   EXPECT_EQ(add_one(1), 0);
-  apply_request({.kind = Kind::expire_sessions});
+  run_idle_intervals();
   EXPECT_EQ(get_machine().get_session_count(), 1U);
   apply_request({.kind = Kind::expire_sessions});
   EXPECT_EQ(add_one(1), -2);
