@@ -43,3 +43,14 @@ The check was written from the documents, by someone who had not written the sys
   applies the limit without claims of over 0.5 s, which it excuses for at most two leases for each disruption.
 - Descriptors grew by 27 in a run of 25 s, by medians. An isolated node dials its peers, from 17 descriptors to 51, and
   was back at 21 after the repair. A leak raises the minimum, so the checker compares minima, over at least 10 s.
+
+## The first soak
+
+About 70 minutes with 10 nodes: 1,361 starts, 1,011 leaves, 362 kills, 344 pauses and 744 partitions. Promises 1 to 4 passed, over 112
+million tasks and 1,898,915 client operations. Two checks failed:
+
+- Memory grew by 9.5 MiB, to a peak of 29.3. With the fix of session expiry, a short run's snapshot is 178 kB after 105 replacements
+  instead of 230 kB, and 189 kB after 150. So growth has slowed, and is not shown to stop.
+- One joiner had all workers busy after 2.57 s, beyond what an overlapping silence excuses. The cause was not traced.
+
+The binaries predated that fix and the one for joiners behind a silent node (placement.md), so the soak must be repeated.
