@@ -29,6 +29,17 @@ bool is_well_formed(const ObjectRequest& request) {
   return request.kind < ObjectRequest::Kind::expire_sessions;
 }
 
+/// Closes the sessions of departed nodes too, so that the session count follows the member count at any rate
+/// of churn.
+Bytes encode_opening(ObjectRequest request, NodeId owner, const ObjectMachine& machine, const View& view) {
+  SessionOpening opening{.owner = owner};
+  if (machine.get_session_count() >= view.members.size()) {
+    opening.closed_sessions = machine.find_orphaned_sessions(view);
+  }
+  request.operations = SharedBytes(encode(opening));
+  return encode(request);
+}
+
 }  // namespace
 
 void HomeService::on_request(Requester requester, ObjectRequest request) {
@@ -77,7 +88,10 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
     reply = machine.execute_reads(request);
     primary.append_entry({.kind = LogEntry::Kind::barrier}, Urgency::immediate);
   } else {
-    primary.submit_command(encode(request), Urgency::immediate);
+    primary.submit_command(request.kind == ObjectRequest::Kind::open_session
+                               ? encode_opening(request, requester.node, machine, context_.get_view())
+                               : encode(request),
+                           Urgency::immediate);
     reply = machine.take_reply();
   }
   if (!reply) {

@@ -10,7 +10,9 @@
 namespace lifeline::detail {
 
 /// Assigned by a shard's log, from 1, so that no delayed request can reopen an expired session.
+/// The bits from `session_owner_shift` on hold the id of the member that opened it; 0 for a client.
 using SessionId = std::uint64_t;
+inline constexpr unsigned session_owner_shift = 40;
 
 /// A batch of operations for one shard. Every kind but `read_only` is a command of the shard's log.
 struct ObjectRequest {
@@ -26,6 +28,12 @@ struct ObjectRequest {
   std::uint64_t lowest_outstanding = 0;  ///< The sender needs no reply to an earlier batch.
   std::uint64_t phase_index = 0;         ///< Of the tasks or set-up code; unused for a client.
   SharedBytes operations;
+};
+
+/// The primary puts this into the `operations` of an `open_session` command.
+struct SessionOpening {
+  NodeId owner = NodeId::none;
+  std::vector<SessionId> closed_sessions;  ///< Their owners have departed.
 };
 
 struct ObjectReply {

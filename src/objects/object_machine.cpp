@@ -60,8 +60,7 @@ void ObjectMachine::apply_command(BytesView command, ChannelWriter& /*channels*/
   const auto request = decode<ObjectRequest>(command);
   reply_.reset();
   if (request.kind == ObjectRequest::Kind::open_session) {
-    sessions_[++last_session_] = {};
-    reply_ = make_reply(request, SharedBytes(encode(last_session_)));
+    open_session(request);
   } else if (request.kind == ObjectRequest::Kind::in_session) {
     apply_session_batch(request);
   } else if (request.kind == ObjectRequest::Kind::expire_sessions) {
@@ -70,6 +69,27 @@ void ObjectMachine::apply_command(BytesView command, ChannelWriter& /*channels*/
                                                                             : std::next(entry);
     }
   }
+}
+
+void ObjectMachine::open_session(const ObjectRequest& request) {
+  const auto opening = decode<SessionOpening>(request.operations.get_view());
+  for (const SessionId session : opening.closed_sessions) {
+    sessions_.erase(session);
+  }
+  const SessionId session = (SessionId{to_number(opening.owner)} << session_owner_shift) | ++last_session_;
+  sessions_[session] = {};
+  reply_ = make_reply(request, SharedBytes(encode(session)));
+}
+
+std::vector<SessionId> ObjectMachine::find_orphaned_sessions(const View& view) const {
+  std::vector<SessionId> orphans;
+  for (const auto& [id, session] : sessions_) {
+    const NodeId owner{static_cast<std::uint32_t>(id >> session_owner_shift)};
+    if (owner != NodeId::none && view.find_member(owner) == nullptr) {
+      orphans.push_back(id);
+    }
+  }
+  return orphans;
 }
 
 void ObjectMachine::apply_session_batch(const ObjectRequest& request) {

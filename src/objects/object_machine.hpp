@@ -33,6 +33,9 @@ class ObjectMachine final : public ShardMachine {
   [[nodiscard]] ObjectStore& get_store() { return store_; }
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
 
+  /// Returns the sessions of nodes that are not members of `view`.
+  [[nodiscard]] std::vector<SessionId> find_orphaned_sessions(const View& view) const;
+
   struct Session {
     std::uint64_t last_sequence = 0;
     std::uint8_t idle_interval_count = 0;  ///< Expiry commands since the last use.
@@ -40,6 +43,7 @@ class ObjectMachine final : public ShardMachine {
   };
 
  private:
+  void open_session(const ObjectRequest& request);
   void apply_session_batch(const ObjectRequest& request);
   SharedBytes execute_batch(const ObjectRequest& request);
 

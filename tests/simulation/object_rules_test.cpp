@@ -4,6 +4,7 @@
 #include "core/check.hpp"
 #include "membership/messages.hpp"
 #include "objects/messages.hpp"
+#include "objects/object_machine.hpp"
 #include "objects/request_stream.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
@@ -181,6 +182,24 @@ TEST_P(ObjectRules, RequestOfAnExpiredSessionIsNotApplied) {
   get_cluster().run_for(outage);
   EXPECT_EQ(wait_for_call(call)->status, CallStatus::unknown_session);
   EXPECT_EQ(run_client_call(add_one())->result, encode(1L));
+}
+
+TEST_P(ObjectRules, SessionCountFollowsTheMemberCountUnderChurn) {
+  constexpr std::uint32_t node_count = 6;
+  start_object_run(node_count, 60s);
+  for (std::uint32_t index = 0; index < 4 * node_count; ++index) {
+    Process& joiner = get_cluster().start_process();
+    wait_until([&] { return joiner.get_workers().get_load().busy_worker_count > 0; });
+    const ObjectKey key = make_entry_key(make_address("owners"), "key");
+    EXPECT_EQ(run_call(joiner, make_call(key, integer_type, Opcode::get_or_insert, "owner"))->result,
+              "owner");
+    get_faults().reclaim_processes({&joiner});
+    wait_until([&] { return !joiner.is_alive(); });
+  }
+  const ReplicaStore& replicas = get_replicas(0).front()->get_node().get_replicas();
+  const auto& machine =
+      dynamic_cast<ObjectMachine&>(replicas.at(get_routes().routes.at(0).shard)->get_machine());
+  EXPECT_LE(machine.get_session_count(), node_count + 2);
 }
 
 TEST_P(ObjectRules, CheckerDetectsAStaleRead) {

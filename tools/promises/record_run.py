@@ -15,15 +15,13 @@ import time
 from pathlib import Path
 
 from namespace_network import NamespaceNetwork, is_network_supported, list_links
-from recorded_job import JobEnded, Node, RecordedJob
+from recorded_job import TOLERATED_CRASH_COUNT, JobEnded, Node, RecordedJob
 
 TASK_SLEEP_US = 1000
 EXPECTED_TASKS_PER_WORKER_SECOND = 700
 MAX_RESIZE_COUNT = 3
 MIN_NODE_COUNT = 6  # Keeps five voters, of which two may fail.
-TOLERATED_CRASH_COUNT = 2
 LONG_LIVED_NODE_COUNT = 2
-RECOVERY_TIMEOUT_S = 30.0
 EXIT_TIMEOUT_S = 20.0
 # Below the lease, around it, and long enough that the node must be fenced.
 FAULT_DURATION_RANGES_S = [(0.1, 1.5), (1.5, 3.0), (4.5, 6.0), (4.5, 6.0)]
@@ -43,7 +41,7 @@ class FaultDriver:
         faults = ["crash", "crash", "pause", "pause", "none", *(PARTITIONS if self.job.network else [])]
         while time.monotonic() < deadline:
             for fault in self.generator.sample(faults, len(faults)):
-                self.wait_for_recovery()
+                self.job.wait_for_recovery()
                 self.resize_job()
                 self.job.observe_nodes(self.generator.choice([0, 0.02, 0.1, 2.0]))
                 self.inject_fault(fault)
@@ -54,18 +52,6 @@ class FaultDriver:
 
     def list_staying_nodes(self) -> list[Node]:
         return [node for node in self.job.nodes if node.is_staying]
-
-    def wait_for_recovery(self) -> None:
-        """Wait until every process is a member and the job has its full crash tolerance."""
-        deadline = time.monotonic() + RECOVERY_TIMEOUT_S
-        while time.monotonic() < deadline:
-            self.job.observe_nodes(0.1)
-            status = self.job.get_status()
-            if status and status.get("tolerated_crash_count") == TOLERATED_CRASH_COUNT:
-                pids = [member["pid"] for member in status["nodes"] if member["state"] == "active"]
-                if sorted(pids) == sorted(node.process.pid for node in self.job.nodes):
-                    return
-        raise TimeoutError(f"the job has not recovered within {RECOVERY_TIMEOUT_S} s; status: {status}")
 
     def resize_job(self) -> None:
         nodes = self.list_staying_nodes()
@@ -124,7 +110,7 @@ def record_run(job: RecordedJob, options: argparse.Namespace) -> None:
         job.start_node(arguments, is_long_lived=index >= options.nodes - LONG_LIVED_NODE_COUNT)
     driver = FaultDriver(job, options)
     with contextlib.suppress(JobEnded):
-        driver.wait_for_recovery()
+        job.wait_for_recovery()
         for index in range(options.clients):
             job.start_client(options.random_seed * options.clients + index)
         driver.run_steps(time.monotonic() + 3 * options.duration_s)

@@ -16,6 +16,8 @@ from namespace_network import BRIDGE_HOST, NamespaceNetwork
 
 SAMPLE_INTERVAL_S = 1.0
 POLL_INTERVAL_S = 0.02
+RECOVERY_TIMEOUT_S = 30.0
+TOLERATED_CRASH_COUNT = 2
 SIGNALS = {
     "leave": signal.SIGTERM,
     "crash": signal.SIGKILL,
@@ -34,6 +36,9 @@ class Node:
     host: int
     is_long_lived: bool  # Never killed or told to leave, so that a leak has time to show.
     is_staying: bool = True
+
+    def read_resident_bytes(self) -> int:
+        return int(Path(f"/proc/{self.process.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE")
 
 
 class RecordedJob:
@@ -97,6 +102,18 @@ class RecordedJob:
         if not self.nodes or (self.directory / "result.json").exists():
             raise JobEnded
 
+    def wait_for_recovery(self, poll_interval_s: float = 0.1) -> None:
+        """Wait until every process is a member and the job has its full crash tolerance."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_S
+        while time.monotonic() < deadline:
+            self.observe_nodes(poll_interval_s)
+            status = self.get_status()
+            if status and status.get("tolerated_crash_count") == TOLERATED_CRASH_COUNT:
+                pids = [member["pid"] for member in status["nodes"] if member["state"] == "active"]
+                if sorted(pids) == sorted(node.process.pid for node in self.nodes):
+                    return
+        raise TimeoutError(f"the job has not recovered within {RECOVERY_TIMEOUT_S} s; status: {status}")
+
     def wait_for_exits(self, timeout_s: float) -> None:
         deadline = time.monotonic() + timeout_s
         while self.nodes and time.monotonic() < deadline:
@@ -126,10 +143,9 @@ class RecordedJob:
         for node in self.nodes:
             directory = Path(f"/proc/{node.process.pid}")
             if node.is_staying:
-                page_count = int((directory / "statm").read_text().split()[1])
                 self.append_record(
                     "resources.jsonl",
                     pid=node.process.pid,
-                    resident_bytes=page_count * os.sysconf("SC_PAGESIZE"),
+                    resident_bytes=node.read_resident_bytes(),
                     descriptor_count=len(os.listdir(directory / "fd")),
                 )

@@ -87,7 +87,7 @@ class Sessions : public testing::Test {
   using Kind = ObjectRequest::Kind;
 
   Sessions() {
-    apply_request({.kind = Kind::open_session});
+    apply_request({.kind = Kind::open_session, .operations = SharedBytes(encode(SessionOpening{}))});
     get_machine().get_store().execute_operation(make_test_operation(0, Opcode::create, encode(0L)));
   }
 
