@@ -13,7 +13,6 @@
 namespace {
 
 constexpr std::uint64_t accumulator_count = 20'000;
-constexpr std::uint64_t read_period = 100;
 
 using Counter = lifeline::GlobalRef<lifeline::Accumulator<std::uint64_t>>;
 
@@ -33,6 +32,7 @@ std::uint64_t draw_key(std::uint64_t task_index) {
 struct ReferenceTraffic {
   std::uint64_t task_count = 100'000;
   std::uint64_t task_duration_us = 276;
+  std::uint64_t read_period = 100;
 
   /// The task with index `begin`, and the root of the others before `end`.
   struct Task {
@@ -47,6 +47,7 @@ struct ReferenceTraffic {
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add("--task-count", "Number of tasks", task_count, 1);
     arguments.add("--task-duration-us", "Thread CPU time of a task's own work", task_duration_us);
+    arguments.add("--read-period", "One task in this many makes a linearizable read", read_period, 1);
   }
 
   [[nodiscard]] Task make_root() const { return {0, task_count}; }

@@ -17,9 +17,10 @@ Bytes ModelObjects::run_tasks(TaskRange completed, Random& random, Time now) {
 }
 
 bool is_deferred_batch(BytesView payload) {
-  const auto header = try_decode<OperationHeader>(payload.substr(0, sizeof(OperationHeader)));
-  return header && header->opcode == Opcode::combine &&
-         find_operation(header->type, Opcode::combine) != nullptr;
+  // The marker and the first update's length precede its type.
+  const auto type =
+      try_decode<TypeId>(payload.substr(std::min<std::size_t>(2, payload.size()), sizeof(TypeId)));
+  return payload.starts_with('\0') && type && find_operation(*type, Opcode::combine) != nullptr;
 }
 
 }  // namespace lifeline::detail::simulator

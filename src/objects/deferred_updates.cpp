@@ -2,12 +2,13 @@
 
 #include <utility>
 
+#include "objects/packed_updates.hpp"
 #include "objects/routing_table.hpp"
 
 namespace lifeline::detail {
 
 void DeferredUpdates::add_batch(BytesView batch) {
-  visit_operations(batch, [this](const Operation& operation) {
+  visit_operations(unpack_updates(batch), [this](const Operation& operation) {
     const auto [entry, is_new] = indices_.try_emplace(operation.key.address, updates_.size());
     if (is_new || !try_combine(updates_[entry->second], operation)) {
       entry->second = updates_.size();
@@ -41,7 +42,8 @@ void DeferredUpdates::apply_flush(const DeferredFlush& flush, ChannelWriter& cha
   }
   std::vector<Bytes> batches(flush.object_shards.size());
   const auto send_batch = [&](std::size_t index) {
-    channels.send_payload(flush.object_shards[index], SharedBytes(std::exchange(batches[index], {})));
+    channels.send_payload(flush.object_shards[index],
+                          SharedBytes(pack_updates(std::exchange(batches[index], {}))));
   };
   for (const Update& update : updates_) {
     const std::size_t index = get_shard_index(update.address, flush.pool_size);
@@ -64,6 +66,20 @@ Bytes DeferredUpdates::encode_batch() const {
     append_deferred_update(batch, update.address, update.type, update.operand);
   }
   return batch;
+}
+
+std::vector<Bytes> compact_batches(const std::vector<Bytes>& batches) {
+  if (batches.empty()) {
+    return {};
+  }
+  if (batches.size() == 1) {
+    return {pack_updates(batches.front())};
+  }
+  DeferredUpdates combined;
+  for (const Bytes& batch : batches) {
+    combined.add_batch(batch);
+  }
+  return {pack_updates(combined.encode_batch())};
 }
 
 }  // namespace lifeline::detail

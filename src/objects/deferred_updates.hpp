@@ -41,4 +41,7 @@ class DeferredUpdates {
   std::size_t byte_count_ = 0;
 };
 
+/// Combines the plain batches of a checkpoint into at most one packed batch, for the backups.
+std::vector<Bytes> compact_batches(const std::vector<Bytes>& batches);
+
 }  // namespace lifeline::detail

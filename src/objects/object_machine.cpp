@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "objects/packed_updates.hpp"
 #include "objects/request_stream.hpp"
 
 namespace lifeline::detail {
@@ -140,7 +141,7 @@ ObjectReply ObjectMachine::execute_reads(const ObjectRequest& request) {
 }
 
 void ObjectMachine::apply_delivery(ShardId /*source*/, BytesView payload, ChannelWriter& /*channels*/) {
-  store_.apply_deferred_updates(payload);
+  store_.apply_deferred_updates(unpack_updates(payload));
 }
 
 std::unique_ptr<StateCapture> ObjectMachine::capture_state() const {

@@ -170,6 +170,7 @@ void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urg
   if (Bytes proposals = objects_.get_gateway().take_proposals(); !proposals.empty()) {
     checkpoint.progress.deferred_updates.push_back(std::move(proposals));
   }
+  checkpoint.progress.deferred_updates = compact_batches(checkpoint.progress.deferred_updates);
   own_statistics_.merge(checkpoint.progress.statistics);
   checkpoint.progress.statistics.merge(std::exchange(idle_statistics_, {}));
   check_invariant(!is_staging(), "checkpoints are appended one at a time");

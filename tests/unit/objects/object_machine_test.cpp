@@ -5,6 +5,7 @@
 #include <random>
 
 #include "lifeline/global_ref.hpp"
+#include "objects/packed_updates.hpp"
 #include "objects/request_stream.hpp"
 #include "replication/replica.hpp"
 
@@ -80,6 +81,29 @@ TEST(ObjectStore, HashesAreStable) {
   EXPECT_EQ((make_type_id<MinimumRecord<double, std::vector<int>>>("lifeline.minimum")),
             6552227701420495530U);
   EXPECT_EQ(make_address("incumbent").id_high, 55007094328815271U);
+}
+
+TEST(PackedUpdates, RoundTripForMixedLayoutsAndPlainBatchesPassThrough) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc51-cpp, cert-msc32-c)
+  Bytes batch;
+  for (int index = 0; index < 2000; ++index) {
+    ObjectAddress address = make_address(encode(index));
+    address.home_index = random() % 2;
+    Bytes operand(random() % 3 * 100, '\0');
+    std::generate_n(operand.begin(), random() % (operand.size() + 1),
+                    [&] { return static_cast<char>(random() % 2); });
+    append_deferred_update(batch, address, random() % 2, operand);
+  }
+  const Bytes packed = pack_updates(batch);
+  EXPECT_EQ(unpack_updates(packed), batch);
+  EXPECT_EQ(unpack_updates(batch), batch);
+  EXPECT_THROW(unpack_updates(BytesView(packed).substr(0, packed.size() - 1)), DecodeError);
+}
+
+TEST(PackedUpdates, SmallAdditionTakes14Bytes) {
+  Bytes batch;
+  append_deferred_update(batch, make_address("a"), integer_type, encode(1L));
+  EXPECT_EQ(pack_updates(batch + batch).size() - pack_updates(batch).size(), 14U);
 }
 
 class Sessions : public testing::Test {
