@@ -24,6 +24,8 @@ struct StudyArguments {
   std::uint64_t task_count = 100'000'000;
   double task_duration_us = 276;
   double delay_us = 50;
+  double message_cpu_us = 0;
+  double network_cpu_share = 1;
   double report_interval_s = 30;
 };
 
@@ -50,6 +52,12 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
   command.add_option("--task-duration-us", arguments.task_duration_us)->check(CLI::Range(1.0, 1e7));
   command.add_option("--delay-us", arguments.delay_us, "One way; the jitter adds up to as much again")
       ->check(CLI::Range(1.0, 1e5));
+  command.add_option("--message-cpu-us", arguments.message_cpu_us, "Of sending or receiving one message")
+      ->check(CLI::Range(0.0, 1e5));
+  command.add_option("--network-cpu-share", arguments.network_cpu_share, "The share of a core for messages")
+      ->check(CLI::Range(0.01, 1.0));
+  command.add_option("--cores", settings.core_count, "Of each node; 0 for one per worker")
+      ->check(CLI::Range(0, 1024));
   command.add_option("--replicas", settings.cluster.job.replica_count)->check(CLI::Range(1, 7));
   const std::map<std::string, LifelineGraph> graphs{{"hypercube", LifelineGraph::hypercube},
                                                     {"hashed-rings", LifelineGraph::hashed_rings},
@@ -71,13 +79,20 @@ StudySettings make_study_settings(const StudyArguments& arguments) {
   if (settings.worker_count % arguments.group_size != 0) {
     throw CLI::ValidationError("--group-size", "must divide --workers");
   }
+  if (settings.core_count == 0 || settings.core_count > settings.worker_count) {
+    settings.core_count = settings.worker_count;
+  }
+  const double workers_per_core = static_cast<double>(settings.worker_count) / settings.core_count;
   settings.worker_count /= arguments.group_size;
-  settings.cluster.workload = {
-      .phase_task_counts = {arguments.task_count},
-      .task_duration = from_seconds(arguments.task_duration_us / 1e6 / arguments.group_size),
-      .group_size = arguments.group_size};
+  settings.cluster.workload = {.phase_task_counts = {arguments.task_count},
+                               .task_duration = from_seconds(arguments.task_duration_us / 1e6 *
+                                                             workers_per_core / arguments.group_size),
+                               .group_size = arguments.group_size};
   const Duration delay = from_seconds(arguments.delay_us / 1e6);
-  settings.cluster.network = {.minimum_delay = delay, .maximum_jitter = delay};
+  settings.cluster.network = {.minimum_delay = delay,
+                              .maximum_jitter = delay,
+                              .message_cpu_time = from_seconds(arguments.message_cpu_us / 1e6),
+                              .cpu_share = arguments.network_cpu_share};
   settings.report_interval = from_seconds(arguments.report_interval_s);
   if (!arguments.schedule_path.empty()) {
     std::ostringstream text;

@@ -12,11 +12,12 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
     : cluster_(std::move(settings), directory),
       faults_(cluster_, options.respects_budget),
       membership_checker_(cluster_, faults_),
-      shard_checker_(cluster_),
-      liveness_checker_(cluster_, faults_.get_budget()) {
+      shard_checker_(cluster_) {
   // The checkers precede the fault injector, so that an error exit is not counted as an injected fault.
   cluster_.add_observer(membership_checker_);
-  cluster_.add_observer(liveness_checker_);
+  if (options.checks_deadlines) {
+    cluster_.add_observer(liveness_checker_.emplace(cluster_, faults_.get_budget()));
+  }
   if (options.checks_shards) {
     cluster_.add_observer(shard_checker_);
   }

@@ -25,6 +25,8 @@ struct SimulationOptions {
   /// ShardChecker costs time in proportion to the shard count at every commit. Turn it off for hundreds of
   /// nodes.
   bool checks_shards = true;
+  /// The deadlines of LivenessChecker assume that messages cost no CPU time.
+  bool checks_deadlines = true;
 };
 
 /// One run: a cluster with its fault injector and all checkers. Whatever advances the time throws
@@ -52,7 +54,7 @@ class Simulation {
   FaultInjector faults_;
   MembershipChecker membership_checker_;
   ShardChecker shard_checker_;
-  LivenessChecker liveness_checker_;
+  std::optional<LivenessChecker> liveness_checker_;
 };
 
 }  // namespace lifeline::detail::simulator

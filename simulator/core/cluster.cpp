@@ -4,6 +4,11 @@
 #include "lifeline/detail/codec.hpp"
 
 namespace lifeline::detail::simulator {
+namespace {
+
+constexpr std::size_t max_contact_count = 16;
+
+}  // namespace
 
 Cluster::Cluster(ClusterSettings settings, JobDirectory& directory)
     : settings_(std::move(settings)),
@@ -32,7 +37,6 @@ Process& Cluster::start_process(ProcessSpec spec) {
   return process;
 }
 
-// The contacts in the job directory are the voters.
 void Cluster::poll_job_directory(Process& process) {
   if (process.get_state() == ProcessState::running) {
     // A member normally learns the outcome from its neighbors, so the model gives them time to tell it.
@@ -41,9 +45,10 @@ void Cluster::poll_job_directory(Process& process) {
       process.terminate(ProcessState::exited, CloseMode::reset);
     } else if (process.get_node().get_id() == NodeId::none) {
       std::vector<Address> contacts;
-      for (const NodeId voter : latest_view_->voters) {
-        contacts.push_back(network_.get_address(get_process(voter).get_endpoint()));
+      for (const Member& member : latest_view_->members) {
+        contacts.push_back(member.process.address);
       }
+      contacts = random_.draw_sample(contacts, std::min(contacts.size(), max_contact_count));
       process.apply_input([&contacts](Node& node) { node.join_run(contacts); });
     }
   }

@@ -8,6 +8,9 @@ namespace {
 /// One round trip for TCP and one for TLS 1.3.
 constexpr int handshake_delay_count = 4;
 
+/// The CPU time of a handshake at each end, in messages.
+constexpr int handshake_message_count = 5;
+
 }  // namespace
 
 EndpointIndex Network::add_endpoint() {
@@ -97,13 +100,27 @@ Duration Network::draw_delay() {
   return conditions_.minimum_delay + random_->draw_duration(0ns, conditions_.maximum_jitter);
 }
 
-Time Network::compute_arrival_time(const Packet& packet) {
+void Network::charge_cpu(Endpoint& endpoint, const Packet& packet, Time& completion_time) {
+  if (completion_time > events_->get_time()) {
+    return;
+  }
+  const Duration cpu_time =
+      conditions_.message_cpu_time * (packet.opens_connection ? 1 + handshake_message_count : 1);
+  cpu_time_ += cpu_time;
+  endpoint.cpu_free_time = std::max(endpoint.cpu_free_time, events_->get_time()) +
+                           std::chrono::duration_cast<Duration>(cpu_time / conditions_.cpu_share);
+  completion_time = endpoint.cpu_free_time;
+}
+
+Time Network::compute_arrival_time(Packet& packet) {
   const Time now = events_->get_time();
   Endpoint& source = endpoints_[packet.source];
   const auto [entry, is_new] = source.connections.try_emplace(packet.destination);
   Connection& connection = entry->second;
-  Time departure_time = now;
-  if (is_new || connection.last_use_time + idle_connection_timeout < now) {
+  packet.opens_connection = is_new || connection.last_use_time + idle_connection_timeout < now;
+  charge_cpu(source, packet, connection.send_completion_time);
+  Time departure_time = connection.send_completion_time;
+  if (packet.opens_connection) {
     departure_time += handshake_delay_count * draw_delay();
   }
   connection.last_use_time = now;
@@ -141,7 +158,14 @@ void Network::deliver_packet(Packet packet) {
     return;
   }
   Endpoint& destination = endpoints_[packet.destination];
-  if (destination.listener != nullptr) {
+  if (destination.listener != nullptr && conditions_.message_cpu_time > 0ns &&
+      !std::exchange(packet.is_cpu_charged, true)) {
+    Connection& connection = destination.connections[packet.source];
+    connection.last_use_time = events_->get_time();
+    charge_cpu(destination, packet, connection.receive_completion_time);
+    const Time completion_time = connection.receive_completion_time;
+    schedule_arrival(completion_time, std::move(packet));
+  } else if (destination.listener != nullptr) {
     if (is_bound(packet.source)) {
       destination.connections[packet.source].last_use_time = events_->get_time();
     }

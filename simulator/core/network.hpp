@@ -24,6 +24,9 @@ struct NetworkConditions {
   double duplication_probability = 0;
   double reordering_probability = 0;
   Duration maximum_reordering_delay = 20ms;  ///< Also of a duplicate.
+  /// The CPU time of sending or receiving one message. An endpoint handles its messages one after another.
+  Duration message_cpu_time{};
+  double cpu_share = 1;  ///< The share of a core that an endpoint gets for its messages.
 };
 
 struct Packet {
@@ -33,6 +36,8 @@ struct Packet {
   Bytes message;
   bool is_dropped = false;  ///< Set by an interceptor.
   Duration extra_delay{};   ///< Set by an interceptor. Later packets overtake this one.
+  bool opens_connection = false;
+  bool is_cpu_charged = false;  ///< The destination has spent the CPU time of receiving it.
 
   [[nodiscard]] MessageType get_type() const { return static_cast<MessageType>(message.front()); }
 };
@@ -96,10 +101,15 @@ class Network {
   /// Closes the idle connections of `endpoint`, and returns the number of peers that remain connected.
   std::size_t count_connections(EndpointIndex endpoint);
 
+  /// Returns the CPU time that all endpoints have spent on messages and handshakes.
+  [[nodiscard]] Duration get_cpu_time() const { return cpu_time_; }
+
  private:
   struct Connection {
     Time last_use_time{};
     std::array<Time, 2> last_arrival_times{};  ///< By lane.
+    Time send_completion_time{};
+    Time receive_completion_time{};
   };
 
   struct Endpoint {
@@ -107,6 +117,7 @@ class Network {
     NetworkListener* listener = nullptr;
     CloseMode close_mode = CloseMode::silent;
     Time data_lane_free_time{};
+    Time cpu_free_time{};
     boost::unordered_flat_map<EndpointIndex, Connection> connections;
   };
 
@@ -116,7 +127,10 @@ class Network {
   };
 
   Duration draw_delay();
-  Time compute_arrival_time(const Packet& packet);
+  /// Queues the work of `packet` on the CPU of `endpoint`, and updates the `completion_time` of its
+  /// connection. A message shares the system call and the packet of an earlier one that is still queued.
+  void charge_cpu(Endpoint& endpoint, const Packet& packet, Time& completion_time);
+  Time compute_arrival_time(Packet& packet);
   void schedule_arrival(Time time, Packet packet);
   void deliver_packet(Packet packet);
   ActiveBlock* find_block(const Packet& packet);
@@ -127,6 +141,7 @@ class Network {
   EventQueue* events_;
   Random* random_;
   NetworkConditions conditions_;
+  Duration cpu_time_{};
   std::deque<Endpoint> endpoints_;
   boost::unordered_flat_map<Address, EndpointIndex> endpoint_by_address_;
   std::map<BlockId, ActiveBlock> blocks_;

@@ -1,10 +1,14 @@
 #include "studies/schedule_study.hpp"
 
+#include <cmath>
+
 #include "schedule/schedule_expander.hpp"
 #include "studies/load_monitor.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
+
+constexpr double messages_per_doubling = 100;
 
 /// Applies the actions of a schedule to a simulation until its run ends.
 class ScheduleDriver {
@@ -56,7 +60,12 @@ class ScheduleDriver {
            .failure_domain = rack_size == 0 ? "" : fmt::format("rack{}", instance.slot / rack_size)});
     };
     if (instance.number > 0 && instance.number < settings_->initial_node_count) {
-      cluster_->get_events().schedule_after(instance.number * settings_->start_interval, start);
+      // The node count doubles no faster than the members can admit joiners.
+      const NetworkConditions& network = settings_->cluster.network;
+      const double ramp_seconds = messages_per_doubling * to_seconds(network.message_cpu_time) /
+                                  network.cpu_share * std::log2(instance.number);
+      cluster_->get_events().schedule_after(
+          instance.number * settings_->start_interval + from_seconds(ramp_seconds), start);
     } else {
       start();
     }
@@ -111,7 +120,9 @@ void write_latencies(const Cluster& cluster, std::uint32_t initial_node_count, s
 
 StudyResult run_study(const StudySettings& settings, std::ostream& output) {
   JobDirectory directory;
-  Simulation simulation(settings.cluster, directory, {.checks_shards = false});
+  Simulation simulation(
+      settings.cluster, directory,
+      {.checks_shards = false, .checks_deadlines = settings.cluster.network.message_cpu_time == 0ns});
   Cluster& cluster = simulation.get_cluster();
   LoadMonitor monitor(cluster, settings.report_interval, output);
   ScheduleDriver driver(settings, simulation);
@@ -130,7 +141,12 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
   const Workload& workload = settings.cluster.workload;
   const WorkContext& work = cluster.get_work_context();
   const std::uint64_t task_count = workload.get_all_tasks().get_size();
-  const double work_seconds = static_cast<double>(task_count) * to_seconds(workload.task_duration);
+  // The modelled workers are never preempted, so their share of the cores is applied afterwards.
+  const std::uint32_t core_count = settings.core_count == 0 ? settings.worker_count : settings.core_count;
+  const double message_share = to_seconds(cluster.get_network().get_cpu_time()) * settings.worker_count /
+                               (count_granted_seconds(cluster) * core_count);
+  const double work_seconds =
+      static_cast<double>(task_count) * to_seconds(workload.task_duration) * (1 - message_share);
   result.efficiency = work_seconds / count_granted_seconds(cluster);
   output
       << "exact result: " << cluster.get_latest_view().outcome.text.get_view() << '\n'
@@ -140,6 +156,7 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
              100 * work_seconds / count_granted_seconds(cluster, FaultInjector::full_notice),
              100 * static_cast<double>(work.executed_task_count - task_count) /
                  static_cast<double>(task_count))
+      << fmt::format("CPU time of messages: {:.3f}% of the cores\n", 100 * message_share)
       << fmt::format("last task to done: {:.1f} ms\n",
                      1e3 * to_seconds(cluster.get_report_time() - work.last_task_time))
       << "messages: " << monitor.describe_traffic() << '\n';
