@@ -29,7 +29,8 @@ JobSettings draw_job_settings(Random& random) {
           .snapshot_interval = random.draw_element<Duration>({700ms, 3s, 60s}),
           .checkpoint_interval = random.draw_element<Duration>({100ms, 500ms, 500ms}),
           .random_steal_count = random.draw_element({0U, 1U, 2U, 2U}),
-          .lifeline_graph = random.draw_element({LifelineGraph::hypercube, LifelineGraph::hashed_rings})};
+          .lifeline_graph = random.draw_element({LifelineGraph::hypercube, LifelineGraph::hashed_rings}),
+          .max_direct_reporter_count = random.draw_element({0U, 32U})};
 }
 
 /// These conditions last for the whole simulation, so they are too small to justify an eviction.

@@ -28,9 +28,7 @@ Coordinator::Coordinator(MemberContext& context, Messenger& messenger, FailureDe
       consensus_(consensus),
       planner_(planner),
       eviction_policy_(context, messenger, detector),
-      sampled_last_node_id_(context.get_self()) {
-  messenger.register_handler(this, &Coordinator::on_report);
-}
+      sampled_last_node_id_(context.get_self()) {}
 
 bool Coordinator::is_active() const {
   const View& view = context_.get_view();
@@ -73,7 +71,7 @@ void Coordinator::on_view() {
   }
 }
 
-void Coordinator::on_report(const Sender& /*sender*/, Report report) {
+void Coordinator::on_report(Report report) {
   if (!is_active()) {
     const NodeId coordinator = detector_.get_coordinator();
     if (report.forward_count++ < max_forward_count && coordinator != context_.get_self()) {
@@ -95,7 +93,9 @@ void Coordinator::on_report(const Sender& /*sender*/, Report report) {
     }
     needs_plan_ |= requests_.promotions.insert(promotion).second;
   }
-  needs_plan_ |= report.blocked_shard && requests_.blocked_shards.insert(*report.blocked_shard).second;
+  for (const ShardId id : report.blocked_shards) {
+    needs_plan_ |= requests_.blocked_shards.insert(id).second;
+  }
   needs_plan_ |= report.needs_object_pool && !std::exchange(requests_.needs_object_pool, true);
   for (const NodeId id : report.object_homes) {
     needs_plan_ |= requests_.object_homes.insert(id).second;

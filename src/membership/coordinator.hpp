@@ -18,6 +18,7 @@ class Coordinator {
               const ViewPlanner& planner);
 
   void on_view();
+  void on_report(Report report);
   void poll();
 
   [[nodiscard]] bool is_active() const;
@@ -37,7 +38,6 @@ class Coordinator {
   [[nodiscard]] bool has_outcome() const { return outcome_.has_value(); }
 
  private:
-  void on_report(const Sender& sender, Report report);
   void step_down();
   void check_unavailable_shards();
   void update_voter_candidates();

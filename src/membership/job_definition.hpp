@@ -20,6 +20,8 @@ struct JobSettings {
   std::uint32_t random_steal_count = 2;
   std::uint32_t object_shard_count = default_object_shard_count;  ///< The same in all runs of a job.
   LifelineGraph lifeline_graph = LifelineGraph::hypercube;
+  /// With more members, reports travel up the tree instead of directly to the coordinator.
+  std::uint32_t max_direct_reporter_count = 32;
 
   [[nodiscard]] Duration get_heartbeat_interval() const { return lease / 6; }
   [[nodiscard]] Duration get_retry_interval() const { return lease / 16; }

@@ -41,6 +41,7 @@ Membership::Membership(MemberContext& context, Messenger& messenger, ViewFactory
       coordinator_(context, messenger, detector_, consensus_, planner),
       reporter_(context, messenger, detector_) {
   messenger.register_handler(this, &Membership::on_join_request);
+  messenger.register_handler(this, &Membership::on_report);
   messenger.register_handler(this, &Membership::on_rejection);
 }
 
@@ -130,7 +131,7 @@ void Membership::poll(Report report) {
     return;
   }
   report.suspicions = detector_.get_suspicions();
-  reporter_.submit_report(std::move(report));
+  reporter_.poll(std::move(report));
   coordinator_.poll();
 }
 
@@ -141,7 +142,16 @@ void Membership::on_join_request(const Sender& sender, JoinRequest request) {
   } else if (view.has_ended() || view.find_process(request.process.nonce) != nullptr) {
     messenger_.reply(sender, JoinAcceptance{.job = context_.get_job(), .view = view});
   } else {
-    reporter_.send_report({.joins = {std::move(request.process)}});
+    reporter_.relay_report({.joins = {std::move(request.process)}});
+  }
+}
+
+void Membership::on_report(const Sender& /*sender*/, Report report) {
+  if (context_.get_view().is_voter(context_.get_self())) {
+    coordinator_.on_report(std::move(report));
+  } else {
+    context_.trace_branch("report_relayed");
+    reporter_.relay_report(std::move(report));
   }
 }
 
@@ -203,8 +213,8 @@ void Membership::on_install(const View& previous, NodeId source) {
 Neighborhood Membership::update_layers() {
   consensus_.on_view();
   coordinator_.on_view();
-  reporter_.on_view();
   Neighborhood neighborhood = on_view_();
+  reporter_.on_view(neighborhood.tree_parent);
   detector_.set_neighbors(neighborhood.watched_nodes);
   if (context_.get_view().has_ended()) {
     detector_.ping_all_nodes();

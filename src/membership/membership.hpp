@@ -15,6 +15,7 @@ namespace lifeline::detail {
 /// Whom a member talks to in one view. The topology layer supplies it.
 struct Neighborhood {
   NodeId tree_root = NodeId::none;
+  NodeId tree_parent = NodeId::none;
   std::vector<NodeId> tree_children;
   WatchedNodes watched_nodes;
 };
@@ -56,6 +57,7 @@ class Membership {
  private:
   bool check_identities(const MessageHeader& header, const Sender& sender);
   void on_join_request(const Sender& sender, JoinRequest request);
+  void on_report(const Sender& sender, Report report);
   void on_rejection(const Sender& sender, const Rejection& rejection);
   void on_decision(const SharedBytes& delta);
   void on_install(const View& previous, NodeId source);

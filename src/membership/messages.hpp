@@ -106,7 +106,7 @@ struct EndRequest {
   friend bool operator==(const EndRequest&, const EndRequest&) = default;
 };
 
-/// What a member needs from the coordinator. It is repeated until a view satisfies it.
+/// What members need from the coordinator. Each repeats its part until a view satisfies it.
 struct Report {
   static constexpr MessageType type = MessageType::report;
   static constexpr Lane lane = Lane::control;
@@ -114,7 +114,7 @@ struct Report {
   std::vector<NodeId> leaves;
   std::vector<Suspicion> suspicions;
   std::vector<Promotion> promotions;
-  std::optional<ShardId> blocked_shard;  ///< The sender's task shard, if taking it over lasts too long.
+  std::vector<ShardId> blocked_shards;  ///< Task shards whose takeover by a joiner lasts too long.
   bool needs_object_pool = false;
   std::vector<NodeId> object_homes;  ///< Members that a creator of objects has chosen.
   std::optional<EndRequest> end;

@@ -1,47 +1,99 @@
 #include "membership/reporter.hpp"
 
 namespace lifeline::detail {
+namespace {
 
-void Reporter::submit_report(Report report) {
+/// The minimum time between two batches. Nodes near the root of a large tree relay for many others.
+constexpr Duration batch_interval_per_member = std::chrono::microseconds(10);
+
+template <typename Element>
+void append_elements(std::vector<Element>& target, std::vector<Element>& source) {
+  std::ranges::move(source, std::back_inserter(target));
+}
+
+}  // namespace
+
+void Reporter::poll(Report report) {
+  submit_own_report(std::move(report));
+  if (batch_ != Report{} && (!uses_tree() || context_.is_due(next_batch_time_))) {
+    send_batch();
+  }
+}
+
+void Reporter::submit_own_report(Report report) {
   if (report == Report{}) {
     last_report_ = {};
-    voter_index_ = 0;
+    retry_count_ = 0;
     return;
   }
   if (report == last_report_ && choose_recipient() == last_recipient_) {
     if (!context_.is_due(retry_time_)) {
       return;
     }
-    ++voter_index_;
+    ++retry_count_;
   }
   last_recipient_ = choose_recipient();
-  send_report(report);
+  relay_report(report);
   last_report_ = std::move(report);
   // Retries slow down, so that hundreds of reporters do not add to the load of a slow coordinator. They stay
   // frequent enough to keep an accusation current.
   const bool is_remote = last_recipient_ != context_.get_self();
-  const std::size_t delay_factor = is_remote ? std::min<std::size_t>(2 + voter_index_, 3) : 1;
+  const std::size_t delay_factor = is_remote ? std::min<std::size_t>(2 + retry_count_, 3) : 1;
   retry_time_ = context_.schedule_after(context_.get_settings().get_retry_interval() * delay_factor);
 }
 
-void Reporter::send_report(const Report& report) {
-  messenger_.send(choose_recipient(), report);
+void Reporter::relay_report(Report report) {
+  append_elements(batch_.joins, report.joins);
+  append_elements(batch_.leaves, report.leaves);
+  append_elements(batch_.suspicions, report.suspicions);
+  append_elements(batch_.promotions, report.promotions);
+  append_elements(batch_.blocked_shards, report.blocked_shards);
+  append_elements(batch_.object_homes, report.object_homes);
+  batch_.needs_object_pool |= report.needs_object_pool;
+  if (!batch_.end) {
+    batch_.end = std::move(report.end);
+  }
+  if (report.recovery) {
+    report.recovery->merge(batch_.recovery.value_or(RecoveryState{}));
+    batch_.recovery = std::move(report.recovery);
+  }
+}
+
+void Reporter::send_batch() {
+  const NodeId recipient = choose_recipient();
+  if (uses_tree() && recipient != tree_parent_) {
+    // The origins of the batch cannot see that the coordinator is silent, so this node has to.
+    detector_.watch_node(recipient);
+  }
+  messenger_.send(recipient, std::exchange(batch_, {}));
+  next_batch_time_ = context_.get_time() + batch_interval_per_member * context_.get_view().members.size();
+}
+
+bool Reporter::uses_tree() const {
+  const View& view = context_.get_view();
+  return view.members.size() > context_.get_settings().max_direct_reporter_count &&
+         !view.is_voter(context_.get_self());
 }
 
 NodeId Reporter::choose_recipient() const {
+  if (uses_tree() && tree_parent_ != NodeId::none &&
+      detector_.get_silence(tree_parent_) < context_.get_settings().get_heartbeat_interval()) {
+    return tree_parent_;
+  }
   const View& view = context_.get_view();
   // Every other attempt goes to the presumed coordinator.
   const NodeId coordinator = detector_.get_coordinator();
-  if (voter_index_ % 2 == 0 || coordinator == context_.get_self()) {
+  if (retry_count_ % 2 == 0 || coordinator == context_.get_self()) {
     return coordinator == NodeId::none ? view.voters.front() : coordinator;
   }
-  return view.voters[(voter_index_ / 2 + 1) % view.voters.size()];
+  return view.voters[(retry_count_ / 2 + 1) % view.voters.size()];
 }
 
-void Reporter::on_view() {
+void Reporter::on_view(NodeId tree_parent) {
+  tree_parent_ = tree_parent;
   const NodeId first_voter = context_.get_view().voters.front();
   if (std::exchange(first_voter_, first_voter) != first_voter) {
-    voter_index_ = 0;
+    retry_count_ = 0;
     last_report_ = {};
   }
 }
@@ -50,7 +102,7 @@ void Reporter::on_connection_refused(const Address& address) {
   const View& view = context_.get_view();
   const Member* recipient = view.find_member(last_recipient_);
   if (recipient != nullptr && recipient->process.address == address &&
-      voter_index_ < 2 * view.voters.size()) {
+      retry_count_ < 2 * view.voters.size()) {
     retry_time_ = {};
   }
 }

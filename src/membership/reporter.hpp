@@ -6,33 +6,42 @@
 
 namespace lifeline::detail {
 
-/// Delivers this member's report to the coordinator. Retries go to the other voters in turn, which forward
-/// it.
+/// Delivers reports to the coordinator. In a large cluster they travel up the tree and are merged on the way,
+/// so that a burst of changes opens no connection to the coordinator. Otherwise they go to it directly, and
+/// retries go to the other voters in turn, which forward them.
 class Reporter {
  public:
-  Reporter(MemberContext& context, Messenger& messenger, const FailureDetector& detector)
+  Reporter(MemberContext& context, Messenger& messenger, FailureDetector& detector)
       : context_(context), messenger_(messenger), detector_(detector) {}
 
-  /// Sends `report` if it has changed or a retry is due. Every poll passes the current report.
-  void submit_report(Report report);
+  /// Sends this member's `report` if it has changed or a retry is due, and the relayed reports.
+  void poll(Report report);
 
-  /// Sends `report` once.
-  void send_report(const Report& report);
+  /// Sends `report` once, with the next batch.
+  void relay_report(Report report);
 
-  void on_view();
+  void on_view(NodeId tree_parent);
   void on_connection_refused(const Address& address);
 
  private:
+  void submit_own_report(Report report);
+  void send_batch();
+  [[nodiscard]] bool uses_tree() const;
   [[nodiscard]] NodeId choose_recipient() const;
 
   MemberContext& context_;
   Messenger& messenger_;
-  const FailureDetector& detector_;
+  FailureDetector& detector_;
+  NodeId tree_parent_ = NodeId::none;
+  NodeId first_voter_ = NodeId::none;
+
   Report last_report_;
   NodeId last_recipient_ = NodeId::none;
-  NodeId first_voter_ = NodeId::none;
-  std::size_t voter_index_ = 0;
+  std::size_t retry_count_ = 0;
   Time retry_time_{};
+
+  Report batch_;
+  Time next_batch_time_{};
 };
 
 }  // namespace lifeline::detail

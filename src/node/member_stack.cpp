@@ -57,6 +57,7 @@ Neighborhood MemberStack::on_view() {
   termination_.on_view(tree);
   timeline_.on_view(tree);
   return {.tree_root = get_tree_root(view),
+          .tree_parent = tree.parent,
           .tree_children = tree.children,
           .watched_nodes = get_watched_nodes(view, context_.get_self(), tree)};
 }
@@ -128,7 +129,9 @@ void MemberStack::poll_layers(Report report) {
   objects_.poll(report);
   replication_.poll();
   report.promotions = replication_.get_promotions();
-  report.blocked_shard = tasks_.find_blocked_shard();
+  if (const std::optional<ShardId> shard = tasks_.find_blocked_shard()) {
+    report.blocked_shards = {*shard};
+  }
   const RecoveryState& decided_recovery = context_.get_view().recovery;
   RecoveryState recovery = decided_recovery;
   recovery.merge(report.recovery.value_or(RecoveryState{}));
