@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <set>
 
 #include "wire/hash.hpp"
@@ -11,10 +12,18 @@ namespace {
 
 constexpr std::uint64_t ring_count = 4;
 
-/// The working members by slot, then the others. The tree's edges among the former are hypercube edges.
+/// Members without work are leaves of the tree while there are at most this many for each working member.
+constexpr std::size_t max_leaves_per_slot = 4;
+
+bool has_leaf_members(const View& view) {
+  return view.members.size() <= view.slots.size() * (1 + max_leaves_per_slot);
+}
+
+/// The members of the binomial tree: the working ones by slot, whose edges are hypercube edges, and then the
+/// others unless they are leaves.
 std::vector<NodeId> get_tree_order(const View& view) {
   std::vector<NodeId> order = view.slots;
-  if (order.size() < view.members.size()) {
+  if (!has_leaf_members(view)) {
     for (const Member& member : view.members) {
       if (!member.is_working()) {
         order.push_back(member.id);
@@ -22,6 +31,34 @@ std::vector<NodeId> get_tree_order(const View& view) {
     }
   }
   return order;
+}
+
+/// Returns the parent of each member without work: the primary of a shard that it backs up, if possible. That
+/// connection exists anyway, whereas an index in the tree order would change in every view of a large leave.
+std::map<NodeId, NodeId> get_leaf_parents(const View& view) {
+  std::map<NodeId, NodeId> parents;
+  if (view.members.size() == view.slots.size() || !has_leaf_members(view)) {
+    return parents;
+  }
+  for (const Member& member : view.members) {
+    if (!member.is_working()) {
+      parents.emplace_hint(parents.end(), member.id, NodeId::none);
+    }
+  }
+  for (const ShardConfig& shard : view.shards) {
+    for (const NodeId replica : shard.replicas) {
+      const auto leaf = parents.find(replica);
+      if (leaf != parents.end() && leaf->second == NodeId::none && !parents.contains(shard.get_primary())) {
+        leaf->second = shard.get_primary();
+      }
+    }
+  }
+  for (auto& [leaf, parent] : parents) {
+    if (parent == NodeId::none) {
+      parent = view.slots[hash_pair(to_number(leaf), 0) % std::bit_floor(view.slots.size())];
+    }
+  }
+  return parents;
 }
 
 std::size_t find_index(const std::vector<NodeId>& nodes, NodeId node) {
@@ -60,6 +97,13 @@ TreePosition get_tree_position(const View& view, NodeId node) {
   const std::vector<NodeId> order = get_tree_order(view);
   const std::size_t index = find_index(order, node);
   TreePosition position;
+  for (const auto& [leaf, parent] : get_leaf_parents(view)) {
+    if (leaf == node) {
+      position.parent = parent;
+    } else if (parent == node) {
+      position.children.push_back(leaf);
+    }
+  }
   if (index == order.size()) {
     return position;
   }

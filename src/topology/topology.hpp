@@ -9,7 +9,7 @@
 
 namespace lifeline::detail {
 
-/// A node's edges in the binomial tree that spans all members. It spreads views and aggregates waves.
+/// A node's edges in the tree that spans all members. It spreads views, and aggregates waves and reports.
 struct TreePosition {
   NodeId parent = NodeId::none;
   std::vector<NodeId> children;
