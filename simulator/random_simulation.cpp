@@ -71,7 +71,7 @@ RandomPlan draw_plan(Random& random) {
                   .zero_worker_probability = random.draw_element({0.0, 0.0, 0.3}),
                   .rack_count = random.draw_element({0U, 0U, 2U, 3U, 5U}),
                   .maximum_clock_drift = random.draw_element({0.0, 1e-4, 0.05})},
-          .initial_node_count = random.draw_element({1U, 2U, 3U, 3U, 4U, 5U, 5U, 6U, 7U, 8U, 9U, 12U}),
+          .initial_node_count = random.draw_element({1U, 2U, 3U, 3U, 4U, 5U, 5U, 6U, 7U, 8U, 9U, 12U, 20U}),
           .settling_time = random.draw_element<Duration>({0s, 1300ms, 1300ms}),
           .fault_phase_duration = random.draw_duration(1s, 12s),
           .respects_budget = random.draw_boolean(0.75)};

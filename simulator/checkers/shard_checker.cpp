@@ -46,14 +46,16 @@ void ShardChecker::on_step(const Process& process) {
 
 void ShardChecker::on_view(const View& view) {
   committed_states_.resize(view.shards.size());
+  if (view.epoch > 1) {
+    // The deciding node may have committed entries earlier in this step, and may now delete that replica.
+    for (const Process* process : cluster_->get_live_processes()) {
+      on_step(*process);
+    }
+  }
   for (const ShardConfig& config : view.shards) {
     check_durability(config);
   }
   if (view.epoch > 1 && (view.phase.index != phase_index_ || view.outcome.state == RunState::finished)) {
-    // The deciding node may have committed entries earlier in this step.
-    for (const Process* process : cluster_->get_live_processes()) {
-      on_step(*process);
-    }
     const Workload& workload = cluster_->get_settings().workload;
     const TaskSum completed = check_conservation(committed_states_, workload, phase_index_, "conservation");
     const std::uint64_t task_count = workload.phase_task_counts.at(phase_index_);

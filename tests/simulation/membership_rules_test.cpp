@@ -1,6 +1,7 @@
 // The named scenarios of rules R1 to R5.
 #include "membership/messages.hpp"
 #include "scenario.hpp"
+#include "topology/topology.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -33,6 +34,24 @@ TEST_P(MembershipRules, R1ResultSurvivesCrashOfCoordinatorThatProposedIt) {
   wait_for_packet(proposes_outcome);
   get_faults().crash_processes({&get_coordinator()}, CloseMode::silent);
   wait_for_branch("accepted_value_adopted");
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(MembershipRules, R1RelayedReportBypassesSilentAncestorAndCoordinator) {
+  start_run(48);
+  const auto get_parent = [&](NodeId id) { return get_tree_position(get_view(), id).parent; };
+  const auto leaver = std::ranges::find_if(get_view().slots, [&](NodeId id) {
+    const std::array path{id, get_parent(id), get_parent(get_parent(id))};
+    return std::ranges::none_of(path, [&](NodeId node) { return node == NodeId::none || get_view().is_voter(node); });
+  });
+  ASSERT_NE(leaver, get_view().slots.end());
+  const NodeId leaver_id = *leaver;
+  const ProcessList silent = get_processes({get_parent(get_parent(leaver_id)), get_view().voters.front()});
+  get_faults().pause_processes(silent, 10s);
+  get_faults().announce_leaves(get_processes({leaver_id}));
+
+  wait_for_branch("report_relayed");
+  wait_until([&] { return get_view().find_member(leaver_id)->is_leaving; }, get_settings().job.lease);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

@@ -7,8 +7,7 @@
 namespace lifeline::detail::simulator {
 namespace {
 
-StudyResult run_schedule(std::string_view schedule, std::uint32_t node_count, Duration work_time) {
-  StudySettings settings;
+StudyResult run_schedule(std::string_view schedule, std::uint32_t node_count, Duration work_time, StudySettings settings = {}) {
   settings.cluster.workload.phase_task_counts = {static_cast<std::uint64_t>(work_time / 10us) * node_count};
   settings.cluster.workload.task_duration = 10us;
   settings.cluster.workload.group_size = 32;
@@ -26,6 +25,21 @@ TEST(Study, ChurnCycleKeepsEfficiencyAndFencesNobody) {
   EXPECT_GT(result.efficiency, 0.97);
   EXPECT_LE(result.efficiency, 1);
   EXPECT_EQ(result.fencing_count, 0);
+}
+
+TEST(Study, OnlyReportsThroughTheTreeBoundTheConnectionsInBursts) {
+  constexpr std::string_view bursts = "3s join 200\n6s leave 200 oldest";
+  StudySettings settings;
+  EXPECT_LE(run_schedule(bursts, 200, 14s, settings).maximum_connection_count, 64);
+  settings.cluster.job.max_direct_reporter_count = 1000;
+  EXPECT_GT(run_schedule(bursts, 200, 14s, settings).maximum_connection_count, 64);
+}
+
+TEST(Study, MessagesTakeTheirCpuTimeFromTheWorkers) {
+  StudySettings settings;
+  const double efficiency = run_schedule("", 16, 10s, settings).efficiency;
+  settings.cluster.network.message_cpu_time = 1ms;
+  EXPECT_LT(run_schedule("", 16, 10s, settings).efficiency, efficiency - 0.01);
 }
 
 TEST(Study, PausedTimeCountsAsGranted) {
