@@ -49,15 +49,13 @@ void BoundSpreader::merge_updates(std::uint64_t phase_index, const std::vector<B
   }
 }
 
-/// A home without lifelines, because it is leaving or has no workers, starts the flood at two working nodes.
+/// Tree edges always have a connection, and carry a record to each member once.
 std::vector<NodeId> BoundSpreader::find_neighbors() const {
-  const View& view = context_.get_view();
-  if (!view.find_member(context_.get_self())->is_working() && !view.slots.empty()) {
-    return {view.slots.front(), view.slots.back()};
+  TreePosition position = get_tree_position(context_.get_view(), context_.get_self());
+  if (position.parent != NodeId::none) {
+    position.children.insert(position.children.begin(), position.parent);
   }
-  const LifelineGraph graph = context_.get_settings().lifeline_graph;
-  return get_lifelines(view, context_.get_self(),
-                       graph == LifelineGraph::none ? LifelineGraph::hypercube : graph);
+  return position.children;
 }
 
 void BoundSpreader::poll() {
@@ -80,10 +78,13 @@ void BoundSpreader::poll() {
       entry.is_unsent = false;
     }
   }
-  // This makes up for lost announcements.
+  // This makes up for lost announcements, and its hypercube edges bypass a silent node in the tree.
   if (!neighbors_.empty() && context_.is_due(repair_time_)) {
     repair_time_ = context_.schedule_after(context_.get_settings().lease / 2);
-    send_entries(neighbors_[context_.draw_index(neighbors_.size())], true);
+    std::vector<NodeId> peers =
+        get_lifelines(context_.get_view(), context_.get_self(), LifelineGraph::hypercube);
+    peers.insert(peers.end(), neighbors_.begin(), neighbors_.end());
+    send_entries(peers[context_.draw_index(peers.size())], true);
   }
 }
 

@@ -9,7 +9,7 @@
 
 namespace lifeline::detail {
 
-/// Floods committed records along the lifelines, and passes them to the workers. All of it is soft state that
+/// Floods committed records along the tree, and passes them to the workers. All of it is soft state that
 /// ends with the phase.
 class BoundSpreader {
  public:

@@ -66,7 +66,7 @@ struct ClientRoutes {
   std::vector<NodeId> unknown_nodes;  ///< The requested homes that are not staying members.
 };
 
-/// Committed records, which spread along the lifelines (R11).
+/// Committed records, which spread along the tree (R11).
 struct BoundAnnouncement {
   static constexpr MessageType type = MessageType::bound_announcement;
   static constexpr Lane lane = Lane::data;
