@@ -6,11 +6,13 @@ namespace lifeline::detail {
 
 TerminationDetector::TerminationDetector(MemberContext& context, Messenger& messenger,
                                          FailureDetector& detector, Coordinator& coordinator,
-                                         TaskService& tasks, const Application& application)
+                                         TaskService& tasks, SolutionService& solutions,
+                                         const Application& application)
     : context_(context),
       detector_(detector),
       coordinator_(coordinator),
       tasks_(tasks),
+      solutions_(solutions),
       application_(application),
       wave_(context, messenger, *this) {}
 
@@ -50,6 +52,7 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
   IdleSummary total;
   for (IdleSummary& summary : summaries) {
     total.shard_count += summary.shard_count;
+    total.solution_file_size += summary.solution_file_size;
     total.counters.merge(summary.counters);
     total.statistics.merge(summary.statistics);
     std::ranges::move(summary.results, std::back_inserter(total.results));
@@ -112,6 +115,10 @@ void TerminationDetector::poll_outcome(const Summary& summary) {
     return;
   }
   if (!outcome) {
+    return;
+  }
+  if (outcome->is_final && !solutions_.poll_publication(summary.solution_file_size)) {
+    outcome_ = make_ready_value(std::move(*outcome));
     return;
   }
   SharedBytes output(std::move(outcome->output));

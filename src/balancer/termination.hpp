@@ -20,7 +20,8 @@ class TerminationDetector {
   static constexpr MessageType reply_type = MessageType::wave_reply;
 
   TerminationDetector(MemberContext& context, Messenger& messenger, FailureDetector& detector,
-                      Coordinator& coordinator, TaskService& tasks, const Application& application);
+                      Coordinator& coordinator, TaskService& tasks, SolutionService& solutions,
+                      const Application& application);
 
   void on_view(const TreePosition& position);
   void poll();
@@ -37,6 +38,7 @@ class TerminationDetector {
   FailureDetector& detector_;
   Coordinator& coordinator_;
   TaskService& tasks_;
+  SolutionService& solutions_;
   const Application& application_;
   TreeWave<TerminationDetector> wave_;
   std::optional<TransferCounters> previous_counters_;

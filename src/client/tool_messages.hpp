@@ -35,7 +35,7 @@ struct ToolHeader {
 
 struct RunSummary {
   std::uint32_t run_number = 0;
-  std::uint64_t run_directory_inode = 0;
+  std::uint64_t run_nonce = 0;
   std::vector<Address> contacts;  ///< A random sample of the members.
   std::optional<std::string> result_text;
   std::optional<RunEnd> run_end;

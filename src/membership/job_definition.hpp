@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "wire/types.hpp"
 
@@ -41,7 +42,14 @@ struct JobDefinition {
   JobSettings settings;
   std::uint64_t start_unix_time_ns = 0;
   std::uint32_t run_number = 1;
-  std::uint64_t run_directory_inode = 0;  ///< As the founder sees it. A copy of the directory has another.
+  /// A random number for each of runs 1 to `run_number`. Copies of a job directory repeat run numbers, but
+  /// not nonces.
+  std::vector<std::uint64_t> run_nonces;
+
+  /// Returns 0 if the nonce of run `number` is unknown.
+  [[nodiscard]] std::uint64_t get_run_nonce(std::uint32_t number) const {
+    return number > 0 && number <= run_nonces.size() ? run_nonces[number - 1] : 0;
+  }
 };
 
 }  // namespace lifeline::detail

@@ -39,7 +39,7 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       thief_(context_, messenger_, tasks_, workers_),
       victim_(context_, messenger_, tasks_, workers_),
       termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(), tasks_,
-                   *dependencies.application),
+                   solutions_, *dependencies.application),
       timeline_(context_, messenger_, tasks_, workers_, dependencies.timeline_observer) {
   messenger_.register_handler(this, &MemberStack::on_leave_command);
   membership_.start();

@@ -36,6 +36,7 @@ class NodeContext {
   TimelineRecorder& get_timeline_recorder() { return timeline_recorder_; }
   BackgroundThread& get_disk_thread() { return disk_thread_; }
   BackgroundThread& get_snapshot_thread() { return snapshot_thread_; }
+  BackgroundThread& get_lock_thread() { return lock_thread_; }
 
   /// Makes a node that was given no problem refuse to join any other than this one.
   void set_problem_fingerprint(std::string fingerprint) { fingerprints_.problem = std::move(fingerprint); }
@@ -62,6 +63,7 @@ class NodeContext {
   TimelineRecorder timeline_recorder_{directory_, settings_.has_shared_directory(), log_};
   BackgroundThread disk_thread_;
   BackgroundThread snapshot_thread_;
+  BackgroundThread lock_thread_;
   std::atomic<NodeId> node_id_ = NodeId::none;
   std::atomic<Epoch> epoch_ = 0;
   std::mutex task_exception_mutex_;

@@ -164,7 +164,7 @@ class NodeProcess {
                  .settings = served_job_ ? served_job_->settings : settings_.job,
                  .start_unix_time_ns = get_unix_time_ns(),
                  .run_number = run_number,
-                 .run_directory_inode = directory_.read_run_inode(run_number)},
+                 .run_nonces = directory_.create_run_nonce(run_number)},
                 state.run_end ? fmt::format("ended ({})", state.run_end->cause) : "does not answer");
     } catch (const std::exception& error) {
       // The run never had a member, so another node can found the next one without a timeout.
@@ -207,6 +207,7 @@ class NodeProcess {
     is_private_founder_ = false;
     JobDefinition job = *served_job_;
     ++job.run_number;
+    job.run_nonces.push_back(generate_random_number() | 1U);
     report_restart(job.run_number, "ended", RestartPoint{}.description);
     RunSession session(context_, {.token = *settings_.token, .previous_address = address_});
     session.found_run(std::move(job), {.crashed_processes = crashed_processes_});
@@ -279,18 +280,7 @@ class NodeProcess {
   }
 
   NextStep conclude_job(const SessionEnd& end, std::uint32_t run_number) {
-    ResultDocument result = make_result_document(*end.view, end.job, get_unix_time_ns());
-    // The solution file is complete before result.json appears.
-    std::optional<SolutionFile> solutions;
-    if (const std::string path = context_.get_program().get_solution_path();
-        !path.empty() && result.state == RunState::finished) {
-      if (!publish_solutions(directory_, solutions.emplace(path, end.job), *end.view, end.last_node_id)) {
-        View view = *end.view;
-        view.outcome.state = RunState::failed;
-        view.outcome.text = SharedBytes(solutions->describe_missing_part());
-        result = make_result_document(view, end.job, get_unix_time_ns());
-      }
-    }
+    const ResultDocument result = make_result_document(*end.view, end.job, get_unix_time_ns());
     log_end(result);
     std::optional<ResultDocument> stored_result;
     try {
@@ -302,8 +292,9 @@ class NodeProcess {
       detail::report_result(result, settings_.prints_json);
       throw;
     }
-    if (solutions && stored_result && stored_result->state == RunState::finished) {
-      solutions->remove_parts();
+    if (const std::string path = context_.get_program().get_solution_path();
+        !path.empty() && stored_result && stored_result->state == RunState::finished) {
+      SolutionFile(path, end.job).remove_parts();
     }
     has_logged_end_ = stored_result.has_value();
     return stored_result ? NextStep(report_result(*stored_result)) : std::nullopt;

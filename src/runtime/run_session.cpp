@@ -70,17 +70,19 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
       prober_(
           transport_, address_,
           [this](const Address& member) {
-            if (node_.get_id() == NodeId::none && !end_ && !may_have_directory_copy()) {
-              has_started_node_ = true;
-              node_.join_run({member});
-            }
+            found_member_ = member;
+            join_found_member();
           },
           [this] { loop_.schedule_poll(); }) {
   prober_.set_contacts(options_.contacts);
   if (context.get_settings().has_shared_directory()) {
     directory_agent_.emplace(context.get_directory(), options_.run_number, context.get_disk_thread(),
                              context.get_log());
-    run_directory_inode_ = context.get_directory().read_run_inode(options_.run_number);
+    run_lock_.emplace(context.get_directory(), options_.run_number, context.get_lock_thread());
+    if (options_.contacts.empty()) {
+      run_lock_->acquire_lock();
+    }
+    run_lock_->start_verification();
     set_crash_record_path(RecoveryFiles(context.get_directory()).get_crash_path(options_.run_number, nonce_));
   }
   context.set_identity(NodeId::none, 0);
@@ -207,9 +209,9 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
   // A process keeps its address in its next run. A node without the directory joins any run first.
   const JobDefinition* job = node_.get_job();
   const std::uint32_t run_number = job != nullptr ? job->run_number : options_.run_number;
-  const bool is_other_run = summary && run_number != 0 && summary->run_number != run_number;
-  has_other_inode_ |=
-      directory_agent_ && summary && !is_other_run && summary->run_directory_inode != run_directory_inode_;
+  const std::uint64_t run_nonce = run_lock_ ? run_lock_->get_run_nonce() : 0;
+  const bool is_other_run = summary && ((run_number != 0 && summary->run_number != run_number) ||
+                                        (run_nonce != 0 && summary->run_nonce != run_nonce));
   prober_.on_reply(source, is_other_run ? std::nullopt : summary);
   if (is_other_run && !directory_agent_ && summary->run_number > run_number) {
     end_session(SessionEnd::Reason::superseded);
@@ -217,9 +219,15 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
 }
 
 /// A copy of the job directory names the live members and holds their token, but snapshots and markers that
-/// are written to it are lost. Inode numbers can differ between mounts, so a refresh is proof as well.
-bool RunSession::may_have_directory_copy() const {
-  return has_other_inode_ && !has_started_node_ && !liveness_.has_seen_refresh();
+/// are written to it are lost. So a node joins only after it has verified its directory.
+void RunSession::join_found_member() {
+  if (run_lock_ && !run_lock_->is_verified()) {
+    run_lock_->start_verification();
+  } else if (const auto member = std::exchange(found_member_, std::nullopt);
+             member && node_.get_id() == NodeId::none && !end_) {
+    has_started_node_ = true;
+    node_.join_run({*member});
+  }
 }
 
 void RunSession::on_connection_refused(const Address& address) {
@@ -239,6 +247,10 @@ void RunSession::on_observation(const DirectoryObservation& observation, Time no
     end_session(SessionEnd::Reason::superseded);
   } else if (node_.get_id() == NodeId::none) {
     liveness_.observe_contacts(state.contacts, observation.read_time, now);
+    if (liveness_.has_seen_refresh()) {
+      run_lock_->acquire_lock();  // Only a member refreshes the file.
+      loop_.schedule_poll();
+    }
     if (state.contacts) {
       prober_.set_contacts(state.contacts->addresses);
     }
@@ -257,6 +269,9 @@ Time RunSession::poll() {
   const Time now = get_monotonic_time();
   Time next_time = poll_signals(now);
   report_task_failures();
+  if (found_member_) {
+    join_found_member();
+  }
   if (has_started_node_) {
     next_time = std::min(next_time, node_.poll());
     update_identity();
@@ -355,7 +370,7 @@ Time RunSession::poll_joining(Time now) {
     end_session(SessionEnd::Reason::join_refused, *prober_.get_reachability_error());
   } else if (is_token_rejected && !has_started_node_) {
     end_session(SessionEnd::Reason::join_refused, prober_.get_last_failure());
-  } else if (may_have_directory_copy() && liveness_.is_contact_file_stale()) {
+  } else if (found_member_ && liveness_.is_contact_file_stale()) {
     end_session(
         SessionEnd::Reason::join_refused,
         fmt::format("{} is not the directory that the running members write to, but seems to be a copy; "

@@ -13,6 +13,7 @@
 #include "runtime/tool_server.hpp"
 #include "storage/disk_snapshot_store.hpp"
 #include "storage/run_liveness.hpp"
+#include "storage/run_lock.hpp"
 
 namespace lifeline::detail {
 
@@ -85,7 +86,7 @@ class RunSession final : private Environment {
   Time poll_lingering_node();
   Time poll_signals(Time now);
   Time poll_joining(Time now);
-  [[nodiscard]] bool may_have_directory_copy() const;
+  void join_found_member();
   void update_identity();
   void end_session(SessionEnd::Reason reason, std::string cause = {});
 
@@ -103,8 +104,8 @@ class RunSession final : private Environment {
   ContactProber prober_;
   std::optional<DirectoryAgent> directory_agent_;
   RunLiveness liveness_;
-  std::uint64_t run_directory_inode_ = 0;
-  bool has_other_inode_ = false;  ///< A member has reported a value other than `run_directory_inode_`.
+  std::optional<RunLock> run_lock_;      ///< Present with `directory_agent_`.
+  std::optional<Address> found_member_;  ///< Has answered, and is not yet asked for admission.
   NodeId last_node_id_ = NodeId::none;
   Epoch published_epoch_ = 0;
   std::uint64_t peak_connection_count_ = 0;

@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "os/backoff.hpp"
-#include "os/files.hpp"
 #include "os/system.hpp"
 #include "runtime/directory_agent.hpp"
 
@@ -13,9 +12,6 @@ namespace lifeline::detail {
 namespace {
 
 using namespace std::chrono_literals;
-
-/// Exceeds every value of get_storing_delay.
-constexpr Duration max_storing_delay = 3s;
 
 /// Returns how long `node` leaves the storing of a run's end to the members that precede it.
 Duration get_storing_delay(const View& view, NodeId node) {
@@ -53,19 +49,6 @@ RestartPoint load_restart_point(const JobDirectory& directory, std::uint32_t run
     directory.write_contacts(run_number, {.refresh_unix_time_ns = get_unix_time_ns()});
   }
   return point.get();
-}
-
-bool publish_solutions(const JobDirectory& directory, const SolutionFile& solutions, const View& view,
-                       NodeId node) {
-  const std::optional<ResultDocument> stored_result = directory.read_result();
-  if ((stored_result && stored_result->state == RunState::finished) || solutions.publish_file()) {
-    return true;
-  }
-  // Members remove the partial file after they have stored the result, which a private directory hides.
-  if (!view.has_shared_directory()) {
-    return view.find_shard(root_shard)->get_primary() != node || has_shared_file(solutions.get_path());
-  }
-  return wait_for_stored_end(directory, solutions.get_run_number(), max_storing_delay).result.has_value();
 }
 
 std::optional<ResultDocument> store_result(const JobDirectory& directory, std::uint32_t run_number,

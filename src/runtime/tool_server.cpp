@@ -76,7 +76,7 @@ RunSummary ToolServer::make_summary() {
   const ViewPointer view = node_->get_view();
   const JobDefinition& job = *node_->get_job();
   RunSummary summary{.run_number = job.run_number,
-                     .run_directory_inode = job.run_directory_inode,
+                     .run_nonce = job.get_run_nonce(job.run_number),
                      .contacts = is_restarting(*view) ? sample_successor_contacts(*view, random_generator_)
                                                       : sample_contacts(*view, random_generator_)};
   if (is_final_state(view->outcome.state)) {

@@ -8,6 +8,7 @@ lifeline_add_layer(storage
     result_fields.cpp
     run_end.cpp
     run_liveness.cpp
+    run_lock.cpp
     solution_file.cpp
     statistics_json.cpp
     timeline_file.cpp

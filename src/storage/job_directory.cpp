@@ -1,5 +1,6 @@
 #include "storage/job_directory.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -31,6 +32,7 @@ constexpr const char* result_name = "result.json";
 constexpr const char* contacts_name = "contacts.json";
 constexpr const char* run_end_name = "end.json";
 constexpr std::string_view run_prefix = "run-";
+constexpr std::string_view nonce_prefix = "nonce-";
 constexpr std::size_t min_stored_token_size = 32;
 constexpr std::size_t max_token_file_size = 4096;
 
@@ -176,9 +178,24 @@ bool JobDirectory::claim_run(std::uint32_t run_number) const {
   return std::filesystem::create_directory(get_run_path(run_number));
 }
 
-std::uint64_t JobDirectory::read_run_inode(std::uint32_t run_number) const {
-  struct stat status{};
-  return ::stat(get_run_path(run_number).c_str(), &status) == 0 ? status.st_ino : 0;
+std::filesystem::path JobDirectory::get_nonce_path(std::uint32_t run_number, std::uint64_t nonce) const {
+  return get_run_path(run_number) / fmt::format("{}{}", nonce_prefix, nonce);
+}
+
+std::vector<std::uint64_t> JobDirectory::create_run_nonce(std::uint32_t run_number) const {
+  const std::uint64_t nonce = generate_random_number() | 1U;
+  const FileDescriptor file(get_nonce_path(run_number, nonce), O_WRONLY | O_CREAT);
+  std::vector<std::uint64_t> nonces;
+  for (std::uint32_t run = 1; run < run_number; ++run) {
+    nonces.push_back(read_run_nonce(run));
+  }
+  nonces.push_back(nonce);
+  return nonces;
+}
+
+std::uint64_t JobDirectory::read_run_nonce(std::uint32_t run_number) const {
+  const std::vector<std::uint64_t> nonces = list_numbered_entries(get_run_path(run_number), nonce_prefix);
+  return nonces.empty() ? 0 : nonces.front();
 }
 
 std::optional<std::string> JobDirectory::read_token() const {

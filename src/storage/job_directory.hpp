@@ -3,6 +3,7 @@
 //   token                 the job's secret, mode 0600
 //   job.json              fingerprints and start time
 //   problem-FINGERPRINT   the encoded problem
+//   run-N/nonce-NUMBER    empty; names the nonce of run N, and its members hold a lock on it
 //   run-N/contacts.json   a sample of the members of run N, rewritten every second
 //   run-N/end.json        present if run N has ended without ending the job
 //   result.json           present if the job has ended
@@ -79,8 +80,11 @@ class JobDirectory {
   /// Returns true in at most one process for each `run_number`: the founder of that run.
   [[nodiscard]] bool claim_run(std::uint32_t run_number) const;
 
-  /// Returns 0 if the directory of `run_number` does not exist.
-  [[nodiscard]] std::uint64_t read_run_inode(std::uint32_t run_number) const;
+  /// For the founder of `run_number`: stores a new nonce. Returns the nonces of runs 1 to `run_number`.
+  [[nodiscard]] std::vector<std::uint64_t> create_run_nonce(std::uint32_t run_number) const;
+  /// Returns 0 if the run has no nonce.
+  [[nodiscard]] std::uint64_t read_run_nonce(std::uint32_t run_number) const;
+  [[nodiscard]] std::filesystem::path get_nonce_path(std::uint32_t run_number, std::uint64_t nonce) const;
 
   [[nodiscard]] std::optional<std::string> read_token() const;
 

@@ -21,30 +21,35 @@ void check_call(bool has_succeeded, const std::filesystem::path& path) {
   }
 }
 
-/// Opens `path`, which revalidates its size on NFS, and checks that it holds `size` bytes.
-void check_file_size(const std::filesystem::path& path, std::uint64_t size) {
-  if (!has_shared_file(path) ||
-      std::cmp_less(::lseek(FileDescriptor(path, O_RDONLY).get_number(), 0, SEEK_END), size)) {
-    throw std::runtime_error(
-        fmt::format("on {}, {} lacks the {} bytes that were written to it; it must be on a file system that "
-                    "all nodes share, and must not be changed",
-                    get_host_name(), path.string(), size));
+[[noreturn]] void throw_missing_file(const std::filesystem::path& path) {
+  throw std::runtime_error(fmt::format("{} was deleted, or is on a file system that {} does not share",
+                                       path.string(), get_host_name()));
+}
+
+/// Opens `path`, which revalidates its size on NFS, and checks that it holds `min_size` to `max_size` bytes.
+void check_file_size(const std::filesystem::path& path, std::uint64_t min_size,
+                     std::uint64_t max_size = UINT64_MAX) {
+  if (!has_shared_file(path)) {
+    throw_missing_file(path);
+  }
+  const off_t size = ::lseek(FileDescriptor(path, O_RDONLY).get_number(), 0, SEEK_END);
+  if (std::cmp_less(size, min_size) || std::cmp_greater(size, max_size)) {
+    throw std::runtime_error(fmt::format("{} was changed: {} bytes were written to it, and on {} it has {}",
+                                         path.string(), min_size, get_host_name(), size));
   }
 }
 
 }  // namespace
 
-SolutionFile::SolutionFile(std::filesystem::path path, const JobDefinition& job)
-    : path_(std::move(path)), job_start_unix_time_ns_(job.start_unix_time_ns), run_number_(job.run_number) {}
-
 std::filesystem::path SolutionFile::get_part_path(std::uint32_t run_number) const {
-  return fmt::format("{}.part-{:x}-{}", path_.string(), job_start_unix_time_ns_, run_number);
+  return fmt::format("{}.part-{:x}-{}", path_.string(),
+                     job_.start_unix_time_ns ^ job_.get_run_nonce(run_number), run_number);
 }
 
 void SolutionFile::write_blocks(const SolutionWrite& write) const {
-  const std::filesystem::path path = get_part_path(run_number_);
+  const std::filesystem::path path = get_part_path(job_.run_number);
   const std::filesystem::path source_path = get_part_path(write.source_run_number);
-  const bool is_first_write = write.source_run_number != run_number_;
+  const bool is_first_write = write.source_run_number != job_.run_number;
   if (write.offset > 0) {
     check_file_size(source_path, write.offset);
   }
@@ -70,30 +75,36 @@ void SolutionFile::write_blocks(const SolutionWrite& write) const {
 }
 
 /// A link keeps the partial file, from which the job resumes if it crashes before its result is stored.
-bool SolutionFile::publish_file() const {
-  const bool has_part = replace_with_link(path_, get_part_path(run_number_));
-  if (has_part) {
-    sync_path(path_.parent_path());
+void SolutionFile::publish_file(std::uint64_t size) const {
+  const std::filesystem::path part_path = get_part_path(job_.run_number);
+  check_file_size(part_path, size, size);
+  if (!replace_with_link(path_, part_path)) {
+    throw_missing_file(part_path);
   }
-  return has_part;
-}
-
-std::string SolutionFile::describe_missing_part() const {
-  return fmt::format("--solutions: {} was deleted before the job ended", get_part_path(run_number_).string());
+  sync_path(path_.parent_path());
 }
 
 void SolutionFile::remove_parts() const {
-  for (std::uint32_t run_number = 1; run_number <= run_number_; ++run_number) {
+  for (std::uint32_t run_number = 1; run_number <= job_.run_number; ++run_number) {
     ::unlink(get_part_path(run_number).c_str());
   }
 }
 
 void DiskSolutionStore::start_write(const JobDefinition& job, SolutionWrite write) {
+  start_operation(job, [write = std::move(write)](const SolutionFile& file) { file.write_blocks(write); });
+}
+
+void DiskSolutionStore::start_publication(const JobDefinition& job, std::uint64_t size) {
+  start_operation(job, [size](const SolutionFile& file) { file.publish_file(size); });
+}
+
+void DiskSolutionStore::start_operation(const JobDefinition& job,
+                                        std::function<void(const SolutionFile&)> operation) {
   is_busy_ = true;
   disk_thread_.post_operation(
-      [this, file = SolutionFile(program_->get_solution_path(), job), write = std::move(write)] {
+      [this, file = SolutionFile(program_->get_solution_path(), job), operation = std::move(operation)] {
         try {
-          file.write_blocks(write);
+          operation(file);
           error_.reset();
         } catch (const std::exception& error) {
           error_ = fmt::format("--solutions: {}", error.what());
@@ -119,9 +130,7 @@ SequentialOutcome run_sequential_with_solutions(const Program& program, const Jo
     }
   });
   file.write_blocks(write);
-  if (!file.publish_file()) {
-    throw std::runtime_error(file.describe_missing_part());
-  }
+  file.publish_file(end_offset);
   file.remove_parts();
   return outcome;
 }

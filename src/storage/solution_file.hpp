@@ -1,4 +1,5 @@
-// Run N of a job writes its solutions to FILE.part-JOB-N. FILE itself appears when the job has finished.
+// Run N of a job writes its solutions to FILE.part-ID-N, where ID is unique to the run. FILE itself appears
+// just before the job finishes.
 #pragma once
 
 #include <atomic>
@@ -13,18 +14,14 @@ namespace lifeline::detail {
 /// The solution file as one run sees it. Every function may block, and throws std::runtime_error if it fails.
 class SolutionFile {
  public:
-  SolutionFile(std::filesystem::path path, const JobDefinition& job);
+  SolutionFile(std::filesystem::path path, JobDefinition job)
+      : path_(std::move(path)), job_(std::move(job)) {}
 
   /// Returns when the blocks are durable. Can be repeated, also concurrently by several machines.
   void write_blocks(const SolutionWrite& write) const;
 
-  /// Gives the run's file its final name. Returns false if it is absent, as after remove_parts() on any
-  /// machine.
-  [[nodiscard]] bool publish_file() const;
-
-  [[nodiscard]] std::string describe_missing_part() const;
-  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-  [[nodiscard]] std::uint32_t get_run_number() const { return run_number_; }
+  /// Gives the run's file its final name, after checking that it holds exactly `size` bytes.
+  void publish_file(std::uint64_t size) const;
 
   /// Removes the partial files of this run and the earlier ones. Ignores errors.
   void remove_parts() const;
@@ -33,8 +30,7 @@ class SolutionFile {
   [[nodiscard]] std::filesystem::path get_part_path(std::uint32_t run_number) const;
 
   std::filesystem::path path_;
-  std::uint64_t job_start_unix_time_ns_;
-  std::uint32_t run_number_;
+  JobDefinition job_;
 };
 
 /// Writes on its own thread. It must live until the process exits.
@@ -44,10 +40,13 @@ class DiskSolutionStore final : public SolutionStore {
 
   [[nodiscard]] bool is_enabled() const override { return !program_->get_solution_path().empty(); }
   void start_write(const JobDefinition& job, SolutionWrite write) override;
+  void start_publication(const JobDefinition& job, std::uint64_t size) override;
   [[nodiscard]] bool is_busy() const override { return is_busy_; }
   [[nodiscard]] std::optional<std::string> get_error() const override { return error_; }
 
  private:
+  void start_operation(const JobDefinition& job, std::function<void(const SolutionFile&)> operation);
+
   const Program* program_;
   std::atomic<bool> is_busy_ = false;  ///< Passes `error_` between the threads.
   std::optional<std::string> error_;

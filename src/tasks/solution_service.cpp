@@ -26,7 +26,12 @@ void SolutionService::poll(Report& report) {
   if (store_ == nullptr) {
     return;
   }
-  if (Primary* root = replication_.find_serving_primary(root_shard); root != nullptr && !error_) {
+  if (publication_ == Publication::running && !store_->is_busy()) {
+    error_ = store_->get_error();
+    publication_ = Publication::done;
+  }
+  if (Primary* root = replication_.find_serving_primary(root_shard);
+      root != nullptr && !error_ && publication_ != Publication::running) {
     poll_write(*root);
   }
   std::uint64_t unsent_size = 0;
@@ -46,6 +51,19 @@ bool SolutionService::is_drained(const Primary& primary) const {
   const bool lacks_file = store_ != nullptr && primary.get_config().id == root_shard &&
                           written_term_ != primary.get_config().term;
   return get_solutions(primary).is_drained() && !lacks_file;
+}
+
+bool SolutionService::poll_publication(std::uint64_t size) {
+  if (store_ == nullptr) {
+    return true;
+  }
+  // The store has one error, which poll_write must read first.
+  const bool is_writing = write_ && replication_.find_serving_primary(root_shard) != nullptr;
+  if (publication_ == Publication::not_started && !error_ && !is_writing && !store_->is_busy()) {
+    publication_ = Publication::running;
+    store_->start_publication(context_.get_job(), size);
+  }
+  return publication_ == Publication::done && !error_;
 }
 
 void SolutionService::send_blocks(Primary& primary) {

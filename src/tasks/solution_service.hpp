@@ -25,7 +25,13 @@ class SolutionService {
   /// Whether the file of this run holds all solutions of the shard.
   [[nodiscard]] bool is_drained(const Primary& primary) const;
 
+  /// For the coordinator, once the job has no task left: publishes the file of `size` bytes, and returns
+  /// whether that is done. The job finishes only afterwards, so every member learns of a lost file.
+  bool poll_publication(std::uint64_t size);
+
  private:
+  enum class Publication : std::uint8_t { not_started, running, done };
+
   struct PendingWrite {
     Epoch term = 0;
     std::uint32_t block_count = 0;
@@ -44,6 +50,7 @@ class SolutionService {
   std::optional<PendingWrite> write_;
   /// Of the latest write. A new primary writes even if no block waits, which checks that it sees the file.
   std::optional<Epoch> written_term_;
+  Publication publication_ = Publication::not_started;
   std::optional<std::string> error_;
 };
 

@@ -27,9 +27,11 @@ class SolutionStore {
 
   /// Requires `!is_busy()`. The implementation causes a call of Node::poll when the write has ended.
   virtual void start_write(const JobDefinition& job, SolutionWrite write) = 0;
+  /// Like start_write. Gives the run's file its final name if it holds exactly `size` bytes.
+  virtual void start_publication(const JobDefinition& job, std::uint64_t size) = 0;
   [[nodiscard]] virtual bool is_busy() const = 0;
 
-  /// Requires `!is_busy()`. Returns nothing if the latest write is durable.
+  /// Requires `!is_busy()`. Returns nothing if the latest operation is durable.
   [[nodiscard]] virtual std::optional<std::string> get_error() const = 0;
 };
 

@@ -16,6 +16,7 @@ struct IdleSummary {
   std::uint64_t shard_count = 0;
   TransferCounters counters;
   WorkStatistics statistics;
+  std::uint64_t solution_file_size = 0;
   std::vector<SharedBytes> results;
 };
 

@@ -58,6 +58,16 @@ def test_unreachable_joiner_exits_with_an_error_that_names_its_address(cluster, 
     assert cluster.list_evicted_nodes() == []
 
 
+def test_node_that_sees_no_lock_joins_after_a_refresh_of_the_contacts(cluster, search):
+    """A new nonce file stands for a file system whose locks are local to each machine."""
+    nodes = search.start_job(1)
+    (nonce_path,) = cluster.job_directory.glob("run-1/nonce-*")
+    nonce_path.unlink()
+    nonce_path.touch()
+    cluster.wait_for_progress([*nodes, cluster.start_node()])
+    search.finish_job()
+
+
 def test_node_that_starts_after_the_end_exits_at_once(cluster, search):
     search.start_job(3)
     document = search.finish_job()

@@ -26,9 +26,12 @@ def make_arguments(solution_path, duration_s, worker_count):
     return [LEAF_COUNT, "--sleep-us", sleep_us, "--padding", 40, "--solutions", solution_path]
 
 
+def read_leaves(solution_path):
+    return [leaf for leaf, _ in map(json.loads, solution_path.read_text().splitlines())]
+
+
 def assert_each_leaf_once(solution_path, leaf_count=LEAF_COUNT):
-    leaves = [leaf for leaf, _ in map(json.loads, solution_path.read_text().splitlines())]
-    assert sorted(leaves) == list(range(leaf_count))
+    assert sorted(read_leaves(solution_path)) == list(range(leaf_count))
     wait_until(lambda: list(solution_path.parent.iterdir()) == [solution_path], "no partial file")
 
 
@@ -126,6 +129,21 @@ def test_superseded_run_does_not_damage_the_file(cluster, solution_path):
     assert_each_leaf_once(solution_path)
 
 
+def test_copies_of_a_job_directory_write_separate_files(cluster, solution_path):
+    (node,) = cluster.start_busy_nodes(1, *make_arguments(solution_path, 8, 2), "--checkpoint-interval-ms", 20)
+    wait_for_growth(solution_path)
+    cluster.signal_nodes([node], signal.SIGINT)
+    node.assert_exit_code(75)
+    copy_directory = shutil.copytree(cluster.job_directory, cluster.directory / "copy")
+    nodes = [cluster.start_node(), cluster.start_node("--job-dir", copy_directory, worker_count=1)]
+    for node in nodes:
+        node.wait_for_event("first_task")
+    nodes[0].assert_exit_code(0)
+    assert sorted(read_leaves(solution_path)) == list(range(LEAF_COUNT))
+    nodes[1].assert_exit_code(0)
+    assert_each_leaf_once(solution_path)
+
+
 def test_blocked_writer_pauses_the_workers_in_bounded_memory(cluster, solution_path):
     """The search would emit 20 GB. A stopped writer, with a long lease, stands for a blocked disk."""
     arguments = [20_000_000, "--padding", 1000, "--solutions", solution_path, "--lease-ms", 60_000]
@@ -169,12 +187,24 @@ def test_lost_partial_file_fails_the_job(cluster, solution_path, removes_directo
     assert not solution_path.exists()
 
 
-def test_partial_file_deleted_after_the_last_write_fails_the_job(cluster, solution_path):
+@pytest.mark.parametrize("has_shared_directory", [True, False])
+@pytest.mark.parametrize("damage", ["deleted", "changed"])
+def test_partial_file_damaged_after_the_last_write_fails_every_node(
+    cluster, solution_path, damage, has_shared_directory
+):
     solution_path.write_text("an older file\n")
-    (node,) = cluster.start_busy_nodes(1, *make_arguments(solution_path, 4, 2), "--defect", "silent")
-    wait_until(lambda: list(solution_path.parent.glob("*.part-*")), "the partial file")[0].unlink()
-    node.assert_exit_code(1)
-    assert "was deleted" in cluster.read_result()["error"]
+    (founder,) = cluster.start_busy_nodes(1, *make_arguments(solution_path, 4, 4), "--defect", "silent")
+    seed_arguments = ["--seed", founder.get_address(), "--token-file", cluster.job_directory / "token"]
+    private_arguments = ["--job-dir", cluster.directory / "private", *seed_arguments]
+    cluster.start_busy_nodes(1, *([] if has_shared_directory else private_arguments))
+    (part_path,) = wait_until(lambda: list(solution_path.parent.glob("*.part-*")), "the partial file")
+    if damage == "deleted":
+        part_path.unlink()
+    else:
+        part_path.write_text("another line\n")
+    for node in cluster.nodes:
+        node.assert_exit_code(1)
+        assert f"{part_path} was {damage}" in node.read_stderr()
     assert solution_path.read_text() == "an older file\n"
 
 

@@ -120,3 +120,17 @@ def test_power_loss_during_a_snapshot_resumes_from_a_saved_one(cluster, search, 
         assert int(re.search(r"snapshot (\d+)", event["detail"])[1]) >= saved_id
         assert list_events(new_nodes, "snapshot_damaged") == []
         search.finish_job(run_count=2)
+
+
+def test_node_on_a_block_level_clone_is_refused(cluster, search, disk):
+    """The clone has the token, the live contacts and the same inode numbers."""
+    nodes = search.start_job(3)
+    job_directory = cluster.job_directory
+    subprocess.run(["sync", "--file-system", job_directory], check=True)
+    with use_image(cluster, shutil.copyfile(disk, disk.with_name("clone.image"))):
+        clone_node = cluster.start_node()
+        clone_node.assert_exit_code(1, timeout_s=20)
+    assert "seems to be a copy" in clone_node.read_stderr() and not clone_node.read_events("joined")
+    cluster.job_directory = job_directory
+    cluster.wait_for_progress(nodes)
+    search.finish_job(failed_nodes=[clone_node])
