@@ -65,7 +65,7 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   } else if (request.shard_index < table_.routes.size() &&
              table_.routes[request.shard_index].primary == context_.get_self()) {
     Primary* primary = replication_.find_serving_primary(table_.routes[request.shard_index].shard);
-    if (primary == nullptr) {
+    if (primary == nullptr || primary->is_callback_queue_full()) {
       return false;
     }
     execute_request(*primary, requester, request);
@@ -131,7 +131,7 @@ std::optional<std::string> HomeService::poll() {
     if (!store.get_failure().empty()) {
       failure = store.get_failure();
     }
-    if (store.has_bound_updates() && primary->is_serving()) {
+    if (store.has_bound_updates() && primary->is_serving() && !primary->is_callback_queue_full()) {
       // R11: a bound spreads only once its witness is committed.
       primary->call_after_commit(
           [this, phase_index = context_.get_view().phase.index, updates = store.take_bound_updates()] {

@@ -15,6 +15,9 @@ void ChannelEndpoint::on_data(NodeId sender, ChannelData data) {
     }
     return;
   }
+  if (primary_.is_callback_queue_full()) {
+    return;  // The sender's next probe finds the gap.
+  }
   std::uint64_t sequence = primary_.get_replica().get_channels().get_received_count(data.source);
   if (data.position.previous < sequence && !data.payloads.empty()) {
     context_.trace_branch("duplicate_payload_ignored");

@@ -34,12 +34,15 @@ void CopySender::send_pieces(MemberContext& context, Messenger& messenger, std::
                                           .pieces = std::move(pieces)});
 }
 
-void CopySender::on_receipt(const MemberContext& context, const StreamReceipt& receipt) {
+std::size_t CopySender::on_receipt(const MemberContext& context, const StreamReceipt& receipt) {
   const std::uint64_t previous = window_.get_acknowledged();
   window_.record_receipt(context, receipt);
+  std::size_t acknowledged_bytes = 0;
   for (std::uint64_t number = previous; number < window_.get_acknowledged() && !pieces_.empty(); ++number) {
+    acknowledged_bytes += pieces_.front().bytes.size();
     pieces_.pop_front();
   }
+  return acknowledged_bytes;
 }
 
 }  // namespace lifeline::detail

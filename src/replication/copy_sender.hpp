@@ -16,7 +16,8 @@ class CopySender {
 
   /// Keeps up to `window_piece_count` pieces in transit.
   void poll(MemberContext& context, Messenger& messenger, std::size_t window_piece_count);
-  void on_receipt(const MemberContext& context, const StreamReceipt& receipt);
+  /// Returns the size of the pieces that `receipt` newly acknowledges.
+  std::size_t on_receipt(const MemberContext& context, const StreamReceipt& receipt);
 
   [[nodiscard]] bool is_complete() const { return is_started_ && !next_piece_ && pieces_.empty(); }
 

@@ -8,6 +8,10 @@ namespace {
 constexpr std::size_t window_bytes = 8 * piece_bytes;
 constexpr Duration deferral_time = std::chrono::milliseconds(1);
 
+std::int64_t get_earned_credit(std::uint64_t acknowledged_bytes) {
+  return static_cast<std::int64_t>(acknowledged_bytes / 2);
+}
+
 }  // namespace
 
 Primary::Primary(MemberContext& context, Messenger& messenger, Replica& replica, const ShardConfig& config)
@@ -105,7 +109,11 @@ void Primary::on_sync_reply(NodeId sender, SyncReply reply) {
 void Primary::on_append_reply(NodeId sender, const AppendReply& reply) {
   const auto entry = followers_.find(sender);
   if (entry != followers_.end() && entry->second.is_started && !entry->second.copy) {
-    entry->second.window.record_receipt(context_, reply.receipt);
+    SendWindow& window = entry->second.window;
+    const LogIndex previous_index = window.get_acknowledged();
+    window.record_receipt(context_, reply.receipt);
+    entry->second.commit_credit +=
+        get_earned_credit(replica_.count_bytes_between(previous_index, window.get_acknowledged()));
   }
 }
 
@@ -115,7 +123,7 @@ void Primary::on_copy_reply(NodeId sender, const CopyReply& reply) {
     return;
   }
   if (std::optional<CopySender>& copy = entry->second.copy) {
-    copy->on_receipt(context_, reply.receipt);
+    entry->second.commit_credit += get_earned_credit(copy->on_receipt(context_, reply.receipt));
     if (copy->is_complete()) {
       copy.reset();
     }
@@ -126,18 +134,27 @@ void Primary::update_commit_index() {
   if (!is_serving_) {
     return;
   }
+  const LogIndex previous_commit_index = replica_.get_commit_index();
   LogIndex commit_index = replica_.get_last_index();
   LogIndex retained_index = commit_index;
   for (const auto& [node, follower] : followers_) {
     if (follower.is_counted) {
       commit_index = std::min(commit_index, follower.window.get_acknowledged());
+    } else if (follower.commit_credit < 0) {
+      // Every writer limits its uncommitted entries, so this is back pressure on all of them.
+      commit_index = std::min(commit_index, previous_commit_index);
     }
     if (follower.is_started) {
       retained_index = std::min(retained_index, follower.window.get_acknowledged());
     }
   }
   replica_.advance_commit_index(commit_index);
-  replica_.discard_entries_up_to(retained_index);
+  const std::uint64_t committed_bytes =
+      replica_.count_bytes_between(previous_commit_index, replica_.get_commit_index());
+  for (auto& [node, follower] : followers_) {
+    follower.commit_credit -= follower.is_started ? static_cast<std::int64_t>(committed_bytes) : 0;
+  }
+  replica_.discard_entries_up_to(std::min(retained_index, replica_.get_commit_index()));
   while (!callbacks_.empty() && callbacks_.front().index <= replica_.get_commit_index()) {
     const std::function<void()> callback = std::move(callbacks_.front().callback);
     callbacks_.pop_front();
@@ -179,6 +196,7 @@ void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_wind
   if (!std::exchange(learner.is_started, true)) {
     learner.copy_index = replica_.get_last_index();
     learner.window = SendWindow(learner.copy_index);
+    learner.commit_credit = window_bytes;
     learner.copy.emplace(get_term(), Learner{.node = node, .since = learner.learner_since},
                          replica_.capture_state());
   }
@@ -187,11 +205,8 @@ void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_wind
     return;
   }
   send_entries(node, learner);
-  // R6: commits wait for the learner from the moment that it lags by less than one window. If the log grows
-  // faster than the learner receives it, they wait from a deadline on, which slows the writers down.
-  learner.catch_up_deadline =
-      std::min(learner.catch_up_deadline, context_.get_time() + context_.get_settings().lease);
-  if (learner.window.get_sent() >= released_index_ || context_.is_due(learner.catch_up_deadline)) {
+  // R6: commits wait for the learner from the moment that it lags by less than one window.
+  if (learner.window.get_sent() >= released_index_) {
     context_.trace_branch("learner_counted");
     learner.is_counted = true;
   }

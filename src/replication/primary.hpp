@@ -40,6 +40,9 @@ class Primary {
   /// first.
   void call_after_commit(std::function<void()> callback);
 
+  /// Whether so many callbacks wait for a commit that requests of other shards and nodes must be put off.
+  [[nodiscard]] bool is_callback_queue_full() const { return callbacks_.size() >= max_callback_count; }
+
   [[nodiscard]] bool is_fully_committed() const;
   [[nodiscard]] const ShardConfig& get_config() const { return config_; }
   [[nodiscard]] Replica& get_replica() const { return replica_; }
@@ -58,13 +61,17 @@ class Primary {
   void add_promotions(std::vector<Promotion>& promotions) const;
 
  private:
+  static constexpr std::size_t max_callback_count = 16384;
+
   struct Follower {
     Epoch learner_since = 0;  ///< 0 for a backup.
     /// A backup has reported its log, or a learner's copy has begun. `window` has no meaning before.
     bool is_started = false;
     bool is_counted = false;
     LogIndex copy_index = 0;
-    Time catch_up_deadline = never;
+    /// For a learner that is not yet counted: the bytes that may still commit without it. It earns half of
+    /// what it acknowledges, so it catches up at any write rate, and the log retained for it is bounded.
+    std::int64_t commit_credit = 0;
     std::optional<CopySender> copy;
     SendWindow window;
   };

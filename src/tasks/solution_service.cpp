@@ -13,13 +13,6 @@ const SolutionLog& get_solutions(const Primary& primary) {
   return static_cast<const TaskMachine&>(primary.get_replica().get_machine()).get_solutions();
 }
 
-/// Commits do not wait for a learner until it has caught up, which it never would at the full rate. Meanwhile
-/// the primary retains the log for it.
-bool has_lagging_learner(const Primary& primary) {
-  const Replica& replica = primary.get_replica();
-  return replica.count_bytes_between(replica.get_discarded_index(), replica.get_commit_index()) > piece_bytes;
-}
-
 }  // namespace
 
 void SolutionService::poll(Report& report) {
@@ -36,7 +29,7 @@ void SolutionService::poll(Report& report) {
   }
   std::uint64_t unsent_size = 0;
   for (Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
-    if (primary->is_serving() && !has_lagging_learner(*primary)) {
+    if (primary->is_serving()) {
       send_blocks(*primary);
     }
     unsent_size += get_solutions(*primary).get_unsent_size();
@@ -107,7 +100,7 @@ void SolutionService::poll_write(Primary& root) {
       context_.wake_at(context_.get_time());
     });
     context_.wake_at(context_.get_time());
-  } else if (write_ && write_->is_committed && !has_lagging_learner(root)) {
+  } else if (write_ && write_->is_committed) {
     SolutionWrite write{.offset = solutions.get_counters().written_size,
                         .source_run_number = solutions.get_counters().file_run_number};
     for (std::uint32_t index = 0; index < write_->block_count; ++index) {
