@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "client/object_connection.hpp"
+#include "objects/call_window.hpp"
 
 namespace lifeline {
 namespace {
@@ -37,14 +38,14 @@ class Client::Executor final : public detail::CallExecutor {
 
   void start_call(const detail::CallPointer& call, bool /*is_set_up*/) override {
     const std::scoped_lock lock(mutex_);
+    const std::size_t argument_bytes = call->argument.size();
     connection_.submit_call(call);
+    window_.add_call(call, argument_bytes, [this](const detail::Call& oldest) { run_until_done(oldest); });
   }
 
   void wait_for_call(const detail::Call& call) override {
     const std::scoped_lock lock(mutex_);
-    while (call.is_done == 0) {
-      run_handlers(true);
-    }
+    run_until_done(call);
   }
 
   void flush_calls() {
@@ -53,6 +54,12 @@ class Client::Executor final : public detail::CallExecutor {
   }
 
  private:
+  void run_until_done(const detail::Call& call) {
+    while (call.is_done == 0) {
+      run_handlers(true);
+    }
+  }
+
   /// An exception, as from an unreadable job directory, may occur on either thread, so the calls report it.
   void run_handlers(bool should_wait) {
     try {
@@ -76,6 +83,7 @@ class Client::Executor final : public detail::CallExecutor {
 
   std::mutex mutex_;
   detail::ObjectConnection connection_;
+  detail::CallWindow window_;
   std::jthread thread_;
 };
 

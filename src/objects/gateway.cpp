@@ -78,17 +78,18 @@ Bytes ObjectGateway::get_record(const Bound& bound) const {
   return bound.record;
 }
 
-void ObjectGateway::propose_record(std::uint64_t generation, const BoundUpdate& proposal) {
-  const CallPointer call =
+CallPointer ObjectGateway::propose_record(std::uint64_t generation, const BoundUpdate& proposal) {
+  CallPointer call =
       make_call({.address = proposal.address}, proposal.type, Opcode::combine, proposal.record);
   {
     const std::scoped_lock lock(mutex_);
     if (generation != generation_ || !merge_locked(proposal).second) {
-      return;
+      return nullptr;
     }
     proposals_[remove_home(proposal.address)] = proposal;
   }
   submit_call(generation, call);
+  return call;
 }
 
 std::shared_ptr<ObjectGateway::Constant> ObjectGateway::get_constant(const ObjectAddress& address) {

@@ -39,7 +39,8 @@ class ObjectGateway {
   void submit_call(std::uint64_t generation, const CallPointer& call);
   std::shared_ptr<const Bound> watch_bound(std::uint64_t generation, const BoundUpdate& empty_record);
   [[nodiscard]] Bytes get_record(const Bound& bound) const;
-  void propose_record(std::uint64_t generation, const BoundUpdate& proposal);
+  /// Returns the call that it has started, or null if the proposal improves nothing.
+  CallPointer propose_record(std::uint64_t generation, const BoundUpdate& proposal);
   std::shared_ptr<Constant> get_constant(const ObjectAddress& address);
 
   // For the network thread.

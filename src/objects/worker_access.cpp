@@ -16,7 +16,13 @@ void WorkerAccess::begin_phase(const Phase& phase) {
 
 void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
   call->set_up_step = is_set_up ? ++set_up_step_count_ : 0;
+  const std::size_t argument_bytes = call->argument.size();
   gateway_->submit_call(generation_, call);
+  limit_pending_calls(call, argument_bytes);
+}
+
+void WorkerAccess::limit_pending_calls(const CallPointer& call, std::size_t argument_bytes) {
+  window_.add_call(call, argument_bytes, [this](const Call& oldest) { wait_for_call(oldest); });
 }
 
 void WorkerAccess::wait_for_call(const Call& call) {
@@ -43,7 +49,10 @@ Bytes WorkerAccess::get_cached_record(ObjectAddress address) {
 }
 
 void WorkerAccess::propose_record(ObjectAddress address, TypeId type, BytesView record) {
-  gateway_->propose_record(generation_, {.address = address, .type = type, .record = Bytes(record)});
+  if (const CallPointer call = gateway_->propose_record(
+          generation_, {.address = address, .type = type, .record = Bytes(record)})) {
+    limit_pending_calls(call, record.size());
+  }
 }
 
 const void* WorkerAccess::load_constant(ObjectAddress address, std::uint32_t chunk_count,

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "objects/call_window.hpp"
 #include "objects/gateway.hpp"
 
 namespace lifeline::detail {
@@ -31,7 +32,10 @@ class WorkerAccess : public ObjectAccess {
   [[nodiscard]] ObjectGateway& get_gateway() const { return *gateway_; }
 
  private:
+  void limit_pending_calls(const CallPointer& call, std::size_t argument_bytes);
+
   std::shared_ptr<ObjectGateway> gateway_;
+  CallWindow window_;
   std::uint64_t generation_ = 0;
   std::uint64_t set_up_step_count_ = 0;
   std::uint64_t wait_ns_ = 0;
