@@ -33,3 +33,19 @@ work. Sampling frames by their rank in the stack should help.
 
 **A bug found by reading.** I assumed that set-up code is only ever in the empty root chunk. A published set-up bag is not
 empty, so the sampler could have run it. It now asks the bag.
+
+## When an estimate is reliable
+
+A new user saw 94% at 37%. One sample of `lattice_animals 17` is between 0.1 and 8.5 times the true total, and most are too
+low. I recorded the samples of 18 runs on 2 × 1 workers and replayed a watch of 30 updates from every second of each. The
+table has the share of updates marked as reliable, and the largest overestimate among them in points.
+
+| Samples | Standard error | `lattice_animals 17` | `langford 14` | `n_queens 17` | T1, 15 µs | T1XL |
+|---|---|---|---|---|---|---|
+| 1 (before) | Any | 98%, 77 | 99%, 22 | 100%, 10 | 100%, 36 | 70%, 38 |
+| 10 | Any | 64%, 34 | 38%, 7 | 66%, 2 | 63%, 14 | 3%, 28 |
+| 5 | 5 points | 28%, 57 | 63%, 10 | 84%, 4 | 62%, 18 | 13%, 28 |
+| **10** | **5 points** | 22%, 21 | 38%, 7 | 66%, 2 | 50%, 9 | 2%, 28 |
+| 10 | 3 points | 8%, 14 | 24%, 7 | 66%, 2 | 20%, 6 | 0%, 28 |
+
+The limits were chosen on these same runs. T1XL lasts about 13 s, and its samples agree on a total that is too low.

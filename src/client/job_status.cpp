@@ -181,7 +181,8 @@ void StatusCollector::add_progress(JobStatus& status) {
   const auto reporting_share =
       static_cast<double>(reporting_worker_count) / static_cast<double>(status.get_worker_count());
   if (reporting_share > 0.5 && status.unreported_shard_count == 0) {
-    progress_ = progress_estimator_.add_sample(status.work.task_count - *phase_start_task_count_,
+    progress_ = progress_estimator_.add_sample(get_monotonic_time(),
+                                               status.work.task_count - *phase_start_task_count_,
                                                remaining_task_count / reporting_share);
   }
   status.estimates_progress = estimates_progress_;

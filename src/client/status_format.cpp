@@ -96,8 +96,11 @@ std::string describe_progress(const JobStatus& status) {
   if (!status.progress) {
     return "no estimate";
   }
-  if (status.progress->is_unreliable) {
+  if (status.progress->is_outgrown) {
     return "no reliable estimate: the search keeps outgrowing the samples";
+  }
+  if (status.progress->is_imprecise) {
+    return "no reliable estimate yet: the samples are too few or disagree";
   }
   // Rounding down never shows 100% for a running search.
   std::string text =
@@ -181,7 +184,7 @@ std::string format_status_json(const JobStatus& status) {
   if (status.progress) {
     document["progress_estimate"] = {{"fraction", status.progress->get_fraction()},
                                      {"remaining_task_count", status.progress->remaining_task_count},
-                                     {"is_reliable", !status.progress->is_unreliable}};
+                                     {"is_reliable", status.progress->is_reliable()}};
   }
   document["nodes"] = nlohmann::ordered_json::array();
   for (const MemberStatus& member : status.members) {

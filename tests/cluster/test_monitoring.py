@@ -63,6 +63,15 @@ def test_watch_estimates_progress_without_changing_the_result(cluster):
     assert any(update.get("tasks_per_second") and update.get("recent_efficiency") for update in updates)
 
 
+def test_first_estimates_of_an_uneven_tree_are_not_marked_as_reliable(cluster):
+    cluster.program = "lattice_animals"
+    cluster.start_busy_nodes(2, 20, worker_count=1)
+    watcher = cluster.start_process("lifeline", "status", "--watch", "--json", "--job-dir", cluster.job_directory)
+    wait_until(lambda: watcher.read_stdout().count("is_reliable") >= 3, "three estimates")
+    assert re.findall(r'"is_reliable": ?(\w+)', watcher.read_stdout())[:3] == ["false"] * 3
+    cluster.kill_processes()
+
+
 def test_watch_marks_the_estimate_and_can_omit_it(cluster):
     cluster.program = "lifeline-leaf-search"
     cluster.start_busy_nodes(2, 1 << 24, "--sleep-us", 1000)

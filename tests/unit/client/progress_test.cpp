@@ -80,19 +80,37 @@ TEST(ProgressEstimatorTest, AveragesNoisySamples) {
   ProgressEstimator estimator;
   ProgressEstimate estimate;
   for (int task_count = 1; task_count <= 250; ++task_count) {
-    estimate = estimator.add_sample(task_count, (1000 - task_count) * (task_count % 2 == 0 ? 1.5 : 0.5));
+    estimate = estimator.add_sample(std::chrono::seconds(task_count), task_count,
+                                    (1000 - task_count) * (task_count % 2 == 0 ? 1.5 : 0.5));
   }
   EXPECT_NEAR(estimate.get_fraction(), 0.25, 0.01);
-  EXPECT_FALSE(estimate.is_unreliable);
+  EXPECT_TRUE(estimate.is_reliable());
+}
+
+TEST(ProgressEstimatorTest, NeedsTenSamplesThatAreASecondApart) {
+  ProgressEstimator estimator;
+  for (int index = 0; index < 24; ++index) {
+    const Time time = std::chrono::milliseconds(500) * index;
+    EXPECT_EQ(estimator.add_sample(time, index, 1000 - index).is_reliable(), index >= 18) << index;
+  }
+}
+
+TEST(ProgressEstimatorTest, IsImpreciseWhileTheSamplesDisagree) {
+  ProgressEstimator estimator;
+  for (int index = 0; index < 30; ++index) {
+    const double remaining_count = index % 10 == 0 ? 9000 : 100;
+    EXPECT_TRUE(
+        estimator.add_sample(std::chrono::seconds(index), 1000 + index, remaining_count).is_imprecise);
+  }
 }
 
 TEST(ProgressEstimatorTest, IsUnreliableOnceTheTaskCountExceedsEarlierEstimates) {
   ProgressEstimator estimator;
   for (std::uint64_t task_count = 1000; task_count < 5000; task_count += 1000) {
-    estimator.add_sample(task_count, 100);
+    estimator.add_sample(std::chrono::seconds(task_count), task_count, 100);
   }
-  const ProgressEstimate estimate = estimator.add_sample(5000, 100);
-  EXPECT_TRUE(estimate.is_unreliable);
+  const ProgressEstimate estimate = estimator.add_sample(std::chrono::seconds(5000), 5000, 100);
+  EXPECT_TRUE(estimate.is_outgrown);
   EXPECT_LT(estimate.get_fraction(), 1);
 }
 
