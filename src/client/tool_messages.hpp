@@ -26,6 +26,7 @@ enum class ToolMessageType : std::uint8_t {
   leave_request,
   cancel_request,
   snapshot_request,
+  memory_alert,
 };
 
 struct ToolHeader {
@@ -105,6 +106,14 @@ struct SnapshotRequest {
 
   RunId run_id = RunId::none;
   SnapshotId snapshot = 0;
+};
+
+/// Tells a voter that the sender is about to exhaust its memory. It has no reply.
+struct MemoryAlert {
+  static constexpr ToolMessageType type = ToolMessageType::memory_alert;
+
+  RunId run_id = RunId::none;
+  NodeId node_id = NodeId::none;
 };
 
 inline bool is_tool_message(BytesView message) {

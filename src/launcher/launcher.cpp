@@ -15,6 +15,7 @@
 #include "launcher/job_monitors.hpp"
 #include "os/console.hpp"
 #include "os/files.hpp"
+#include "os/program_fingerprint.hpp"
 #include "os/shell_quoting.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
@@ -321,7 +322,7 @@ class Launcher {
 ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory) {
   directory.create_directory();
   const Bytes& problem = *settings.node.problem;
-  const Fingerprints fingerprints{.program = compute_program_fingerprint(),
+  const Fingerprints fingerprints{.program = get_program_fingerprint(),
                                   .problem = compute_fingerprint(problem)};
   DirectoryState state = directory.read_state();
   directory.check_fingerprints(state, fingerprints);

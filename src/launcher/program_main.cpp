@@ -9,6 +9,7 @@
 #include "launcher/search_check.hpp"
 #include "lifeline/detail/program.hpp"
 #include "os/files.hpp"
+#include "os/program_fingerprint.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "runtime/node_process.hpp"
@@ -237,7 +238,7 @@ class ProgramCommands {
   }
 
   ResultDocument run_sequential_search(const Bytes& problem) {
-    const JobDefinition job{.fingerprints = {compute_program_fingerprint(), compute_fingerprint(problem)},
+    const JobDefinition job{.fingerprints = {get_program_fingerprint(), compute_fingerprint(problem)},
                             .start_unix_time_ns = get_unix_time_ns()};
     program_->load_problem(problem);
     View view;
@@ -331,8 +332,11 @@ int run_program(std::shared_ptr<Program> program, int argc, const char* const* a
   CLI::App application("A search that runs on an elastic cluster. Each subcommand has its own --help.");
   ProgramCommands commands(std::move(program), argv[0], start_time);
   commands.add_subcommands(application, command_name);
-  return run_command_line(application, argc, argv,
-                          [&commands](const CLI::App& command) { return commands.run_command(command); });
+  return run_command_line(application, argc, argv, [&commands](const CLI::App& command) {
+    // Before the problem's parsers, which run only on some nodes and may load libraries.
+    get_program_fingerprint();
+    return commands.run_command(command);
+  });
 }
 
 }  // namespace lifeline::detail

@@ -40,7 +40,11 @@ std::optional<SnapshotId> Node::request_snapshot() {
 
 void Node::report_task_crash(std::string cause) {
   lifecycle_->task_crash_cause_ = std::move(cause);
-  lifecycle_->add_recovery_request({.crashed_processes = {lifecycle_->options_.process.nonce}});
+  report_crashed_process(lifecycle_->options_.process.nonce);
+}
+
+void Node::report_crashed_process(ProcessNonce nonce) {
+  lifecycle_->add_recovery_request({.crashed_processes = {nonce}});
 }
 
 void Node::request_leave(NodeId id) {

@@ -104,6 +104,9 @@ class Node {
   /// Reports that a task has crashed this process. The job fails once max_task_crash_count processes have.
   void report_task_crash(std::string cause);
 
+  /// Adds a process that could not report its own crash to View::recovery.
+  void report_crashed_process(ProcessNonce nonce);
+
   /// Asks member `id`, which may be this node, to leave.
   void request_leave(NodeId id);
 

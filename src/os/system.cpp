@@ -20,8 +20,6 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr const char* executable_link = "/proc/self/exe";
-
 void check_system_call(bool has_succeeded, const char* name) {
   if (!has_succeeded) {
     throw std::system_error(errno, std::generic_category(), name);
@@ -116,11 +114,11 @@ std::string compute_fingerprint(BytesView bytes) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
-std::string compute_program_fingerprint() {
-  const FileDescriptor file(executable_link, O_RDONLY);
-  const std::size_t size = std::filesystem::file_size(executable_link);
+std::string compute_file_fingerprint(const std::filesystem::path& path) {
+  const FileDescriptor file(path, O_RDONLY);
+  const std::size_t size = std::filesystem::file_size(path);
   void* contents = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.get_number(), 0);
-  check_system_call(contents != MAP_FAILED, "mmap of the executable");
+  check_system_call(contents != MAP_FAILED, ("mmap of " + path.string()).c_str());
   std::string fingerprint = compute_fingerprint({static_cast<const char*>(contents), size});
   ::munmap(contents, size);
   return fingerprint;

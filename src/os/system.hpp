@@ -11,6 +11,7 @@
 namespace lifeline::detail {
 
 inline constexpr std::size_t max_cpu_count = 8192;
+inline constexpr const char* executable_link = "/proc/self/exe";
 
 Time get_monotonic_time();
 std::uint64_t get_unix_time_ns();
@@ -43,8 +44,6 @@ std::filesystem::path get_executable_path();
 
 /// Returns 32 hexadecimal digits.
 std::string compute_fingerprint(BytesView bytes);
-
-/// Returns the fingerprint of the running executable's file.
-std::string compute_program_fingerprint();
+std::string compute_file_fingerprint(const std::filesystem::path& path);
 
 }  // namespace lifeline::detail

@@ -4,6 +4,7 @@ lifeline_add_layer(runtime
     directory_agent.cpp
     guarded_application.cpp
     listen_address.cpp
+    memory_alerts.cpp
     node_context.cpp
     node_log.cpp
     node_process.cpp

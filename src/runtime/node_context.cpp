@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "objects/worker_access.hpp"
+#include "os/program_fingerprint.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "runtime/task_crash.hpp"
@@ -29,7 +30,7 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
     : program_(std::move(program)),
       settings_(std::move(settings)),
       directory_(settings_.job_directory, settings_.is_job_directory_temporary),
-      fingerprints_{.program = compute_program_fingerprint(),
+      fingerprints_{.program = get_program_fingerprint(),
                     .problem = settings_.problem ? compute_fingerprint(*settings_.problem) : ""},
       log_(settings_.event_log_path),
       object_gateway_(std::make_shared<ObjectGateway>(send_notification,

@@ -187,7 +187,8 @@ class NodeProcess {
     if (const std::size_t count = point.state.crashed_processes.size(); count >= max_task_crash_count) {
       const View view{.outcome = {.state = RunState::failed,
                                   .text = SharedBytes(fmt::format(
-                                      "task_crashed: tasks have crashed {} node processes", count))}};
+                                      "task_crashed: tasks have crashed {} node processes{}", count,
+                                      point.has_memory_crash ? "; at least one ran out of memory" : ""))}};
       directory_.record_result(make_result_document(view, job, get_unix_time_ns()));
       return;
     }
@@ -248,6 +249,10 @@ class NodeProcess {
       case SessionEnd::Reason::run_ended:
         return is_final_state(end.view->outcome.state) ? conclude_job(end, run_number)
                                                        : conclude_run(end, run_number);
+      case SessionEnd::Reason::end_reported:
+        return end.summary.run_end ? report_suspension(end.summary.run_end->cause)
+                                   : report_result(directory_.record_result(
+                                         parse_result_document(end.summary.result_text.value()).value()));
       case SessionEnd::Reason::left:
         return ExitCode::success;
       case SessionEnd::Reason::leave_timeout:
@@ -356,7 +361,10 @@ class NodeProcess {
   /// For a node that has been a member, the job exists and may be resumable.
   ExitCode report_join_timeout(std::string_view cause) {
     return report_error_unless_ended(
-        fmt::format("cannot join the job{}: {}", served_job_ ? " again" : "", cause),
+        fmt::format("cannot join the job{}: {}{}", served_job_ ? " again" : "", cause,
+                    served_job_ && !settings_.has_shared_directory()
+                        ? "; if the job has ended, its last members hold result.json"
+                        : ""),
         served_job_ ? ExitCode::suspended : ExitCode::failure);
   }
 

@@ -67,6 +67,11 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .object_gateway = context.get_object_gateway(),
              .solution_store = &context.get_solution_store()}),
       tool_server_(node_, transport_, context),
+      memory_alerts_(
+          node_, transport_, context,
+          context.get_settings().has_shared_directory()
+              ? RecoveryFiles(context.get_directory()).get_memory_alert_path(options_.run_number, nonce_)
+              : std::filesystem::path()),
       prober_(
           transport_, address_,
           [this](const Address& member) {
@@ -197,6 +202,8 @@ void RunSession::on_message(const Address& source, BytesView message) {
     const auto header = decoder.read<ToolHeader>();
     if (header.type == ToolMessageType::reply) {
       on_contact_reply(source, decode<std::optional<RunSummary>>(decoder.get_remainder()));
+    } else if (header.type == ToolMessageType::memory_alert) {
+      memory_alerts_.on_alert(decode<MemoryAlert>(decoder.get_remainder()));
     } else {
       tool_server_.on_request(source, header, decoder.get_remainder());
     }
@@ -215,6 +222,11 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
   prober_.on_reply(source, is_other_run ? std::nullopt : summary);
   if (is_other_run && !directory_agent_ && summary->run_number > run_number) {
     end_session(SessionEnd::Reason::superseded);
+  } else if (!end_ && !directory_agent_ && job != nullptr && summary &&
+             summary->run_nonce == job->get_run_nonce(run_number) &&
+             (summary->result_text || summary->run_end)) {
+    end_session(SessionEnd::Reason::end_reported);
+    end_->summary = *summary;
   }
 }
 
@@ -288,6 +300,7 @@ Time RunSession::poll() {
   } else if (std::exchange(published_epoch_, view->epoch) != view->epoch) {
     on_view_change(*view);
   }
+  next_time = std::min({next_time, tool_server_.poll(now), memory_alerts_.poll(now)});
   transport_.flush();
   if (now >= next_connection_sample_time_) {
     next_connection_sample_time_ = now + connection_sample_interval;
@@ -318,6 +331,9 @@ void RunSession::report_task_failures() {
 void RunSession::on_view_change(const View& view) {
   has_contacts_of_last_view_ = false;
   tool_server_.on_view_change();
+  if (memory_alerts_.on_view_change(view)) {
+    loop_.schedule_poll();
+  }
   // At the limit, this node ends the run instead, and exits normally.
   const std::set<ProcessNonce>& crashed_processes = view.recovery.crashed_processes;
   if (crashed_processes.contains(nonce_) && crashed_processes.size() < max_task_crash_count) {

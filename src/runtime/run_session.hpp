@@ -9,6 +9,7 @@
 #include "runtime/contact_prober.hpp"
 #include "runtime/directory_agent.hpp"
 #include "runtime/guarded_application.hpp"
+#include "runtime/memory_alerts.hpp"
 #include "runtime/node_context.hpp"
 #include "runtime/tool_server.hpp"
 #include "storage/disk_snapshot_store.hpp"
@@ -29,7 +30,8 @@ struct SessionOptions {
 
 struct SessionEnd {
   enum class Reason : std::uint8_t {
-    run_ended,  ///< The `outcome` of `view` says how.
+    run_ended,     ///< The `outcome` of `view` says how.
+    end_reported,  ///< The run ended after it had evicted this node. `summary` says how.
     left,
     leave_timeout,
     quorum_lost,
@@ -47,6 +49,7 @@ struct SessionEnd {
   NodeStatistics statistics;
   ViewPointer view;  ///< The latest one, if any.
   JobDefinition job;
+  RunSummary summary;
 };
 
 /// One process's part in one run: a protocol Node wired to the network, the workers, the signals and the job
@@ -101,6 +104,7 @@ class RunSession final : private Environment {
   GuardedApplication application_;
   Node node_;
   ToolServer tool_server_;
+  MemoryAlerts memory_alerts_;
   ContactProber prober_;
   std::optional<DirectoryAgent> directory_agent_;
   RunLiveness liveness_;

@@ -70,6 +70,37 @@ void ToolServer::on_view_change() {
   for (const auto& [address, request_id] : subscriptions_) {
     send_reply(address, request_id, make_summary());
   }
+  update_evicted_nodes(node_->get_view());
+  if (node_->get_view()->has_ended() && !is_restarting(*node_->get_view())) {
+    for (const auto& [nonce, address] : std::exchange(evicted_nodes_, {})) {
+      send_reply(address, 0, make_summary());
+    }
+  }
+}
+
+void ToolServer::update_evicted_nodes(const ViewPointer& view) {
+  const ViewPointer previous_view = std::exchange(previous_view_, view);
+  if (previous_view && previous_view->crash_count != view->crash_count) {
+    for (const Member& member : previous_view->members) {
+      if (!member.process.has_shared_directory && view->find_member(member.id) == nullptr &&
+          transport_->keep_connection_open(member.process.address)) {
+        evicted_nodes_[member.process.nonce] = member.process.address;
+      }
+    }
+  }
+  std::erase_if(evicted_nodes_, [&](const auto& node) { return view->find_process(node.first) != nullptr; });
+}
+
+Time ToolServer::poll(Time now) {
+  if (evicted_nodes_.empty()) {
+    return never;
+  }
+  if (now >= keep_alive_time_) {
+    keep_alive_time_ = now + TransportOptions{}.idle_timeout / 3;
+    std::erase_if(evicted_nodes_,
+                  [this](const auto& node) { return !transport_->keep_connection_open(node.second); });
+  }
+  return keep_alive_time_;
 }
 
 RunSummary ToolServer::make_summary() {

@@ -19,10 +19,15 @@ class ToolServer {
 
   void on_connection_lost(const Address& address) { subscriptions_.erase(address); }
 
-  /// Sends the summary to the subscribers. To be called for each new view, and before the node exits.
+  /// Sends the summary to the subscribers, and the last one to evicted nodes. To be called for each new view,
+  /// and before the node exits.
   void on_view_change();
 
+  /// Keeps the connections to evicted nodes open, and returns the time of the next call.
+  Time poll(Time now);
+
  private:
+  void update_evicted_nodes(const ViewPointer& view);
   RunSummary make_summary();
   [[nodiscard]] MemberReport make_member_report(const StatusRequest& request) const;
   [[nodiscard]] RunDescription make_description() const;
@@ -35,6 +40,11 @@ class ToolServer {
   NodeContext* context_;
   std::mt19937_64 random_generator_;
   std::map<Address, std::uint64_t> subscriptions_;  ///< The request id of each subscribed client.
+  /// Evicted nodes without the job directory. One that is paused reads the run's end from its socket when it
+  /// resumes, even if every member has exited by then.
+  std::map<ProcessNonce, Address> evicted_nodes_;
+  Time keep_alive_time_{};
+  ViewPointer previous_view_;
   std::optional<SnapshotId> saved_snapshot_;
   std::optional<Time> snapshot_time_;  ///< Unknown for a snapshot that preceded the join.
 };

@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view snapshot_prefix = "snapshot-";
 constexpr std::string_view marker_prefix = "marker-";
 constexpr std::string_view crash_prefix = "crash-";
+constexpr std::string_view memory_alert_prefix = "memory-alert-";
 constexpr const char* manifest_name = "manifest";
 constexpr const char* waiver_name = "waiver";
 
@@ -59,6 +60,10 @@ fs::path RecoveryFiles::get_marker_path(std::uint32_t run_number, SnapshotId sna
 
 fs::path RecoveryFiles::get_crash_path(std::uint32_t run_number, ProcessNonce nonce) const {
   return directory_->get_run_path(run_number) / fmt::format("{}{}", crash_prefix, to_number(nonce));
+}
+
+fs::path RecoveryFiles::get_memory_alert_path(std::uint32_t run_number, ProcessNonce nonce) const {
+  return directory_->get_run_path(run_number) / fmt::format("{}{}", memory_alert_prefix, to_number(nonce));
 }
 
 /// Returns the numbers that follow `prefix` in the names of the run's files, highest first.
@@ -203,9 +208,11 @@ RestartPoint RecoveryFiles::find_restart_point(std::uint32_t last_run_number,
   bool is_restored = false;
   for (std::uint32_t run = last_run_number; run > 0; --run) {
     is_waived = is_waived || has_shared_file(directory_->get_run_path(run) / waiver_name);
-    for (const std::uint64_t nonce :
-         is_waived ? std::vector<std::uint64_t>() : list_numbers(run, crash_prefix)) {
-      crashed_processes.insert(ProcessNonce{nonce});
+    for (const std::string_view prefix : {crash_prefix, memory_alert_prefix}) {
+      for (const std::uint64_t nonce : is_waived ? std::vector<std::uint64_t>() : list_numbers(run, prefix)) {
+        crashed_processes.insert(ProcessNonce{nonce});
+        point.has_memory_crash |= prefix == memory_alert_prefix;
+      }
     }
     if (is_restored) {
       continue;

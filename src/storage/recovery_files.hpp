@@ -4,6 +4,7 @@
 //   run-N/snapshot-K/manifest   written last
 //   run-N/marker-K              external clients were answered after the capture of snapshot K
 //   run-N/crash-NONCE           a task crashed that process
+//   run-N/memory-alert-NONCE    that process is about to exhaust its memory, or has died of it
 //   run-N/waiver                the markers and crashes of runs 1 to N no longer prevent a start
 #pragma once
 
@@ -32,6 +33,7 @@ struct RestartPoint {
   std::vector<std::string> warnings;  ///< One for each damaged snapshot that was passed over.
   /// A start from this point would take back what an external client wrote or read.
   bool loses_client_operations = false;
+  bool has_memory_crash = false;  ///< One of `state.crashed_processes` ran out of memory.
 };
 
 /// Every function may block on the file system, and throws std::system_error if it fails. Thread-safe.
@@ -42,6 +44,8 @@ class RecoveryFiles {
   [[nodiscard]] std::filesystem::path get_shard_path(std::uint32_t run_number, SnapshotId snapshot,
                                                      ShardId shard) const;
   [[nodiscard]] std::filesystem::path get_crash_path(std::uint32_t run_number, ProcessNonce nonce) const;
+  [[nodiscard]] std::filesystem::path get_memory_alert_path(std::uint32_t run_number,
+                                                            ProcessNonce nonce) const;
 
   /// Makes the snapshot durable, and deletes all earlier ones but the latest. Throws std::runtime_error
   /// if the file of a shard is missing.

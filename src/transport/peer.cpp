@@ -153,6 +153,14 @@ void Peer::drop_queue() {
   context_.counters.dropped_message_count += queue_.clear();
 }
 
+bool Peer::keep_connection_open() {
+  Connection* connection = find_connection(Phase::established);
+  if (connection != nullptr) {
+    connection->send_no_op();
+  }
+  return connection != nullptr;
+}
+
 void Peer::reset() {
   for (const auto& connection : std::exchange(connections_, {})) {
     connection->abort();

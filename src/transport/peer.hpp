@@ -24,6 +24,9 @@ class Peer final : public ConnectionObserver {
   /// Takes over an accepted connection that was just established.
   void adopt_connection(Connection& connection);
 
+  /// Returns false if no connection is established.
+  bool keep_connection_open();
+
   /// Discards the connections and the queue.
   void reset();
 

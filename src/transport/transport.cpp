@@ -52,6 +52,11 @@ class Router {
 
   void flush() { context_.flush(); }
 
+  bool keep_connection_open(const Address& address) {
+    const auto found = peers_.find(address);
+    return found != peers_.end() && found->second.keep_connection_open();
+  }
+
   void drop_connection(const Address& address) {
     if (const auto found = peers_.find(address); found != peers_.end()) {
       found->second.reset();
@@ -192,6 +197,10 @@ bool Transport::send(const Address& address, Bytes message, Lane lane) {
 
 void Transport::flush() {
   router_->flush();
+}
+
+bool Transport::keep_connection_open(const Address& address) {
+  return router_->keep_connection_open(address);
 }
 
 void Transport::drop_connection(const Address& address) {

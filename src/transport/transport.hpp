@@ -120,6 +120,9 @@ class Transport {
   /// current batch of on_message calls, so that one turn of the event loop makes one write per peer.
   void flush();
 
+  /// Restarts the idle timeout of the established connection to `address`. Returns false if there is none.
+  bool keep_connection_open(const Address& address);
+
   /// Discards the connection to `address` and its queued messages, with no callback. The peer may see
   /// on_connection_lost. The next send() dials again.
   void drop_connection(const Address& address);

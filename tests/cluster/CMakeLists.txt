@@ -8,3 +8,16 @@ lifeline_add_program(object-load NO_INSTALL SOURCES object_load.cpp
                      DEPENDS lifeline::lifeline lifeline_simulation CLI11::CLI11)
 add_library(documented_fragments OBJECT documented_fragments.cpp)
 target_link_libraries(documented_fragments PRIVATE lifeline::lifeline)
+
+lifeline_add_program(lifeline-library-search NO_INSTALL SOURCES library_search.cpp
+                     DEPENDS lifeline::lifeline ${CMAKE_DL_LIBS})
+foreach(value 1 2)
+  foreach(build_id sha1 none)
+    set(library leaf-value-${value}-${build_id})
+    add_library(${library} MODULE leaf_value.cpp)
+    target_compile_definitions(${library} PRIVATE LEAF_VALUE=${value})
+    target_link_options(${library} PRIVATE LINKER:--build-id=${build_id})
+    set_target_properties(${library} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+    add_dependencies(lifeline-library-search ${library})
+  endforeach()
+endforeach()

@@ -20,6 +20,16 @@ std::uint64_t recurse_without_end(const volatile std::uint64_t& depth) {
   return depth == UINT64_MAX ? 0 : recurse_without_end(next_depth) + next_depth;
 }
 
+/// Makes 256 MiB resident within about 3 s, and never returns.
+[[noreturn]] void allocate_memory() {
+  for (int mib_count = 0;; ++mib_count) {
+    if (mib_count < 256) {
+      ::mmap(nullptr, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
 struct FaultySearch {
   using Task = std::uint32_t;  // The index in a binary heap.
   using Result = std::uint64_t;
@@ -28,7 +38,8 @@ struct FaultySearch {
   std::string trigger_path;
 
   void declare_arguments(lifeline::Arguments& arguments) {
-    arguments.add("fault", "throw, segfault, overflow, abort, exit, report or slow_report", fault);
+    arguments.add("fault", "throw, segfault, overflow, abort, exit, allocate, propose, report or slow_report",
+                  fault);
     arguments.add("trigger", "The faulty leaf waits for this file, and succeeds if it is a directory",
                   trigger_path);
   }
@@ -43,6 +54,9 @@ struct FaultySearch {
     }
     if (task == leaf_count) {
       run_faulty_leaf();
+      if (fault == "propose") {
+        propose_bounds(context);
+      }
     }
     context.add(1);
   }
@@ -55,6 +69,15 @@ struct FaultySearch {
       std::this_thread::sleep_for(std::chrono::seconds(5));
     }
     return result;
+  }
+
+  /// Improves a bound a million times, and then creates TRIGGER.proposed.
+  void propose_bounds(lifeline::Context<FaultySearch>& context) const {
+    const lifeline::GlobalRef<lifeline::MaximumRecord<int, int>> bound("incumbent");
+    for (int value = 0; value <= 1'000'000; ++value) {
+      bound.propose(context, value, value);
+    }
+    std::filesystem::create_directory(trigger_path + ".proposed");
   }
 
   void run_faulty_leaf() const {
@@ -76,6 +99,8 @@ struct FaultySearch {
       std::abort();
     } else if (fault == "exit") {
       std::exit(0);
+    } else if (fault == "allocate") {
+      allocate_memory();
     }
   }
 };

@@ -88,6 +88,10 @@ class Process:
     def read_stderr(self) -> str:
         return self.stderr_path.read_text(errors="replace")
 
+    def read_peak_memory_mib(self) -> float:
+        with open(f"/proc/{self.pid}/status") as lines:
+            return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) / 1024
+
     def read_events(self, event_name: str | None = None) -> list[Document]:
         return [event for event in read_events(self.event_log_path) if event_name in (None, event["event"])]
 

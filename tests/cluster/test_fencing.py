@@ -1,5 +1,6 @@
 """Pauses, overload and broken links evict only the nodes that they affect."""
 
+import json
 import contextlib
 import os
 import signal
@@ -162,3 +163,25 @@ def test_new_process_at_the_address_of_a_crashed_one_gets_a_new_id(cluster, sear
     assert next(member for member in members if member["pid"] == successor.pid)["rejected_message_count"] > 0
     search.finish_job()
     assert cluster.list_evicted_nodes() == []
+
+
+@pytest.mark.parametrize("ending, pause_s", [("finish", 0), ("finish", 25), ("interrupt", 0)])
+def test_evicted_seed_node_learns_an_end_that_it_was_paused_for(cluster, search, ending, pause_s):
+    """The longer pause exceeds the recovery timeout, and the idle timeout of a connection."""
+    nodes = search.start_job(3, "--recovery-timeout-s", 5)
+    private_directory = cluster.directory / "private"
+    seed_arguments = ["--seed", nodes[0].get_address(), "--token-file", cluster.job_directory / "token"]
+    (seed_node,) = cluster.start_busy_nodes(1, "--job-dir", private_directory, *seed_arguments)
+    cluster.signal_nodes([seed_node], signal.SIGSTOP)
+    cluster.wait_for_members(nodes)
+    time.sleep(pause_s)
+    if ending == "finish":
+        search.finish_job(failed_nodes=[seed_node])
+    else:
+        cluster.signal_nodes(nodes[:1], signal.SIGINT)
+        for node in nodes:
+            node.assert_exit_code(75)
+    seed_node.send_signal(signal.SIGCONT)
+    seed_node.assert_exit_code(0 if ending == "finish" else 75, timeout_s=10)
+    if ending == "finish":
+        assert json.loads((private_directory / "result.json").read_text())["result"] == search.get_result()

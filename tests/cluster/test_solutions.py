@@ -44,11 +44,6 @@ def wait_for_growth(solution_path, run_number=1):
     wait_until(lambda: get_part_size(solution_path, run_number) > size, "more solutions in the partial file")
 
 
-def get_peak_memory_mib(node):
-    with open(f"/proc/{node.pid}/status") as lines:
-        return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) / 1024
-
-
 @pytest.mark.parametrize("lines", [[0, 1], [0, 1, 2, 2], [0, 1, 1]])
 def test_checker_detects_missing_and_repeated_solutions(solution_path, lines):
     solution_path.write_text("".join(f'[{leaf},""]\n' for leaf in lines))
@@ -159,7 +154,7 @@ def test_blocked_writer_pauses_the_workers_in_bounded_memory(cluster, solution_p
         return len(task_counts) > 2 and task_counts[-1] == task_counts[-3]
 
     wait_until(has_paused, "a constant task count")
-    assert get_peak_memory_mib(node) < 96
+    assert node.read_peak_memory_mib() < 96
     cluster.signal_nodes([writer], signal.SIGCONT)
     wait_until(lambda: not has_paused(), "a growing task count")
     cluster.kill_processes()
@@ -169,7 +164,7 @@ def test_memory_is_bounded_while_a_new_backup_catches_up_at_the_full_rate(cluste
     arguments = [20_000_000, "--padding", 200, "--solutions", solution_path]
     nodes = cluster.start_nodes(3, *arguments)
     wait_until(lambda: get_part_size(solution_path) > 300 << 20, "300 MiB of solutions")
-    assert max(map(get_peak_memory_mib, nodes)) < 150
+    assert max(node.read_peak_memory_mib() for node in nodes) < 150
     assert cluster.get_status()["tolerated_crash_count"] > 0
     cluster.kill_processes()
 

@@ -1,0 +1,92 @@
+#include "os/memory.hpp"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <optional>
+#include <string>
+
+namespace lifeline::detail {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The files of one version of the control group interface.
+struct ControlGroupFiles {
+  std::string_view controller_field;  ///< In a line of /proc/self/cgroup.
+  const char* mount_point;
+  const char* limit;
+  const char* usage;
+  const char* active_cache_key;
+  const char* inactive_cache_key;
+};
+
+constexpr ControlGroupFiles version_1{
+    ":memory:",          "sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes",
+    "total_active_file", "total_inactive_file"};
+constexpr ControlGroupFiles version_2{"::",          "sys/fs/cgroup", "memory.max", "memory.current",
+                                      "active_file", "inactive_file"};
+
+/// Larger limits stand for "unlimited".
+constexpr std::int64_t max_limit_bytes = std::int64_t{1} << 60U;
+
+/// Returns the number after the word `key`, or the first number if `key` is empty.
+std::optional<std::int64_t> read_number(const fs::path& path, std::string_view key = {}) {
+  std::ifstream file(path);
+  for (std::string word; word != key && file >> word;) {
+  }
+  std::int64_t number = 0;
+  return file >> number ? std::optional(number) : std::nullopt;
+}
+
+/// The kernel drops the page cache before it kills a process, so that counts as available.
+std::int64_t read_group_available_bytes(const fs::path& directory, const ControlGroupFiles& files) {
+  const std::int64_t limit = read_number(directory / files.limit).value_or(max_limit_bytes);
+  if (limit >= max_limit_bytes) {
+    return max_limit_bytes;
+  }
+  return limit - read_number(directory / files.usage).value_or(0) +
+         read_number(directory / "memory.stat", files.active_cache_key).value_or(0) +
+         read_number(directory / "memory.stat", files.inactive_cache_key).value_or(0);
+}
+
+}  // namespace
+
+std::int64_t get_resident_bytes() {
+  std::int64_t virtual_page_count = 0;
+  std::int64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  return resident_page_count * ::sysconf(_SC_PAGESIZE);
+}
+
+std::int64_t read_available_bytes(const fs::path& root) {
+  std::int64_t available_bytes = max_limit_bytes;
+  if (const auto kib_count = read_number(root / "proc/meminfo", "MemAvailable:")) {
+    available_bytes = (*kib_count + read_number(root / "proc/meminfo", "SwapFree:").value_or(0)) * 1024;
+  }
+  // Linux does not enforce this limit, but batch systems that poll a job's memory announce theirs in it.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_RSS, &limit) == 0 && limit.rlim_cur < max_limit_bytes) {
+    available_bytes =
+        std::min(available_bytes, static_cast<std::int64_t>(limit.rlim_cur) - get_resident_bytes());
+  }
+  std::ifstream groups(root / "proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    for (const ControlGroupFiles& files : {version_1, version_2}) {
+      const std::size_t offset = line.find(files.controller_field);
+      if (offset == std::string::npos) {
+        continue;
+      }
+      // The first component is "/", which stands for the mount point.
+      fs::path directory = root / files.mount_point;
+      for (const fs::path& component : fs::path(line.substr(offset + files.controller_field.size()))) {
+        directory /= component.relative_path();
+        available_bytes = std::min(available_bytes, read_group_available_bytes(directory, files));
+      }
+    }
+  }
+  return std::max<std::int64_t>(available_bytes, 0);
+}
+
+}  // namespace lifeline::detail

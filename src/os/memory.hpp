@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+namespace lifeline::detail {
+
+std::int64_t get_resident_bytes();
+
+/// Returns how many more bytes this process can make resident before it may be killed: the least that the
+/// machine, its control groups and RLIMIT_RSS allow. Tests pass a `root` with their own proc and sys.
+std::int64_t read_available_bytes(const std::filesystem::path& root = "/");
+
+}  // namespace lifeline::detail

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <string>
+
+namespace lifeline::detail {
+
+/// Returns the fingerprint of the executable and of the shared libraries that are loaded at the first call.
+/// It omits the platform's libraries, and those named in the variable LIFELINE_IGNORED_LIBRARIES.
+const std::string& get_program_fingerprint();
+
+}  // namespace lifeline::detail

@@ -1,0 +1,91 @@
+"""Nodes bound their queues, and a task that exhausts the memory of node after node fails the job."""
+
+import contextlib
+import signal
+import time
+
+import pytest
+
+from processes import wait_until
+
+LIMIT_MIB = 200
+
+
+@pytest.fixture(name="trigger_path")
+def select_faulty_search(cluster):
+    cluster.program = "lifeline-faulty-search"
+    return cluster.directory / "trigger"
+
+
+def start_limited_nodes(cluster, node_count, trigger_path, *arguments, limit_mib=LIMIT_MIB):
+    cluster.command_prefix = ["prlimit", f"--rss={limit_mib << 20}"]
+    return cluster.start_nodes(node_count, "allocate", trigger_path, *arguments)
+
+
+def kill_node_above_limit(cluster):
+    """Act as the OOM killer. Return the killed node, or None if the job ends first."""
+
+    def find_node():
+        for node in filter(lambda node: node.is_running(), cluster.nodes):
+            with contextlib.suppress(StopIteration, OSError):  # The node has just exited.
+                if node.read_peak_memory_mib() > LIMIT_MIB:
+                    return node
+        return None
+
+    wait_until(lambda: find_node() or cluster.has_ended(), "a node above its memory limit")
+    if node := find_node():
+        node.send_signal(signal.SIGKILL)
+        node.wait_for_exit()
+    return node
+
+
+@pytest.mark.parametrize("node_count, has_shared_directory", [(1, True), (8, True), (8, False)])
+def test_task_that_exhausts_the_memory_of_each_node_fails_the_job(
+    cluster, trigger_path, node_count, has_shared_directory
+):
+    (founder,) = start_limited_nodes(cluster, 1, trigger_path, "--workers", int(node_count == 1))
+    seed_arguments = ["--seed", founder.get_address(), "--token-file", cluster.job_directory / "token"]
+
+    def start_node():
+        private_arguments = ["--job-dir", cluster.directory / f"private-{len(cluster.nodes)}", *seed_arguments]
+        start_limited_nodes(cluster, 1, trigger_path, *([] if has_shared_directory else private_arguments))
+
+    for _ in range(node_count - 1):
+        start_node()
+    cluster.wait_for_stable_members(cluster.nodes)
+    trigger_path.touch()
+    for _ in range(3):
+        assert kill_node_above_limit(cluster)
+        start_node()
+    assert not kill_node_above_limit(cluster)
+    error = cluster.read_result()["error"]
+    assert error.startswith("task_crashed") and "out of memory" in error
+    cluster.kill_processes()
+
+
+def test_kills_after_the_end_of_an_alert_do_not_fail_the_job(cluster, trigger_path):
+    """Each node comes within 44 MiB of its limit, and stops growing."""
+    trigger_path.touch()
+    for _ in range(3):
+        (node,) = start_limited_nodes(cluster, 1, trigger_path, limit_mib=300)
+        wait_until(lambda: node.read_peak_memory_mib() > 256, "the allocation")
+        node.wait_for_event("memory_alert_ended")
+        wait_until(lambda: not list(cluster.job_directory.glob("run-*/memory-alert-*")), "no alert file")
+        cluster.kill_nodes([node])
+    trigger_path.unlink()
+    trigger_path.mkdir()
+    cluster.start_node().assert_exit_code(0)
+
+
+def test_proposals_wait_in_bounded_memory_while_a_replica_is_paused(cluster, trigger_path):
+    (worker,) = cluster.start_busy_nodes(1, "propose", trigger_path, "--lease-ms", 60_000)
+    replicas = cluster.start_nodes(2, worker_count=0)
+    cluster.wait_for_stable_members([worker, *replicas])
+    cluster.signal_nodes(replicas, signal.SIGSTOP)
+    trigger_path.mkdir()
+    time.sleep(3)
+    assert not trigger_path.with_suffix(".proposed").exists()
+    assert worker.read_peak_memory_mib() < 100
+    cluster.signal_nodes(replicas, signal.SIGCONT)
+    assert cluster.wait_for_result()["state"] == "finished"
+    assert trigger_path.with_suffix(".proposed").exists()
