@@ -112,6 +112,17 @@ void Coordinator::on_report(Report report) {
   }
 }
 
+std::string Coordinator::describe_eviction(NodeId node) const {
+  const auto eviction = std::ranges::find(requests_.evictions, node, &Eviction::node);
+  if (eviction == requests_.evictions.end()) {
+    return "an earlier coordinator proposed it";
+  }
+  if (eviction->broken_link_peer != NodeId::none) {
+    return fmt::format("its link to node {} is broken", to_number(eviction->broken_link_peer));
+  }
+  return eviction->is_dead ? "its process has exited" : "it was silent for a lease";
+}
+
 Duration Coordinator::get_wave_allowance() const {
   return milliseconds(20) +
          microseconds(200) * std::min<std::size_t>(context_.get_view().members.size(), 2000);

@@ -37,6 +37,9 @@ class Coordinator {
   void propose_outcome(RunOutcome outcome);
   [[nodiscard]] bool has_outcome() const { return outcome_.has_value(); }
 
+  /// Returns why the view that this node has just decided evicts `node`.
+  [[nodiscard]] std::string describe_eviction(NodeId node) const;
+
  private:
   void step_down();
   void check_unavailable_shards();

@@ -89,7 +89,7 @@ std::vector<Eviction> EvictionPolicy::find_evictions(Time coordination_start_tim
   if (const std::vector<Link> broken_links = find_broken_links();
       evictions.empty() && !broken_links.empty()) {
     context_.trace_branch("link_endpoint_evicted");
-    evictions.push_back({.node = choose_endpoint(broken_links)});
+    evictions.push_back(choose_endpoint(broken_links));
   }
   return evictions.empty() || keeps_voter_majority(evictions) ? evictions : std::vector<Eviction>();
 }
@@ -135,7 +135,7 @@ std::vector<EvictionPolicy::Link> EvictionPolicy::find_broken_links() const {
 
 /// Chooses the node with the most broken links, past and present, so that one faulty node cannot get its
 /// peers evicted one by one and remain as the only replica.
-NodeId EvictionPolicy::choose_endpoint(const std::vector<Link>& broken_links) {
+Eviction EvictionPolicy::choose_endpoint(const std::vector<Link>& broken_links) {
   std::map<NodeId, std::set<NodeId>> broken_peers;
   for (const auto& [first, second] : broken_links) {
     broken_peers[first].insert(second);
@@ -153,7 +153,7 @@ NodeId EvictionPolicy::choose_endpoint(const std::vector<Link>& broken_links) {
   for (const NodeId peer : peers) {
     evicted_peers_[peer].insert(node);
   }
-  return node;
+  return {.node = node, .broken_link_peer = *peers.begin()};
 }
 
 bool EvictionPolicy::leaves_single_replica(NodeId node) const {

@@ -36,7 +36,7 @@ class EvictionPolicy {
   void remove_obsolete_entries();
   [[nodiscard]] bool keeps_voter_majority(const std::vector<Eviction>& evictions) const;
   [[nodiscard]] std::vector<Link> find_broken_links() const;
-  NodeId choose_endpoint(const std::vector<Link>& broken_links);
+  Eviction choose_endpoint(const std::vector<Link>& broken_links);
   [[nodiscard]] bool leaves_single_replica(NodeId node) const;
 
   MemberContext& context_;

@@ -174,8 +174,9 @@ void Membership::on_decision(const SharedBytes& delta) {
   Environment& environment = context_.get_environment();
   for (const Member& member : previous->members) {
     if (!member.is_leaving && view.find_member(member.id) == nullptr) {
-      environment.log_event("evicted", fmt::format("node {} at {}, pid {}", to_number(member.id),
-                                                   member.process.address, member.process.pid));
+      environment.log_event(
+          "evicted", fmt::format("node {} at {}, pid {}: {}", to_number(member.id), member.process.address,
+                                 member.process.pid, coordinator_.describe_eviction(member.id)));
     }
   }
   environment.log_event("view_changed",

@@ -49,6 +49,8 @@ def test_node_paused_past_its_lease_is_fenced_and_joins_under_a_new_id(cluster, 
     assert cluster.get_status()["rejected_message_count"] > rejected_message_count
     search.finish_job()
     assert cluster.list_evicted_nodes() == [paused_node]
+    eviction, *_ = [event for node in other_nodes for event in node.read_events("evicted")]
+    assert eviction["detail"].endswith("it was silent for a lease")
 
 
 @pytest.mark.parametrize("first_rank, second_rank", [(0, 1), (0, 7), (3, 4)])
