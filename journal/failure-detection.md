@@ -62,3 +62,9 @@ A test on real processes cut the coordinator off from three of its six peers. It
 accusation and its own probe for two witnesses, and evicted three healthy nodes, again after each return. Now two other
 voters probe a node that the coordinator itself suspects. If they reach it, the case is a broken link, and the
 coordinator is an endpoint like any other: at its second broken link it proposes its own eviction.
+
+## A returning process had no history
+
+The count of past broken links was kept by node id. A member with three broken links was evicted, joined again under a new id, and this
+time had only one of them in use. Its peer, the coordinator, had that link and the earlier one, so it evicted itself. A test on real
+processes caught it once. The history is now kept by process nonce, for both endpoints, and counts distinct peers for 30 leases.

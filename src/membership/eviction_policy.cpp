@@ -3,6 +3,11 @@
 #include <tuple>
 
 namespace lifeline::detail {
+namespace {
+
+constexpr int link_history_lease_count = 30;
+
+}  // namespace
 
 EvictionPolicy::EvictionPolicy(MemberContext& context, Messenger& messenger, FailureDetector& detector)
     : context_(context), messenger_(messenger), detector_(detector) {
@@ -116,7 +121,9 @@ void EvictionPolicy::remove_obsolete_entries() {
            view.find_member(link.second) == nullptr;
   });
   std::erase_if(probe_reply_times_, [&](const auto& entry) { return entry.second < oldest_time; });
-  std::erase_if(evicted_peers_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
+  std::erase_if(broken_link_times_, [&](const auto& entry) {
+    return context_.get_time() - entry.second > context_.get_settings().lease * link_history_lease_count;
+  });
 }
 
 /// Returns all links between responsive nodes that are reported, once one has been for a quarter of a lease.
@@ -133,27 +140,25 @@ std::vector<EvictionPolicy::Link> EvictionPolicy::find_broken_links() const {
   return is_persistent ? std::vector<Link>(links.begin(), links.end()) : std::vector<Link>();
 }
 
-/// Chooses the node with the most broken links, past and present, so that one faulty node cannot get its
-/// peers evicted one by one and remain as the only replica.
+/// Chooses the process with broken links to the most processes, now and recently. So one faulty node cannot
+/// get its peers evicted one by one and remain as the only replica, and it is recognized when it joins again.
 Eviction EvictionPolicy::choose_endpoint(const std::vector<Link>& broken_links) {
-  std::map<NodeId, std::set<NodeId>> broken_peers;
-  for (const auto& [first, second] : broken_links) {
-    broken_peers[first].insert(second);
-    broken_peers[second].insert(first);
-  }
   const View& view = context_.get_view();
-  const auto get_rank = [&](const auto& entry) {
-    const NodeId node = entry.first;
-    const auto past_count = std::ranges::count_if(
-        evicted_peers_[node], [&](NodeId peer) { return view.find_member(peer) == nullptr; });
-    return std::tuple(std::ssize(entry.second) + past_count, node != context_.get_self(),
-                      !leaves_single_replica(node), !view.is_voter(node), node);
-  };
-  const auto& [node, peers] = *std::ranges::max_element(broken_peers, {}, get_rank);
-  for (const NodeId peer : peers) {
-    evicted_peers_[peer].insert(node);
+  const auto get_nonce = [&](NodeId id) { return view.find_member(id)->process.nonce; };
+  std::vector<Eviction> candidates;
+  for (const auto& [first, second] : broken_links) {
+    for (const auto& [node, peer] : {Link(first, second), Link(second, first)}) {
+      broken_link_times_[{get_nonce(node), get_nonce(peer)}] = context_.get_time();
+      candidates.push_back({.node = node, .broken_link_peer = peer});
+    }
   }
-  return {.node = node, .broken_link_peer = *peers.begin()};
+  return std::ranges::max(candidates, {}, [&](const Eviction& candidate) {
+    const NodeId node = candidate.node;
+    const auto peer_count =
+        std::ranges::count(broken_link_times_ | std::views::keys | std::views::keys, get_nonce(node));
+    return std::tuple(peer_count, node != context_.get_self(), !leaves_single_replica(node),
+                      !view.is_voter(node), node);
+  });
 }
 
 bool EvictionPolicy::leaves_single_replica(NodeId node) const {

@@ -45,8 +45,9 @@ class EvictionPolicy {
   Time last_minority_time_{};  ///< When no majority of the voters was last responsive.
   std::map<Link, Accusation> accusations_;
   std::map<NodeId, Time> probe_reply_times_;
-  /// For each member, the peers that were evicted because their link to it was broken.
-  std::map<NodeId, std::set<NodeId>> evicted_peers_;
+  /// When each link last led to an eviction, in both directions. A process keeps its nonce when it joins
+  /// again.
+  std::map<std::pair<ProcessNonce, ProcessNonce>, Time> broken_link_times_;
 };
 
 }  // namespace lifeline::detail

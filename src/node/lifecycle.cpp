@@ -205,8 +205,7 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
       std::views::transform([](const Member& other) -> const Address& { return other.process.address; });
   std::ranges::sample(addresses, std::back_inserter(contacts), rejoin_contact_count, random_);
 
-  // A node that is fenced again and again, as behind a broken link, returns less and less often. The
-  // endpoints of a link take turns, so each is fenced only once in several leases.
+  // A node that is fenced again and again, as behind a broken link, returns less and less often.
   const Duration lease = member.get_context().get_settings().lease;
   const bool is_repeated = last_fence_time_ != never && get_time() - last_fence_time_ < lease * 30;
   rejoin_delay_ = is_repeated ? std::clamp(rejoin_delay_ * 2, lease / 2, lease * 4) : Duration{};

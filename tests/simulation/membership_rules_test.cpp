@@ -42,7 +42,8 @@ TEST_P(MembershipRules, R1RelayedReportBypassesSilentAncestorAndCoordinator) {
   const auto get_parent = [&](NodeId id) { return get_tree_position(get_view(), id).parent; };
   const auto leaver = std::ranges::find_if(get_view().slots, [&](NodeId id) {
     const std::array path{id, get_parent(id), get_parent(get_parent(id))};
-    return std::ranges::none_of(path, [&](NodeId node) { return node == NodeId::none || get_view().is_voter(node); });
+    return std::ranges::none_of(
+        path, [&](NodeId node) { return node == NodeId::none || get_view().is_voter(node); });
   });
   ASSERT_NE(leaver, get_view().slots.end());
   const NodeId leaver_id = *leaver;
@@ -137,6 +138,16 @@ TEST_P(MembershipRules, R4PrimaryThatHearsNoBackupDoesNotRemainAsOnlyReplica) {
     return get_config(shard).get_primary() != primary_id;
   });
   get_faults().crash_processes({&primary}, CloseMode::silent);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(MembershipRules, R4ProcessThatJoinsAgainBehindItsBrokenLinkIsEvictedAgain) {
+  start_run(7, 30s);
+  Process& coordinator = get_coordinator();
+  Process& member = get_cluster().get_process(get_view().voters.back());
+  get_faults().break_link(member, coordinator, 20s);
+  wait_until([&] { return count_fencings() == 2; }, 20s);
+  EXPECT_EQ(member.get_history().fencing_count, 2);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
