@@ -36,6 +36,20 @@ def measure_throughput(job: ObjectJob) -> Document:
     return report
 
 
+def measure_task_throughput(job: ObjectJob) -> Document:
+    """One worker on each of four nodes operates on one home, and records its history."""
+    job.arguments += ["--batch-size", 4096]
+    start_home(job, 4)
+    job.start_file.touch()
+    time.sleep(0.5)
+    first_count, start_time = job.get_invocation_count(), time.monotonic()
+    time.sleep(2)
+    rate = (job.get_invocation_count() - first_count) / (time.monotonic() - start_time)
+    job.start_file.unlink()
+    job.finish_job()
+    return {"operations_per_second": round(rate)}
+
+
 def measure_latency(job: ObjectJob) -> Document:
     start_home(job, 3)
     options = ["--objects", 100, "--operations", 10_000, "--batch-size", 1, "--batches", 1]
@@ -92,6 +106,7 @@ def measure_traffic(job: ObjectJob) -> Document:
 
 MEASUREMENTS = {
     "throughput": measure_throughput,
+    "task_throughput": measure_task_throughput,
     "latency": measure_latency,
     "relocation": measure_relocation,
     "move_gibibyte": lambda job: measure_move(job, 16384, 65536),

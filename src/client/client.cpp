@@ -6,6 +6,7 @@
 
 #include "client/object_connection.hpp"
 #include "objects/call_window.hpp"
+#include "objects/spin_waiter.hpp"
 
 namespace lifeline {
 namespace {
@@ -55,6 +56,10 @@ class Client::Executor final : public detail::CallExecutor {
 
  private:
   void run_until_done(const detail::Call& call) {
+    spin_waiter_.spin_until([&] {
+      run_handlers(false);
+      return call.is_done != 0;
+    });
     while (call.is_done == 0) {
       run_handlers(true);
     }
@@ -84,6 +89,7 @@ class Client::Executor final : public detail::CallExecutor {
   std::mutex mutex_;
   detail::ObjectConnection connection_;
   detail::CallWindow window_;
+  detail::SpinWaiter spin_waiter_;
   std::jthread thread_;
 };
 

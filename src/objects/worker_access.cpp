@@ -27,6 +27,8 @@ void WorkerAccess::limit_pending_calls(const CallPointer& call, std::size_t argu
 
 void WorkerAccess::wait_for_call(const Call& call) {
   const auto start_time = std::chrono::steady_clock::now();
+  // Relaxed: the wait below acquires the result.
+  spin_waiter_.spin_until([&] { return call.is_done.load(std::memory_order_relaxed) != 0; });
   call.is_done.wait(0, std::memory_order_acquire);
   wait_ns_ += static_cast<std::uint64_t>(Duration(std::chrono::steady_clock::now() - start_time).count());
 }

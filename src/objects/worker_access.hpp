@@ -5,6 +5,7 @@
 
 #include "objects/call_window.hpp"
 #include "objects/gateway.hpp"
+#include "objects/spin_waiter.hpp"
 
 namespace lifeline::detail {
 
@@ -36,6 +37,7 @@ class WorkerAccess : public ObjectAccess {
 
   std::shared_ptr<ObjectGateway> gateway_;
   CallWindow window_;
+  SpinWaiter spin_waiter_;
   std::uint64_t generation_ = 0;
   std::uint64_t set_up_step_count_ = 0;
   std::uint64_t wait_ns_ = 0;

@@ -68,7 +68,12 @@ std::string compute_program_fingerprint() {
                                                    : compute_fingerprint(build_id));
     }
   }
-  std::string fingerprint = compute_file_fingerprint(executable_link);
+  // The first object is the executable. Hashing its file takes over 1 ms at each start.
+  const BytesView program_build_id = find_build_id(libraries.front());
+  std::string fingerprint = program_build_id.empty()
+                                ? compute_file_fingerprint(executable_link)
+                                : compute_fingerprint(fmt::format(
+                                      "{}{}", program_build_id, std::filesystem::file_size(executable_link)));
   for (const std::string& library_fingerprint : library_fingerprints) {
     fingerprint = compute_fingerprint(fingerprint.append(library_fingerprint));
   }

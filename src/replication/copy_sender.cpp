@@ -16,7 +16,7 @@ void CopySender::poll(MemberContext& context, Messenger& messenger, std::size_t 
   while (next_piece_ && pieces_.size() < window_piece_count) {
     SharedBytes bytes(std::move(*next_piece_));
     next_piece_ = capture_->read_piece();
-    pieces_.push_back({.bytes = std::move(bytes), .is_last = !next_piece_});
+    pieces_.push_back({.is_last = !next_piece_, .bytes = std::move(bytes)});
   }
   while (window_.get_sent() - window_.get_acknowledged() < pieces_.size()) {
     send_pieces(context, messenger, {pieces_[window_.get_sent() - window_.get_acknowledged()]});

@@ -48,8 +48,8 @@ struct AppendReply {
 };
 
 struct CapturePiece {
-  SharedBytes bytes;
   bool is_last = false;
+  SharedBytes bytes;  ///< Last, so that no later field makes the encoder reallocate the message.
 };
 
 struct CopyPiece {

@@ -19,10 +19,11 @@ constexpr unsigned max_failed_probe_count = 3;
 
 }  // namespace
 
-ContactProber::ContactProber(Transport& transport, Address own_address, MemberHandler on_member,
-                             std::function<void()> on_change)
+ContactProber::ContactProber(Transport& transport, Address own_address, bool is_address_local,
+                             MemberHandler on_member, std::function<void()> on_change)
     : transport_(&transport),
       own_address_(std::move(own_address)),
+      is_address_local_(is_address_local),
       on_member_(std::move(on_member)),
       on_change_(std::move(on_change)),
       random_generator_(generate_random_number()),
@@ -70,7 +71,10 @@ void ContactProber::on_reply(const Address& source, const std::optional<RunSumma
   addresses.push_back(source);
   set_contacts(addresses);
   contacts_[source] = ContactState::member;
-  if (is_reachable_ || summary->result_text || summary->run_end) {
+  // A member at this node's own interface address can reach it, so two handshakes are saved.
+  const bool is_same_host = is_address_local_ && parse_address(source).value_or(HostAndPort{}).host ==
+                                                     parse_address(own_address_).value_or(HostAndPort{}).host;
+  if (is_reachable_ || is_same_host || summary->result_text || summary->run_end) {
     on_member_(source);
   } else if (!std::exchange(is_probing_, true)) {
     transport_->probe_advertised_address(

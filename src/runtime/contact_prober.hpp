@@ -21,7 +21,7 @@ class ContactProber {
   using MemberHandler = std::function<void(const Address& member)>;
 
   /// `on_change` runs when a probe ends, and must cause a call of poll().
-  ContactProber(Transport& transport, Address own_address, MemberHandler on_member,
+  ContactProber(Transport& transport, Address own_address, bool is_address_local, MemberHandler on_member,
                 std::function<void()> on_change);
 
   void set_contacts(const std::vector<Address>& addresses);
@@ -56,6 +56,7 @@ class ContactProber {
 
   Transport* transport_;
   Address own_address_;
+  bool is_address_local_;  ///< `own_address_` is that of a local interface, not one from --advertise.
   MemberHandler on_member_;
   std::function<void()> on_change_;
   std::mt19937_64 random_generator_;

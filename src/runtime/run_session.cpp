@@ -73,7 +73,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
               ? RecoveryFiles(context.get_directory()).get_memory_alert_path(options_.run_number, nonce_)
               : std::filesystem::path()),
       prober_(
-          transport_, address_,
+          transport_, address_, context.get_settings().advertised_host.empty(),
           [this](const Address& member) {
             found_member_ = member;
             join_found_member();

@@ -13,6 +13,7 @@ struct ObjectHost {
   std::string start_file;
   std::string history_directory;
   std::uint32_t object_count = 1;
+  std::size_t batch_size = 64;
 
   struct Task {
     bool is_root = true;
@@ -24,6 +25,7 @@ struct ObjectHost {
     arguments.add("--start-file", "Tasks operate on the integers while this file exists", start_file);
     arguments.add("--history", "The directory for the tasks' histories", history_directory);
     arguments.add("--objects", "The number of integers", object_count, 1);
+    arguments.add("--batch-size", "The number of concurrent operations of a task", batch_size, 1);
   }
 
   static Task make_root() { return {}; }
@@ -40,7 +42,7 @@ struct ObjectHost {
       if (std::filesystem::exists(start_file)) {
         thread_local object_history::Recorder recorder(history_directory, object_count);
         auto batch = recorder.start_batch(
-            context, recorder.draw_entries(64, {object_history::Entry::Kind::update_max}));
+            context, recorder.draw_entries(batch_size, {object_history::Entry::Kind::update_max}));
         recorder.finish_batch(batch);
       }
       std::this_thread::sleep_for(std::chrono::milliseconds(2));
