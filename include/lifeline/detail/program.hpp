@@ -77,7 +77,8 @@ class WorkerBag {
   /// Removes all tasks but the next one, as far as the bag can be split.
   virtual void isolate_next_task(std::vector<EncodedBag>& output) = 0;
 
-  /// Like isolate_next_task(), and removes the next task too.
+  /// Removes all tasks. A bag without priorities stays whole unless it is oversized, so that the number of
+  /// chunks does not grow with the number of leaves.
   virtual void release_all_tasks(std::vector<EncodedBag>& output) = 0;
 
   /// True if the encoded bags have priorities.

@@ -68,8 +68,10 @@ class SearchBag final : public WorkerBag {
   void isolate_next_task(std::vector<EncodedBag>& output) override { isolate_top(bag_, output); }
 
   void release_all_tasks(std::vector<EncodedBag>& output) override {
-    isolate_top(bag_, output);
-    output.push_back(encode_bag(bag_));
+    if constexpr (has_priority) {
+      isolate_top(bag_, output);
+    }
+    output.push_back(spill_and_encode(output));
     bag_ = Bag{};
   }
 
