@@ -6,20 +6,13 @@
 #include <span>
 #include <tuple>
 
+#include "checkers/register_history.hpp"
+
 namespace lifeline::detail::simulator {
 namespace {
 
 using Kind = HistoryEntry::Kind;
 using Entries = std::span<const HistoryEntry>;
-
-bool has_reply(const HistoryEntry& entry) {
-  return entry.reply_ns != HistoryEntry::no_reply;
-}
-
-std::string describe_violation(const HistoryEntry& entry, const std::string& cause) {
-  return fmt::format("object {}: the operation from {} ns to {} ns found {}, {}", entry.object,
-                     entry.invocation_ns, entry.reply_ns, entry.observed, cause);
-}
 
 /// Returns how much of the increase from `value` to `entry.observed` only unanswered addends can explain, and
 /// the sum of those that had started by then.
@@ -47,15 +40,15 @@ std::optional<std::string> check_object(Entries answered, Entries unanswered) {
   std::int64_t last_invocation_ns = INT64_MIN;
   for (const HistoryEntry& entry : answered) {
     if (entry.observed < value) {
-      return describe_violation(entry,
-                                fmt::format("but another update changed that to {}: lost update", value));
+      return entry.describe_violation(
+          fmt::format("but another update changed that to {}: lost update", value));
     }
     if (entry.observed > value) {
       const auto [increase, addend_sum] = explain_increase(value, entry, unanswered);
       used_addend_sum += increase;
       if (increase > 0 && used_addend_sum > addend_sum) {
-        return describe_violation(entry,
-                                  fmt::format("but no update leads there from {}: repeated update", value));
+        return entry.describe_violation(
+            fmt::format("but no update leads there from {}: repeated update", value));
       }
       value = entry.observed;
       value_start_ns = last_invocation_ns;
@@ -66,8 +59,7 @@ std::optional<std::string> check_object(Entries answered, Entries unanswered) {
       value_start_ns = last_invocation_ns;
     }
     if (entry.reply_ns < value_start_ns) {
-      return describe_violation(
-          entry,
+      return entry.describe_violation(
           fmt::format("but one that started at {} ns found an older value: stale read", value_start_ns));
     }
   }
@@ -75,6 +67,11 @@ std::optional<std::string> check_object(Entries answered, Entries unanswered) {
 }
 
 }  // namespace
+
+std::string HistoryEntry::describe_violation(const std::string& cause) const {
+  return fmt::format("object {}: the operation from {} ns to {} ns found {}, {}", object, invocation_ns,
+                     reply_ns, observed, cause);
+}
 
 std::int64_t HistoryEntry::get_resulting_value() const {
   switch (kind) {
@@ -84,6 +81,10 @@ std::int64_t HistoryEntry::get_resulting_value() const {
       return std::max(observed, operand);
     case Kind::compare_exchange:
       return observed == operand - 1 ? operand : observed;
+    case Kind::write:
+      return operand;
+    case Kind::update_min:
+      return std::min(observed, operand);
     case Kind::read:
       break;
   }
@@ -92,14 +93,17 @@ std::int64_t HistoryEntry::get_resulting_value() const {
 
 std::optional<std::string> find_linearizability_violation(std::vector<HistoryEntry> history) {
   std::ranges::sort(history, {}, [](const HistoryEntry& entry) {
-    return std::tuple(entry.object, !has_reply(entry), entry.observed, entry.get_resulting_value(),
+    return std::tuple(entry.object, !entry.has_reply(), entry.observed, entry.get_resulting_value(),
                       entry.reply_ns);
   });
   for (auto first = history.begin(); first != history.end();) {
     const auto last =
         std::ranges::upper_bound(first, history.end(), first->object, {}, &HistoryEntry::object);
-    const auto middle = std::partition_point(first, last, has_reply);
-    if (std::optional<std::string> violation = check_object({first, middle}, {middle, last})) {
+    const auto middle = std::ranges::partition_point(first, last, &HistoryEntry::has_reply);
+    const bool is_register =
+        std::any_of(first, last, [](const HistoryEntry& entry) { return entry.kind >= Kind::write; });
+    if (std::optional<std::string> violation = is_register ? find_register_violation({first, last})
+                                                           : check_object({first, middle}, {middle, last})) {
       return violation;
     }
     first = last;

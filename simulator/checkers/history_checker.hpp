@@ -2,7 +2,8 @@
 //
 // The general problem is NP-complete. Here every object starts at 0, no operation lowers it, and each returns
 // the value that it found. So the values determine the order of the updates, and it remains to check that
-// they form one chain and that the order respects real time.
+// they form one chain and that the order respects real time. register_history.hpp checks the objects that
+// `write` and `update_min` can lower. An object uses those two, or the other updates.
 #pragma once
 
 #include <cstdint>
@@ -18,6 +19,8 @@ struct HistoryEntry {
     fetch_add,  ///< `operand` is positive.
     update_max,
     compare_exchange,  ///< Expects `operand` - 1, and writes `operand`.
+    write,             ///< `observed` is unused.
+    update_min,
   };
   static constexpr std::int64_t no_reply = INT64_MAX;
 
@@ -30,7 +33,14 @@ struct HistoryEntry {
   std::int64_t reply_ns = no_reply;
 
   [[nodiscard]] std::int64_t get_resulting_value() const;
+  [[nodiscard]] bool has_reply() const { return reply_ns != no_reply; }
+  [[nodiscard]] std::string describe_violation(const std::string& cause) const;
 };
+
+/// Whether the workloads apply `write` and `update_min` to `object`.
+inline bool is_overwritten_object(std::uint32_t object) {
+  return object % 8 >= 6;
+}
 
 /// Returns a description of the first violation. The check is exact if every `fetch_add` has a reply.
 /// Otherwise it accepts any increase that the sum of the unanswered addends covers.

@@ -74,19 +74,25 @@ void ObjectChecker::start_traffic(Duration interval, NodeId home) {
 CallPointer ObjectChecker::make_recorded_call(bool is_task) {
   Random& random = cluster_->get_random();
   const auto object = random.draw_integer<std::uint32_t>(0, object_count - 1);
-  const Kind kind = is_task ? random.draw_element({Kind::read, Kind::update_max})
-                            : random.draw_element({Kind::read, Kind::fetch_add, Kind::compare_exchange});
-  const std::int64_t operand = kind == Kind::fetch_add ? 1 : last_values_.at(object) + 1;
+  Kind kind = is_task ? random.draw_element({Kind::read, Kind::update_max})
+                      : random.draw_element({Kind::read, Kind::fetch_add, Kind::compare_exchange});
+  std::int64_t operand = kind == Kind::fetch_add ? 1 : last_values_.at(object) + 1;
+  if (is_overwritten_object(object) && kind != Kind::read) {
+    kind = kind == Kind::fetch_add ? Kind::write : Kind::update_min;
+    // The low bits make the operand unique.
+    operand = (random.draw_integer<std::int64_t>(0, 1000) << 32U) + std::ssize(history_) + 1;
+  }
   const Opcode opcode =
-      std::array{Opcode::read, Opcode::fetch_add, Opcode::update_max, Opcode::compare_exchange}.at(
-          to_number(kind));
+      std::array{Opcode::read,  Opcode::fetch_add, Opcode::update_max, Opcode::compare_exchange,
+                 Opcode::write, Opcode::update_min}
+          .at(to_number(kind));
   CallPointer call = make_integer_call(
       object, opcode,
       kind == Kind::compare_exchange ? encode(encode(operand - 1), operand) : encode(operand));
   call->on_done = [this, index = history_.size()](const Call& completed) {
     HistoryEntry& entry = history_[index];
     if (completed.status == CallStatus::ok) {
-      entry.observed = decode<std::int64_t>(completed.result);
+      entry.observed = entry.kind == Kind::write ? 0 : decode<std::int64_t>(completed.result);
       entry.reply_ns = cluster_->get_time().count();
       last_values_.at(entry.object) = entry.get_resulting_value();
       ++reply_count_;

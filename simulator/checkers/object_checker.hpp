@@ -13,7 +13,7 @@ namespace lifeline::detail::simulator {
 /// finishes, checks that the accumulators hold every task once, and that no bound has outlived its witness.
 class ObjectChecker final : public Observer {
  public:
-  static constexpr std::uint32_t object_count = 5;
+  static constexpr std::uint32_t object_count = 8;
 
   ObjectChecker(Cluster& cluster, const FaultBudget& budget);
 

@@ -11,6 +11,7 @@
 #include <random>
 #include <string>
 #include <system_error>
+#include <variant>
 #include <vector>
 
 #include "checkers/history_checker.hpp"
@@ -19,6 +20,8 @@ namespace object_history {
 
 using Entry = lifeline::detail::simulator::HistoryEntry;
 using IntegerRef = lifeline::GlobalRef<lifeline::Register<std::int64_t>>;
+
+using AnyFuture = std::variant<lifeline::Future<std::int64_t>, lifeline::Future<void>>;
 
 /// All processes of a machine share this clock.
 inline std::int64_t get_time_ns() {
@@ -48,7 +51,8 @@ class Recorder {
   Recorder(const Recorder&) = delete;
   Recorder& operator=(const Recorder&) = delete;
 
-  /// Half are reads. The others are evenly one of `update_kinds`.
+  /// Half are reads. The others are evenly one of `update_kinds`, except that on a quarter of the objects
+  /// `write` replaces `fetch_add`, and `update_min` the other kinds.
   std::vector<Entry> draw_entries(std::size_t count, const std::vector<Entry::Kind>& update_kinds) {
     std::vector<Entry> entries(count);
     for (Entry& entry : entries) {
@@ -57,13 +61,18 @@ class Recorder {
       entry.kind = bits % 2 == 0 ? Entry::Kind::read : update_kinds[(bits >> 8U) % update_kinds.size()];
       entry.operand = entry.kind == Entry::Kind::fetch_add ? 1 + static_cast<std::int64_t>((bits >> 1U) % 4)
                                                            : last_values_[entry.object] + 1;
+      if (lifeline::detail::simulator::is_overwritten_object(entry.object) &&
+          entry.kind != Entry::Kind::read) {
+        entry.kind = entry.kind == Entry::Kind::fetch_add ? Entry::Kind::write : Entry::Kind::update_min;
+        entry.operand = static_cast<std::int64_t>(random_());
+      }
     }
     return entries;
   }
 
   struct Batch {
     std::vector<Entry> entries;
-    std::vector<lifeline::Future<std::int64_t>> futures;
+    std::vector<AnyFuture> futures;
     off_t offset = 0;
   };
 
@@ -86,7 +95,11 @@ class Recorder {
   void finish_batch(Batch& batch) {
     for (std::size_t index = 0; index < batch.entries.size(); ++index) {
       Entry& entry = batch.entries[index];
-      entry.observed = batch.futures[index].get_result();
+      if (entry.kind == Entry::Kind::write) {
+        std::get<1>(batch.futures[index]).get_result();
+      } else {
+        entry.observed = std::get<0>(batch.futures[index]).get_result();
+      }
       entry.reply_ns = get_time_ns();
       last_values_[entry.object] = entry.get_resulting_value();
     }
@@ -101,7 +114,7 @@ class Recorder {
   }
 
   template <typename Context>
-  lifeline::Future<std::int64_t> start_operation(Context& context, const Entry& entry) const {
+  AnyFuture start_operation(Context& context, const Entry& entry) const {
     const IntegerRef& reference = references_[entry.object];
     if constexpr (!lifeline::detail::is_task_context<Context>) {
       if (entry.kind == Entry::Kind::fetch_add) {
@@ -110,6 +123,12 @@ class Recorder {
       if (entry.kind == Entry::Kind::compare_exchange) {
         return reference.compare_exchange_async(context, entry.operand - 1, entry.operand);
       }
+      if (entry.kind == Entry::Kind::write) {
+        return reference.write_async(context, entry.operand);
+      }
+    }
+    if (entry.kind == Entry::Kind::update_min) {
+      return reference.update_min_async(context, entry.operand);
     }
     return entry.kind == Entry::Kind::read ? reference.read_async(context)
                                            : reference.update_max_async(context, entry.operand);

@@ -215,6 +215,24 @@ TEST_P(ObjectRules, CheckerDetectsAStaleRead) {
   EXPECT_THAT([&] { finish_run(); }, ThrowsMessage<CheckFailure>(HasSubstr("linearizability")));
 }
 
+TEST_P(ObjectRules, CheckerDetectsALostWrite) {
+  start_object_run();
+  start_traffic();
+  get_cluster().get_network().add_interceptor([](Packet& packet) {
+    std::optional<ClientRequest> message = read_message<ClientRequest>(packet);
+    if (message && message->request) {
+      Bytes operations;
+      visit_operations(message->request->operations.get_view(), [&](Operation operation) {
+        operation.opcode = operation.opcode == Opcode::write ? Opcode::read : operation.opcode;
+        append_operation(operations, operation, operation.argument);
+      });
+      message->request->operations = SharedBytes(std::move(operations));
+      packet.message = encode(split_message(packet.message)->first, *message);
+    }
+  });
+  EXPECT_THAT([&] { finish_run(); }, ThrowsMessage<CheckFailure>(HasSubstr("lost write")));
+}
+
 TEST_P(ObjectRules, CheckerDetectsARepeatedUpdate) {
   start_object_run();
   start_traffic();

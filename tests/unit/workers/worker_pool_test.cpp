@@ -254,6 +254,16 @@ TEST(WorkerPool, BusyWorkerSwitchesToAnEarlierChunk) {
   EXPECT_TRUE(driver.wait_for_event("exception: earlier task"));
 }
 
+TEST(WorkerBag, ReleasesABagWithoutPrioritiesAsOneChunk) {
+  const std::shared_ptr<Program> program = load_program(LongTasks{.long_task_count = 16});
+  const std::unique_ptr<WorkerBag> bag = program->make_bag({}, nullptr);
+  bag->load_chunk(encode(ChunkKind::bag, std::vector<LongTasks::Task>(16)));
+  std::vector<EncodedBag> chunks;
+  bag->release_all_tasks(chunks);
+  EXPECT_EQ(chunks.size(), 1U);
+  EXPECT_TRUE(bag->is_empty());
+}
+
 class CountingService final : public WorkerService {
  public:
   void defer_increment() { ++count_; }
