@@ -46,13 +46,11 @@ passed on the old code, because it also set `SBATCH_WAIT`, which blocked the sub
 
 ## Left alone
 
-- Two copies of one job directory that are resumed at the same time write to the same partial solution file.
-- Without a shared directory, only the writer notices a deleted partial file, and only if no older `FILE` exists.
-- A node on a block-level clone could still write a restart marker into the clone.
 - After a fall-back from a damaged snapshot, the damaged one counts as one of the two that are kept, for one interval.
-- The program's fingerprint covers the executable, not the shared libraries that it loads.
-- A task that gets its process killed by the OOM killer is not counted as a task crash. Under `lifeline submit`, the
-  lack of progress ends the submissions.
+
+Five more findings were first left alone and then fixed: copies that shared a partial solution file, and a deleted one that
+only the writer noticed (solution-stream.md), markers on a block-level clone (job-directory.md), shared libraries
+(program-fingerprint.md), and the OOM killer (memory-exhaustion.md).
 
 ## The sample snapshot
 

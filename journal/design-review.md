@@ -31,8 +31,8 @@ No source file exceeds 450 lines.
 | View deltas | `max_delta_count` and `max_delta_bytes` |
 | Results that wait to be merged | `max_backlog_size`; the producer blocks |
 | Batches of a request stream | `max_batch_count` |
-| Calls that wait for a batch | None. The caller decides how many `_async` operations it starts before it waits. |
-| Callbacks that wait for a commit | None of its own. One for each request, until the commit or the eviction of the silent replica. |
+| Calls that wait for a batch | None at the review. Now `CallWindow`, for each worker or client. Proposals were the real risk, since they have no future. |
+| Callbacks that wait for a commit | None at the review. Now `max_callback_count`: beyond it, object requests wait in their bounded queue and channel data is dropped. The node's own checkpoints still add one each. No test reaches the limit; 400 simulator seeds passed with a limit of 2. |
 
 ## Left as it is
 

@@ -33,6 +33,19 @@ A process keeps its port in the next run, for nodes with seeds. That opened a ho
 run 1's contacts could join run 2 and write snapshots into `run-1`. Replies now carry the run number, and the joiner
 checks it again on admission.
 
+## Proof that a joiner has the live directory
+
+Equal inode numbers admitted a node on a block-level clone. It could then become the writer of markers or contacts.
+
+| Option | Verdict |
+|---|---|
+| Wait for a refresh of the contact file | Up to 1 s more for every join. Kept as the fallback. |
+| A challenge file or link | Blocks joins on a full or frozen disk. |
+| Admit at once, and verify before the first marker | Clients wait for ever if all verified members crash first. |
+| A shared `fcntl` lock that the members hold | Chosen. No copy has it, and it needs no write. |
+
+The lock calls have their own thread, since an unreachable NFS lock server blocks them. This has not run on NFS.
+
 ## A node without problem arguments
 
 The UTS flags all have defaults, so a bare `node` could found a job. It would race with the real founder, who would then

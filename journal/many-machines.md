@@ -50,5 +50,10 @@ The record is incomplete: the logs of the two client machines, one of them the f
 were lost. So promise 3 is untested there, and promise 4 fails for the one eviction that the lost log held (the node did log `fenced`).
 Promises 1 and 5 passed, and done came 30 ms after the last task.
 
-One real finding is open. A node without the job directory was paused and evicted, and the job ended during its pause. Nobody could tell it
+There was one real finding. A node without the job directory was paused and evicted, and the job ended during its pause. Nobody could tell it
 the outcome, so it tried to rejoin for 60 s and exited 75, not 0.
+
+A member that stays for such a node would hold its allocation after every silent crash. A new connection does not help, since the paused
+process cannot complete a handshake. But its kernel accepts data on the existing ones. So its neighbors keep those open, and write the
+result to them before they exit. That covers a pause of any length, but no partition. The node still waits for the join timeout when
+all contacts refuse, because a job with fixed ports can restart at those addresses.

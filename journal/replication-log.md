@@ -44,3 +44,20 @@ after the receiver reports a gap.
 A steal commits a transfer, a delivery, an acknowledgement and usually an idle checkpoint: 19 messages with two
 backups. Only the transfer is on the thief's critical path. The other entries wait up to 1 ms for a batch, or until
 the node sleeps (steal-tuning.md).
+
+## Back pressure for a lagging learner
+
+There were two mechanisms. Commits waited for a learner from one lease after its copy, which bounded no memory before then, and
+then stalled the shard for the whole backlog. The solution service had its own throttle.
+
+A flag that each writer checks would need every writer's cooperation. But all writers already limit their uncommitted entries, so
+the primary only has to hold the commit index. An uncounted learner has a credit of 2 MiB, earns half of each byte of copy or log that
+it acknowledges, and pays for each byte that commits. The retained log is thus at most 2 MiB, half of the copy and the writers' windows.
+The price is that a silent learner stalls a busy shard until its eviction, as a silent backup does.
+
+`lifeline-leaf-search run --nodes 4 --workers 2 5000000 --padding 200 --solutions FILE` writes 1.06 GB. Alternately, on 16 CPUs:
+
+| Version | Seconds | Peak memory of a node, MiB |
+|---|---|---|
+| Deadline and throttle | 5.28, 5.24, 5.96 | 56, 57, 57 |
+| Credit | 5.47, 5.41, 5.46 | 64, 61, 56 |

@@ -34,3 +34,15 @@ type for each of snapshot start, snapshot end, marker, suspension and task crash
 Suspending at once is quick, but a replacement that arrives a second later would have to start a new run, and clients
 would lose their sessions. Waiting for the whole notice risks the kill. So the last nodes take a snapshot at once, wait
 for three quarters of the leave timeout, and then take a final one during which no client is answered.
+
+## Cost
+
+`lifeline-uts run --nodes 4 --workers 1 --json --job-dir DIR --snapshot-interval-s S -t 1 -a 3 -d 9 -b 4 -r 19 --task-duration-us 276`
+takes 72 s. The three intervals ran at the same time on four CPUs each, and rotated over the CPUs in three rounds. The disk was local.
+Efficiency is the task count × 276 µs ÷ `granted_worker_seconds`.
+
+| S | Snapshots | Efficiency, % | Cost against none in the same round, % |
+|---|---|---|---|
+| 0 | 0 | 99.32, 99.41, 99.33 | |
+| 60 | 1 | 99.29, 99.33, 99.34 | 0.03, 0.08, -0.01 |
+| 1 | 71 | 99.02, 99.08, 99.21 | 0.31, 0.33, 0.12 |

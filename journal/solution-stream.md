@@ -29,10 +29,20 @@ pause at 2 MiB in the pool or 2 MiB unsent. They poll that flag once per batch, 
 peaked at 1.7 GB for 1.06 GB of output. Commits do not wait for a new backup until it has caught up, it never did, and the
 primary retained the log for it. Shards now send and write nothing while a learner lags by more than one piece. That alone
 took the peak of a 425 MB run on 4 nodes from 708 to 65-72 MB. The time rose from 1.9 to 4.3-4.8 s, as the lines are now
-really replicated.
+really replicated. The primary has since taken over this throttle, for all writers (replication-log.md).
 
 **Found in review.** With a node-local path, a writer that left after the last line took the file with it, and the job
 finished without one. A new primary now makes an empty write first, which checks the file's size.
+
+**Copies of a job directory.** The partial file was named by job and run number, so two resumed copies wrote into one file, and
+the first to finish published a mixture with exit code 0. A random id in the snapshot would have lost the names of earlier runs'
+files, which must be removed. So each run has a nonce in its directory, and the format is unchanged. A copy that is first resumed
+after the other has finished finds their common prefix removed, and fails with that cause.
+
+**Publishing before the end.** Each member used to publish after the final view, and one without the shared directory could not
+tell "deleted" from "published and removed by another member". A receipt file would stay for good, and a modification time as the
+receipt breaks if the user moves the file. Now the coordinator publishes before it proposes the result, so there is one verdict. The
+wave carries the file's size, which also catches a truncation after the last write; that had been published as complete.
 
 **Costs.** The writer has a data connection to every node that emits. The monitor thread cannot publish for a worker that may
 be appending lines, so that is off while a file is in use.

@@ -9,6 +9,9 @@ import pytest
 from processes import wait_until
 from trees import SMALL_TREE, T1L, T3L
 
+# The joiners that this host can start within 2 s. Each uses about 30 ms of CPU time.
+TIMELY_JOINER_COUNT = 25 * len(os.sched_getaffinity(0))
+
 
 @pytest.mark.sanitizer
 def test_complete_turnover(cluster, search):
@@ -179,14 +182,16 @@ def test_uts_is_exact_through_turnover_and_crash(cluster, tree):
         assert last_event["task_count"] > 0
 
 
-@pytest.mark.parametrize("joiner_count", [min(200, 25 * len(os.sched_getaffinity(0)))])
+@pytest.mark.parametrize("joiner_count", sorted({min(200, TIMELY_JOINER_COUNT), 200}))
 def test_join_burst(cluster, search, joiner_count):
-    """A joiner uses about 30 ms of CPU time, so fewer than 8 cores cannot start 200 with a margin in 2 s."""
+    """Every host gets a burst of 200. Below 8 cores its time limit grows, and a smaller burst has 2 s."""
+    time_limit_s = 2 * max(1, joiner_count / TIMELY_JOINER_COUNT)
     search.task_sleep_us = 20000
     nodes = search.start_job(8)
     joiners = cluster.start_nodes(joiner_count)
     for node in joiners:
-        assert (node.wait_for_event("all_workers_busy")["unix_time_ns"] - node.start_unix_time_ns) / 1e9 <= 2
+        busy_unix_time_ns = node.wait_for_event("all_workers_busy")["unix_time_ns"]
+        assert (busy_unix_time_ns - node.start_unix_time_ns) / 1e9 <= time_limit_s
     members = cluster.wait_for_tasks(nodes + joiners)["nodes"]
     assert len(members) == 8 + joiner_count
     transfer_counts = [member["sent_transfer_count"] for member in members]

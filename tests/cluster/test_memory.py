@@ -47,8 +47,8 @@ def test_task_that_exhausts_the_memory_of_each_node_fails_the_job(
     seed_arguments = ["--seed", founder.get_address(), "--token-file", cluster.job_directory / "token"]
 
     def start_node():
-        private_arguments = ["--job-dir", cluster.directory / f"private-{len(cluster.nodes)}", *seed_arguments]
-        start_limited_nodes(cluster, 1, trigger_path, *([] if has_shared_directory else private_arguments))
+        arguments = ["--job-dir", cluster.directory / f"private-{len(cluster.nodes)}", *seed_arguments]
+        start_limited_nodes(cluster, 1, trigger_path, *([] if has_shared_directory else arguments))
 
     for _ in range(node_count - 1):
         start_node()

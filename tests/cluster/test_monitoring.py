@@ -66,7 +66,8 @@ def test_watch_estimates_progress_without_changing_the_result(cluster):
 def test_first_estimates_of_an_uneven_tree_are_not_marked_as_reliable(cluster):
     cluster.program = "lattice_animals"
     cluster.start_busy_nodes(2, 20, worker_count=1)
-    watcher = cluster.start_process("lifeline", "status", "--watch", "--json", "--job-dir", cluster.job_directory)
+    command = ["lifeline", "status", "--watch", "--json", "--job-dir", cluster.job_directory]
+    watcher = cluster.start_process(*command)
     wait_until(lambda: watcher.read_stdout().count("is_reliable") >= 3, "three estimates")
     assert re.findall(r'"is_reliable": ?(\w+)', watcher.read_stdout())[:3] == ["false"] * 3
     cluster.kill_processes()

@@ -125,7 +125,8 @@ def test_superseded_run_does_not_damage_the_file(cluster, solution_path):
 
 
 def test_copies_of_a_job_directory_write_separate_files(cluster, solution_path):
-    (node,) = cluster.start_busy_nodes(1, *make_arguments(solution_path, 8, 2), "--checkpoint-interval-ms", 20)
+    arguments = [*make_arguments(solution_path, 8, 2), "--checkpoint-interval-ms", 20]
+    (node,) = cluster.start_busy_nodes(1, *arguments)
     wait_for_growth(solution_path)
     cluster.signal_nodes([node], signal.SIGINT)
     node.assert_exit_code(75)
