@@ -18,3 +18,9 @@ rounds them.
 
 On a loaded machine, a first crash at 30 ms killed the founder while it was the only voter, and the job restarted from the
 root after all faults. The first fault is now a leave or a pause, and faults before the last restart do not count.
+
+## Faults wait for joins
+
+On a machine with four runnable threads for each CPU, the test of a correct search ended `INCONCLUSIVE`. Four nodes needed about 70 ms, and
+up to 100 ms, to join there, against 21 ms on an idle one. The first crash is due after about 100 ms, so it could hit a founder that was still
+alone, and the restart erased every fault. A fault now waits until all started nodes have joined.

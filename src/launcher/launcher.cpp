@@ -29,6 +29,7 @@ using namespace std::chrono_literals;
 /// From the end of the job to the kill of the nodes that have not exited.
 constexpr Duration exit_timeout = 2s;
 constexpr Duration role_query_timeout = 5s;
+constexpr Duration readiness_poll_interval = 2ms;
 constexpr std::size_t seed_count = 6;
 constexpr std::uint32_t initial_seed_fan_out = 10;
 
@@ -65,7 +66,12 @@ class Launcher {
       handle_exits();
       handle_remote_end();
       while (get_monotonic_time() >= get_next_action_time()) {
-        apply_next_actions();
+        if (settings_.is_ready_for_action && !children_.get_children().empty() &&
+            !settings_.is_ready_for_action(start_count_)) {
+          start_time_ += get_monotonic_time() - get_next_action_time() + readiness_poll_interval;
+        } else {
+          apply_next_actions();
+        }
       }
       update_end_monitor();
       const bool awaits_nodes = is_schedule_active_ && (!has_started_ || expander_.has_pending_start() ||
@@ -226,6 +232,7 @@ class Launcher {
       cpus.push_back(allowed_cpus_[((local_index * cpu_count) + index) % allowed_cpus_.size()]);
     }
     children_.start_child(instance, std::move(arguments), cpus);
+    ++start_count_;
   }
 
   std::vector<Address> sample_addresses(std::vector<NodeInstance> instances) {
@@ -305,6 +312,7 @@ class Launcher {
   std::mt19937_64 random_generator_;
   std::vector<NodeInstance> established_instances_;  ///< Those that were live before the current actions.
   std::set<std::uint32_t> paused_numbers_;
+  std::size_t start_count_ = 0;
   Time start_time_;
   Time kill_time_ = never;
   bool is_schedule_active_ = true;

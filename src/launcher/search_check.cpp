@@ -70,6 +70,14 @@ std::vector<nlohmann::json> read_json_lines(const std::filesystem::path& path) {
   return lines;
 }
 
+/// On a busy machine, a fault that did not wait for this would hit a job of one or two nodes. That job would
+/// restart, and the fault would test nothing.
+bool have_nodes_joined(const std::filesystem::path& job_directory, std::size_t start_count) {
+  const auto is_join = [](const nlohmann::json& event) { return event.at("event") == "joined"; };
+  return std::cmp_greater_equal(
+      std::ranges::count_if(read_json_lines(job_directory / "events.jsonl"), is_join), start_count);
+}
+
 /// Counts the faults that happened while tasks were spread over several nodes.
 FaultCounts count_effective_faults(const std::filesystem::path& job_directory, const ResultDocument& result) {
   std::vector<std::uint64_t> first_task_times;
@@ -171,7 +179,8 @@ class SearchCheck {
                             "--recovery-timeout-s=2",
                             fmt::format("--event-log={}", (job.get_path() / "events.jsonl").string())},
          .node_count = node_count,
-         .schedule = parse_schedule(schedule_text)});
+         .schedule = parse_schedule(schedule_text),
+         .is_ready_for_action = std::bind_front(have_nodes_joined, job.get_path())});
     if (get_interrupt_count() > 0 || is_leave_requested()) {
       print_output("interrupted\n");
       return false;

@@ -23,8 +23,9 @@ std::uint64_t recurse_without_end(const volatile std::uint64_t& depth) {
 /// Makes 256 MiB resident within about 3 s, and never returns.
 [[noreturn]] void allocate_memory() {
   for (int mib_count = 0;; ++mib_count) {
-    if (mib_count < 256) {
-      ::mmap(nullptr, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+    if (mib_count < 256 && ::mmap(nullptr, 1 << 20, PROT_READ | PROT_WRITE,
+                                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0) == MAP_FAILED) {
+      throw std::bad_alloc();
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
