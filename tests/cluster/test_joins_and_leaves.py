@@ -184,14 +184,14 @@ def test_uts_is_exact_through_turnover_and_crash(cluster, tree):
 
 @pytest.mark.parametrize("joiner_count", sorted({min(200, TIMELY_JOINER_COUNT), 200}))
 def test_join_burst(cluster, search, joiner_count):
-    """Every host gets a burst of 200. Below 8 cores its time limit grows, and a smaller burst has 2 s."""
-    time_limit_s = 2 * max(1, joiner_count / TIMELY_JOINER_COUNT)
-    search.task_sleep_us = 20000
+    """Every host gets a burst of 200. Below 8 cores its times are stretched, and a smaller burst has 2 s."""
+    time_scale = max(1, joiner_count / TIMELY_JOINER_COUNT)
+    search.task_sleep_us = round(20000 * time_scale)
     nodes = search.start_job(8)
     joiners = cluster.start_nodes(joiner_count)
     for node in joiners:
         busy_unix_time_ns = node.wait_for_event("all_workers_busy")["unix_time_ns"]
-        assert (busy_unix_time_ns - node.start_unix_time_ns) / 1e9 <= time_limit_s
+        assert (busy_unix_time_ns - node.start_unix_time_ns) / 1e9 <= 2 * time_scale
     members = cluster.wait_for_tasks(nodes + joiners)["nodes"]
     assert len(members) == 8 + joiner_count
     transfer_counts = [member["sent_transfer_count"] for member in members]
