@@ -65,11 +65,10 @@ struct StackStorage {
 
 /// The environment of one call of `execute`.
 template <typename Search>
-class Context {
+class Context : public TaskEnvironment<Search> {
  public:
   using Task = typename Search::Task;
   using Result = typename Search::Result;
-  using Round = detail::RoundOf<Search>;
 
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
@@ -98,36 +97,21 @@ class Context {
     return *result_;
   }
 
-  /// Adds `solution`, as a line of JSON, to the file of `--solutions`, exactly once. Does nothing without
-  /// one.
-  void emit(const auto& solution) const { detail::emit_solution<Search>(solutions_, solution); }
-  [[nodiscard]] bool has_solution_file() const { return solutions_ != nullptr; }
-
-  [[nodiscard]] const Round& get_round() const { return *round_; }
-
-  /// For the implementation of global references.
-  [[nodiscard]] detail::WorkerService* get_service() const { return service_; }
-
  private:
   friend class detail::TaskStack<Search>;
 
   Context(detail::StackStorage<Task>& storage, std::size_t size, Result& result,
-          const BagContext<Search>& bag_context)
-      : top_(storage.slots.data() + size),
+          const TaskEnvironment<Search>& environment)
+      : TaskEnvironment<Search>(environment),
+        top_(storage.slots.data() + size),
         end_(std::to_address(storage.slots.end())),
         storage_(&storage),
-        result_(&result),
-        round_(&bag_context.get_round()),
-        service_(bag_context.get_service()),
-        solutions_(bag_context.solutions_) {}
+        result_(&result) {}
 
   Task* top_;
   Task* end_;
   detail::StackStorage<Task>* storage_;
   Result* result_;
-  const Round* round_;
-  detail::WorkerService* service_;
-  detail::Bytes* solutions_;
 };
 
 }  // namespace lifeline

@@ -18,9 +18,6 @@
 
 namespace lifeline {
 
-template <typename Search>
-class Context;
-
 namespace detail {
 
 struct NoRound {};
@@ -45,16 +42,6 @@ using RoundOf = typename RoundSelector<Search>::Type;
 template <typename Search>
 concept EmitsSolutions = requires { requires Search::emits_solutions; };
 
-/// Appends a JSON line, unless `lines` is null.
-template <typename Search, typename Value>
-void emit_solution(Bytes* lines, const Value& solution) {
-  static_assert(EmitsSolutions<Search>,
-                "lifeline: `emit` needs `static constexpr bool emits_solutions = true;` in the search");
-  if (lines != nullptr) {
-    lines->append(format_json(solution)).push_back('\n');
-  }
-}
-
 }  // namespace detail
 
 /// The environment of `set_up` and `set_up_next_round`.
@@ -69,16 +56,47 @@ class SetupContext {
   detail::WorkerService* service_;
 };
 
-/// The environment of one call of a bag's `process`.
+/// The members that Context and BagContext share.
 template <typename Search>
-class BagContext {
+class TaskEnvironment {
  public:
-  using Result = typename Search::Result;
   using Round = detail::RoundOf<Search>;
 
-  BagContext(const detail::YieldCondition& condition, Result& result, const Round& round,
+  /// Adds `solution`, as a line of JSON, to the file of `--solutions`, exactly once. Does nothing without
+  /// one.
+  void emit(const auto& solution) const {
+    static_assert(detail::EmitsSolutions<Search>,
+                  "lifeline: `emit` needs `static constexpr bool emits_solutions = true;` in the search");
+    if (solutions_ != nullptr) {
+      solutions_->append(detail::format_json(solution)).push_back('\n');
+    }
+  }
+  [[nodiscard]] bool has_solution_file() const { return solutions_ != nullptr; }
+
+  [[nodiscard]] const Round& get_round() const { return *round_; }
+
+  /// For the implementation of global references.
+  [[nodiscard]] detail::WorkerService* get_service() const { return service_; }
+
+ protected:
+  TaskEnvironment(const Round& round, detail::WorkerService* service, detail::Bytes* solutions)
+      : round_(&round), service_(service), solutions_(solutions) {}
+
+ private:
+  const Round* round_;
+  detail::WorkerService* service_;
+  detail::Bytes* solutions_;
+};
+
+/// The environment of one call of a bag's `process`.
+template <typename Search>
+class BagContext : public TaskEnvironment<Search> {
+ public:
+  using Result = typename Search::Result;
+
+  BagContext(const detail::YieldCondition& condition, Result& result, const detail::RoundOf<Search>& round,
              detail::WorkerService* service, detail::Bytes* solutions = nullptr)
-      : condition_(condition), result_(&result), round_(&round), service_(service), solutions_(solutions) {}
+      : TaskEnvironment<Search>(round, service, solutions), condition_(condition), result_(&result) {}
 
   /// True if `process` should return, given that this call has completed `task_count` tasks. Costs one
   /// relaxed load, which suffices because the signal carries no data.
@@ -90,25 +108,11 @@ class BagContext {
   /// This worker's partial result. It restarts from `Result{}` between calls of `process` at any time.
   [[nodiscard]] Result& get_result() const { return *result_; }
 
-  /// Adds `solution`, as a line of JSON, to the file of `--solutions`, exactly once. Does nothing without
-  /// one.
-  void emit(const auto& solution) const { detail::emit_solution<Search>(solutions_, solution); }
-  [[nodiscard]] bool has_solution_file() const { return solutions_ != nullptr; }
-
-  [[nodiscard]] const Round& get_round() const { return *round_; }
-
-  /// For the implementation of global references.
-  [[nodiscard]] detail::WorkerService* get_service() const { return service_; }
-
  private:
   friend class detail::TaskStack<Search>;
-  friend class Context<Search>;
 
   detail::YieldCondition condition_;
   Result* result_;
-  const Round* round_;
-  detail::WorkerService* service_;
-  detail::Bytes* solutions_;
 };
 
 /// A serializable, movable set of pending tasks. A default-constructed bag is empty, and should be cheap.
