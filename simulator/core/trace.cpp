@@ -41,7 +41,8 @@ std::string get_name(MessageType type) {
        {"sync_request", "sync_reply", "append", "append_reply", "copy_piece", "copy_reply", "channel_data",
         "channel_reply"}},
       {MessageType::snapshot_wave_request, {"snapshot_wave_request", "snapshot_wave_reply"}},
-      {MessageType::steal_request, {"steal_request", "steal_refusal", "wave_request", "wave_reply"}},
+      {MessageType::steal_request,
+       {"steal_request", "steal_refusal", "wave_request", "wave_reply", "earlier_chunk_request"}},
       {MessageType::object_request,
        {"object_request", "object_reply", "client_request", "client_routes", "bound_announcement",
         "chunk_request", "chunk_reply"}}};

@@ -62,7 +62,15 @@ std::vector<ChunkId> ModelWorkers::withdraw_chunks(std::uint32_t thief_worker_co
   check_call_order();
   check_property(thief_worker_count > 0 && thief_worker_count <= waiting_worker_count, "workers interface",
                  "withdraw_chunks({}, {})", thief_worker_count, waiting_worker_count);
-  std::vector<ChunkId> ids = ledger_.withdraw_chunks(thief_worker_count, waiting_worker_count);
+  return record_withdrawal(ledger_.withdraw_chunks(thief_worker_count, waiting_worker_count));
+}
+
+std::vector<ChunkId> ModelWorkers::withdraw_earlier_chunks(std::uint64_t priority) {
+  check_call_order();
+  return record_withdrawal(ledger_.withdraw_earlier_chunks(priority));
+}
+
+std::vector<ChunkId> ModelWorkers::record_withdrawal(std::vector<ChunkId> ids) {
   if (!ids.empty()) {
     has_uncollected_withdrawal_ = true;
     schedule_wakeup();
@@ -89,7 +97,8 @@ WorkerLoad ModelWorkers::get_load() const {
   return {.busy_worker_count = ledger_.get_held_count(),
           .available_chunk_count = ledger_.get_available_count(),
           .needs_work = needs_work_ && !is_stopped_,
-          .has_published = unpublished_worker_count_ == 0};
+          .has_published = unpublished_worker_count_ == 0,
+          .is_ordered = ledger_.is_ordered()};
 }
 
 bool ModelWorkers::advance_tasks() {
@@ -200,9 +209,10 @@ void ModelWorkers::publish_bag(Worker& worker) {
   TaskRange remaining = get_remaining_range(worker);
   // As in the production pool, the busy workers divide the demand among themselves.
   const std::size_t donor_count = ledger_.get_held_count();
-  std::uint64_t share_count =
-      std::min<std::uint64_t>((get_missing_chunk_count() + donor_count - 1) / donor_count,
-                              std::max<std::uint64_t>(remaining.get_size(), 1) - 1);
+  const std::size_t min_share_count = context_->workload->is_ordered && worker.must_publish ? 2 : 0;
+  std::uint64_t share_count = std::min<std::uint64_t>(
+      std::max((get_missing_chunk_count() + donor_count - 1) / donor_count, min_share_count),
+      std::max<std::uint64_t>(remaining.get_size(), 1) - 1);
   if (remaining.get_size() > 0 && share_count == 0 && !worker.must_publish) {
     worker.response_time = never;
     return;
@@ -217,7 +227,8 @@ void ModelWorkers::publish_bag(Worker& worker) {
 
   const Workload& workload = *context_->workload;
   const auto make_chunk = [&](TaskRange range) {
-    return Chunk{.bytes = SharedBytes(workload.add_padding(encode(range)))};
+    return Chunk{.bytes = SharedBytes(workload.add_padding(encode(range))),
+                 .priority = workload.is_ordered ? range.begin + 1 : 0};
   };
   Publication publication{.result_delta = workload.add_padding(encode(compute_task_sum(completed))),
                           .statistics = {.task_count = completed.get_size(),

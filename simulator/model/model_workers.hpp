@@ -39,6 +39,8 @@ class ModelWorkers final : public Workers {
   void request_chunks(std::uint32_t thief_worker_count) override;
   std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count,
                                        std::uint32_t waiting_worker_count) override;
+  std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority) override;
+  [[nodiscard]] std::uint64_t get_latest_priority() const override { return ledger_.get_latest_priority(); }
   Progress collect_progress() override;
   void stop() override;
   [[nodiscard]] WorkerLoad get_load() const override;
@@ -70,6 +72,7 @@ class ModelWorkers final : public Workers {
   [[nodiscard]] TaskRange get_remaining_range(const Worker& worker) const;
   [[nodiscard]] std::size_t get_missing_chunk_count() const;
   void check_call_order() const;
+  std::vector<ChunkId> record_withdrawal(std::vector<ChunkId> ids);
   void set_request_flag(Worker& worker);
   void start_bag(Worker& worker, TaskRange bag, Time start_time);
   void assign_chunks();

@@ -46,6 +46,8 @@ struct Workload {
   Duration long_task_duration = 10s;
   /// How many real workers one model worker stands for. `task_duration` is the real one divided by this.
   std::uint32_t group_size = 1;
+  /// A chunk has its first task as its priority, and each requested publication releases chunks.
+  bool is_ordered = false;
   bool uses_objects = false;  ///< See ModelObjects.
   /// Bytes added to each chunk and result delta. With any, encodings and outcomes also take several polls.
   std::size_t padding_size = 0;

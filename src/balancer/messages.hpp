@@ -10,6 +10,16 @@ struct StealRequest {
   static constexpr MessageType type = MessageType::steal_request;
   static constexpr Lane lane = Lane::control;
   bool is_lifeline = false;  ///< The victim keeps the request until it has work, and never refuses it.
+  /// 0 if the sender needs the work. Otherwise it relays the demand of a node that is this many lifelines
+  /// away.
+  std::uint8_t hop_count = 0;
+};
+
+/// Asks for available chunks whose priority is lower than `priority`. Only a transfer answers it.
+struct EarlierChunkRequest {
+  static constexpr MessageType type = MessageType::earlier_chunk_request;
+  static constexpr Lane lane = Lane::control;
+  std::uint64_t priority = 0;
 };
 
 struct StealRefusal {
@@ -17,7 +27,7 @@ struct StealRefusal {
   static constexpr Lane lane = Lane::control;
 };
 
-/// How long a thief waits for a random victim before it goes on.
-inline constexpr Duration random_steal_timeout = std::chrono::milliseconds(10);
+/// How long a victim keeps a random request before it refuses it.
+inline constexpr Duration refusal_timeout = std::chrono::milliseconds(10);
 
 }  // namespace lifeline::detail

@@ -1,10 +1,17 @@
 #include "balancer/victim.hpp"
 
 namespace lifeline::detail {
+namespace {
+
+/// Workers that can split their bags have done so by then, even during a long task.
+constexpr Duration relay_delay = std::chrono::milliseconds(15);
+
+}  // namespace
 
 Victim::Victim(MemberContext& context, Messenger& messenger, TaskService& tasks, Workers& workers)
     : context_(context), messenger_(messenger), tasks_(tasks), workers_(workers) {
   messenger.register_handler(this, &Victim::on_steal_request);
+  messenger.register_handler(this, &Victim::on_earlier_chunk_request);
 }
 
 void Victim::on_view() {
@@ -21,23 +28,66 @@ void Victim::on_steal_request(const Sender& sender, const StealRequest& request)
     return;
   }
   auto thief = std::ranges::find(thieves_, sender.id, &WaitingThief::node);
+  if (thieves_.empty()) {
+    serve_time_ = never;
+  }
   if (thief == thieves_.end()) {
     thief = thieves_.insert(
         thief,
         {.node = sender.id, .shard = member->task_shard, .worker_count = member->process.worker_count});
   }
+  thief->hop_count = request.hop_count;
   if (request.is_lifeline) {
-    thief->is_lifeline = true;
+    thief->relay_time = std::min(thief->relay_time, context_.get_time() + relay_delay);
   } else {
-    thief->refusal_time = context_.get_time() + random_steal_timeout;
+    thief->refusal_time = context_.get_time() + refusal_timeout;
   }
 }
 
-void Victim::poll() {
+void Victim::on_earlier_chunk_request(const Sender& sender, const EarlierChunkRequest& request) {
+  const Member* member = context_.get_view().find_member(sender.id);
+  if (member == nullptr || !member->is_working() || !tasks_.is_working() || tasks_.is_staging()) {
+    return;
+  }
+  if (std::vector<ChunkId> chunks = workers_.withdraw_earlier_chunks(request.priority); !chunks.empty()) {
+    context_.trace_branch("earlier_chunks_transferred");
+    ++transfer_count_;
+    tasks_.submit_checkpoint({{.target = member->task_shard, .chunks = std::move(chunks)}},
+                             Urgency::immediate);
+  }
+}
+
+std::optional<std::uint8_t> Victim::find_unserved_hop_count() {
+  if (thieves_.empty()) {
+    return std::nullopt;
+  }
+  const WorkerLoad load = workers_.get_load();
+  if (load.needs_work || load.available_chunk_count > 0) {
+    return std::nullopt;
+  }
+  std::optional<std::uint8_t> hop_count;
+  for (const WaitingThief& thief : thieves_) {
+    if (context_.is_due(thief.relay_time)) {
+      hop_count = std::min(hop_count.value_or(thief.hop_count), thief.hop_count);
+    }
+  }
+  return hop_count;
+}
+
+void Victim::poll(Duration steal_latency) {
   if (!thieves_.empty()) {
     const WorkerLoad load = workers_.get_load();
-    if (tasks_.is_working() && !tasks_.is_staging() && load.available_chunk_count > 0) {
-      serve_thieves();
+    if (!tasks_.is_working() || tasks_.is_staging() || load.available_chunk_count == 0) {
+      serve_time_ = never;
+    } else {
+      // The first chunk is a part of one worker's bag. With the other workers' parts, the thief needs fewer
+      // steals.
+      serve_time_ =
+          std::min(serve_time_, context_.get_time() + std::min(steal_latency / 4, refusal_timeout / 2));
+      if (load.available_chunk_count >= std::min(count_waiting_workers(), load.busy_worker_count) ||
+          context_.is_due(serve_time_)) {
+        serve_thieves();
+      }
     }
     end_random_requests(!tasks_.is_working() || load.needs_work);
   }
@@ -48,6 +98,8 @@ void Victim::poll() {
 }
 
 void Victim::serve_thieves() {
+  serve_time_ = never;
+  std::ranges::stable_sort(thieves_, {}, &WaitingThief::hop_count);
   std::vector<Transfer> transfers;
   std::uint32_t waiting_worker_count = count_waiting_workers();
   for (const WaitingThief& thief : thieves_) {
@@ -67,13 +119,15 @@ void Victim::serve_thieves() {
 
 void Victim::end_random_requests(bool must_refuse) {
   for (WaitingThief& thief : thieves_) {
-    if (thief.refusal_time != never && (must_refuse || context_.is_due(thief.refusal_time))) {
+    if (thief.refusal_time != never &&
+        (must_refuse || (serve_time_ == never && context_.is_due(thief.refusal_time)))) {
       thief.refusal_time = never;
       messenger_.send(thief.node, StealRefusal{});
     }
   }
-  std::erase_if(thieves_,
-                [](const WaitingThief& thief) { return !thief.is_lifeline && thief.refusal_time == never; });
+  std::erase_if(thieves_, [](const WaitingThief& thief) {
+    return thief.relay_time == never && thief.refusal_time == never;
+  });
 }
 
 std::uint32_t Victim::count_waiting_workers() const {

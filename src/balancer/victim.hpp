@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "balancer/messages.hpp"
@@ -14,7 +15,12 @@ class Victim {
   Victim(MemberContext& context, Messenger& messenger, TaskService& tasks, Workers& workers);
 
   void on_view();
-  void poll();
+
+  /// `steal_latency` scales the time for which chunks are collected for one transfer.
+  void poll(Duration steal_latency);
+
+  /// If a lifeline request has waited long for this node's workers, returns the lowest hop count of those.
+  [[nodiscard]] std::optional<std::uint8_t> find_unserved_hop_count();
 
   [[nodiscard]] std::uint64_t get_request_count() const { return request_count_; }
   [[nodiscard]] std::uint64_t get_transfer_count() const { return transfer_count_; }
@@ -24,11 +30,13 @@ class Victim {
     NodeId node = NodeId::none;
     ShardId shard = ShardId::none;
     std::uint32_t worker_count = 0;
-    bool is_lifeline = false;
+    std::uint8_t hop_count = 0;
+    Time relay_time = never;  ///< While a lifeline request is unanswered, the time from which it is relayed.
     Time refusal_time = never;  ///< While a random request is unanswered, the time at which it lapses.
   };
 
   void on_steal_request(const Sender& sender, const StealRequest& request);
+  void on_earlier_chunk_request(const Sender& sender, const EarlierChunkRequest& request);
   void serve_thieves();
   void end_random_requests(bool must_refuse);
   [[nodiscard]] std::uint32_t count_waiting_workers() const;
@@ -37,7 +45,8 @@ class Victim {
   Messenger& messenger_;
   TaskService& tasks_;
   Workers& workers_;
-  std::vector<WaitingThief> thieves_;  ///< In order of arrival.
+  std::vector<WaitingThief> thieves_;  ///< Within one hop count, in order of arrival.
+  Time serve_time_ = never;            ///< While chunks are collected for the thieves, the time to stop that.
   std::uint32_t requested_worker_count_ = 0;
   std::uint64_t request_count_ = 0;
   std::uint64_t transfer_count_ = 0;

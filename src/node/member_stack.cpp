@@ -122,8 +122,8 @@ void MemberStack::poll_layers(Report report) {
   replication_.process_commits();
   const std::vector<ShardId> sources = tasks_.poll();
   received_transfer_count_ += std::ranges::count_if(sources, [](ShardId id) { return id != ShardId::none; });
-  victim_.poll();
-  thief_.poll(sources);
+  victim_.poll(thief_.get_steal_latency());
+  thief_.poll(sources, victim_.find_unserved_hop_count());
   solutions_.poll(report);
   flusher_.poll();
   objects_.poll(report);

@@ -54,7 +54,7 @@ void ChannelEndpoint::on_reply(const ChannelReply& reply) {
     primary_.append_entry({.kind = LogEntry::Kind::acknowledgement,
                            .peer = reply.target,
                            .sequence = window.get_acknowledged()},
-                          Urgency::deferred);
+                          Urgency::lazy);
     if (!primary_.get_replica().get_channels().outboxes.contains(reply.target)) {
       routes_.erase(route);
     }

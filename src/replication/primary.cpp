@@ -6,7 +6,7 @@ namespace lifeline::detail {
 namespace {
 
 constexpr std::size_t window_bytes = 8 * piece_bytes;
-constexpr Duration deferral_time = std::chrono::milliseconds(1);
+constexpr Duration short_deferral_time = std::chrono::milliseconds(1);
 
 std::int64_t get_earned_credit(std::uint64_t acknowledged_bytes) {
   return static_cast<std::int64_t>(acknowledged_bytes / 2);
@@ -58,9 +58,26 @@ void Primary::update_serving() {
 void Primary::append_entry(LogEntry entry, Urgency urgency) {
   check_invariant(is_serving_, "a primary appends only after it has adopted the longest log");
   replica_.append_entry(std::move(entry));
-  const bool is_immediate = urgency == Urgency::immediate || followers_.empty();
-  release_time_ = std::min(release_time_, context_.get_time() + (is_immediate ? Duration{} : deferral_time));
+  schedule_release(urgency);
+}
+
+void Primary::schedule_release(Urgency urgency) {
+  release_time_ = std::min(release_time_, context_.get_time() + get_release_delay(urgency));
   context_.wake_at(release_time_);
+}
+
+Duration Primary::get_release_delay(Urgency urgency) const {
+  if (urgency == Urgency::immediate || followers_.empty() ||
+      replica_.count_bytes_between(released_index_, replica_.get_last_index()) >= piece_bytes) {
+    return {};
+  }
+  if (config_.kind != ShardKind::tasks || config_.owner != context_.get_self()) {
+    return short_deferral_time;
+  }
+  // The owner calls release_entries() when it finds no work. Until then a lazy entry can wait for the next
+  // checkpoint, and a delivery for a part of the interval at which its sender probes.
+  const JobSettings& settings = context_.get_settings();
+  return urgency == Urgency::lazy ? 2 * settings.checkpoint_interval : settings.get_retry_interval() / 4;
 }
 
 void Primary::submit_command(Bytes command, Urgency urgency) {
@@ -78,6 +95,8 @@ void Primary::call_after_commit(std::function<void()> callback) {
   callbacks_.push_back({.index = replica_.get_last_index(), .callback = std::move(callback)});
   if (is_fully_committed()) {
     context_.wake_at(context_.get_time());
+  } else if (release_time_ != never) {
+    schedule_release(Urgency::deferred);
   }
 }
 
@@ -195,6 +214,7 @@ void Primary::request_logs() {
 void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_window_piece_count) {
   if (!std::exchange(learner.is_started, true)) {
     learner.copy_index = replica_.get_last_index();
+    release_entries();  // The promotion waits for the commit of `copy_index`.
     learner.window = SendWindow(learner.copy_index);
     learner.commit_credit = window_bytes;
     learner.copy.emplace(get_term(), Learner{.node = node, .since = learner.learner_since},

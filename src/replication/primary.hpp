@@ -15,7 +15,8 @@ namespace lifeline::detail {
 
 enum class Urgency : std::uint8_t {
   immediate,  ///< Replicated in this poll.
-  deferred,   ///< Replicated with the next immediate entry, or after a short delay.
+  deferred,   ///< Replicated with the next immediate entry, once they fill a message, or after a delay.
+  lazy,       ///< Like `deferred`, but no node waits for the entry, so the delay may be long.
 };
 
 /// The primary of one shard for one term. An entry commits when every backup and counted learner has it.
@@ -82,6 +83,8 @@ class Primary {
   };
 
   [[nodiscard]] ShardTerm get_term() const { return {.shard = config_.id, .term = config_.term}; }
+  [[nodiscard]] Duration get_release_delay(Urgency urgency) const;
+  void schedule_release(Urgency urgency);
   void update_serving();
   void request_logs();
   void poll_learner(NodeId node, Follower& learner, std::size_t copy_window_piece_count);

@@ -57,13 +57,16 @@ void ShardSaver::poll() {
 /// Returns whether `pending` needs no further call.
 bool ShardSaver::write_shard(PendingShard& pending) {
   if (!pending.is_begun) {
-    const Primary* primary = replication_.find_serving_primary(pending.shard);
+    Primary* primary = replication_.find_serving_primary(pending.shard);
     if (primary == nullptr || primary->get_config().term != pending.term) {
       context_.trace_branch("capture_abandoned");
       return true;
     }
-    if (primary->get_replica().get_commit_index() < pending.index ||
-        !context_.retry_unless_ready(pending.capture->is_ready())) {
+    if (primary->get_replica().get_commit_index() < pending.index) {
+      primary->release_entries();
+      return false;
+    }
+    if (!context_.retry_unless_ready(pending.capture->is_ready())) {
       return false;
     }
     pending.is_begun = true;

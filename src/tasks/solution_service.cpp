@@ -95,6 +95,7 @@ void SolutionService::poll_write(Primary& root) {
   if (!write_ && (!blocks.empty() || written_term_ != root.get_config().term)) {
     write_ = PendingWrite{.term = root.get_config().term,
                           .block_count = static_cast<std::uint32_t>(blocks.size())};
+    root.release_entries();
     root.call_after_commit([this] {
       write_->is_committed = true;
       context_.wake_at(context_.get_time());

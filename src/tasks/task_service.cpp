@@ -108,6 +108,9 @@ std::vector<ShardId> TaskService::poll() {
     if (!is_staging()) {
       poll_checkpoint();
     }
+    if (is_stopping_) {
+      release_entries();
+    }
   }
   return sources;
 }

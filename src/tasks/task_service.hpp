@@ -47,7 +47,7 @@ class TaskService {
   /// Requires !is_staging().
   void submit_checkpoint(std::vector<Transfer> transfers, Urgency urgency);
 
-  /// Replicates the deferred entries of the active shard now. Requires is_working().
+  /// Replicates the deferred entries of the active shard now. Requires an active shard.
   void release_entries() { active_->release_entries(); }
 
   /// Stops the workers and commits what they publish from now on.

@@ -57,6 +57,7 @@ struct WorkerLoad {
   bool has_published = true;
   /// Enough solutions wait for a checkpoint that it should not wait for its timer.
   bool has_solution_batch = false;
+  bool is_ordered = false;  ///< Some chunk has had a priority.
 
   [[nodiscard]] bool is_idle() const { return busy_worker_count == 0 && available_chunk_count == 0; }
 };
@@ -92,6 +93,12 @@ class Workers {
   /// collects the progress next, before any add_chunks().
   virtual std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count,
                                                std::uint32_t waiting_worker_count) = 0;
+
+  /// Like withdraw_chunks(), but withdraws every second available chunk whose priority is below `priority`.
+  virtual std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority) = 0;
+
+  /// Returns the highest priority value of a chunk that a worker holds, or 0 if none has a priority.
+  [[nodiscard]] virtual std::uint64_t get_latest_priority() const = 0;
 
   virtual Progress collect_progress() = 0;
 

@@ -41,6 +41,7 @@ enum class MessageType : std::uint8_t {
   steal_refusal,
   wave_request,
   wave_reply,
+  earlier_chunk_request,
   // node
   timeline_request = 80,
   timeline_reply,

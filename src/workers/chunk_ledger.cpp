@@ -102,6 +102,33 @@ std::vector<ChunkId> ChunkLedger::withdraw_chunks(std::uint32_t thief_worker_cou
   return ids;
 }
 
+std::vector<ChunkId> ChunkLedger::withdraw_earlier_chunks(std::uint64_t priority) {
+  std::vector<ChunkId> ids;
+  std::size_t size = 0;
+  bool is_withdrawn = true;
+  for (auto entry = prioritized_chunks_.begin();
+       entry != prioritized_chunks_.end() && entry->first < priority && size < max_withdrawal_size;
+       is_withdrawn = !is_withdrawn) {
+    if (is_withdrawn) {
+      size += entry->second.bytes.size() + sizeof(Chunk);
+      ids.push_back(entry->second.id);
+      --available_count_;
+      entry = prioritized_chunks_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+  return ids;
+}
+
+std::uint64_t ChunkLedger::get_latest_priority() const {
+  std::uint64_t priority = 0;
+  for (const WorkerRecord& worker : workers_) {
+    priority = std::max(priority, worker.held_chunk ? worker.held_chunk->priority : 0);
+  }
+  return priority;
+}
+
 Progress ChunkLedger::collect_progress() {
   Progress progress = std::exchange(progress_, {});
   solution_size_ = 0;
@@ -126,6 +153,7 @@ void ChunkLedger::record_new_chunk(Chunk& chunk) {
 void ChunkLedger::make_available(Chunk chunk, std::deque<Chunk>& queue) {
   ++available_count_;
   if (const std::uint64_t priority = chunk.priority; priority != 0) {
+    is_ordered_ = true;
     // Of equal priorities, the newest chunk runs first, as in a depth-first search.
     prioritized_chunks_.emplace_hint(prioritized_chunks_.lower_bound(priority), priority, std::move(chunk));
   } else {

@@ -52,6 +52,13 @@ class ChunkLedger {
   /// See Workers::withdraw_chunks. Idle workers should have taken their chunks before.
   std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count, std::uint32_t waiting_worker_count);
 
+  /// See Workers::withdraw_earlier_chunks.
+  std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority);
+
+  /// See Workers::get_latest_priority.
+  [[nodiscard]] std::uint64_t get_latest_priority() const;
+  [[nodiscard]] bool is_ordered() const { return is_ordered_; }
+
   Progress collect_progress();
 
   [[nodiscard]] std::uint32_t get_available_count() const { return available_count_; }
@@ -76,6 +83,7 @@ class ChunkLedger {
   std::vector<WorkerRecord> workers_;
   std::deque<Chunk> received_chunks_;
   std::multimap<std::uint64_t, Chunk> prioritized_chunks_;
+  bool is_ordered_ = false;  ///< Whether `prioritized_chunks_` has ever held a chunk.
   std::size_t next_victim_index_ = 0;
   std::uint32_t available_count_ = 0;
   std::uint32_t held_count_ = 0;

@@ -135,6 +135,16 @@ std::vector<ChunkId> WorkerCoordinator::withdraw_chunks(std::uint32_t thief_work
   return ledger_.withdraw_chunks(thief_worker_count, waiting_worker_count);
 }
 
+std::vector<ChunkId> WorkerCoordinator::withdraw_earlier_chunks(std::uint64_t priority) {
+  const Transaction transaction(*this);
+  return ledger_.withdraw_earlier_chunks(priority);
+}
+
+std::uint64_t WorkerCoordinator::get_latest_priority() const {
+  const auto lock = lock_state();
+  return ledger_.get_latest_priority();
+}
+
 Progress WorkerCoordinator::collect_progress() {
   const auto lock = lock_state();
   const WorkerClock::time_point now = WorkerClock::now();
@@ -292,7 +302,8 @@ WorkerLoad WorkerCoordinator::compute_load() const {
   WorkerLoad load{.busy_worker_count = ledger_.get_held_count(),
                   .available_chunk_count = ledger_.get_available_count(),
                   .has_published = publication_request_count_ == 0,
-                  .has_solution_batch = ledger_.get_solution_size() >= max_solution_backlog_size / 8};
+                  .has_solution_batch = ledger_.get_solution_size() >= max_solution_backlog_size / 8,
+                  .is_ordered = ledger_.is_ordered()};
   load.needs_work = !is_halted() && !idle_workers_.empty() && (load.is_idle() || starving_count_ > 0);
   return load;
 }

@@ -79,6 +79,14 @@ std::vector<ChunkId> WorkerPool::withdraw_chunks(std::uint32_t thief_worker_coun
   return coordinator_->withdraw_chunks(thief_worker_count, waiting_worker_count);
 }
 
+std::vector<ChunkId> WorkerPool::withdraw_earlier_chunks(std::uint64_t priority) {
+  return coordinator_->withdraw_earlier_chunks(priority);
+}
+
+std::uint64_t WorkerPool::get_latest_priority() const {
+  return coordinator_->get_latest_priority();
+}
+
 Progress WorkerPool::collect_progress() {
   return coordinator_->collect_progress();
 }

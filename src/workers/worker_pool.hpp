@@ -55,6 +55,8 @@ class WorkerPool final : public Workers {
   void request_chunks(std::uint32_t thief_worker_count) override;
   std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count,
                                        std::uint32_t waiting_worker_count) override;
+  std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority) override;
+  [[nodiscard]] std::uint64_t get_latest_priority() const override;
   Progress collect_progress() override;
   void stop() override;
   void set_paused(bool is_paused) override;

@@ -2,6 +2,7 @@
 
 import json
 import signal
+from collections import Counter
 
 import pytest
 
@@ -66,3 +67,14 @@ def test_search_survives_the_founder(cluster, task_count, round_count, key_count
         "total_count": task_count if key_count else 0,
     }
     assert cluster.assert_finished(expected_result)["statistics"]["task_count"] == task_count * round_count
+
+
+def test_long_tasks_reach_a_node_whose_lifelines_are_busy(cluster):
+    """The root's node is no lifeline of one node, and the two that are have no task to spare."""
+    trace_path = cluster.directory / "tasks.txt"
+    problem = ["--task-count", 17, "--child-count", 16, "--task-ns", 2 * 10**9, "--sleep"]
+    layout = ["--nodes", 4, "--workers", 4]
+    run_for_result(cluster, "synthetic-search", "run", *layout, *problem, "--trace-file", trace_path)
+    tasks = [line.split() for line in trace_path.read_text().splitlines()]
+    task_counts = Counter(pid for index, pid, _ in tasks if index != "0")
+    assert list(task_counts.values()) == [4, 4, 4, 4]

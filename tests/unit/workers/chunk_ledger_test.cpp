@@ -54,6 +54,20 @@ TEST(ChunkLedger, LowestPriorityValueRunsFirst) {
   EXPECT_EQ(ledger.take_chunk(1).bytes.get_view(), "second");
 }
 
+TEST(ChunkLedger, EverySecondEarlierChunkIsWithdrawn) {
+  ChunkLedger ledger = make_busy_ledger();
+  EXPECT_FALSE(ledger.is_ordered());
+  ledger.add_chunks(
+      {make_chunk("a", 1), make_chunk("b", 2), make_chunk("c", 3), make_chunk("d", 4), make_chunk("e", 5)});
+  EXPECT_TRUE(ledger.is_ordered());
+  EXPECT_THAT(ledger.withdraw_earlier_chunks(1), IsEmpty());
+  EXPECT_THAT(ledger.withdraw_earlier_chunks(5), ElementsAre(make_chunk("a").id, make_chunk("c").id));
+  EXPECT_EQ(ledger.get_available_count(), 3);
+  EXPECT_EQ(ledger.get_latest_priority(), 0);
+  ledger.take_chunk(1);
+  EXPECT_EQ(ledger.get_latest_priority(), 2);
+}
+
 TEST(ChunkLedger, WithdrawnChunkIsAddedAndNeverRemoved) {
   ChunkLedger ledger = make_busy_ledger();
   ledger.collect_progress();
