@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <cmath>
 #include <fstream>
 #include <lifeline/lifeline.hpp>
 #include <thread>
@@ -26,6 +27,9 @@ struct SyntheticSearch {
   bool is_deep = false;
   bool sleeps = false;
   std::uint64_t key_count = 0;
+  bool has_zipf_keys = false;
+  bool has_string_keys = false;
+  bool lists_indices = false;
   std::uint64_t round_count = 1;
   std::string trace_path;
 
@@ -33,12 +37,22 @@ struct SyntheticSearch {
   struct Task {
     std::uint64_t first_index, size;
   };
+  struct IndexList {
+    std::vector<std::uint64_t> values;
+
+    void combine(const IndexList& other) {
+      values.insert(values.end(), other.values.begin(), other.values.end());
+    }
+  };
   struct Result {
     lifeline::Sum<> index_sum;
     std::unordered_map<std::uint64_t, std::uint64_t> counts;
+    std::map<std::string, std::uint64_t> string_counts;
+    IndexList indices;
   };
   struct Report {
     std::uint64_t index_sum, key_count, total_count;
+    std::vector<std::uint64_t> indices;
   };
   using Round = std::uint64_t;
 
@@ -51,6 +65,9 @@ struct SyntheticSearch {
     arguments.add_flag("--deep", "Draw subtree sizes as in a critical binomial tree", is_deep);
     arguments.add_flag("--sleep", "Short tasks sleep, so that one host can run many nodes", sleeps);
     arguments.add("--key-count", "Keys of the map in the result; 0 for none", key_count);
+    arguments.add_flag("--zipf-keys", "Draw key k with a probability proportional to 1/k", has_zipf_keys);
+    arguments.add_flag("--string-keys", "Use a std::map with string keys", has_string_keys);
+    arguments.add_flag("--list-indices", "Report the index of every task", lists_indices);
     arguments.add("--round-count", "Number of rounds", round_count, 1);
     arguments.add("--trace-file", "Each task appends its index, the process id and the monotonic time in ns",
                   trace_path);
@@ -72,13 +89,27 @@ struct SyntheticSearch {
     }
     context.get_result().index_sum.add(task.first_index);
     if (key_count > 0) {
-      ++context.get_result().counts[hash % key_count];
+      count_key(hash, context.get_result());
+    }
+    if (lists_indices) {
+      context.get_result().indices.values.push_back(task.first_index);
     }
     Task rest{task.first_index + 1, task.size - 1};
     for (std::uint64_t remaining_count = child_count; rest.size > 0; --remaining_count) {
       const std::uint64_t size = draw_subtree_size(rest.size, remaining_count, hash);
       context.spawn({rest.first_index, size});
       rest = {rest.first_index + size, rest.size - size};
+    }
+  }
+
+  [[gnu::noinline]] void count_key(std::uint64_t hash, Result& result) const {
+    const double uniform = std::ldexp(static_cast<double>(hash >> 11U), -53);
+    const std::uint64_t key =
+        has_zipf_keys ? static_cast<std::uint64_t>(std::pow(key_count, uniform)) : hash % key_count;
+    if (has_string_keys) {
+      ++result.string_counts["configuration-" + std::to_string(key)];
+    } else {
+      ++result.counts[key];
     }
   }
 
@@ -105,10 +136,15 @@ struct SyntheticSearch {
   }
 
   static Report report(const Result& result) {
-    Report summary{result.index_sum.value, result.counts.size(), 0};
+    Report summary{result.index_sum.value, result.counts.size() + result.string_counts.size(), 0,
+                   result.indices.values};
     for (const auto& [key, count] : result.counts) {
       summary.total_count += count;
     }
+    for (const auto& [key, count] : result.string_counts) {
+      summary.total_count += count;
+    }
+    std::ranges::sort(summary.indices);
     return summary;
   }
 };
