@@ -225,7 +225,7 @@ void run_round() {
   print_cost("1 MiB, transport, messages of 1 MiB", client.exchange_messages(address, mebibyte, 8, 1024),
              1024);
   print_cost("1 MiB, transport, one message of 1 GiB",
-             client.exchange_messages(address, max_message_size, 1, 1), 1024);
+             client.exchange_messages(address, std::size_t{1} << 30U, 1, 1), 1024);
   fmt::print("\n");
 }
 

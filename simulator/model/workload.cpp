@@ -107,7 +107,7 @@ PhaseOutcome ModelApplication::finish_phase(const Phase& phase, BytesView result
   TaskSum total = decode_task_sum(phase.input.get_view());
   total += decode_task_sum(result);
   const bool is_final = phase.index + 1 == phase_count_;
-  return {is_final, is_final ? format_result(total) : encode(total)};
+  return {is_final, SharedBytes(is_final ? format_result(total) : encode(total))};
 }
 
 PendingValue<PhaseOutcome> ModelApplication::start_finishing_phase(const Phase& phase,

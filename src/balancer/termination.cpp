@@ -3,27 +3,44 @@
 #include <fmt/format.h>
 
 namespace lifeline::detail {
+namespace {
+
+/// A message holds up to three values of this size: two inputs of phases, and the outcome.
+constexpr std::size_t max_output_size = std::size_t{1} << 38U;
+
+void omit_large_results(IdleSummary& summary) {
+  summary.omits_results |= std::ranges::any_of(
+      summary.results, [](const SharedBytes& result) { return result.size() > piece_bytes; });
+  if (summary.omits_results) {
+    summary.results.clear();
+  }
+}
+
+}  // namespace
 
 TerminationDetector::TerminationDetector(MemberContext& context, Messenger& messenger,
                                          FailureDetector& detector, Coordinator& coordinator,
-                                         TaskService& tasks, SolutionService& solutions,
-                                         const Application& application)
+                                         Replication& replication, TaskService& tasks,
+                                         SolutionService& solutions, const Application& application)
     : context_(context),
       detector_(detector),
       coordinator_(coordinator),
       tasks_(tasks),
       solutions_(solutions),
       application_(application),
-      wave_(context, messenger, *this) {}
+      wave_(context, messenger, *this),
+      collector_(context, messenger, detector, replication, application) {}
 
 void TerminationDetector::on_view(const TreePosition& position) {
   wave_.on_view(position);
+  collector_.on_view();
   previous_counters_.reset();
   final_summary_.reset();
   is_complete_ = false;
 }
 
 void TerminationDetector::poll() {
+  collector_.poll();
   if (!coordinator_.is_active()) {
     is_complete_ = false;  // The coordinator discards its proposal when it steps down.
     final_summary_.reset();
@@ -56,7 +73,9 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
     total.counters.merge(summary.counters);
     total.statistics.merge(summary.statistics);
     std::ranges::move(summary.results, std::back_inserter(total.results));
+    total.omits_results |= summary.omits_results;
   }
+  omit_large_results(total);
   if (total.results.size() <= 1) {
     return make_ready_value(std::move(total));
   }
@@ -70,6 +89,7 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
       return std::nullopt;
     }
     total.results = {*result};
+    omit_large_results(total);
     return total;
   };
 }
@@ -100,33 +120,49 @@ void TerminationDetector::on_wave_complete(const Query& query, const Summary& su
   }
 }
 
-void TerminationDetector::poll_outcome(const Summary& summary) {
+std::optional<PhaseOutcome> TerminationDetector::poll_finishing(const Summary& summary) {
   const Phase& phase = context_.get_view().phase;
+  if (!outcome_ || outcome_phase_index_ != phase.index) {
+    const std::optional<SharedBytes> result =
+        summary.omits_results ? collector_.poll_total_result() : summary.results.at(0);
+    if (!result) {
+      return std::nullopt;
+    }
+    outcome_ = application_.start_finishing_phase(phase, *result);
+    outcome_phase_index_ = phase.index;
+  }
+  return context_.retry_unless_ready(outcome_());
+}
+
+void TerminationDetector::poll_outcome(const Summary& summary) {
+  const auto fail_job = [this](std::string cause) {
+    final_summary_.reset();
+    coordinator_.propose_outcome({.state = RunState::failed, .text = SharedBytes(std::move(cause))});
+  };
   std::optional<PhaseOutcome> outcome;
   try {
-    if (!outcome_ || outcome_phase_index_ != phase.index) {
-      outcome_ = application_.start_finishing_phase(phase, summary.results.at(0));
-      outcome_phase_index_ = phase.index;
-    }
-    outcome = context_.retry_unless_ready(outcome_());
+    outcome = poll_finishing(summary);
+  } catch (const std::bad_alloc&) {
+    return fail_job("result_too_large: the combined result does not fit in the coordinator's memory");
   } catch (const std::exception& error) {
-    final_summary_.reset();
-    coordinator_.propose_outcome({.state = RunState::failed, .text = SharedBytes(error.what())});
-    return;
+    return fail_job(error.what());
   }
   if (!outcome) {
     return;
   }
+  const SharedBytes& output = outcome->output;
+  if (output.size() > max_output_size) {
+    return fail_job(fmt::format("result_too_large: the result or round has {} bytes, and the limit is {}",
+                                output.size(), max_output_size));
+  }
   if (outcome->is_final && !solutions_.poll_publication(summary.solution_file_size)) {
-    outcome_ = make_ready_value(std::move(*outcome));
     return;
   }
-  SharedBytes output(std::move(outcome->output));
   if (outcome->is_final) {
     coordinator_.propose_outcome(
         {.state = RunState::finished, .text = output, .statistics = summary.statistics});
   } else {
-    coordinator_.propose_phase({.index = phase.index + 1, .input = output});
+    coordinator_.propose_phase({.index = context_.get_view().phase.index + 1, .input = output});
   }
   final_summary_.reset();
   outcome_ = {};

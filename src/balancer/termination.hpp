@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "balancer/result_collector.hpp"
 #include "membership/coordinator.hpp"
 #include "tasks/task_service.hpp"
 #include "topology/tree_wave.hpp"
@@ -20,8 +21,8 @@ class TerminationDetector {
   static constexpr MessageType reply_type = MessageType::wave_reply;
 
   TerminationDetector(MemberContext& context, Messenger& messenger, FailureDetector& detector,
-                      Coordinator& coordinator, TaskService& tasks, SolutionService& solutions,
-                      const Application& application);
+                      Coordinator& coordinator, Replication& replication, TaskService& tasks,
+                      SolutionService& solutions, const Application& application);
 
   void on_view(const TreePosition& position);
   void poll();
@@ -32,6 +33,7 @@ class TerminationDetector {
   void on_wave_complete(const Query& query, const Summary& summary);
 
  private:
+  std::optional<PhaseOutcome> poll_finishing(const Summary& summary);
   void poll_outcome(const Summary& summary);
 
   MemberContext& context_;
@@ -41,6 +43,7 @@ class TerminationDetector {
   SolutionService& solutions_;
   const Application& application_;
   TreeWave<TerminationDetector> wave_;
+  ResultCollector collector_;
   std::optional<TransferCounters> previous_counters_;
   std::optional<Summary> final_summary_;  ///< Of this epoch's successful wave, until its outcome is proposed.
   /// Outlives the epoch, because a report may take longer than the time between two views.

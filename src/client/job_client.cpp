@@ -114,7 +114,8 @@ void JobClient::on_summary(const RunSummary& summary) {
   set_contacts(summary.contacts);
   if (summary.run_end && summary.run_end->kind != RunEndKind::restarting) {
     end_ = *summary.run_end;
-  } else if (std::optional<ResultDocument> result = parse_result_document(summary.result_text.value_or(""))) {
+  } else if (std::optional<ResultDocument> result =
+                 parse_result_document(concatenate_bytes(summary.result_parts))) {
     end_ = std::move(*result);
   }
 }

@@ -37,8 +37,8 @@ struct ToolHeader {
 struct RunSummary {
   std::uint32_t run_number = 0;
   std::uint64_t run_nonce = 0;
-  std::vector<Address> contacts;  ///< A random sample of the members.
-  std::optional<std::string> result_text;
+  std::vector<Address> contacts;          ///< A random sample of the members.
+  std::vector<SharedBytes> result_parts;  ///< Of the result document; empty if there is none.
   std::optional<RunEnd> run_end;
 };
 

@@ -16,7 +16,7 @@ void Consensus::on_view() {
   next_round_ = context_.get_view().voters.front() == context_.get_self() ? 0 : 1;
 }
 
-void Consensus::propose_delta(SharedBytes delta) {
+void Consensus::propose_delta(SplicedBytes delta) {
   proposal_ = Proposal{.delta = std::move(delta)};
   poll();
 }
@@ -51,8 +51,7 @@ void Consensus::send_requests(Proposal& proposal) {
       messenger_.send(voter, Accept{.ballot = proposal.ballot, .delta = proposal.delta});
     }
   }
-  // A large value, such as the result of a phase, takes longer to arrive.
-  const Duration transfer_time = std::chrono::nanoseconds(100) * proposal.delta.size();
+  const Duration transfer_time = get_transfer_allowance(proposal.delta.size());
   proposal.retry_time = context_.schedule_after(context_.get_settings().get_retry_interval() + transfer_time);
 }
 
@@ -125,7 +124,7 @@ void Consensus::on_promise(const Sender& sender, const Promise& promise) {
 void Consensus::on_accepted(const Sender& sender, const Accepted& accepted) {
   if (proposal_ && accepted.proposed == proposal_->ballot &&
       count_reply(sender, Stage::accept, accepted.promised) && has_majority(*proposal_)) {
-    const SharedBytes delta = proposal_->delta;
+    const SplicedBytes delta = proposal_->delta;
     on_decision_(delta);
   }
 }

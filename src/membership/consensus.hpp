@@ -12,7 +12,7 @@ namespace lifeline::detail {
 /// The acceptor and the proposer of the single-decree Paxos instance that decides the next view.
 class Consensus {
  public:
-  using DecisionHandler = std::function<void(const SharedBytes& delta)>;
+  using DecisionHandler = std::function<void(const SplicedBytes& delta)>;
 
   Consensus(MemberContext& context, Messenger& messenger, DecisionHandler on_decision);
 
@@ -20,7 +20,7 @@ class Consensus {
   void on_view();
 
   /// Proposes `delta` until a view is decided, which may be another proposer's. Requires !is_proposing().
-  void propose_delta(SharedBytes delta);
+  void propose_delta(SplicedBytes delta);
 
   /// Gives up the current proposal, when another voter coordinates.
   void abandon_proposal() { proposal_.reset(); }
@@ -28,7 +28,7 @@ class Consensus {
   [[nodiscard]] bool is_proposing() const { return proposal_.has_value(); }
 
   /// The value that this voter has accepted for the next epoch; empty if none.
-  [[nodiscard]] const SharedBytes& get_accepted_delta() const { return acceptor_.accepted_delta; }
+  [[nodiscard]] const SplicedBytes& get_accepted_delta() const { return acceptor_.accepted_delta; }
 
   void poll();
 
@@ -36,7 +36,7 @@ class Consensus {
   enum class Stage : std::uint8_t { backoff, prepare, accept };
 
   struct Proposal {
-    SharedBytes delta;
+    SplicedBytes delta;
     Stage stage = Stage::backoff;
     Ballot ballot;
     Ballot highest_accepted;

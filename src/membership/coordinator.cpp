@@ -268,7 +268,7 @@ void Coordinator::propose_next_view() {
   }
   needs_plan_ = false;
   if (!is_empty(delta, view)) {
-    consensus_.propose_delta(SharedBytes(encode(delta)));
+    consensus_.propose_delta(encode_spliced(delta));
   } else if (!consensus_.get_accepted_delta().empty()) {
     // An earlier coordinator may have decided this value without telling anyone.
     consensus_.propose_delta(consensus_.get_accepted_delta());

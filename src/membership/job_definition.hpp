@@ -29,6 +29,11 @@ struct JobSettings {
   [[nodiscard]] Duration get_takeover_timeout() const { return lease * 3 / 8; }
 };
 
+/// What a timeout adds for the transfer of a large value, such as the result of a phase: its time at 10 MB/s.
+inline Duration get_transfer_allowance(std::size_t byte_count) {
+  return std::chrono::nanoseconds(100) * byte_count;
+}
+
 /// What a process must have in common with a job to join it.
 struct Fingerprints {
   std::string program;

@@ -37,7 +37,7 @@ Membership::Membership(MemberContext& context, Messenger& messenger, ViewFactory
       view_log_(context, messenger, view_factory,
                 [this](const View& previous, NodeId source) { on_install(previous, source); }),
       detector_(context, messenger),
-      consensus_(context, messenger, [this](const SharedBytes& delta) { on_decision(delta); }),
+      consensus_(context, messenger, [this](const SplicedBytes& delta) { on_decision(delta); }),
       coordinator_(context, messenger, detector_, consensus_, planner),
       reporter_(context, messenger, detector_) {
   messenger.register_handler(this, &Membership::on_join_request);
@@ -64,7 +64,7 @@ void Membership::on_message(const Address& source, BytesView message) {
     detector_.record_epoch(sender.id, sender.epoch);
   }
   if (header.epoch <= context_.get_view().epoch || is_independent_of_view(header.type)) {
-    messenger_.dispatch_message(header.type, sender, body);
+    messenger_.dispatch_message(header.type, sender, Decoder(body));
   } else {
     future_messages_.push_message(source, message);
   }
@@ -115,10 +115,12 @@ void Membership::deliver_queued_messages() {
   while (!is_removed_) {
     if (std::exchange(has_new_view_, false)) {
       for (const MessageBuffer::Entry& entry : future_messages_.take_messages()) {
-        on_message(entry.source, entry.message);
+        on_message(entry.source, entry.message.get_view());
       }
-    } else if (const std::optional<Bytes> message = messenger_.take_local_message()) {
-      on_message(process_.address, *message);
+    } else if (const std::optional<SplicedBytes> message = messenger_.take_local_message()) {
+      Decoder decoder(*message);
+      const auto header = decoder.read<MessageHeader>();
+      messenger_.dispatch_message(header.type, {header.sender, header.epoch, process_.address}, decoder);
     } else {
       return;
     }
@@ -164,7 +166,7 @@ void Membership::on_rejection(const Sender& sender, const Rejection& rejection) 
   }
 }
 
-void Membership::on_decision(const SharedBytes& delta) {
+void Membership::on_decision(const SplicedBytes& delta) {
   const ViewPointer previous = context_.get_view_pointer();
   view_log_.install_decision(delta);
   const View& view = context_.get_view();

@@ -59,7 +59,7 @@ class Membership {
   void on_join_request(const Sender& sender, JoinRequest request);
   void on_report(const Sender& sender, Report report);
   void on_rejection(const Sender& sender, const Rejection& rejection);
-  void on_decision(const SharedBytes& delta);
+  void on_decision(const SplicedBytes& delta);
   void on_install(const View& previous, NodeId source);
   Neighborhood update_layers();
   void notify_removed_nodes(const View& previous);

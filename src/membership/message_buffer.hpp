@@ -12,13 +12,13 @@ class MessageBuffer {
  public:
   struct Entry {
     Address source;
-    Bytes message;
+    SharedBytes message;
   };
 
   void push_message(const Address& source, BytesView message) {
     if (byte_count_ < capacity_bytes) {
       byte_count_ += sizeof(Entry) + message.size();
-      entries_.push_back({source, Bytes(message)});
+      entries_.push_back({source, SharedBytes::retain_range(message)});
     }
   }
 

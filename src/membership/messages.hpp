@@ -57,8 +57,8 @@ struct ViewUpdate {
   static constexpr MessageType type = MessageType::view_update;
   static constexpr Lane lane = Lane::data;
   Epoch first_epoch = 0;
-  std::vector<SharedBytes> deltas;
-  SharedBytes view;
+  std::vector<SplicedBytes> deltas;
+  SplicedBytes view;
 };
 
 struct QuorumReport {
@@ -164,14 +164,14 @@ struct Promise {
   static constexpr Lane lane = Lane::control;
   Ballot promised;  ///< Higher than the prepared ballot if that was refused.
   Ballot accepted;
-  SharedBytes accepted_delta;  ///< Empty if none was accepted.
+  SplicedBytes accepted_delta;  ///< Empty if none was accepted.
 };
 
 struct Accept {
   static constexpr MessageType type = MessageType::accept;
   static constexpr Lane lane = Lane::control;
   Ballot ballot;
-  SharedBytes delta;
+  SplicedBytes delta;
 };
 
 struct Accepted {

@@ -14,7 +14,7 @@ std::optional<std::pair<MessageHeader, BytesView>> split_message(BytesView messa
   }
 }
 
-void Messenger::dispatch_message(MessageType type, const Sender& sender, BytesView body) {
+void Messenger::dispatch_message(MessageType type, const Sender& sender, const Decoder& body) {
   const auto handler = handlers_.find(type);
   if (handler == handlers_.end() || !handler->second(sender, body)) {
     count_rejection();
@@ -27,11 +27,11 @@ void Messenger::reject_outdated(const Sender& sender) {
   send(sender.id, Rejection{.cause = Rejection::Cause::outdated_view});
 }
 
-std::optional<Bytes> Messenger::take_local_message() {
+std::optional<SplicedBytes> Messenger::take_local_message() {
   if (local_messages_.empty()) {
     return std::nullopt;
   }
-  Bytes message = std::move(local_messages_.front());
+  SplicedBytes message = std::move(local_messages_.front());
   local_messages_.pop_front();
   return message;
 }

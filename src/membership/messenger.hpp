@@ -18,19 +18,27 @@ struct Sender {
   const Address& address;
 };
 
-/// Sends `message` with the type and lane that it declares.
+/// Sends `message` with the type and lane that it declares. One with a large value takes the data lane, where
+/// it delays no heartbeat.
 template <typename Message>
 void send_message(Environment& environment, const Address& address, MessageHeader header,
                   const Message& message) {
   header.type = Message::type;
-  environment.send(address, encode(header, message), Message::lane);
+  Bytes bytes;
+  Splices splices;
+  Encoder(bytes, &splices).write(std::tie(header, message));
+  if (splices.empty()) {
+    environment.send(address, std::move(bytes), Message::lane);
+  } else {
+    environment.send_spliced(address, std::move(bytes), splices, Lane::data);
+  }
 }
 
-/// Returns the decoded value, or nothing if `bytes` is malformed.
-template <typename T>
-std::optional<T> try_decode(BytesView bytes) {
+/// Returns the decoded value, or nothing if `input` is malformed.
+template <typename T, typename Input>
+std::optional<T> try_decode(const Input& input) {
   try {
-    return decode<T>(bytes);
+    return decode<T>(input);
   } catch (const DecodeError&) {
     return std::nullopt;
   }
@@ -48,7 +56,7 @@ class Messenger {
   template <typename Message>
   void send(NodeId recipient, const Message& message) {
     if (recipient == context_.get_self()) {
-      local_messages_.push_back(encode(make_header(Message::type, recipient), message));
+      local_messages_.push_back(encode_spliced(make_header(Message::type, recipient), message));
     } else if (const Member* member = context_.get_view().find_member(recipient)) {
       reply(Sender{.id = recipient, .address = member->process.address}, message);
     }
@@ -64,7 +72,7 @@ class Messenger {
   template <typename Target, typename Message>
   void register_handler(Target* target, void (Target::*handler)(const Sender&, Message)) {
     using Value = std::remove_cvref_t<Message>;
-    handlers_[Value::type] = [target, handler](const Sender& sender, BytesView body) {
+    handlers_[Value::type] = [target, handler](const Sender& sender, const Decoder& body) {
       std::optional<Value> message = try_decode<Value>(body);
       if (message) {
         (target->*handler)(sender, std::move(*message));
@@ -73,7 +81,7 @@ class Messenger {
     };
   }
 
-  void dispatch_message(MessageType type, const Sender& sender, BytesView body);
+  void dispatch_message(MessageType type, const Sender& sender, const Decoder& body);
 
   /// Counts a message that relied on an outdated view, and makes its sender catch up.
   void reject_outdated(const Sender& sender);
@@ -82,15 +90,15 @@ class Messenger {
   [[nodiscard]] std::uint64_t get_rejected_message_count() const { return rejected_message_count_; }
 
   /// Returns the oldest message that this node sent to itself.
-  std::optional<Bytes> take_local_message();
+  std::optional<SplicedBytes> take_local_message();
   [[nodiscard]] bool has_local_messages() const { return !local_messages_.empty(); }
 
  private:
   [[nodiscard]] MessageHeader make_header(MessageType type, NodeId recipient) const;
 
   MemberContext& context_;
-  std::unordered_map<MessageType, std::function<bool(const Sender&, BytesView)>> handlers_;
-  std::deque<Bytes> local_messages_;
+  std::unordered_map<MessageType, std::function<bool(const Sender&, const Decoder&)>> handlers_;
+  std::deque<SplicedBytes> local_messages_;
   std::uint64_t rejected_message_count_ = 0;
 };
 

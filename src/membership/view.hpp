@@ -146,7 +146,7 @@ class ViewFactory {
   }
   virtual ViewPointer adopt_view(View view) { return std::make_shared<const View>(std::move(view)); }
   /// Returns the copy of an encoded, decided delta that the node keeps for lagging neighbors.
-  virtual SharedBytes adopt_delta(RunId /*run_id*/, Epoch /*epoch*/, SharedBytes delta) { return delta; }
+  virtual SplicedBytes adopt_delta(RunId /*run_id*/, Epoch /*epoch*/, SplicedBytes delta) { return delta; }
 };
 
 }  // namespace lifeline::detail

@@ -15,7 +15,7 @@ ViewLog::ViewLog(MemberContext& context, Messenger& messenger, ViewFactory& fact
   messenger.register_handler(this, &ViewLog::on_view_update);
 }
 
-void ViewLog::install_decision(const SharedBytes& delta) {
+void ViewLog::install_decision(const SplicedBytes& delta) {
   install_update({.first_epoch = context_.get_view().epoch + 1, .deltas = {delta}}, context_.get_self());
 }
 
@@ -46,7 +46,7 @@ void ViewLog::on_view_update(const Sender& sender, const ViewUpdate& update) {
 void ViewLog::install_update(const ViewUpdate& update, NodeId source) {
   const ViewPointer previous = context_.get_view_pointer();
   if (!update.view.empty()) {
-    auto view = try_decode<View>(update.view.get_view());
+    auto view = try_decode<View>(update.view);
     if (view && view->epoch > previous->epoch) {
       context_.trace_branch("full_view_installed");
       context_.set_view(factory_.adopt_view(std::move(*view)));
@@ -66,8 +66,8 @@ void ViewLog::install_update(const ViewUpdate& update, NodeId source) {
   }
 }
 
-void ViewLog::append_delta(const SharedBytes& delta) {
-  context_.set_view(factory_.make_successor(context_.get_view(), decode<ViewDelta>(delta.get_view())));
+void ViewLog::append_delta(const SplicedBytes& delta) {
+  context_.set_view(factory_.make_successor(context_.get_view(), decode<ViewDelta>(delta)));
   const View& view = context_.get_view();
   deltas_.push_back(factory_.adopt_delta(view.run_id, view.epoch, delta));
   delta_byte_count_ += delta.size();
@@ -81,7 +81,7 @@ ViewUpdate ViewLog::make_update(Epoch epoch) const {
   const View& view = context_.get_view();
   const Epoch delta_count = view.epoch - epoch;
   if (delta_count > deltas_.size()) {
-    return {.view = SharedBytes(encode(view))};
+    return {.view = encode_spliced(view)};
   }
   return {.first_epoch = epoch + 1,
           .deltas = {deltas_.end() - static_cast<std::ptrdiff_t>(delta_count), deltas_.end()}};

@@ -17,7 +17,7 @@ class ViewLog {
   ViewLog(MemberContext& context, Messenger& messenger, ViewFactory& factory, InstallHandler on_install);
 
   /// Installs the view that this node has decided as proposer.
-  void install_decision(const SharedBytes& delta);
+  void install_decision(const SplicedBytes& delta);
 
   /// Sends the views after `epoch` to `recipient`.
   void push_views(NodeId recipient, Epoch epoch);
@@ -29,14 +29,14 @@ class ViewLog {
   void on_view_request(const Sender& sender, const ViewRequest& request);
   void on_view_update(const Sender& sender, const ViewUpdate& update);
   void install_update(const ViewUpdate& update, NodeId source);
-  void append_delta(const SharedBytes& delta);
+  void append_delta(const SplicedBytes& delta);
   [[nodiscard]] ViewUpdate make_update(Epoch epoch) const;
 
   MemberContext& context_;
   Messenger& messenger_;
   ViewFactory& factory_;
   InstallHandler on_install_;
-  std::deque<SharedBytes> deltas_;  ///< The last one produced the current view.
+  std::deque<SplicedBytes> deltas_;  ///< The last one produced the current view.
   std::size_t delta_byte_count_ = 0;
   Time next_request_time_{};
   unsigned unanswered_request_count_ = 0;

@@ -115,7 +115,7 @@ Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
     start_member(dependencies_.view_factory->adopt_view(std::move(acceptance->view)));
     for (const MessageBuffer::Entry& entry : early_messages) {
       if (member_) {
-        member_->on_message(entry.source, entry.message);
+        member_->on_message(entry.source, entry.message.get_view());
       }
     }
     return get_time();
@@ -146,7 +146,8 @@ Time Node::Lifecycle::poll_member(MemberStack& member) {
   const Time now = get_time();
   if (view.has_ended()) {
     // The node stays until its neighbors know the outcome, since they may have no other source.
-    linger_deadline_ = std::min(linger_deadline_, now + member.get_context().get_settings().lease);
+    linger_deadline_ = std::min(linger_deadline_, now + member.get_context().get_settings().lease +
+                                                      get_transfer_allowance(view.outcome.text.size()));
     if (membership.is_removed() || membership.get_detector().have_neighbors_reached(view.epoch) ||
         now >= linger_deadline_) {
       finish_run(ExitReason::run_ended, {});

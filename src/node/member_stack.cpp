@@ -38,8 +38,8 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       tasks_(context_, replication_, replicas, workers_, solutions_, objects_),
       thief_(context_, messenger_, tasks_, workers_),
       victim_(context_, messenger_, tasks_, workers_),
-      termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(), tasks_,
-                   solutions_, *dependencies.application),
+      termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(),
+                   replication_, tasks_, solutions_, *dependencies.application),
       timeline_(context_, messenger_, tasks_, workers_, dependencies.timeline_observer) {
   messenger_.register_handler(this, &MemberStack::on_leave_command);
   membership_.start();

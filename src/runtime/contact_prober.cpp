@@ -74,7 +74,7 @@ void ContactProber::on_reply(const Address& source, const std::optional<RunSumma
   // A member at this node's own interface address can reach it, so two handshakes are saved.
   const bool is_same_host = is_address_local_ && parse_address(source).value_or(HostAndPort{}).host ==
                                                      parse_address(own_address_).value_or(HostAndPort{}).host;
-  if (is_reachable_ || is_same_host || summary->result_text || summary->run_end) {
+  if (is_reachable_ || is_same_host || !summary->result_parts.empty() || summary->run_end) {
     on_member_(source);
   } else if (!std::exchange(is_probing_, true)) {
     transport_->probe_advertised_address(

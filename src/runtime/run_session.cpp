@@ -157,7 +157,8 @@ void RunSession::close_session() {
   if (is_lingering_) {
     loop_.run_handlers();
   }
-  transport_.close(close_timeout, [this] { loop_.stop_running(); });
+  const std::size_t result_size = end_ && end_->view ? end_->view->outcome.text.size() : 0;
+  transport_.close(close_timeout + get_transfer_allowance(result_size), [this] { loop_.stop_running(); });
   loop_.run_handlers();
 }
 
@@ -167,6 +168,10 @@ Time RunSession::get_time() const {
 
 void RunSession::send(const Address& address, Bytes message, Lane lane) {
   transport_.send(address, std::move(message), lane);
+}
+
+void RunSession::send_spliced(const Address& address, Bytes message, const Splices& splices, Lane lane) {
+  transport_.send(address, std::move(message), lane, splices);
 }
 
 void RunSession::log_event(std::string_view event, std::string_view detail) {

@@ -74,6 +74,7 @@ class RunSession final : private Environment {
  private:
   [[nodiscard]] Time get_time() const override;
   void send(const Address& address, Bytes message, Lane lane) override;
+  void send_spliced(const Address& address, Bytes message, const Splices& splices, Lane lane) override;
   void log_event(std::string_view event, std::string_view detail) override;
 
   TransportCallbacks make_transport_callbacks();

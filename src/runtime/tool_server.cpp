@@ -14,10 +14,10 @@ ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context)
 
 template <typename Reply>
 void ToolServer::send_reply(const Address& address, std::uint64_t request_id, Reply reply) {
-  transport_->send(address,
-                   encode(ToolHeader{.type = ToolMessageType::reply, .request_id = request_id},
-                          std::optional<Reply>(std::move(reply))),
-                   Lane::control);
+  const SplicedBytes message =
+      encode_spliced(ToolHeader{.type = ToolMessageType::reply, .request_id = request_id},
+                     std::optional<Reply>(std::move(reply)));
+  transport_->send(address, Bytes(message.bytes.get_view()), Lane::control, message.splices);
 }
 
 void ToolServer::on_request(const Address& source, const ToolHeader& header, BytesView body) {
@@ -111,7 +111,7 @@ RunSummary ToolServer::make_summary() {
                      .contacts = is_restarting(*view) ? sample_successor_contacts(*view, random_generator_)
                                                       : sample_contacts(*view, random_generator_)};
   if (is_final_state(view->outcome.state)) {
-    summary.result_text = make_result_document(*view, job, get_unix_time_ns()).text;
+    summary.result_parts = format_result_parts(*view, job, get_unix_time_ns());
   } else if (view->has_ended()) {
     summary.run_end = make_run_end(*view);
   }
@@ -129,7 +129,9 @@ MemberReport ToolServer::make_member_report(const StatusRequest& request) const 
 
 RunDescription ToolServer::make_description() const {
   const JobDefinition& job = *node_->get_job();
-  return {.view = *node_->get_view(),
+  View view = *node_->get_view();
+  view.phase.input = view.snapshot_origin.phase.input = {};  // They may be large, and no tool reads them.
+  return {.view = std::move(view),
           .settings = job.settings,
           .run_number = job.run_number,
           .elapsed_time = Duration(get_unix_time_ns()) - Duration(job.start_unix_time_ns)};

@@ -28,25 +28,28 @@ std::string_view get_state_name(RunState state) {
   return names.at(to_number(state));
 }
 
+std::vector<SharedBytes> format_result_parts(const View& view, const JobDefinition& job,
+                                             std::uint64_t unix_time_ns) {
+  const RunOutcome& outcome = view.outcome;
+  // The result stays text, because parsing would round integers beyond 64 bits.
+  return {
+      SharedBytes(fmt::format(R"({{"state":"{}","result":)", get_state_name(outcome.state))),
+      outcome.state == RunState::finished
+          ? outcome.text
+          : SharedBytes(fmt::format(R"(null,"error":{})", dump_json(outcome.text.get_view()))),
+      SharedBytes(fmt::format(
+          ",\"statistics\":{},\"fingerprints\":{}}}\n", dump_json(make_statistics(view, job, unix_time_ns)),
+          dump_json({{"program", job.fingerprints.program}, {"problem", job.fingerprints.problem}})))};
+}
+
 ResultDocument make_result_document(const View& view, const JobDefinition& job, std::uint64_t unix_time_ns) {
   const RunOutcome& outcome = view.outcome;
-  ResultDocument document{.state = outcome.state,
-                          .fingerprints = job.fingerprints,
-                          .task_count = outcome.statistics.task_count,
-                          .epoch = view.epoch};
-  // The result is copied as text, because parsing would round integers beyond 64 bits.
-  std::string payload;
-  if (document.state == RunState::finished) {
-    payload = fmt::format(R"("result":{})", outcome.text.get_view());
-  } else {
-    document.error = outcome.text.get_view();
-    payload = fmt::format(R"("result":null,"error":{})", dump_json(document.error));
-  }
-  document.text = fmt::format(
-      "{{\"state\":\"{}\",{},\"statistics\":{},\"fingerprints\":{}}}\n", get_state_name(document.state),
-      payload, dump_json(make_statistics(view, job, unix_time_ns)),
-      dump_json({{"program", job.fingerprints.program}, {"problem", job.fingerprints.problem}}));
-  return document;
+  return {.text = concatenate_bytes(format_result_parts(view, job, unix_time_ns)),
+          .state = outcome.state,
+          .error = std::string(outcome.state == RunState::finished ? "" : outcome.text.get_view()),
+          .fingerprints = job.fingerprints,
+          .task_count = outcome.statistics.task_count,
+          .epoch = view.epoch};
 }
 
 std::optional<ResultDocument> parse_result_document(std::string text) {

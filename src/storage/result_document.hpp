@@ -29,6 +29,10 @@ struct ResultDocument {
 /// Requires `is_final_state(view.outcome.state)`.
 ResultDocument make_result_document(const View& view, const JobDefinition& job, std::uint64_t unix_time_ns);
 
+/// Returns the text of make_result_document() in parts, which share the result instead of copying it.
+std::vector<SharedBytes> format_result_parts(const View& view, const JobDefinition& job,
+                                             std::uint64_t unix_time_ns);
+
 /// Returns nothing if `text` is not a complete result document.
 std::optional<ResultDocument> parse_result_document(std::string text);
 

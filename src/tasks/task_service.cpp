@@ -16,11 +16,11 @@ TaskMachine& get_machine(Replica& replica) {
   return static_cast<TaskMachine&>(replica.get_machine());
 }
 
+}  // namespace
+
 TaskMachine& get_machine(const Primary& primary) {
   return get_machine(primary.get_replica());
 }
-
-}  // namespace
 
 TaskService::TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas,
                          Workers& workers, const SolutionService& solutions, const ObjectService& objects)

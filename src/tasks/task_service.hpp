@@ -18,7 +18,10 @@ struct IdleSummary {
   WorkStatistics statistics;
   std::uint64_t solution_file_size = 0;
   std::vector<SharedBytes> results;
+  bool omits_results = false;  ///< A result is too large for a wave, so `results` is empty.
 };
+
+TaskMachine& get_machine(const Primary& primary);
 
 /// Connects this node's workers to its active task shard, and drains the spare shards of which it is primary.
 class TaskService {

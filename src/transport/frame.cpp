@@ -22,9 +22,7 @@ Hello decode_hello(BytesView payload) {
 }
 
 std::optional<Frame> FrameDecoder::read_frame(BytesView& record) {
-  if (!completed_message_.empty()) {
-    Bytes().swap(completed_message_);
-  }
+  completed_message_ = {};
   while (!record.empty()) {
     Decoder decoder(record);
     const auto kind = decoder.read<FrameKind>();
@@ -41,7 +39,7 @@ std::optional<Frame> FrameDecoder::read_frame(BytesView& record) {
       case FrameKind::control_fragment:
       case FrameKind::data_fragment:
         if (append_fragment(kind == FrameKind::control_fragment ? Lane::control : Lane::data, payload)) {
-          return Frame{FrameKind::message, completed_message_};
+          return Frame{FrameKind::message, completed_message_.get_view()};
         }
         break;
       case FrameKind::no_op:
@@ -79,7 +77,7 @@ bool FrameDecoder::append_fragment(Lane lane, BytesView fragment) {
   if (message.missing_size > 0) {
     return false;
   }
-  completed_message_.swap(message.bytes);
+  completed_message_ = SharedBytes(std::exchange(message.bytes, {}));
   return true;
 }
 

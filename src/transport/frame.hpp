@@ -25,7 +25,7 @@ enum class FrameKind : std::uint8_t {
 
 struct MessageStart {
   Lane lane = Lane::control;
-  std::uint32_t size = 0;
+  std::uint64_t size = 0;
 };
 
 enum class Purpose : std::uint8_t {
@@ -77,7 +77,7 @@ class FrameDecoder {
 
   std::size_t message_size_limit_;
   std::array<PartialMessage, lane_count> partial_messages_;
-  Bytes completed_message_;
+  SharedBytes completed_message_;
 };
 
 }  // namespace lifeline::detail

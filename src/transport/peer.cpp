@@ -19,12 +19,12 @@ constexpr int dials_per_stall_timeout = 4;
 Peer::Peer(TransportContext& context, Address address)
     : context_(context), address_(std::move(address)), redial_timer_(context.io_context) {}
 
-bool Peer::enqueue_message(Bytes message, Lane lane) {
+bool Peer::enqueue_message(Bytes message, Lane lane, const Splices& splices) {
   if (queue_.get_byte_count(lane) >= context_.options.max_queued_bytes ||
       (connections_.empty() && is_client_address(address_))) {
     return false;
   }
-  queue_.push(std::move(message), lane);
+  queue_.push(std::move(message), lane, splices);
   mark_dirty();
   return true;
 }

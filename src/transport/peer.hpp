@@ -16,7 +16,7 @@ class Peer final : public ConnectionObserver {
   Peer(TransportContext& context, Address address);
 
   /// Returns false if the lane is full or the peer is a disconnected client.
-  bool enqueue_message(Bytes message, Lane lane);
+  bool enqueue_message(Bytes message, Lane lane, const Splices& splices);
 
   /// Writes queued messages, or dials. Called only by TransportContext::flush().
   void flush();

@@ -1,5 +1,7 @@
 #include "transport/send_queue.hpp"
 
+#include <algorithm>
+
 #include "lifeline/detail/codec.hpp"
 
 namespace lifeline::detail {
@@ -10,10 +12,32 @@ constexpr std::size_t min_fragment_space = 64;
 
 }  // namespace
 
-void SendQueue::push(Bytes message, Lane lane) {
+BytesView SendQueue::Message::get_segment(std::size_t offset) const {
+  for (const Splice& splice : splices) {
+    if (offset < splice.offset) {
+      return BytesView(bytes).substr(offset, splice.offset - offset);
+    }
+    if (offset - splice.offset < splice.bytes.size()) {
+      return splice.bytes.get_view().substr(offset - splice.offset);
+    }
+    offset -= splice.bytes.size();
+  }
+  return BytesView(bytes).substr(offset);
+}
+
+void SendQueue::push(Bytes message, Lane lane, const Splices& splices) {
   LaneQueue& queue = lanes_[to_number(lane)];
-  queue.byte_count += sizeof(Bytes) + message.size();
-  queue.messages.push_back(std::move(message));
+  const auto get_address = [](const Splice& splice) { return splice.bytes.get_view().data(); };
+  const auto is_duplicate = [&](const Message& queued) {
+    return std::ranges::equal(queued.splices, splices, {}, get_address, get_address) &&
+           queued.bytes == message;
+  };
+  if (!splices.empty() && std::ranges::any_of(queue.messages, is_duplicate)) {
+    return;
+  }
+  const std::size_t size = message.size() + count_spliced_bytes(splices);
+  queue.byte_count += sizeof(Bytes) + size;
+  queue.messages.push_back({.bytes = std::move(message), .splices = splices, .size = size});
 }
 
 std::size_t SendQueue::fill_record(Bytes& record) {
@@ -24,7 +48,7 @@ std::size_t SendQueue::fill_record(Bytes& record) {
       if (!frame_first_message(lane, record)) {
         return completed_count;
       }
-      queue.byte_count -= sizeof(Bytes) + queue.messages.front().size();
+      queue.byte_count -= sizeof(Bytes) + queue.messages.front().size;
       queue.framed_size = 0;
       queue.messages.pop_front();
       ++completed_count;
@@ -35,28 +59,27 @@ std::size_t SendQueue::fill_record(Bytes& record) {
 
 bool SendQueue::frame_first_message(Lane lane, Bytes& record) {
   LaneQueue& queue = lanes_[to_number(lane)];
-  const BytesView message = queue.messages.front();
+  const Message& message = queue.messages.front();
   const std::size_t free_space = max_record_size - record.size();
-  if (frame_header_size + message.size() <= max_record_size) {
-    if (frame_header_size + message.size() > free_space) {
+  if (frame_header_size + message.size <= max_record_size) {
+    if (frame_header_size + message.size > free_space) {
       return false;
     }
-    append_frame(record, FrameKind::message, message);
+    append_frame(record, FrameKind::message, message.bytes);
     return true;
   }
   if (free_space < min_fragment_space) {
     return false;
   }
   if (queue.framed_size == 0) {
-    append_frame(record, FrameKind::message_start,
-                 encode(MessageStart{lane, static_cast<std::uint32_t>(message.size())}));
+    append_frame(record, FrameKind::message_start, encode(MessageStart{lane, message.size}));
   }
   const BytesView fragment =
-      message.substr(queue.framed_size, max_record_size - record.size() - frame_header_size);
+      message.get_segment(queue.framed_size).substr(0, max_record_size - record.size() - frame_header_size);
   append_frame(record, lane == Lane::control ? FrameKind::control_fragment : FrameKind::data_fragment,
                fragment);
   queue.framed_size += fragment.size();
-  return queue.framed_size == message.size();
+  return queue.framed_size == message.size;
 }
 
 void SendQueue::rewind_partial_messages() {

@@ -10,7 +10,8 @@ namespace lifeline::detail {
 /// The unsent messages for one peer. A message stays until its last byte is framed.
 class SendQueue {
  public:
-  void push(Bytes message, Lane lane);
+  /// Ignores a message with `splices` that is already queued: its sender may repeat it before it has arrived.
+  void push(Bytes message, Lane lane, const Splices& splices = {});
 
   /// Appends frames to `record`, up to max_record_size, control lane first. Returns the number of messages
   /// that they complete.
@@ -28,8 +29,17 @@ class SendQueue {
   [[nodiscard]] std::size_t get_byte_count(Lane lane) const { return lanes_[to_number(lane)].byte_count; }
 
  private:
+  struct Message {
+    Bytes bytes;
+    Splices splices;
+    std::size_t size = 0;  ///< With the splices.
+
+    /// Returns the contiguous bytes from `offset` on.
+    [[nodiscard]] BytesView get_segment(std::size_t offset) const;
+  };
+
   struct LaneQueue {
-    std::deque<Bytes> messages;
+    std::deque<Message> messages;
     std::size_t byte_count = 0;
     std::size_t framed_size = 0;  ///< Of the first message.
   };

@@ -39,13 +39,13 @@ class Router {
     return context_.advertised_address;
   }
 
-  bool send(const Address& address, Bytes message, Lane lane) {
-    if (message.size() > max_message_size) {
+  bool send(const Address& address, Bytes message, Lane lane, const Splices& splices) {
+    if (const std::size_t size = message.size() + count_spliced_bytes(splices); size > max_message_size) {
       throw std::length_error(
-          fmt::format("message of {} bytes exceeds the limit of {} bytes", message.size(), max_message_size));
+          fmt::format("message of {} bytes exceeds the limit of {} bytes", size, max_message_size));
     }
     const bool is_queued =
-        !context_.is_closing && get_peer(address).enqueue_message(std::move(message), lane);
+        !context_.is_closing && get_peer(address).enqueue_message(std::move(message), lane, splices);
     context_.counters.dropped_message_count += is_queued ? 0 : 1;
     return is_queued;
   }
@@ -191,8 +191,8 @@ Address Transport::listen(const Address& bind_address, const std::string& advert
   return router_->listen(bind_address, advertised_host);
 }
 
-bool Transport::send(const Address& address, Bytes message, Lane lane) {
-  return router_->send(address, std::move(message), lane);
+bool Transport::send(const Address& address, Bytes message, Lane lane, const Splices& splices) {
+  return router_->send(address, std::move(message), lane, splices);
 }
 
 void Transport::flush() {

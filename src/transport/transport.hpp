@@ -16,7 +16,7 @@ class io_context;  // NOLINT(readability-identifier-naming)
 
 namespace lifeline::detail {
 
-inline constexpr std::size_t max_message_size = std::size_t{1} << 30U;
+inline constexpr std::size_t max_message_size = std::size_t{1} << 40U;
 
 struct TransportOptions {
   /// The job's secret, from which the TLS 1.3 pre-shared key is derived. Must not be empty.
@@ -114,7 +114,7 @@ class Transport {
   /// at most once; they are lost only if the connection fails or the queue is full. The process's own address
   /// is allowed. Returns false if the message was dropped at once. Throws std::length_error above
   /// max_message_size.
-  bool send(const Address& address, Bytes message, Lane lane);
+  bool send(const Address& address, Bytes message, Lane lane, const Splices& splices = {});
 
   /// Writes queued messages now. Without this call they are written by a posted handler, or at the end of the
   /// current batch of on_message calls, so that one turn of the event loop makes one write per peer.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ranges>
 #include <string_view>
 
 #include "wire/types.hpp"
@@ -16,6 +17,14 @@ class Environment {
 
   /// Queues `message` without blocking. It may be lost, duplicated, delayed or reordered.
   virtual void send(const Address& address, Bytes message, Lane lane) = 0;
+
+  /// Like send(), for a message whose large values are `splices`. The default copies them into the message.
+  virtual void send_spliced(const Address& address, Bytes message, const Splices& splices, Lane lane) {
+    for (const Splice& splice : std::views::reverse(splices)) {
+      message.insert(splice.offset, splice.bytes.get_view());
+    }
+    send(address, std::move(message), lane);
+  }
 
   /// Records an entry of the event log, such as "joined". `detail` is free text and may be empty.
   virtual void log_event(std::string_view event, std::string_view detail) = 0;

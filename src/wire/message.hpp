@@ -42,6 +42,8 @@ enum class MessageType : std::uint8_t {
   wave_request,
   wave_reply,
   earlier_chunk_request,
+  result_request,
+  result_reply,
   // node
   timeline_request = 80,
   timeline_reply,

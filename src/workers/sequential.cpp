@@ -27,14 +27,14 @@ SequentialOutcome run_sequential(const Program& program, WorkerService* service,
         write_solutions(bag->take_solutions());
       }
     }
-    PhaseOutcome outcome = program.finish_phase(phase, bag->take_result());
+    const PhaseOutcome outcome = program.finish_phase(phase, bag->take_result());
     if (outcome.is_final) {
       if (own_service) {
         own_service->begin_phase(phase);  // Reports a failure of the last deferred updates.
       }
-      return {.result_json = std::move(outcome.output), .task_count = task_count};
+      return {.result_json = std::string(outcome.output.get_view()), .task_count = task_count};
     }
-    phase.input = SharedBytes(std::move(outcome.output));
+    phase.input = outcome.output;
   }
 }
 

@@ -65,6 +65,7 @@ def test_search_survives_the_founder(cluster, task_count, round_count, key_count
         "index_sum": task_count * (task_count - 1) // 2,
         "key_count": key_count,
         "total_count": task_count if key_count else 0,
+        "indices": [],
     }
     assert cluster.assert_finished(expected_result)["statistics"]["task_count"] == task_count * round_count
 

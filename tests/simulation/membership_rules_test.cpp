@@ -10,7 +10,7 @@ using MembershipRules = Scenario;
 
 bool proposes_outcome(const Packet& packet) {
   const std::optional<Accept> accept = read_message<Accept>(packet);
-  return accept && decode<ViewDelta>(accept->delta.get_view()).outcome.has_value();
+  return accept && decode<ViewDelta>(accept->delta).outcome.has_value();
 }
 
 TEST_P(MembershipRules, R1DoneFollowsCrashesOfBackupAndCoordinatorWithinFiveSeconds) {

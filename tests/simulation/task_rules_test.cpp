@@ -133,6 +133,21 @@ TEST_P(TaskRules, R8PartsOfUnfinishedCheckpointHaveNoEffect) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(TaskRules, CollectionOfLargeResultsOutlivesViews) {
+  get_settings().workload = {.phase_task_counts = {200, 20}, .task_duration = 30ms, .padding_size = 400'000};
+  start_nodes(7);
+  const Packet packet =
+      wait_for_packet([](const Packet& sent) { return sent.get_type() == MessageType::result_request; });
+  block_packets([](const Packet& sent) { return sent.get_type() == MessageType::result_reply; }, 400ms);
+  const std::uint64_t collection_count = count_branch("result_collection_started");
+  get_cluster().start_process();
+  get_faults().crash_processes({&get_cluster().get_process(read_header(packet).recipient)}, CloseMode::reset);
+  wait_until([this] { return get_view().phase.index == 1; });
+  EXPECT_GT(count_branch("result_collection_reassigned"), 0);
+  EXPECT_EQ(count_branch("result_collection_started"), collection_count);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(TaskRules, R9ShardThatMovesDuringWavesRestartsThem) {
   start_run(8, 2s);
   const std::uint64_t task_count = get_settings().workload.phase_task_counts.front();
@@ -155,7 +170,7 @@ TEST_P(TaskRules, R9PhaseDoesNotEndBeforeItsRootTasksCommit) {
   start_nodes(7);
   wait_for_packet([](const Packet& packet) {
     const std::optional<Accept> accept = read_message<Accept>(packet);
-    return accept && decode<ViewDelta>(accept->delta.get_view()).phase.has_value();
+    return accept && decode<ViewDelta>(accept->delta).phase.has_value();
   });
   // The root shard's next primary cannot serve, so every shard is empty in the new phase.
   block_packets([](const Packet& packet) { return packet.get_type() == MessageType::sync_request; }, 1500ms);

@@ -41,12 +41,7 @@ class ResultAccumulator {
     if (fragments.size() == 1) {
       return merge(fragments.front().get_view());
     }
-    Bytes partial_result;
-    partial_result.reserve(fragments.empty() ? 0 : fragments.size() * fragments.front().size());
-    for (SharedBytes& fragment : fragments) {
-      partial_result.append(std::exchange(fragment, {}).get_view());
-    }
-    merge(partial_result);
+    merge(concatenate_bytes(std::move(fragments)));
   }
 
   /// Encodes the merges so far. The returned function may outlive the accumulator.
@@ -58,7 +53,7 @@ class ResultAccumulator {
 struct PhaseOutcome {
   bool is_final = true;
   /// The JSON text of the result document's `result` if `is_final`; otherwise the next phase's input.
-  Bytes output;
+  SharedBytes output;
 };
 
 /// Called on the network thread only.

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <span>
 #include <stdexcept>
 
 #include "lifeline/detail/bytes.hpp"
@@ -24,7 +25,8 @@ inline constexpr std::size_t extended_float_size = 10;
 /// Appends encoded values to a byte string.
 class Encoder {
  public:
-  explicit Encoder(Bytes& output) : output_(&output) {}
+  /// With `splices`, a large SharedBytes is added to that list instead of `output`.
+  explicit Encoder(Bytes& output, Splices* splices = nullptr) : output_(&output), splices_(splices) {}
 
   void write_raw(const void* data, std::size_t size) {
     output_->append(static_cast<const char*>(data), size);
@@ -61,7 +63,7 @@ class Encoder {
     } else if constexpr (encoding == Encoding::extended) {
       write_raw(&value, extended_float_size);
     } else if constexpr (encoding == Encoding::shared_bytes) {
-      write(value.get_view());
+      write_shared_bytes(value);
     } else if constexpr (encoding == Encoding::optional) {
       write(value.has_value());
       if (value) {
@@ -109,13 +111,25 @@ class Encoder {
   }
 
  private:
+  void write_shared_bytes(const SharedBytes& value) {
+    write_length(value.size());
+    if (splices_ != nullptr && value.size() >= min_zero_copy_size) {
+      splices_->push_back({.offset = output_->size(), .bytes = value});
+    } else {
+      output_->append(value.get_view());
+    }
+  }
+
   Bytes* output_;
+  Splices* splices_;
 };
 
 /// Reads values from a byte string. Throws DecodeError on malformed input.
 class Decoder {
  public:
   explicit Decoder(BytesView input) : input_(input) {}
+  explicit Decoder(const SplicedBytes& input)
+      : input_(input.bytes.get_view()), input_size_(input_.size()), splices_(input.splices) {}
 
   [[nodiscard]] BytesView get_remainder() const { return input_; }
 
@@ -175,7 +189,7 @@ class Decoder {
     } else if constexpr (encoding == Encoding::bytes_view) {
       value = read_raw(read_length());
     } else if constexpr (encoding == Encoding::shared_bytes) {
-      value = SharedBytes(read<Bytes>());
+      value = read_shared_bytes();
     } else if constexpr (encoding == Encoding::optional) {
       value.reset();
       if (read<bool>()) {
@@ -197,6 +211,14 @@ class Decoder {
   }
 
  private:
+  SharedBytes read_shared_bytes() {
+    const std::uint64_t size = read_length();
+    if (splices_.empty() || splices_.front().offset != input_size_ - input_.size()) {
+      return SharedBytes::retain_range(read_raw(size));
+    }
+    return std::exchange(splices_, splices_.subspan(1)).front().bytes;
+  }
+
   void read_bytes(void* destination, std::size_t size) {
     if (size > 0) {
       std::memcpy(destination, read_raw(size).data(), size);
@@ -252,6 +274,8 @@ class Decoder {
   }
 
   BytesView input_;
+  std::size_t input_size_ = 0;  ///< Before the first read. Set only with `splices_`.
+  std::span<const Splice> splices_;
 };
 
 /// Returns the concatenated encodings of `values`.
@@ -263,10 +287,20 @@ Bytes encode(const Values&... values) {
   return bytes;
 }
 
-/// Decodes one value that spans all of `bytes`. A decoded BytesView points into `bytes`.
-template <typename T>
-T decode(BytesView bytes) {
-  Decoder decoder(bytes);
+/// Like encode(), but copies no large SharedBytes.
+template <typename... Values>
+SplicedBytes encode_spliced(const Values&... values) {
+  Bytes bytes;
+  Splices splices;
+  Encoder(bytes, &splices).write(std::tie(values...));
+  return {.bytes = SharedBytes(std::move(bytes)), .splices = std::move(splices)};
+}
+
+/// Decodes one value that spans all of `input`, which is bytes, SplicedBytes or a Decoder. A decoded
+/// BytesView points into the input.
+template <typename T, typename Input = BytesView>
+T decode(const Input& input) {
+  Decoder decoder(input);
   T value = decoder.read<T>();
   if (!decoder.get_remainder().empty()) {
     throw DecodeError("encoded value has trailing bytes");

@@ -92,11 +92,11 @@ struct SearchPhases {
 
   static PhaseOutcome report_result(const Search& search, const Round& round, const Result& result) {
     if constexpr (requires { search.report(round, result); }) {
-      return {.output = format_json(search.report(round, result))};
+      return {.output = SharedBytes(format_json(search.report(round, result)))};
     } else if constexpr (requires { search.report(result); }) {
-      return {.output = format_json(search.report(result))};
+      return {.output = SharedBytes(format_json(search.report(result)))};
     } else {
-      return {.output = format_json(result)};
+      return {.output = SharedBytes(format_json(result))};
     }
   }
 
@@ -104,7 +104,7 @@ struct SearchPhases {
     SetupContext context(service);
     if constexpr (HasSetUp<Search>) {
       if (phase.index == 0) {
-        return {.is_final = false, .output = encode(search.set_up(context))};
+        return {.is_final = false, .output = SharedBytes(encode(search.set_up(context)))};
       }
     }
     const auto completed = decode<CompletedRound>(phase.input.get_view());
@@ -112,13 +112,13 @@ struct SearchPhases {
     const Result result = decode_result(completed.result);
     if constexpr (HasNextRound<Search>) {
       if (const std::optional<Round> next_round = search.set_up_next_round(round, result, context)) {
-        return {.is_final = false, .output = encode(*next_round)};
+        return {.is_final = false, .output = SharedBytes(encode(*next_round))};
       }
     }
     if constexpr (requires { search.report(round, result, context); }) {
-      return {.output = format_json(search.report(round, result, context))};
+      return {.output = SharedBytes(format_json(search.report(round, result, context)))};
     } else if constexpr (HasSetUpReport<Search>) {
-      return {.output = format_json(search.report(result, context))};
+      return {.output = SharedBytes(format_json(search.report(result, context)))};
     } else {
       return report_result(search, round, result);
     }
@@ -129,7 +129,8 @@ struct SearchPhases {
       return decode<std::pair<ResultKind, PhaseOutcome>>(result).second;
     }
     if constexpr (HasNextRound<Search> || HasSetUpReport<Search>) {
-      return {.is_final = false, .output = encode(CompletedRound{phase.input.get_view(), result})};
+      return {.is_final = false,
+              .output = SharedBytes(encode(CompletedRound{phase.input.get_view(), result}))};
     } else {
       return report_result(search, decode_round(phase.input.get_view()), decode_result(result));
     }

@@ -34,7 +34,9 @@ TEST_F(Delivery, PreservesMessagesOfEverySize) {
 
 TEST_F(Delivery, RejectsAMessageAboveTheLimit) {
   TestProcess& node = add_node();
-  EXPECT_THROW(node.transport->send(node.address, Bytes(max_message_size + 1, 'x'), Lane::data),
+  EXPECT_THROW(node.transport->send(node.address, "x", Lane::data,
+                                    Splices(max_message_size / min_zero_copy_size,
+                                            {1, SharedBytes(Bytes(min_zero_copy_size, 'x'))})),
                std::length_error);
 }
 

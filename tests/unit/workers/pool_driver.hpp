@@ -111,9 +111,9 @@ class PoolDriver {
   std::string finish_job() {
     PhaseOutcome outcome = finish_phase();
     for (; !outcome.is_final; outcome = finish_phase()) {
-      begin_phase({.index = phase_.index + 1, .input = SharedBytes(std::move(outcome.output))});
+      begin_phase({.index = phase_.index + 1, .input = outcome.output});
     }
-    return outcome.output;
+    return std::string(outcome.output.get_view());
   }
 
  private:

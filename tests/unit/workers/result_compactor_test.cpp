@@ -61,7 +61,7 @@ TEST(ResultCompactor, BoundsTheDeltasAndLosesNoneToAConcurrentCollection) {
     compactor.confirm_publication(ledger.get_collection_count());
   }
   collect_deltas();
-  EXPECT_EQ(program->finish_phase({}, total->encode_result()).output, R"({"0":10000,"1":10000})");
+  EXPECT_EQ(program->finish_phase({}, total->encode_result()).output.get_view(), R"({"0":10000,"1":10000})");
 }
 
 }  // namespace

@@ -1,0 +1,147 @@
+#include "balancer/result_collector.hpp"
+
+namespace lifeline::detail {
+
+ResultCollector::ResultCollector(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                                 Replication& replication, const Application& application)
+    : context_(context),
+      messenger_(messenger),
+      detector_(detector),
+      replication_(replication),
+      application_(application) {
+  messenger.register_handler(this, &ResultCollector::on_request);
+  messenger.register_handler(this, &ResultCollector::on_reply);
+}
+
+void ResultCollector::on_view() {
+  const View& view = context_.get_view();
+  if (std::exchange(phase_index_, view.phase.index) != view.phase.index || view.has_ended()) {
+    collections_.clear();
+  }
+  std::erase_if(collections_,
+                [&](const auto& entry) { return view.find_member(entry.first.first) == nullptr; });
+  for (auto& [key, collection] : collections_) {
+    for (auto entry = collection.delegations.begin(); entry != collection.delegations.end();) {
+      if (view.find_member(entry->second.node) != nullptr) {
+        ++entry;
+        continue;
+      }
+      context_.trace_branch("result_collection_reassigned");
+      collection.unassigned_shards.merge(entry->second.request.shards);
+      entry = collection.delegations.erase(entry);
+    }
+  }
+}
+
+std::optional<SharedBytes> ResultCollector::poll_total_result() {
+  const auto [entry, is_new] = collections_.try_emplace({context_.get_self(), 0});
+  Collection& collection = entry->second;
+  if (is_new) {
+    context_.trace_branch("result_collection_started");
+    for (const ShardConfig& shard : context_.get_view().shards) {
+      if (shard.kind == ShardKind::tasks) {
+        collection.unassigned_shards.insert(shard.id);
+      }
+    }
+  }
+  if (!collection.result) {
+    poll_collection(collection);
+  }
+  return collection.result;
+}
+
+void ResultCollector::on_request(const Sender& sender, ResultRequest request) {
+  if (request.phase_index != phase_index_) {
+    return;
+  }
+  const auto [entry, is_new] = collections_.try_emplace({sender.id, request.number});
+  if (is_new) {
+    entry->second.unassigned_shards = std::move(request.shards);
+  }
+  send_reply(entry->first, entry->second);
+}
+
+void ResultCollector::on_reply(const Sender& /*sender*/, ResultReply reply) {
+  for (auto& [key, collection] : collections_) {
+    if (collection.delegations.erase(reply.number) > 0) {
+      add_part(collection, std::move(reply.result));
+      return;
+    }
+  }
+}
+
+void ResultCollector::poll() {
+  for (auto& [key, collection] : collections_) {
+    if (!collection.result) {
+      poll_collection(collection);
+      send_reply(key, collection);
+    }
+  }
+}
+
+void ResultCollector::send_reply(const CollectionKey& key, const Collection& collection) {
+  if (collection.result && key.first != context_.get_self()) {
+    messenger_.send(key.first, ResultReply{.number = key.second, .result = *collection.result});
+  }
+}
+
+void ResultCollector::poll_collection(Collection& collection) {
+  assign_shards(collection);
+  for (auto& [number, delegation] : collection.delegations) {
+    detector_.watch_node(delegation.node);  // R4
+    if (context_.is_due(delegation.retry_time)) {
+      messenger_.send(delegation.node, delegation.request);
+      delegation.retry_time = context_.schedule_after(context_.get_settings().lease / 2);
+    }
+  }
+  if (!collection.unassigned_shards.empty() || !collection.delegations.empty()) {
+    return;
+  }
+  if (!collection.encoding) {
+    collection.encoding = collection.accumulator ? std::exchange(collection.accumulator, {})->start_encoding()
+                                                 : make_ready_value(collection.only_part);
+  }
+  collection.result = context_.retry_unless_ready(collection.encoding());
+}
+
+void ResultCollector::assign_shards(Collection& collection) {
+  std::map<NodeId, std::set<ShardId>> remote_shards;  // By primary.
+  for (const ShardId id : std::exchange(collection.unassigned_shards, {})) {
+    const NodeId primary_node = context_.get_view().find_shard(id)->get_primary();
+    if (primary_node != context_.get_self() && primary_node != NodeId::none) {
+      remote_shards[primary_node].insert(id);
+      continue;
+    }
+    std::optional<SharedBytes> part;
+    if (const Primary* primary = replication_.find_serving_primary(id)) {
+      part = context_.retry_unless_ready(get_machine(*primary).poll_encoded_result(phase_index_));
+    }
+    if (part) {
+      add_part(collection, std::move(*part));
+    } else {
+      collection.unassigned_shards.insert(id);
+    }
+  }
+  while (!remote_shards.empty()) {
+    Delegation delegation{.node = remote_shards.begin()->first,
+                          .request = {.phase_index = phase_index_, .number = ++last_number_}};
+    for (std::size_t node_count = (remote_shards.size() + 1) / 2; node_count > 0; --node_count) {
+      delegation.request.shards.merge(remote_shards.extract(remote_shards.begin()).mapped());
+    }
+    collection.delegations.emplace(last_number_, std::move(delegation));
+  }
+}
+
+void ResultCollector::add_part(Collection& collection, SharedBytes part) const {
+  if (!collection.accumulator && collection.only_part.empty()) {
+    collection.only_part = std::move(part);
+  } else if (!part.empty()) {
+    if (!collection.accumulator) {
+      collection.accumulator = application_.make_accumulator();
+      collection.accumulator->merge_fragments({std::exchange(collection.only_part, {})});
+    }
+    collection.accumulator->merge_fragments({std::move(part)});
+  }
+}
+
+}  // namespace lifeline::detail

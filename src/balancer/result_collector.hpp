@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "membership/failure_detector.hpp"
+#include "tasks/task_service.hpp"
+
+namespace lifeline::detail {
+
+/// Asks for the combined result of `shards`. Repeated until it is answered.
+struct ResultRequest {
+  static constexpr MessageType type = MessageType::result_request;
+  static constexpr Lane lane = Lane::control;
+  std::uint64_t phase_index = 0;
+  std::uint64_t number = 0;  ///< Unique for its sender.
+  std::set<ShardId> shards;
+};
+
+struct ResultReply {
+  static constexpr MessageType type = MessageType::result_reply;
+  static constexpr Lane lane = Lane::data;
+  std::uint64_t number = 0;
+  SharedBytes result;
+};
+
+/// Combines the results of a completed phase that are too large for a wave. They no longer change, so unlike
+/// a wave a collection outlives views, and a departure repeats only the departed node's part.
+///
+/// A node reads the requested shards of which it is primary, and divides the others among their primaries
+/// along a binomial tree.
+class ResultCollector {
+ public:
+  ResultCollector(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                  Replication& replication, const Application& application);
+
+  void on_view();
+  void poll();
+
+  /// Starts the collection from all task shards, or returns its result. The current phase must be complete.
+  std::optional<SharedBytes> poll_total_result();
+
+ private:
+  struct Delegation {
+    NodeId node = NodeId::none;
+    ResultRequest request;
+    Time retry_time{};
+  };
+
+  struct Collection {
+    std::set<ShardId> unassigned_shards;
+    std::map<std::uint64_t, Delegation> delegations;  ///< By request number.
+    SharedBytes only_part;                            ///< Moves to `accumulator` when a second one arrives.
+    std::unique_ptr<ResultAccumulator> accumulator;
+    PendingValue<SharedBytes> encoding;
+    std::optional<SharedBytes> result;
+  };
+
+  /// The requester and its request number.
+  using CollectionKey = std::pair<NodeId, std::uint64_t>;
+
+  void on_request(const Sender& sender, ResultRequest request);
+  void on_reply(const Sender& sender, ResultReply reply);
+  void poll_collection(Collection& collection);
+  void assign_shards(Collection& collection);
+  void add_part(Collection& collection, SharedBytes part) const;
+  void send_reply(const CollectionKey& key, const Collection& collection);
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  FailureDetector& detector_;
+  Replication& replication_;
+  const Application& application_;
+  std::uint64_t phase_index_ = 0;
+  std::uint64_t last_number_ = 0;
+  std::map<CollectionKey, Collection> collections_;
+};
+
+}  // namespace lifeline::detail
