@@ -40,6 +40,8 @@ class GuardedAccumulator final : public ResultAccumulator {
     call_user_code([&] { accumulator_->merge_fragments(std::move(fragments)); });
   }
 
+  [[nodiscard]] bool is_congested() const override { return accumulator_->is_congested(); }
+
   [[nodiscard]] PendingValue<SharedBytes> start_encoding() const override {
     return guard_pending_value(call_user_code([&] { return accumulator_->start_encoding(); }));
   }

@@ -77,6 +77,8 @@ class TaskMachine final : public ShardMachine {
   [[nodiscard]] const DeferredUpdates& get_deferred_updates() const { return deferred_updates_; }
   [[nodiscard]] const SolutionLog& get_solutions() const { return solutions_; }
 
+  [[nodiscard]] bool is_result_congested() const { return result_->is_congested(); }
+
   /// Returns the partial result of phase `phase_index`.
   [[nodiscard]] Bytes encode_result(std::uint64_t phase_index) const;
 

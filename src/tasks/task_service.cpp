@@ -177,25 +177,45 @@ void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urg
   own_statistics_.merge(checkpoint.progress.statistics);
   checkpoint.progress.statistics.merge(std::exchange(idle_statistics_, {}));
   check_invariant(!is_staging(), "checkpoints are appended one at a time");
-  const ProgressSplitter splitter(checkpoint.progress);
-  pending_checkpoint_ = {.checkpoint = std::move(checkpoint), .urgency = urgency, .splitter = splitter};
+  pending_checkpoint_ = {.checkpoint = std::move(checkpoint),
+                         .urgency = urgency,
+                         .pending_deltas = workers_.take_pending_deltas()};
   append_pending_checkpoint();
 }
 
+/// Returns false while the workers' deltas are being encoded, or this replica is behind with earlier ones.
+bool TaskService::prepare_splitter(PendingCheckpoint& pending) {
+  if (pending.splitter) {
+    return true;
+  }
+  if (get_machine(*active_).is_result_congested()) {
+    return false;
+  }
+  if (pending.pending_deltas) {
+    std::optional<std::vector<Bytes>> deltas = pending.pending_deltas();
+    if (!deltas) {
+      return false;
+    }
+    std::ranges::move(*deltas, std::back_inserter(pending.checkpoint.progress.result_deltas));
+  }
+  pending.splitter.emplace(pending.checkpoint.progress);
+  return true;
+}
+
 void TaskService::append_pending_checkpoint() {
-  if (!pending_checkpoint_) {
+  if (!pending_checkpoint_ || !context_.retry_unless_ready(prepare_splitter(*pending_checkpoint_))) {
     return;
   }
-  auto& [checkpoint, urgency, splitter, staged_part_count] = *pending_checkpoint_;
+  auto& [checkpoint, urgency, pending_deltas, splitter, staged_part_count] = *pending_checkpoint_;
   const Replica& replica = active_->get_replica();
-  while (splitter.has_next_part()) {
+  while (splitter->has_next_part()) {
     if (replica.count_bytes_between(replica.get_commit_index(), replica.get_last_index()) >=
         staging_window_size) {
       return;
     }
     context_.trace_branch("checkpoint_part_staged");
     submit_command(*active_,
-                   {.staging = Staging{staged_part_count++, splitter.take_part(checkpoint.progress)}},
+                   {.staging = Staging{staged_part_count++, splitter->take_part(checkpoint.progress)}},
                    Urgency::immediate);
   }
   checkpoint.staging = {.preceding_part_count = staged_part_count};

@@ -67,12 +67,14 @@ class TaskService {
   struct PendingCheckpoint {
     Checkpoint checkpoint;
     Urgency urgency = Urgency::immediate;
-    ProgressSplitter splitter;
+    PendingValue<std::vector<Bytes>> pending_deltas;
+    std::optional<ProgressSplitter> splitter;  ///< Set once the checkpoint has all its deltas.
     std::uint64_t staged_part_count = 0;
   };
 
   /// Appends as much of `pending_checkpoint_` as the backups keep up with.
   void append_pending_checkpoint();
+  bool prepare_splitter(PendingCheckpoint& pending);
   void activate_shard(Primary& primary);
   void deactivate_shard();
   void start_phase();

@@ -102,6 +102,10 @@ class Workers {
 
   virtual Progress collect_progress() = 0;
 
+  /// Returns the further result deltas of the last collect_progress(), which another thread may still be
+  /// encoding, or an empty function. The function is not called again after it has returned them.
+  virtual PendingValue<std::vector<Bytes>> take_pending_deltas() { return {}; }
+
   /// Asks every worker to publish after its current task and to start no other.
   virtual void stop() = 0;
 

@@ -10,7 +10,10 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr std::size_t max_backlog_size = std::size_t{512} << 20U;
+constexpr std::size_t max_backlog_size = std::size_t{32} << 20U;
+
+/// After this many bytes, even a small merge may reallocate a large container.
+constexpr std::size_t max_inline_total_size = std::size_t{64} << 20U;
 
 /// How long the caller waits for work on another thread before it returns to its event loop.
 constexpr auto initial_wait_duration = std::chrono::milliseconds(1);
@@ -27,10 +30,9 @@ PendingValue<Value> make_pending_value(std::shared_future<Value> future) {
 /// Runs operations in order on a temporary thread, which keeps the queue alive.
 class OperationQueue : public std::enable_shared_from_this<OperationQueue> {
  public:
-  /// `operation` must not throw. Blocks while the queued operations hold over `max_backlog_size` bytes.
+  /// `operation` must not throw.
   void add_operation(std::function<void()> operation, std::size_t size) {
-    std::unique_lock lock(mutex_);
-    progress_.wait(lock, [this] { return backlog_size_ <= max_backlog_size; });
+    const std::scoped_lock lock(mutex_);
     operations_.emplace_back(std::move(operation), size);
     backlog_size_ += size;
     if (!std::exchange(is_running_, true)) {
@@ -41,6 +43,11 @@ class OperationQueue : public std::enable_shared_from_this<OperationQueue> {
   [[nodiscard]] bool is_running() {
     const std::scoped_lock lock(mutex_);
     return is_running_;
+  }
+
+  [[nodiscard]] std::size_t get_backlog_size() {
+    const std::scoped_lock lock(mutex_);
+    return backlog_size_;
   }
 
   void wait_until_empty() {
@@ -74,6 +81,18 @@ class BackgroundAccumulator final : public ResultAccumulator {
  public:
   explicit BackgroundAccumulator(std::unique_ptr<ResultAccumulator> accumulator)
       : state_(std::make_shared<State>(State{.accumulator = std::move(accumulator)})) {}
+
+  /// A large result is also freed on the other thread.
+  ~BackgroundAccumulator() override {
+    if (merged_size_ >= min_background_size) {
+      queue_->add_operation([state = std::move(state_)] {}, 0);
+    }
+  }
+
+  BackgroundAccumulator(const BackgroundAccumulator&) = delete;
+  BackgroundAccumulator& operator=(const BackgroundAccumulator&) = delete;
+
+  [[nodiscard]] bool is_congested() const override { return queue_->get_backlog_size() > max_backlog_size; }
 
   void merge(BytesView partial_result) override {
     if (can_run_inline(partial_result.size())) {
@@ -136,7 +155,7 @@ class BackgroundAccumulator final : public ResultAccumulator {
   };
 
   [[nodiscard]] bool can_run_inline(std::size_t size) const {
-    return size < min_background_size && !queue_->is_running();
+    return size < min_background_size && merged_size_ < max_inline_total_size && !queue_->is_running();
   }
 
   std::shared_ptr<State> state_;

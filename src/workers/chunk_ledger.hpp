@@ -22,6 +22,7 @@ struct Publication {
   std::vector<Chunk> released_chunks;  ///< They become available. The last one should run first.
   Bytes result_delta;
   std::optional<CombinedResult> combined_result;
+  std::size_t detached_entry_count = 0;  ///< Result entries that the worker inserts into a ResultBuffer next.
   Bytes deferred_updates;
   Bytes solutions;
   WorkStatistics statistics;

@@ -9,6 +9,10 @@ namespace {
 
 /// A worker publishes once its tasks have emitted this many bytes.
 constexpr std::size_t solution_block_size = std::size_t{32} << 10U;
+/// A worker publishes once the maps and sets of its result hold this many entries, so that they stay in its
+/// cache. Below the minimum, entries are cheaper in the delta than in the buffer (journal/large-results.md).
+constexpr std::size_t max_private_entry_count = 16384;
+constexpr std::size_t min_detached_entry_count = 1024;
 constexpr auto pause_poll_interval = std::chrono::milliseconds(1);
 
 Chunk make_chunk(EncodedBag bag) {
@@ -29,10 +33,8 @@ void Worker::run_until_shutdown() {
     inspection_lock_.lock();
     try {
       run_assignment(*assignment);
-    } catch (const std::exception& error) {
-      fail_assignment(error.what());
     } catch (...) {
-      fail_assignment("a task threw an exception that is not derived from std::exception");
+      fail_assignment(describe_current_exception());
     }
     inspection_lock_.unlock();
   }
@@ -144,7 +146,8 @@ void Worker::serve_requests() {
     bag_->isolate_next_task(released_bags_);
     publish_bag(NextStep::run_isolated_task);
   } else if (is_isolated_ || !released_bags_.empty() || bag_->get_solution_size() >= solution_block_size ||
-             pacing_.is_publication_due(time_, coordinator_->has_publication_request(index_))) {
+             pacing_.is_publication_due(time_, coordinator_->has_publication_request(index_) ||
+                                                   bag_->count_result_entries() >= max_private_entry_count)) {
     publish_bag(NextStep::continue_chunk);
   }
 }
@@ -196,6 +199,11 @@ void Worker::publish_bag(NextStep next_step) {
   }
   Publication publication = start_publication();
   publication.held_chunk = std::move(held_chunk);
+  const std::size_t entry_count = bag_->count_result_entries();
+  if (entry_count >= min_detached_entry_count) {
+    bag_->detach_result_entries();
+    publication.detached_entry_count = entry_count;
+  }
   publication.result_delta = bag_->take_result();
   publication.solutions = bag_->take_solutions();
   pacing_.record_result_delta(time_, publication.result_delta.size(), coordinator_->get_worker_count());
@@ -215,6 +223,12 @@ void Worker::publish_bag(NextStep next_step) {
   const WorkerClock::duration cost = advance_time();
   pacing_.record_publication(time_, cost);
   statistics_.publishing_worker_ns = count_nanoseconds(cost);
+  if (const std::shared_ptr<ResultBuffer> buffer = coordinator_->take_result_buffer(index_)) {
+    buffer->insert_entries(*bag_, entry_count);
+    if (next_step != NextStep::wait_for_chunk) {  // Otherwise the pool counts this time as waiting.
+      statistics_.publishing_worker_ns += count_nanoseconds(advance_time());
+    }
+  }
 }
 
 WorkerClock::duration Worker::advance_time() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
+#include <thread>
 #include <utility>
 
 namespace lifeline::detail {
@@ -12,6 +13,16 @@ constexpr int max_lock_attempt_count = 200;
 constexpr std::uint32_t max_shares_per_worker = 63;
 
 }  // namespace
+
+std::string describe_current_exception() {
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    return error.what();
+  } catch (...) {
+    return "a task threw an exception that is not derived from std::exception";
+  }
+}
 
 /// Holds the mutex. Its end hands chunks to idle workers, updates the demand, and wakes whoever is affected.
 class WorkerCoordinator::Transaction {
@@ -97,6 +108,9 @@ WorkerCoordinator::WorkerCoordinator(const WorkerPoolOptions& options)
 
 void WorkerCoordinator::reset(std::uint64_t chunk_origin) {
   const Transaction transaction(*this);
+  if (result_buffer_) {  // Freeing a large one takes long.
+    std::thread([buffer = std::move(result_buffer_)] {}).detach();
+  }
   account_all_idle_time(transaction.get_time());
   ledger_.reset(chunk_origin);
   is_backlog_full_.store(false, std::memory_order_relaxed);
@@ -152,10 +166,27 @@ Progress WorkerCoordinator::collect_progress() {
   idle_statistics_.granted_worker_ns = slots_.size() * count_nanoseconds(now - collection_time_);
   collection_time_ = now;
   Progress progress = ledger_.collect_progress();
+  collected_result_buffer_ = std::move(result_buffer_);
   is_backlog_full_.store(false, std::memory_order_relaxed);
   collection_count_.store(ledger_.get_collection_count(), std::memory_order_relaxed);
   progress.statistics.merge(std::exchange(idle_statistics_, {}));
   return progress;
+}
+
+PendingValue<std::vector<Bytes>> WorkerCoordinator::take_pending_deltas() {
+  if (!collected_result_buffer_) {
+    return {};
+  }
+  return [this, poll_deltas = std::exchange(collected_result_buffer_, nullptr)->start_encoding(),
+          has_failed = false]() mutable -> std::optional<std::vector<Bytes>> {
+    try {
+      return has_failed ? std::nullopt : poll_deltas();
+    } catch (...) {  // The checkpoint never commits, so the job cannot finish.
+      has_failed = true;
+      invoke_callback(&WorkerPoolCallbacks::on_task_exception, describe_current_exception());
+      return std::nullopt;
+    }
+  };
 }
 
 void WorkerCoordinator::stop() {
@@ -232,6 +263,11 @@ std::optional<std::uint64_t> WorkerCoordinator::publish(std::uint32_t worker_ind
   WorkerSlot& slot = slots_[worker_index];
   std::optional<std::uint64_t> collection_count;
   if (!is_stale(worker_index)) {
+    if (publication.detached_entry_count > 0) {
+      result_buffer_ = result_buffer_ ? result_buffer_ : std::make_shared<ResultBuffer>();
+      result_buffer_->announce_entries(publication.detached_entry_count);
+      slot.result_buffer = result_buffer_;
+    }
     ledger_.publish(worker_index, std::move(publication));
     collection_count = ledger_.get_collection_count();
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "workers/chunk_ledger.hpp"
+#include "workers/result_buffer.hpp"
 #include "workers/spin_policy.hpp"
 #include "workers/worker_pool.hpp"
 
@@ -18,6 +19,9 @@ inline constexpr std::size_t cache_line_size = 64;
 inline std::uint64_t count_nanoseconds(WorkerClock::duration duration) {
   return static_cast<std::uint64_t>(std::max<std::int64_t>(std::chrono::nanoseconds(duration).count(), 0));
 }
+
+/// Returns the message of the exception of user code that is being handled.
+std::string describe_current_exception();
 
 /// A chunk that a worker now holds.
 struct Assignment {
@@ -51,6 +55,7 @@ class WorkerCoordinator final : public Workers {
   std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority) override;
   [[nodiscard]] std::uint64_t get_latest_priority() const override;
   Progress collect_progress() override;
+  PendingValue<std::vector<Bytes>> take_pending_deltas() override;
   void stop() override;
   void set_paused(bool is_paused) override { is_paused_.store(is_paused, std::memory_order_relaxed); }
   [[nodiscard]] WorkerLoad get_load() const override;
@@ -76,6 +81,12 @@ class WorkerCoordinator final : public Workers {
   /// Returns the ledger's collection count if it was applied.
   std::optional<std::uint64_t> publish(std::uint32_t worker_index, Publication publication,
                                        NextStep next_step, std::uint32_t claimed_share_count);
+
+  /// Returns the buffer that expects the detached entries of the worker's last publication; null if that was
+  /// not applied.
+  std::shared_ptr<ResultBuffer> take_result_buffer(std::uint32_t worker_index) {
+    return std::move(slots_[worker_index].result_buffer);
+  }
 
   /// Makes the worker idle without a publication. It still holds its chunk, so the job cannot finish.
   void report_exception(std::uint32_t worker_index, std::string message);
@@ -119,7 +130,8 @@ class WorkerCoordinator final : public Workers {
     bool is_sleeping = false;
     bool has_had_work = false;
     Assignment assignment;
-    WorkerClock::time_point idle_time;  ///< The idle time before this is accounted for.
+    std::shared_ptr<ResultBuffer> result_buffer;  ///< Only the worker touches it.
+    WorkerClock::time_point idle_time;            ///< The idle time before this is accounted for.
     std::condition_variable wakeup;
   };
 
@@ -156,6 +168,8 @@ class WorkerCoordinator final : public Workers {
 
   alignas(cache_line_size) mutable std::mutex mutex_;
   ChunkLedger ledger_;
+  std::shared_ptr<ResultBuffer> result_buffer_;            ///< For the next collection.
+  std::shared_ptr<ResultBuffer> collected_result_buffer_;  ///< Only the network thread touches it.
   std::shared_ptr<const Phase> phase_ = std::make_shared<const Phase>();
   std::vector<std::uint32_t> idle_workers_;  ///< The last one is the most likely to be still spinning.
   std::uint32_t thief_worker_count_ = 0;

@@ -91,6 +91,10 @@ Progress WorkerPool::collect_progress() {
   return coordinator_->collect_progress();
 }
 
+PendingValue<std::vector<Bytes>> WorkerPool::take_pending_deltas() {
+  return coordinator_->take_pending_deltas();
+}
+
 void WorkerPool::stop() {
   coordinator_->stop();
 }

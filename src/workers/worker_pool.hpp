@@ -58,6 +58,7 @@ class WorkerPool final : public Workers {
   std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority) override;
   [[nodiscard]] std::uint64_t get_latest_priority() const override;
   Progress collect_progress() override;
+  PendingValue<std::vector<Bytes>> take_pending_deltas() override;
   void stop() override;
   void set_paused(bool is_paused) override;
   [[nodiscard]] WorkerLoad get_load() const override;

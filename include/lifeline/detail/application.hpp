@@ -44,6 +44,9 @@ class ResultAccumulator {
     merge(concatenate_bytes(std::move(fragments)));
   }
 
+  /// Whether so many merges are waiting that no further large one should be added.
+  [[nodiscard]] virtual bool is_congested() const { return false; }
+
   /// Encodes the merges so far. The returned function may outlive the accumulator.
   [[nodiscard]] virtual PendingValue<SharedBytes> start_encoding() const {
     return make_ready_value(SharedBytes(encode_result()));

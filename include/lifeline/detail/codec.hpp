@@ -95,8 +95,13 @@ class Encoder {
   /// Writes the length and the elements of `range`, as the encoding of a container does.
   template <std::ranges::sized_range Range>
   void write_elements(const Range& range) {
-    using Element = std::ranges::range_value_t<Range>;
     write_length(range.size());
+    write_elements_without_length(range);
+  }
+
+  template <std::ranges::sized_range Range>
+  void write_elements_without_length(const Range& range) {
+    using Element = std::ranges::range_value_t<Range>;
     if constexpr (std::ranges::contiguous_range<Range> && is_raw<Element>()) {
       write_array(range.data(), range.size());
     } else {
@@ -132,6 +137,12 @@ class Decoder {
       : input_(input.bytes.get_view()), input_size_(input_.size()), splices_(input.splices) {}
 
   [[nodiscard]] BytesView get_remainder() const { return input_; }
+
+  void check_end() const {
+    if (!input_.empty()) {
+      throw DecodeError("encoded value has trailing bytes");
+    }
+  }
 
   BytesView read_raw(std::size_t size) {
     if (size > input_.size()) {
@@ -210,21 +221,7 @@ class Decoder {
     }
   }
 
- private:
-  SharedBytes read_shared_bytes() {
-    const std::uint64_t size = read_length();
-    if (splices_.empty() || splices_.front().offset != input_size_ - input_.size()) {
-      return SharedBytes::retain_range(read_raw(size));
-    }
-    return std::exchange(splices_, splices_.subspan(1)).front().bytes;
-  }
-
-  void read_bytes(void* destination, std::size_t size) {
-    if (size > 0) {
-      std::memcpy(destination, read_raw(size).data(), size);
-    }
-  }
-
+  /// Reads the length of a container, whose elements read_element() then returns.
   std::size_t read_element_count(std::size_t minimum_element_size) {
     const std::uint64_t count = read_length();
     if (count > input_.size() / minimum_element_size) {
@@ -241,6 +238,21 @@ class Decoder {
       read_raw(1);
     }
     return element;
+  }
+
+ private:
+  SharedBytes read_shared_bytes() {
+    const std::uint64_t size = read_length();
+    if (splices_.empty() || splices_.front().offset != input_size_ - input_.size()) {
+      return SharedBytes::retain_range(read_raw(size));
+    }
+    return std::exchange(splices_, splices_.subspan(1)).front().bytes;
+  }
+
+  void read_bytes(void* destination, std::size_t size) {
+    if (size > 0) {
+      std::memcpy(destination, read_raw(size).data(), size);
+    }
   }
 
   template <typename Container>
@@ -302,9 +314,7 @@ template <typename T, typename Input = BytesView>
 T decode(const Input& input) {
   Decoder decoder(input);
   T value = decoder.read<T>();
-  if (!decoder.get_remainder().empty()) {
-    throw DecodeError("encoded value has trailing bytes");
-  }
+  decoder.check_end();
   return value;
 }
 

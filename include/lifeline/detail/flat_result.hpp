@@ -1,139 +1,166 @@
-// The form in which the network thread combines results. Maps and sets are sorted vectors here, because
-// merging those is over ten times as fast as inserting into node-based containers (journal/large-results.md).
-// A FlatResult<T> has the same encoding as a T.
+// Keeps the maps and sets of a Result in flat tables. A struct that is combined by field consists of leaves:
+// containers that a FlatTable can hold, and other values. Its encoding is that of its leaves.
 #pragma once
 
-#include <algorithm>
-#include <iterator>
+#include <memory>
 #include <tuple>
-#include <vector>
+#include <variant>
 
-#include "lifeline/results.hpp"
-#include "lifeline/serialization.hpp"
+#include "lifeline/detail/flat_table.hpp"
+#include "lifeline/detail/program.hpp"
 
 namespace lifeline::detail {
 
-/// True if `operator<` is known to agree with `operator==`.
-template <typename Key>
-consteval bool has_builtin_order() {
-  constexpr Encoding encoding = get_encoding<Key>();
-  if constexpr (std::totally_ordered<Key> &&
-                (encoding == Encoding::tuple || encoding == Encoding::fixed_array ||
-                 is_specialization<Key, std::vector>)) {
-    return []<typename... Parts>(TypeList<Parts...>) {
-      return (has_builtin_order<Parts>() && ...);
-    }(list_parts<Key>());
-  } else {
-    return std::is_arithmetic_v<Key> || std::is_enum_v<Key> || std::is_same_v<Key, std::string>;
-  }
-}
-
-/// A map or set with unique keys, which are equivalent exactly if `operator<` says so.
-template <typename T>
-concept SortableContainer = get_encoding<T>() == Encoding::container && !HasCombine<T> &&
-                            requires(T container) { container.insert(*container.begin()).second; } &&
-                            (std::is_same_v<typename T::key_compare, std::less<typename T::key_type>> ||
-                             std::is_same_v<typename T::key_compare, std::less<>> ||
-                             (std::is_same_v<typename T::key_equal, std::equal_to<typename T::key_type>> &&
-                              has_builtin_order<typename T::key_type>()));
+/// The first byte of an encoded partial result.
+enum class ResultKind : std::uint8_t { search, set_up };
 
 template <typename T>
 concept CombinedByField =
     get_encoding<T>() == Encoding::aggregate && (!HasCombine<T> || is_specialization<T, Histogram>);
 
 template <typename T>
-struct FlatResult {
-  static constexpr bool needs_sorting = false;
+auto tie_leaves(T& value) {
+  if constexpr (CombinedByField<std::remove_const_t<T>>) {
+    return std::apply([](auto&... fields) { return std::tuple_cat(tie_leaves(fields)...); },
+                      tie_fields(value));
+  } else {
+    return std::tie(value);
+  }
+}
 
-  T value{};
+/// Calls `visit` with the elements of `tuples` at each index.
+template <typename First, typename... Others>
+void visit_elements(const auto& visit, First&& first, Others&&... others) {
+  const auto visit_index = [&]<std::size_t Index>(std::integral_constant<std::size_t, Index>) {
+    visit(std::get<Index>(first), std::get<Index>(others)...);
+  };
+  [&]<std::size_t... Index>(std::index_sequence<Index...>) {
+    (visit_index(std::integral_constant<std::size_t, Index>()), ...);
+  }(std::make_index_sequence<std::tuple_size_v<std::remove_reference_t<First>>>());
+}
 
-  [[nodiscard]] static std::size_t count_entries() { return 0; }
-  void combine(FlatResult&& other) { lifeline::combine(value, std::move(other.value)); }
-};
+template <typename Result>
+std::size_t count_container_entries(const Result& result) {
+  std::size_t entry_count = 0;
+  visit_elements(
+      [&]<typename Leaf>(const Leaf& leaf) {
+        if constexpr (FlattenableContainer<Leaf>) {
+          entry_count += leaf.size();
+        }
+      },
+      tie_leaves(result));
+  return entry_count;
+}
 
-template <typename Container>
-struct FlatEntry {
-  typename Container::key_type key;
-};
+template <typename Result>
+void swap_containers(Result& left, Result& right) {
+  visit_elements(
+      []<typename Leaf>(Leaf& left_leaf, Leaf& right_leaf) {
+        if constexpr (FlattenableContainer<Leaf>) {
+          std::ranges::swap(left_leaf, right_leaf);
+        }
+      },
+      tie_leaves(left), tie_leaves(right));
+}
 
-template <MapLike Container>
-struct FlatEntry<Container> {
-  typename Container::key_type key;
-  typename Container::mapped_type value;
-};
+/// Decodes a Result whose containers may repeat a key, as those of a FlatResult do.
+template <typename Result>
+void decode_flat_result(Decoder& decoder, Result& result) {
+  visit_elements(
+      [&]<typename Leaf>(Leaf& leaf) {
+        if constexpr (FlattenableContainer<Leaf>) {
+          FlatTable<Leaf>::decode_container(decoder, leaf);
+        } else {
+          decoder.read_into(leaf);
+        }
+      },
+      tie_leaves(result));
+  decoder.check_end();
+}
 
-template <SortableContainer Container>
-class FlatResult<Container> {
+template <typename Leaf>
+using TableOf = std::conditional_t<FlattenableContainer<Leaf>, FlatTable<Leaf>, std::monostate>;
+
+template <typename... Leaves>
+std::tuple<TableOf<Leaves>...> list_tables(std::tuple<Leaves&...>);
+
+template <typename Result>
+class FlatResult final : public ResultTable {
  public:
-  static constexpr bool needs_sorting = requires { typename Container::hasher; };
-
-  [[nodiscard]] std::size_t count_entries() const { return entries_.size(); }
-
-  /// Works in place, because the page faults of a new vector cost more than the merge.
-  void combine(FlatResult&& other) {
-    const auto old_count = std::ssize(entries_);
-    std::size_t new_count = 0;
-    auto next = entries_.begin();
-    for (Entry& entry : other.entries_) {
-      next = std::find_if_not(next, entries_.end(), [&](const Entry& own) { return precedes(own, entry); });
-      if (next == entries_.end() || precedes(entry, *next)) {
-        std::swap(other.entries_[new_count++], entry);
-      } else if constexpr (MapLike<Container>) {
-        lifeline::combine(next->value, std::move(entry.value));
-      }
-    }
-    std::move(other.entries_.data(), other.entries_.data() + new_count, std::back_inserter(entries_));
-    std::inplace_merge(entries_.begin(), entries_.begin() + old_count, entries_.end(), precedes);
+  /// Moves the entries of the containers of `result` here. Several threads may call this at once.
+  void absorb_containers(Result& result) {
+    visit_elements(
+        []<typename Leaf>(Leaf& leaf, auto& table) {
+          if constexpr (FlattenableContainer<Leaf>) {
+            table.absorb_container(leaf);
+          }
+        },
+        tie_leaves(result), tables_);
   }
 
-  void encode(Encoder& encoder) const { encoder.write(entries_); }
+  void merge_encoding(Decoder& decoder) {
+    auto part = std::make_unique<Result>();
+    visit_elements(
+        [&]<typename Leaf>(Leaf& leaf, auto& table) {
+          if constexpr (FlattenableContainer<Leaf>) {
+            table.merge_encoding(decoder);
+          } else {
+            decoder.read_into(leaf);
+          }
+        },
+        tie_leaves(*part), tables_);
+    decoder.check_end();
+    lifeline::combine(*other_leaves_, std::move(*part));
+  }
 
-  void decode(Decoder& decoder) {
-    decoder.read_into(entries_);
-    if (!std::ranges::is_sorted(entries_, precedes)) {
-      std::ranges::sort(entries_, precedes);
+  [[nodiscard]] Bytes encode_partitions(PartitionRange range) const {
+    Bytes bytes = encode(ResultKind::search);
+    Encoder encoder(bytes);
+    visit_elements(
+        [&]<typename Leaf>(const Leaf& leaf, const auto& table) {
+          if constexpr (FlattenableContainer<Leaf>) {
+            if constexpr (is_raw<FlatEntry<Leaf>>()) {  // The margin is for the length and small leaves.
+              bytes.reserve(bytes.size() + (table.count_entries(range) * (sizeof(FlatEntry<Leaf>) + 1)));
+            }
+            table.encode_partitions(encoder, range);
+          } else {
+            encoder.write(leaf);
+          }
+        },
+        tie_leaves(*other_leaves_), tables_);
+    return bytes;
+  }
+
+  /// Requires that only absorb_containers() has added to this, so that the other leaves are the identity.
+  std::vector<Bytes> take_deltas() override {
+    constexpr std::size_t min_delta_entry_count = std::size_t{1} << 15U;
+    std::vector<Bytes> deltas;
+    for (PartitionRange range{.end = 1}; range.end <= partition_count; ++range.end) {
+      std::size_t entry_count = 0;
+      visit_tables([&](const auto& table) { entry_count += table.count_entries(range); });
+      if (entry_count >= min_delta_entry_count || range.end == partition_count) {
+        deltas.push_back(encode_partitions(range));
+        for (; range.begin < range.end; ++range.begin) {
+          visit_tables([&](auto& table) { table.release_partition(range.begin); });
+        }
+      }
     }
+    return deltas;
   }
 
  private:
-  using Entry = FlatEntry<Container>;
-
-  static constexpr auto precedes = [](const Entry& left, const Entry& right) {
-    if constexpr (needs_sorting) {
-      return left.key < right.key;
-    } else {
-      return typename Container::key_compare()(left.key, right.key);
-    }
-  };
-
-  std::vector<Entry> entries_;
-};
-
-template <typename Fields>
-struct FlatFields;
-
-template <typename... Fields>
-struct FlatFields<TypeList<Fields...>> {
-  static constexpr bool needs_sorting = (FlatResult<Fields>::needs_sorting || ...);
-
-  std::tuple<FlatResult<Fields>...> fields;
-
-  [[nodiscard]] std::size_t count_entries() const {
-    return std::apply([](const auto&... field) { return (field.count_entries() + ... + std::size_t{0}); },
-                      fields);
+  void visit_tables(const auto& visit) {
+    visit_elements(
+        [&]<typename Table>(Table& table) {
+          if constexpr (!std::is_same_v<Table, std::monostate>) {
+            visit(table);
+          }
+        },
+        tables_);
   }
 
-  void combine(FlatFields&& other) {
-    [&]<std::size_t... Index>(std::index_sequence<Index...>) {
-      (std::get<Index>(fields).combine(std::move(std::get<Index>(other.fields))), ...);
-    }(std::index_sequence_for<Fields...>());
-  }
-
-  void encode(Encoder& encoder) const { encoder.write(fields); }
-  void decode(Decoder& decoder) { decoder.read_into(fields); }
+  decltype(list_tables(tie_leaves(std::declval<Result&>()))) tables_;
+  std::unique_ptr<Result> other_leaves_ = std::make_unique<Result>();  ///< Its containers are not used.
 };
-
-template <CombinedByField T>
-struct FlatResult<T> : FlatFields<decltype(list_parts<T>())> {};
 
 }  // namespace lifeline::detail

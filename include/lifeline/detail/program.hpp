@@ -56,6 +56,15 @@ struct RunningTask {
   std::uint64_t completed_task_count = 0;  ///< In the current call of process_tasks().
 };
 
+/// The map and set entries of several workers' results, combined.
+class ResultTable {
+ public:
+  virtual ~ResultTable() = default;
+
+  /// Returns the entries as inputs of ResultAccumulator::merge. The table is not used afterwards.
+  virtual std::vector<Bytes> take_deltas() = 0;
+};
+
 /// One worker's private bag and unpublished result in one phase. Every function may run user code and throw.
 /// The functions that remove tasks append them to `output`, those that would run last first.
 class WorkerBag {
@@ -90,6 +99,16 @@ class WorkerBag {
 
   /// Returns the encoded result of the tasks since the last call. It is empty for the identity.
   virtual Bytes take_result() = 0;
+
+  /// Returns the number of entries in the maps and sets of the result.
+  [[nodiscard]] virtual std::size_t count_result_entries() const { return 0; }
+
+  /// Removes those entries from the result. insert_detached_entries() must follow before the next task.
+  virtual void detach_result_entries() {}
+  [[nodiscard]] virtual std::unique_ptr<ResultTable> make_result_table() const { return nullptr; }
+
+  /// `table` is from a bag of the same phase. Other bags may insert into it at the same time.
+  virtual void insert_detached_entries(ResultTable& /*table*/) {}
 
   [[nodiscard]] virtual bool is_set_up() const { return false; }
 

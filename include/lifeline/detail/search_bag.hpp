@@ -10,9 +10,6 @@
 
 namespace lifeline::detail {
 
-/// The first byte of an encoded partial result.
-enum class ResultKind : std::uint8_t { search, set_up };
-
 /// The first byte of a chunk other than the root.
 enum class ChunkKind : std::uint8_t { bag, bag_and_result };
 
@@ -89,11 +86,28 @@ class SearchBag final : public WorkerBag {
     }
     std::destroy_at(result_.get());  // Unlike an assignment, this needs no Result on the call stack.
     std::construct_at(result_.get());
-    if constexpr (FlatResult<Result>::needs_sorting) {  // Spares the network thread of each replica the
-                                                        // sorting.
-      return encode(decode<std::pair<ResultKind, FlatResult<Result>>>(bytes));
-    } else {
-      return bytes;
+    return bytes;
+  }
+
+  [[nodiscard]] std::size_t count_result_entries() const override {
+    return count_container_entries(*result_);
+  }
+
+  void detach_result_entries() override {
+    if (!detached_result_) {
+      detached_result_ = std::make_unique<Result>();
+    }
+    swap_containers(*result_, *detached_result_);
+  }
+
+  [[nodiscard]] std::unique_ptr<ResultTable> make_result_table() const override {
+    return std::make_unique<FlatResult<Result>>();
+  }
+
+  void insert_detached_entries(ResultTable& table) override {
+    static_cast<FlatResult<Result>&>(table).absorb_containers(*detached_result_);
+    if (count_result_entries() == 0) {  // Hash tables keep their buckets.
+      swap_containers(*result_, *detached_result_);
     }
   }
 
@@ -211,6 +225,7 @@ class SearchBag final : public WorkerBag {
   Bytes solutions_;
   Bag bag_{};
   std::unique_ptr<Result> result_ = std::make_unique<Result>();
+  std::unique_ptr<Result> detached_result_;  ///< Only its containers are used.
   Bytes encoded_identity_ = encode(ResultKind::search, *result_);
   std::size_t released_task_count_ = 0;
   std::size_t entry_size_ = 32;  ///< Encoded bytes per entry in the last encoded bag.

@@ -40,28 +40,19 @@ class SearchAccumulator final : public ResultAccumulator {
       set_up_result_ = partial_result;
       return;
     }
-    parts_.push_back(decode<FlatResult<Result>>(partial_result.substr(1)));
-    while (parts_.size() > 1 && 2 * parts_.back().count_entries() >= parts_.end()[-2].count_entries()) {
-      combine_last_parts();
+    if (!result_) {
+      result_ = std::make_unique<FlatResult<Result>>();
     }
+    Decoder decoder(partial_result.substr(1));
+    result_->merge_encoding(decoder);
   }
 
   [[nodiscard]] Bytes encode_result() const override {
-    while (parts_.size() > 1) {
-      combine_last_parts();
-    }
-    return parts_.empty() ? set_up_result_ : encode(ResultKind::search, parts_.front());
+    return result_ ? result_->encode_partitions({}) : set_up_result_;
   }
 
  private:
-  void combine_last_parts() const {
-    parts_.end()[-2].combine(std::move(parts_.back()));
-    parts_.pop_back();
-  }
-
-  /// Each part has over twice the entries of the next, so a small delta does not cost a pass over a large
-  /// map.
-  mutable std::vector<FlatResult<Result>> parts_;
+  std::unique_ptr<FlatResult<Result>> result_;
   Bytes set_up_result_;
 };
 
@@ -86,8 +77,13 @@ struct SearchPhases {
 
   static Round decode_round(BytesView input) { return input.empty() ? Round{} : decode<Round>(input); }
 
-  static Result decode_result(BytesView result) {
-    return result.empty() ? Result{} : decode<Result>(result.substr(1));
+  static std::unique_ptr<Result> decode_result(BytesView bytes) {
+    auto result = std::make_unique<Result>();
+    if (!bytes.empty()) {
+      Decoder decoder(bytes.substr(1));
+      decode_flat_result(decoder, *result);
+    }
+    return result;
   }
 
   static PhaseOutcome report_result(const Search& search, const Round& round, const Result& result) {
@@ -109,7 +105,8 @@ struct SearchPhases {
     }
     const auto completed = decode<CompletedRound>(phase.input.get_view());
     const Round round = decode_round(completed.round);
-    const Result result = decode_result(completed.result);
+    const std::unique_ptr<Result> decoded_result = decode_result(completed.result);
+    const Result& result = *decoded_result;
     if constexpr (HasNextRound<Search>) {
       if (const std::optional<Round> next_round = search.set_up_next_round(round, result, context)) {
         return {.is_final = false, .output = SharedBytes(encode(*next_round))};
@@ -132,7 +129,7 @@ struct SearchPhases {
       return {.is_final = false,
               .output = SharedBytes(encode(CompletedRound{phase.input.get_view(), result}))};
     } else {
-      return report_result(search, decode_round(phase.input.get_view()), decode_result(result));
+      return report_result(search, decode_round(phase.input.get_view()), *decode_result(result));
     }
   }
 };

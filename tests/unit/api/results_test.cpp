@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include <set>
+#include <thread>
 #include <unordered_map>
 
 #include "lifeline/detail/search_program.hpp"
@@ -24,8 +25,10 @@ struct BareNumbers {
   int max_depth = 0;
 };
 
-static_assert(FlatResult<Summary>::needs_sorting && SortableContainer<std::set<std::vector<int>>>);
-static_assert(!SortableContainer<std::multiset<int>> && !SortableContainer<std::set<int, std::greater<>>>);
+static_assert(FlattenableContainer<std::set<std::vector<int>>> &&
+              FlattenableContainer<std::set<int, std::greater<>>>);
+static_assert(!FlattenableContainer<std::multiset<int>> &&
+              !FlattenableContainer<std::set<int, bool (*)(int, int)>>);
 static_assert(!Combinable<BareNumbers> && !Combinable<std::vector<int>> && !Combinable<bool>);
 
 TEST(Results, CombineByField) {
@@ -54,6 +57,47 @@ RC_GTEST_PROP(Results, AccumulatorAgreesWithCombine, (const std::vector<std::vec
     combine(expected, std::as_const(delta));
   }
   RC_ASSERT(format_json(decode<Summary>(accumulator.encode_result().substr(1))) == format_json(expected));
+}
+
+TEST(Results, EquivalentKeysWithDifferentEncodingsAreCombined) {
+  using Result = std::map<double, int>;
+  SearchAccumulator<Result> accumulator;
+  accumulator.merge(encode(ResultKind::search, Result{{0.0, 1}, {2.0, 5}}));
+  accumulator.merge(encode(ResultKind::search, Result{{-0.0, 2}}));
+  const Bytes bytes = accumulator.encode_result().substr(1);
+  Decoder decoder(bytes);
+  Result result;
+  decode_flat_result(decoder, result);
+  EXPECT_EQ(result, (Result{{0.0, 3}, {2.0, 5}}));
+}
+
+TEST(Results, ConcurrentInsertionsAreCountedOnce) {
+  constexpr int thread_count = 4;
+  Summary part;
+  for (int key = 0; key < 70'000; ++key) {
+    part.energies.add(key);
+    part.totals[std::to_string(key)] = {1, key};
+    part.solutions.insert({key % 1000});
+  }
+  FlatResult<Summary> table;
+  Summary expected;
+  std::vector<std::jthread> threads;
+  for (int index = 0; index < thread_count; ++index) {
+    threads.emplace_back([&table, copy = part]() mutable { table.absorb_containers(copy); });
+    combine(expected, std::as_const(part));
+  }
+  threads.clear();
+  SearchAccumulator<Summary> accumulator;
+  const std::vector<Bytes> deltas = table.take_deltas();
+  EXPECT_GT(deltas.size(), 1);
+  for (const Bytes& delta : deltas) {
+    accumulator.merge(delta);
+  }
+  const Bytes bytes = accumulator.encode_result().substr(1);
+  Decoder decoder(bytes);
+  Summary result;
+  decode_flat_result(decoder, result);
+  EXPECT_TRUE(format_json(result) == format_json(expected));
 }
 
 TEST(Results, PrintAsValidJson) {

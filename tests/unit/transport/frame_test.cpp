@@ -50,6 +50,30 @@ RC_GTEST_PROP(Frame, InterleavedLanesArriveCompleteAndInOrder,
   RC_ASSERT(queue.get_byte_count(Lane::control) + queue.get_byte_count(Lane::data) == 0U);
 }
 
+TEST(Frame, LargeValuesAreQueuedOnceAndDecodedWithoutACopy) {
+  using Message = std::tuple<SharedBytes, int, SharedBytes, SharedBytes, int>;
+  const Message message(SharedBytes(Bytes(min_zero_copy_size, 'a')), 1, SharedBytes(Bytes("small")),
+                        SharedBytes(Bytes(min_zero_copy_size + 5, 'b')), 2);
+  const SplicedBytes spliced = encode_spliced(message);
+  EXPECT_LT(spliced.bytes.size(), 100);
+  EXPECT_TRUE(decode<Message>(spliced) == message);
+
+  SendQueue queue;
+  queue.push(Bytes(spliced.bytes.get_view()), Lane::data, spliced.splices);
+  queue.push(Bytes(spliced.bytes.get_view()), Lane::data, spliced.splices);
+  FrameDecoder decoder;
+  std::vector<Message> received_messages;
+  while (!queue.empty()) {
+    Bytes record;
+    queue.fill_record(record);
+    for (BytesView input = record; const auto frame = decoder.read_frame(input);) {
+      const SharedBytes& value = std::get<3>(received_messages.emplace_back(decode<Message>(frame->payload)));
+      EXPECT_TRUE(value.get_view().end() + sizeof(int) == frame->payload.end());
+    }
+  }
+  EXPECT_TRUE(received_messages == std::vector{message});
+}
+
 /// Overwrites a few bytes of `bytes` with small values, and sometimes truncates it.
 Bytes corrupt_bytes(Bytes bytes) {
   const auto pick_below = [](std::size_t limit) {

@@ -57,6 +57,13 @@ class PoolDriver {
 
   Progress commit_progress() {
     Progress progress = pool_->collect_progress();
+    if (const PendingValue<std::vector<Bytes>> poll_deltas = pool_->take_pending_deltas()) {
+      std::optional<std::vector<Bytes>> deltas;
+      while (!(deltas = poll_deltas())) {
+        std::this_thread::yield();
+      }
+      std::ranges::move(*deltas, std::back_inserter(progress.result_deltas));
+    }
     for (const ChunkId& id : progress.removed_chunks) {
       EXPECT_EQ(chunks_.erase(id), 1) << "a removed chunk was not committed";
     }

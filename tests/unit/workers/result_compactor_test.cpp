@@ -29,7 +29,7 @@ TEST(ResultAccumulator, MergesLargeAndSmallDeltasAndReportsAMalformedOne) {
   for (auto& [key, count] : large_result) {
     count = key == 7 ? 1010 : 10;
   }
-  EXPECT_TRUE(total->encode_result() == encode(ResultKind::search, large_result));
+  EXPECT_TRUE(decode<MapSearch::Result>(total->encode_result().substr(1)) == large_result);
   total->merge(BytesView(large_delta).substr(0, large_delta.size() - 1));
   EXPECT_THROW(static_cast<void>(total->encode_result()), DecodeError);
 }

@@ -1,0 +1,58 @@
+#include "workers/result_buffer.hpp"
+
+#include <future>
+#include <thread>
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t max_inline_entry_count = 8192;
+
+}  // namespace
+
+void ResultBuffer::announce_entries(std::size_t entry_count) {
+  const std::scoped_lock lock(mutex_);
+  announced_count_ += entry_count;
+}
+
+void ResultBuffer::insert_entries(WorkerBag& bag, std::size_t entry_count) {
+  std::exception_ptr error;
+  try {
+    std::call_once(table_creation_, [&] { table_ = bag.make_result_table(); });
+    bag.insert_detached_entries(*table_);
+  } catch (...) {
+    error = std::current_exception();
+  }
+  const std::scoped_lock lock(mutex_);
+  error_ = error_ ? error_ : error;
+  inserted_count_ += entry_count;
+  progress_.notify_one();
+}
+
+PendingValue<std::vector<Bytes>> ResultBuffer::start_encoding() {
+  std::packaged_task<std::vector<Bytes>()> task([self = shared_from_this()] { return self->take_deltas(); });
+  const auto future = std::make_shared<std::future<std::vector<Bytes>>>(task.get_future());
+  std::unique_lock lock(mutex_);
+  const bool is_quick = inserted_count_ == announced_count_ && announced_count_ <= max_inline_entry_count;
+  lock.unlock();
+  if (is_quick) {
+    task();
+  } else {
+    std::thread(std::move(task)).detach();
+  }
+  return [future] {
+    const bool is_ready = future->wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    return is_ready ? std::optional(future->get()) : std::nullopt;
+  };
+}
+
+std::vector<Bytes> ResultBuffer::take_deltas() {
+  std::unique_lock lock(mutex_);
+  progress_.wait(lock, [this] { return inserted_count_ == announced_count_; });
+  if (error_) {
+    std::rethrow_exception(error_);
+  }
+  return std::exchange(table_, nullptr)->take_deltas();
+}
+
+}  // namespace lifeline::detail
