@@ -103,7 +103,7 @@ struct SyntheticSearch {
   }
 
   [[gnu::noinline]] void count_key(std::uint64_t hash, Result& result) const {
-    const double uniform = std::ldexp(static_cast<double>(hash >> 11U), -53);
+    const double uniform = static_cast<double>(hash >> 11U) * 0x1p-53;
     const std::uint64_t key =
         has_zipf_keys ? static_cast<std::uint64_t>(std::pow(key_count, uniform)) : hash % key_count;
     if (has_string_keys) {

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t solution_block_size = std::size_t{32} << 10U;
 /// A worker publishes once the maps and sets of its result hold this many entries, so that they stay in its
 /// cache. Below the minimum, entries are cheaper in the delta than in the buffer (journal/large-results.md).
-constexpr std::size_t max_private_entry_count = 16384;
+constexpr std::size_t max_private_entry_count = 8192;
 constexpr std::size_t min_detached_entry_count = 1024;
 constexpr auto pause_poll_interval = std::chrono::milliseconds(1);
 

@@ -134,7 +134,7 @@ TEST_P(TaskRules, R8PartsOfUnfinishedCheckpointHaveNoEffect) {
 }
 
 TEST_P(TaskRules, CollectionOfLargeResultsOutlivesViews) {
-  get_settings().workload = {.phase_task_counts = {200, 20}, .task_duration = 30ms, .padding_size = 400'000};
+  get_settings().workload = {.phase_task_counts = {60, 4}, .task_duration = 1s, .padding_size = 400'000};
   start_nodes(7);
   const Packet packet =
       wait_for_packet([](const Packet& sent) { return sent.get_type() == MessageType::result_request; });

@@ -154,7 +154,7 @@ class FlatTable {
       std::is_integral_v<Key> || std::is_enum_v<Key> || std::is_same_v<Key, std::string>;
   static constexpr std::size_t max_batch_size = std::size_t{1} << 16U;
   static constexpr std::size_t decoding_batch_size = 1024;
-  static constexpr std::size_t prefetch_distance = 12;
+  static constexpr std::size_t prefetch_block_size = 128;
 
   /// An entry that is about to be inserted.
   struct Source {
@@ -167,9 +167,25 @@ class FlatTable {
     std::mutex mutex;
     std::vector<Entry> entries;
     /// Linear probing. The bits of get_mask() hold an entry's index plus 1, and the others part of its hash.
-    std::vector<std::uint32_t> slots = {};
+    std::vector<std::uint32_t> slots;
 
     [[nodiscard]] std::uint32_t get_mask() const { return static_cast<std::uint32_t>(slots.size() - 1); }
+
+    [[nodiscard]] std::uint32_t make_slot(std::uint64_t hash, std::size_t entry_index) const {
+      return static_cast<std::uint32_t>((hash & ~get_mask()) | (entry_index + 1));
+    }
+
+    /// Returns the first slot for `hash` that is empty, or whose hash bits match and whose entry `is_match`.
+    std::uint32_t& find_slot(std::uint64_t hash, const auto& is_match) {
+      const std::uint32_t mask = get_mask();
+      for (std::size_t index = hash & mask;; index = (index + 1) & mask) {
+        std::uint32_t& slot = slots[index];
+        if (slot == 0 ||
+            ((slot ^ static_cast<std::uint32_t>(hash)) <= mask && is_match(entries[(slot & mask) - 1]))) {
+          return slot;
+        }
+      }
+    }
   };
 
   /// The top bits select the partition, and the low 32 bits the slot.
@@ -238,22 +254,28 @@ class FlatTable {
     }
   }
 
-  /// Prefetches the slot of a later source, and then the entry to which that slot points.
+  /// Works in blocks, so that the cache misses of the slots overlap, and then those of the entries.
   void insert_sources(std::span<const Source> sources) {
-    for (std::size_t index = 0; index < sources.size(); ++index) {
-      if (index + (2 * prefetch_distance) < sources.size()) {
-        const std::uint64_t far_hash = sources[index + (2 * prefetch_distance)].hash;
-        if (const Partition& partition = get_partition(far_hash); !partition.slots.empty()) {
-          __builtin_prefetch(&partition.slots[far_hash & partition.get_mask()]);
+    while (!sources.empty()) {
+      const std::span block = sources.first(std::min(sources.size(), prefetch_block_size));
+      sources = sources.subspan(block.size());
+      for (const Source& source : block) {
+        Partition& partition = get_partition(source.hash);
+        if (partition.slots.empty()) {
+          grow_slots(partition);
         }
-        const std::uint64_t near_hash = sources[index + prefetch_distance].hash;
-        if (const Partition& partition = get_partition(near_hash); !partition.slots.empty()) {
-          const std::uint32_t mask = partition.get_mask();
-          __builtin_prefetch(
-              partition.entries.data() + std::max(partition.slots[near_hash & mask] & mask, 1U) - 1, 1);
+        __builtin_prefetch(&partition.slots[source.hash & partition.get_mask()]);
+      }
+      for (const Source& source : block) {
+        // GCC removes a prefetch inside the predicate, because that call has no other effect.
+        Partition& partition = get_partition(source.hash);
+        if (const std::uint32_t slot = partition.find_slot(source.hash, [](const Entry&) { return true; })) {
+          __builtin_prefetch(&partition.entries[(slot & partition.get_mask()) - 1], 1);
         }
       }
-      insert_source(sources[index]);
+      for (const Source& source : block) {
+        insert_source(source);
+      }
     }
   }
 
@@ -263,37 +285,29 @@ class FlatTable {
       grow_slots(partition);
     }
     const std::uint32_t mask = partition.get_mask();
-    const auto hash = static_cast<std::uint32_t>(source.hash);
-    std::uint32_t index = hash & mask;
-    for (std::uint32_t slot = 0; (slot = partition.slots[index]) != 0; index = (index + 1) & mask) {
-      if (Entry& entry = partition.entries[(slot & mask) - 1];
-          (slot ^ hash) <= mask && are_equivalent(entry.key, *source.key)) {
-        if constexpr (MapLike<Container>) {
-          lifeline::combine(entry.value, std::move(*static_cast<decltype(Entry::value)*>(source.value)));
-        }
+    std::uint32_t& slot = partition.find_slot(
+        source.hash, [&](const Entry& entry) { return are_equivalent(entry.key, *source.key); });
+    if constexpr (MapLike<Container>) {
+      auto& value = *static_cast<decltype(Entry::value)*>(source.value);
+      if (slot != 0) {
+        return lifeline::combine(partition.entries[(slot & mask) - 1].value, std::move(value));
+      }
+      partition.entries.push_back({*source.key, std::move(value)});
+    } else {
+      if (slot != 0) {
         return;
       }
-    }
-    if constexpr (MapLike<Container>) {
-      partition.entries.push_back(
-          {*source.key, std::move(*static_cast<decltype(Entry::value)*>(source.value))});
-    } else {
       partition.entries.push_back({*source.key});
     }
-    partition.slots[index] = (hash & ~mask) | static_cast<std::uint32_t>(partition.entries.size());
+    slot = partition.make_slot(source.hash, partition.entries.size() - 1);
   }
 
   [[gnu::noinline]] static void grow_slots(Partition& partition) {
     partition.slots.assign(std::max<std::size_t>(2 * partition.slots.size(), 16), 0);
-    const std::uint32_t mask = partition.get_mask();
-    std::uint32_t entry_number = 0;
-    for (const Entry& entry : partition.entries) {
-      const auto hash = static_cast<std::uint32_t>(hash_key(entry.key));
-      std::uint32_t index = hash & mask;
-      while (partition.slots[index] != 0) {
-        index = (index + 1) & mask;
-      }
-      partition.slots[index] = (hash & ~mask) | ++entry_number;
+    for (std::size_t index = 0; index < partition.entries.size(); ++index) {
+      const std::uint64_t hash = hash_key(partition.entries[index].key);
+      partition.find_slot(hash, [](const Entry& /*entry*/) { return false; }) =
+          partition.make_slot(hash, index);
     }
   }
 
