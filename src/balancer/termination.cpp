@@ -34,7 +34,8 @@ TerminationDetector::TerminationDetector(MemberContext& context, Messenger& mess
 void TerminationDetector::on_view(const TreePosition& position) {
   wave_.on_view(position);
   collector_.on_view();
-  previous_counters_.reset();
+  previous_counters_ = std::exchange(final_counters_, std::nullopt);
+  has_completed_wave_ = false;
   final_summary_.reset();
   is_complete_ = false;
 }
@@ -53,7 +54,7 @@ void TerminationDetector::poll() {
     // Results are collected only when this wave can be the last, that is, after a balanced one.
     const bool is_balanced =
         previous_counters_ && previous_counters_->sent_count == previous_counters_->received_count;
-    if (is_balanced) {
+    if (is_balanced && has_completed_wave_) {
       coordinator_.defer_views();
     }
     wave_.start_wave({.collects_results = is_balanced});
@@ -98,7 +99,7 @@ void TerminationDetector::on_wave_complete(const Query& query, const Summary& su
   const auto task_shard_count =
       std::ranges::count(context_.get_view().shards, ShardKind::tasks, &ShardConfig::kind);
   const TransferCounters& counters = summary.counters;
-  if (query.collects_results) {
+  if (std::exchange(has_completed_wave_, true) && query.collects_results) {
     coordinator_.resume_views();
   }
   if (std::cmp_not_equal(summary.shard_count, task_shard_count)) {
@@ -162,6 +163,7 @@ void TerminationDetector::poll_outcome(const Summary& summary) {
     coordinator_.propose_outcome(
         {.state = RunState::finished, .text = output, .statistics = summary.statistics});
   } else {
+    final_counters_ = summary.counters;
     coordinator_.propose_phase({.index = context_.get_view().phase.index + 1, .input = output});
   }
   final_summary_.reset();

@@ -45,6 +45,9 @@ class TerminationDetector {
   TreeWave<TerminationDetector> wave_;
   ResultCollector collector_;
   std::optional<TransferCounters> previous_counters_;
+  /// Of the phase that has just ended. They serve as the first wave of the next, since counters only grow.
+  std::optional<TransferCounters> final_counters_;
+  bool has_completed_wave_ = false;       ///< In this epoch.
   std::optional<Summary> final_summary_;  ///< Of this epoch's successful wave, until its outcome is proposed.
   /// Outlives the epoch, because a report may take longer than the time between two views.
   PendingValue<PhaseOutcome> outcome_;

@@ -45,6 +45,11 @@ Time DirectoryAgent::poll(const Node& node, Time now) {
   const ViewPointer view = is_member ? node.get_view() : nullptr;
   if (!is_member) {
     is_writer_ = false;
+    // The contact may have exited because the job ended. Only the first request counts, to spare the disk.
+    if (is_pass_requested_ && !std::exchange(has_restarted_backoff_, true)) {
+      joiner_backoff_ = Backoff(1ms, max_joiner_interval);
+      joiner_interval_ = {};
+    }
   } else if (std::exchange(epoch_, view->epoch) != view->epoch) {
     const bool was_writer = std::exchange(is_writer_, get_contact_writer(*view) == node.get_id());
     is_pass_requested_ |= is_writer_;

@@ -61,6 +61,7 @@ class DirectoryAgent {
   Epoch epoch_ = 0;
   bool is_writer_ = false;
   bool is_pass_requested_ = false;
+  bool has_restarted_backoff_ = false;
 };
 
 }  // namespace lifeline::detail

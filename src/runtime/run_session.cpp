@@ -102,6 +102,9 @@ TransportCallbacks RunSession::make_transport_callbacks() {
                   tool_server_.on_connection_lost(address);
                 }
                 node_.on_connection_lost(address);
+                if (directory_agent_ && node_.get_id() == NodeId::none) {
+                  directory_agent_->request_pass();
+                }
                 loop_.schedule_poll();
               },
           .on_connection_refused = [this](const Address& address) { on_connection_refused(address); },

@@ -51,7 +51,7 @@ void TaskService::on_view() {
   if (active_ != nullptr && phase_index_ != view.phase.index) {
     workers_.begin_phase(view.phase);
   }
-  phase_index_ = view.phase.index;
+  has_transfer_in_phase_ &= std::exchange(phase_index_, view.phase.index) == view.phase.index;
 }
 
 std::optional<ShardId> TaskService::find_blocked_shard() {
@@ -102,6 +102,7 @@ std::vector<ShardId> TaskService::poll() {
   if (active_ != nullptr) {
     for (Arrival& arrival : get_machine(*active_).take_arrivals()) {
       sources.push_back(arrival.source);
+      has_transfer_in_phase_ |= arrival.source != ShardId::none;
       workers_.add_chunks(std::move(arrival.chunks));
     }
     append_pending_checkpoint();
@@ -145,7 +146,8 @@ void TaskService::poll_checkpoint() {
   }
   const WorkerLoad load = workers_.get_load();
   if (load.is_idle()) {
-    submit_checkpoint({}, Urgency::deferred);
+    // A phase that never left this node has ended, and its wave waits for this checkpoint.
+    submit_checkpoint({}, has_transfer_in_phase_ ? Urgency::deferred : Urgency::immediate);
     context_.wake_at(context_.get_time());
   } else if (load.has_solution_batch) {
     submit_checkpoint({}, Urgency::immediate);
@@ -169,6 +171,7 @@ void TaskService::poll_checkpoint() {
 }
 
 void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urgency) {
+  has_transfer_in_phase_ |= !transfers.empty();
   Checkpoint checkpoint{.progress = workers_.collect_progress(), .transfers = std::move(transfers)};
   if (Bytes proposals = objects_.get_gateway().take_proposals(); !proposals.empty()) {
     checkpoint.progress.deferred_updates.push_back(std::move(proposals));

@@ -94,6 +94,7 @@ class TaskService {
   Epoch active_term_ = 0;
   std::optional<PendingCheckpoint> pending_checkpoint_;
   std::uint64_t phase_index_ = 0;
+  bool has_transfer_in_phase_ = false;  ///< The workers have exchanged chunks with another node.
   bool is_stopping_ = false;
   bool has_final_checkpoint_ = false;
   Time publication_time_ = never;
