@@ -250,9 +250,10 @@ class NodeProcess {
         return is_final_state(end.view->outcome.state) ? conclude_job(end, run_number)
                                                        : conclude_run(end, run_number);
       case SessionEnd::Reason::end_reported:
-        return end.summary.run_end ? report_suspension(end.summary.run_end->cause)
-                                   : report_result(directory_.record_result(
-                                         parse_result_document(end.summary.result_text.value()).value()));
+        return end.summary.run_end
+                   ? report_suspension(end.summary.run_end->cause)
+                   : report_result(directory_.record_result(
+                         parse_result_document(concatenate_bytes(end.summary.result_parts)).value()));
       case SessionEnd::Reason::left:
         return ExitCode::success;
       case SessionEnd::Reason::leave_timeout:

@@ -232,7 +232,7 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
     end_session(SessionEnd::Reason::superseded);
   } else if (!end_ && !directory_agent_ && job != nullptr && summary &&
              summary->run_nonce == job->get_run_nonce(run_number) &&
-             (summary->result_text || summary->run_end)) {
+             (!summary->result_parts.empty() || summary->run_end)) {
     end_session(SessionEnd::Reason::end_reported);
     end_->summary = *summary;
   }
