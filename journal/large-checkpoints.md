@@ -31,7 +31,8 @@ copied it twice into fresh pages. The root now completes its own wave without a 
 
 A wave's reply is still one message, which the network thread copies once at each end. That is the probable reason
 why the 320 MB map still fails on an overloaded host; it was not diagnosed again, nor run on an idle one. Replies in
-pieces would remove the last step whose duration grows with the result.
+pieces would remove the last step whose duration grows with the result. [large-messages.md](large-messages.md) has the
+diagnosis and the fix.
 
 ## A false alarm of the simulator
 
