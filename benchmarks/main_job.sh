@@ -13,7 +13,7 @@ print_time() {
   printf '%s: %d.%03d s\n' "$1" $(($2 / 1000)) $(($2 % 1000))
 }
 
-# run_case NAME NODE_COUNT WORKER_COUNT EXPECTED_ANSWER PROBLEM...
+# run_case NAME NODES WORKERS EXPECTED_ANSWER PROBLEM...
 run_case() {
   local name="$1 $2x$3" node_count=$2 worker_count=$3 expected_answer=$4 start_ns document elapsed_ms answer
   shift 4

@@ -9,7 +9,7 @@ import pytest
 from processes import wait_until
 from trees import T3, T3L
 
-NODE_COUNT = 8
+MEMBER_COUNT = 8
 SEED_COUNT = int(os.environ.get("LIFELINE_FAULT_SEED_COUNT", 1))
 
 
@@ -31,7 +31,7 @@ def test_uts_is_exact_under_continuous_random_faults(cluster, interface, seed):
     generator = random.Random(seed)
     tree = T3 if interface == "simple" else T3L
     get_arguments = tree.get_timed_arguments if interface == "simple" else tree.get_batched_arguments
-    nodes = cluster.start_nodes(NODE_COUNT, *get_arguments(duration_s=3, worker_count=2 * NODE_COUNT))
+    nodes = cluster.start_nodes(MEMBER_COUNT, *get_arguments(duration_s=3, worker_count=2 * MEMBER_COUNT))
     round_count = 0
     while wait_for_recovery(cluster, nodes):
         round_count += 1
