@@ -48,13 +48,31 @@ const Chunk& ChunkLedger::take_chunk(std::uint32_t worker_index) {
   return chunk;
 }
 
+std::vector<SharedBytes> ChunkLedger::absorb_chunks(std::uint32_t worker_index) {
+  WorkerRecord& worker = workers_[worker_index];
+  std::vector<SharedBytes> chunks;
+  std::size_t size = 0;
+  for (std::deque<Chunk>* queue : {&received_chunks_, &worker.released_chunks}) {
+    for (; !queue->empty() && size < max_withdrawal_size; --available_count_) {
+      Chunk chunk = remove_front(*queue);
+      size += chunk.bytes.size() + sizeof(Chunk);
+      worker.absorbed_ids.push_back(chunk.id);
+      chunks.push_back(std::move(chunk.bytes));
+    }
+  }
+  return chunks;
+}
+
 void ChunkLedger::publish(std::uint32_t worker_index, Publication publication) {
   WorkerRecord& worker = workers_[worker_index];
   check_invariant(worker.held_chunk.has_value(), "a publishing worker holds a chunk");
-  // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
-  if (const ChunkId consumed_id = worker.held_chunk->id; new_chunks_.erase(consumed_id) == 0) {
-    progress_.removed_chunks.push_back(consumed_id);
+  worker.absorbed_ids.push_back(worker.held_chunk->id);  // NOLINT(bugprone-unchecked-optional-access)
+  for (const ChunkId consumed_id : worker.absorbed_ids) {
+    if (new_chunks_.erase(consumed_id) == 0) {
+      progress_.removed_chunks.push_back(consumed_id);
+    }
   }
+  worker.absorbed_ids.clear();
   worker.held_chunk = std::move(publication.held_chunk);
   if (worker.held_chunk) {
     record_new_chunk(*worker.held_chunk);

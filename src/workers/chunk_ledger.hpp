@@ -47,6 +47,10 @@ class ChunkLedger {
   /// The reference is valid until that worker's next publication.
   const Chunk& take_chunk(std::uint32_t worker_index);
 
+  /// Adds available chunks without a priority to the one that `worker_index` holds: up to about 1 MiB of the
+  /// received ones and of those that it released. Returns them, the one that would run last first.
+  std::vector<SharedBytes> absorb_chunks(std::uint32_t worker_index);
+
   /// Replaces the chunk that `worker_index` holds.
   void publish(std::uint32_t worker_index, Publication publication);
 
@@ -73,6 +77,7 @@ class ChunkLedger {
  private:
   struct WorkerRecord {
     std::optional<Chunk> held_chunk;
+    std::vector<ChunkId> absorbed_ids;  ///< The next publication replaces them too.
     std::deque<Chunk> released_chunks;
     std::vector<Bytes> result_deltas;
   };

@@ -100,6 +100,9 @@ void Worker::run_bag() {
       coordinator_->publish(index_, {}, NextStep::wait_for_chunk, 0);
       return;
     }
+    if (coordinator_->is_halted() && bag_->is_plain_stack()) {
+      absorb_available_chunks();
+    }
     if (bag_->is_empty()) {
       publish_bag(NextStep::wait_for_chunk);
       return;
@@ -117,6 +120,21 @@ void Worker::run_bag() {
     } else if (!coordinator_->is_halted()) {
       run_batch(signal);
     }
+  }
+}
+
+/// Merges the fragments that splits have left on a leaving node, which would otherwise accumulate under
+/// churn. See journal/memory.md.
+void Worker::absorb_available_chunks() {
+  std::vector<EncodedBag> own_bags;
+  if (!bag_->is_empty()) {
+    bag_->release_all_tasks(own_bags);
+  }
+  for (const SharedBytes& chunk : coordinator_->absorb_chunks(index_)) {
+    bag_->load_chunk(chunk.get_view());
+  }
+  for (const EncodedBag& bag : own_bags) {
+    bag_->load_chunk(bag.bytes);
   }
 }
 

@@ -31,6 +31,7 @@ class Worker {
   /// Each of these ends with the worker idle.
   void run_assignment(const Assignment& assignment);
   void run_bag();
+  void absorb_available_chunks();
   void fail_assignment(std::string message);
 
   /// Serves the requests that are pending before a batch.

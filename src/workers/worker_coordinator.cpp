@@ -300,6 +300,11 @@ void WorkerCoordinator::report_exception(std::uint32_t worker_index, std::string
   }
 }
 
+std::vector<SharedBytes> WorkerCoordinator::absorb_chunks(std::uint32_t worker_index) {
+  const Transaction transaction(*this);
+  return is_stale(worker_index) ? std::vector<SharedBytes>() : ledger_.absorb_chunks(worker_index);
+}
+
 std::uint32_t WorkerCoordinator::claim_shares() {
   const std::uint32_t demand = demand_.load(std::memory_order_relaxed);
   std::uint32_t claimed_count = claimed_share_count_.load(std::memory_order_relaxed);

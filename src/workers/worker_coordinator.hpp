@@ -112,6 +112,9 @@ class WorkerCoordinator final : public Workers {
     return collection_count_.load(std::memory_order_relaxed);
   }
 
+  /// See ChunkLedger::absorb_chunks. Returns nothing to a stale worker.
+  std::vector<SharedBytes> absorb_chunks(std::uint32_t worker_index);
+
   /// Returns how many chunks the caller should split off for idle workers and remote thieves. The claim keeps
   /// other workers from serving the same demand.
   std::uint32_t claim_shares();

@@ -93,6 +93,9 @@ class WorkerBag {
   /// True if the encoded bags have priorities.
   [[nodiscard]] virtual bool is_ordered() const { return false; }
 
+  /// True if the bag has `split_top` and no priorities. Only such a bag loads a chunk while it holds tasks.
+  [[nodiscard]] virtual bool is_plain_stack() const { return false; }
+
   /// Cuts an oversized bag into chunks of bounded size, keeps the one that runs first, and returns its
   /// encoding. Requires a bag that is not empty.
   virtual EncodedBag spill_and_encode(std::vector<EncodedBag>& output) = 0;

@@ -73,6 +73,7 @@ class SearchBag final : public WorkerBag {
   }
 
   [[nodiscard]] bool is_ordered() const override { return has_priority; }
+  [[nodiscard]] bool is_plain_stack() const override { return can_split_top && !has_priority; }
 
   EncodedBag spill_and_encode(std::vector<EncodedBag>& output) override {
     spill_bag(bag_, output);

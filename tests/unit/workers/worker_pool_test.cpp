@@ -254,6 +254,24 @@ TEST(WorkerPool, BusyWorkerSwitchesToAnEarlierChunk) {
   EXPECT_TRUE(driver.wait_for_event("exception: earlier task"));
 }
 
+TEST_P(WorkerPoolWithLongTasks, StopMergesTheChunksBehindOne) {
+  PoolDriver driver(load_long_tasks(64), 1);
+  driver.begin_phase();
+  ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
+  driver.get_pool().stop();
+  ASSERT_TRUE(driver.wait_until(&WorkerLoad::has_published));
+  driver.commit_progress();
+  ASSERT_GT(driver.get_chunks().size(), 2U);
+  current_barrier->release_tasks();
+  while (driver.get_pool().get_load().busy_worker_count > 0) {
+    std::this_thread::yield();
+  }
+  driver.commit_progress();
+  EXPECT_EQ(driver.get_chunks().size(), 1U);
+  driver.resume_from_commit();
+  EXPECT_EQ(driver.finish_job(), std::to_string(GetParam() + 64));
+}
+
 TEST(WorkerBag, ReleasesABagWithoutPrioritiesAsOneChunk) {
   const std::shared_ptr<Program> program = load_program(LongTasks{.long_task_count = 16});
   const std::unique_ptr<WorkerBag> bag = program->make_bag({}, nullptr);
