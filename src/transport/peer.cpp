@@ -122,6 +122,9 @@ void Peer::on_closed(Connection& connection, CloseCause cause, const std::string
   if (sender_ == &connection) {
     sender_ = nullptr;
   }
+  if (cause == CloseCause::agreed) {
+    next_dial_time_ = {};  // If the peer has exited, only the next dial reports it.
+  }
   mark_dirty();
   if (context_.advertised_address.empty() || is_client_address(address_)) {
     // A client may be waiting for a reply, which can only come over this connection.
