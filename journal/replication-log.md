@@ -43,7 +43,7 @@ after the receiver reports a gap.
 
 A steal commits a transfer, a delivery, an acknowledgement and usually an idle checkpoint: 19 messages with two
 backups. Only the transfer is on the thief's critical path. The other entries wait up to 1 ms for a batch, or until
-the node sleeps (steal-tuning.md).
+the node sleeps (steal-tuning.md). Those of an active task shard now wait longer (steal-cost.md).
 
 ## Back pressure for a lagging learner
 

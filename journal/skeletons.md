@@ -35,7 +35,7 @@ Task counts relative to `sequential`. For these runs the bound was shared throug
 **Wrong guess:** that priorities suffice. They act only when a worker is idle, so a worker that took a late subtree
 at the start kept it to the end. Time slices make one node follow the sequential order. Between nodes the order
 still depends on the size of the stolen parts (journal/clique.md). Steal requests that carry a priority would close
-that gap; they were not built.
+that gap; steal-cost.md has their figures.
 
 ## Bounds and witnesses (R11)
 

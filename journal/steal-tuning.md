@@ -78,5 +78,4 @@ One run each of `synthetic-search`; memory is the peak of the largest node.
   and permutations instead of 14 compressions gave at most 5%, within the noise. Batches of 256 or 512, Clang 19 and
   `-fschedule-insns` gave nothing, and a vector binary search for child counts lost about 10%.
 
-A one-task job as 4 × 4 takes either 16 or 40 ms. The probable cause, not confirmed, is a joiner whose contact exits
-under it, and which then waits for its retry timer.
+A one-task job as 4 × 4 takes either 16 or 40 ms. The cause was the redial interval (steal-cost.md).
