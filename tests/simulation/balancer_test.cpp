@@ -1,5 +1,6 @@
 // What steals cost, and the requests of busy nodes.
 #include "balancer/messages.hpp"
+#include "replication/messages.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {
@@ -24,8 +25,14 @@ TEST_P(Balancer, BusyVictimSendsNoAppendForAnAcknowledgement) {
 TEST_P(Balancer, LazyEntriesDelayNoPromotion) {
   get_settings().job.checkpoint_interval = 10s;
   start_run(6, 200s);
-  get_faults().reclaim_processes({get_processes(get_config(root_shard).replicas).back()});
-  wait_until([this] { return get_view().members.size() == 5; }, 100ms);
+  get_cluster().start_process();
+  const Packet reply =
+      wait_for_packet([](const Packet& packet) { return packet.get_type() == ChannelReply::type; });
+  const ShardId shard = decode<std::pair<MessageHeader, ChannelReply>>(reply.message).second.source;
+  get_cluster().run_for(1ms);
+  get_faults().crash_processes({get_processes(get_config(shard).replicas).back()}, CloseMode::reset);
+  wait_until([&] { return !get_config(shard).learners.empty(); });
+  wait_until([&] { return get_config(shard).learners.empty(); }, 20ms);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
