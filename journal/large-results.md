@@ -29,3 +29,42 @@ delta would still cross the network, and a node would need a full merge each tim
 
 Small deltas have the opposite problem, up to 10^5 publications per second. A worker keeps copies of its uncollected
 deltas, and replaces them by their combination once there are 16 and their size has doubled.
+
+## One flat table per node
+
+**The limit.** The 40 s of `sequential` are cache misses in a 40 MB table, so 2.5 s would be a linear speedup. With a
+table that fits in the cache, the user's own task, `malloc` and `free` take 64 ns: 0.8 s on 16 cores. Each entry then
+costs two cache misses in a shared table, and each checkpoint sends up to 16 MB per node to three replicas.
+
+A worker now publishes when its maps reach 8,192 entries, and inserts them into the node's table: 64 partitions with a
+lock each. Replicas use the same table, so nothing is sorted until the user's container is rebuilt. Shared sorted runs
+were rejected on paper: seven merge levels per entry, and 32 MB for each merging worker.
+
+The runs had 16 vCPUs to themselves, while builds kept the other 16 and the shared cache busy. There are one or two
+runs per cell, and the rows did not alternate. Memory is the peak of the largest process.
+
+| Version | 1 × 16 | 4 × 4 | 16 × 1 |
+|---|---|---|---|
+| Sorted vectors | 8.8 s, 1,765 MiB | 9.6 s, 796 MiB | 11.2 s, 592 MiB |
+| Flat table, 16,384 private entries | 2.6–2.7 s, 215 MiB | 4.0 s, 314 MiB | 6.4–6.7 s, 364 MiB |
+| 8,192 entries, and a prefetch for displaced entries | 2.0 s, 202 MiB | 3.7 s, 314 MiB | 5.7–5.8 s, 373 MiB |
+
+The first two rows include an `ldexp` call in the benchmark, 4% of the second row's profile. As 1 × 16, limits of 4,096,
+8,192, 16,384 and 65,536 private entries took 2.2, 2.4, 2.3 and 4.8 s. Huge pages gained nothing. My first prefetch for
+displaced entries gained nothing either: GCC had removed it, because it was inside a function without other effects.
+
+| 4 × 4, one run each | Sorted vectors | Flat table |
+|---|---|---|
+| 10^8 tasks, 10^6 Zipf keys | 3.4 s, 482 MiB | 2.0 s, 269 MiB |
+| 2 × 10^7 tasks, 10^6 strings in a `std::map` | 14.2 s, 1,509 MiB | 5.2 s, 741 MiB |
+| 2 × 10^7 tasks, 10^5 keys: a tenth of the main case | | 0.43 s, 57 MiB |
+
+As 16 × 1, a node changes almost every key between two checkpoints, and the replicas' merges and TLS took half of the
+CPU time (profile of the second row). A steal waits for such a checkpoint.
+
+**Work at risk.** One node with 4 or 12 workers and two backups, by the committed task count against an even rate:
+0.75 to 1.02 s with 10^6 keys, and 1.4 to 2.2 s with 10^7. Pausing the workers would bound it, but on a slow link that
+costs most of the throughput, so it was not built.
+
+Two later changes have no measurement: the checkpoint interval shrinks by the duration of the last staging, down to half,
+and another thread frees the user's container after `report`.

@@ -182,6 +182,7 @@ void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urg
   check_invariant(!is_staging(), "checkpoints are appended one at a time");
   pending_checkpoint_ = {.checkpoint = std::move(checkpoint),
                          .urgency = urgency,
+                         .collection_time = context_.get_time(),
                          .pending_deltas = workers_.take_pending_deltas()};
   append_pending_checkpoint();
 }
@@ -209,7 +210,8 @@ void TaskService::append_pending_checkpoint() {
   if (!pending_checkpoint_ || !context_.retry_unless_ready(prepare_splitter(*pending_checkpoint_))) {
     return;
   }
-  auto& [checkpoint, urgency, pending_deltas, splitter, staged_part_count] = *pending_checkpoint_;
+  auto& [checkpoint, urgency, collection_time, pending_deltas, splitter, staged_part_count] =
+      *pending_checkpoint_;
   const Replica& replica = active_->get_replica();
   while (splitter->has_next_part()) {
     if (replica.count_bytes_between(replica.get_commit_index(), replica.get_last_index()) >=
@@ -223,6 +225,14 @@ void TaskService::append_pending_checkpoint() {
   }
   checkpoint.staging = {.preceding_part_count = staged_part_count};
   submit_command(*active_, std::move(checkpoint), urgency);
+  if (staged_part_count > 0 && publication_time_ != never) {
+    // A crash repeats the work of an interval plus that of the next commit, so a slow one shortens the
+    // interval.
+    const Duration interval = context_.get_settings().checkpoint_interval;
+    const Duration staging_duration = context_.get_time() - collection_time;
+    publication_time_ =
+        std::min(publication_time_, collection_time + std::max(interval - staging_duration, interval / 2));
+  }
   pending_checkpoint_.reset();
   active_->call_after_commit([this, statistics = get_machine(*active_).get_summary().statistics] {
     committed_statistics_ = statistics;

@@ -67,6 +67,7 @@ class TaskService {
   struct PendingCheckpoint {
     Checkpoint checkpoint;
     Urgency urgency = Urgency::immediate;
+    Time collection_time{};
     PendingValue<std::vector<Bytes>> pending_deltas;
     std::optional<ProgressSplitter> splitter;  ///< Set once the checkpoint has all its deltas.
     std::uint64_t staged_part_count = 0;

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <thread>
 
 #include "lifeline/detail/json.hpp"
 #include "lifeline/detail/search_bag.hpp"
@@ -77,8 +78,14 @@ struct SearchPhases {
 
   static Round decode_round(BytesView input) { return input.empty() ? Round{} : decode<Round>(input); }
 
-  static std::unique_ptr<Result> decode_result(BytesView bytes) {
-    auto result = std::make_unique<Result>();
+  /// Another thread frees a large result, which takes as long as decoding it.
+  static std::shared_ptr<Result> decode_result(BytesView bytes) {
+    std::shared_ptr<Result> result(new Result(), [size = bytes.size()](Result* released) {
+      std::unique_ptr<Result> owner(released);
+      if (size >= min_background_size) {
+        std::thread([owner = std::move(owner)] {}).detach();
+      }
+    });
     if (!bytes.empty()) {
       Decoder decoder(bytes.substr(1));
       decode_flat_result(decoder, *result);
@@ -105,7 +112,7 @@ struct SearchPhases {
     }
     const auto completed = decode<CompletedRound>(phase.input.get_view());
     const Round round = decode_round(completed.round);
-    const std::unique_ptr<Result> decoded_result = decode_result(completed.result);
+    const std::shared_ptr<Result> decoded_result = decode_result(completed.result);
     const Result& result = *decoded_result;
     if constexpr (HasNextRound<Search>) {
       if (const std::optional<Round> next_round = search.set_up_next_round(round, result, context)) {
