@@ -18,9 +18,14 @@ def main() -> None:
     parser.add_argument("directories", nargs="+", type=Path, help="the output directory of each machine")
     parser.add_argument("--lease-ms", type=float, default=2000, help="the job's lease")
     parser.add_argument("--clock-tolerance-ms", type=float, default=0, help="between the machines' clocks")
+    parser.add_argument(
+        "--excuse-silence",
+        action="store_true",
+        help="weaken promise 5: do not count the time that is lost to paused or partitioned nodes",
+    )
     options = parser.parse_args()
     record = read_run_record(options.directories)
-    settings = Settings(options.lease_ms / 1000, options.clock_tolerance_ms / 1000)
+    settings = Settings(options.lease_ms / 1000, options.clock_tolerance_ms / 1000, options.excuse_silence)
     statuses = []
     for check in CHECKS:
         messages = sorted(check(record, settings), key=lambda message: isinstance(message, Violation))

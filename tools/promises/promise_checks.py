@@ -42,18 +42,27 @@ class Untested(str):
 class Settings:
     lease_s: float = 2.0
     clock_tolerance_s: float = 0.0
+    excuses_silence: bool = False  # Weakens promise 5: time that is lost to silent nodes is not counted.
 
 
-def compute_expected_values(task_count: int, key_count: int) -> dict[str, object]:
+def compute_index_sums(task_count: int, modulus: int) -> list[int]:
+    """Return the sum of the task indices for each residue that occurs."""
+    residues = (range(index, task_count, modulus) for index in range(min(modulus, task_count)))
+    return [len(part) * (part[0] + part[-1]) // 2 for part in residues]
+
+
+def compute_expected_values(task_count: int, key_count: int, map_size: int) -> dict[str, object]:
     """Return the exact result of promise_search.cpp."""
     claim_count = min(key_count, -(-task_count // CLAIM_STRIDE))
-    residues = [range(index, task_count, ACCUMULATOR_COUNT) for index in range(ACCUMULATOR_COUNT)]
+    accumulators = compute_index_sums(task_count, ACCUMULATOR_COUNT)
     return {
         "task_count": task_count,
         "square_sum": (task_count - 1) * task_count * (2 * task_count - 1) // 6 % 2**64,
         "claim_count": claim_count,
         "claimed_key_sum": claim_count * (claim_count - 1) // 2,
-        "accumulators": [len(part) * (part[0] + part[-1]) // 2 if part else 0 for part in residues],
+        "stale_read_count": 0,
+        "accumulators": accumulators + [0] * (ACCUMULATOR_COUNT - len(accumulators)),
+        "index_sums": {str(key): value for key, value in enumerate(compute_index_sums(task_count, map_size))},
         "optimum": 0,
         "witness": -(task_count // 2) * pow(COST_MULTIPLIER, -1, task_count) % task_count,
     }
@@ -68,16 +77,18 @@ def check_result(record: RunRecord, settings: Settings) -> Iterator[str]:
     if any(document["result"] != report for document in record.results):
         yield Violation("the machines report different results")
     values = {**report["values"], **report["values"]["search"]}
-    for name, expected in compute_expected_values(report["expected_task_count"], report["key_count"]).items():
+    parameters = report["expected_task_count"], report["key_count"], report["map_size"]
+    for name, expected in compute_expected_values(*parameters).items():
         if values[name] != expected:
-            yield Violation(f"{name} is {values[name]}, expected {expected}")
+            yield Violation(f"{name} is {values[name]!s:.1000}, expected {expected!s:.1000}")
     if (run_count := record.results[0]["statistics"]["run_count"]) != 1:
         yield Violation(f"run_count is {run_count}, expected 1")
     counts = collections.Counter(item["event"] for node in record.processes for item in node.launcher_events)
     partition_count = sum(disruption.kind != "pause" for disruption in record.disruptions)
     yield (
-        f"{values['task_count']} tasks; nodes: {counts['start']} started, {counts['leave']} told to leave, "
-        f"{counts['crash']} killed, {counts['pause']} paused, {partition_count} partitioned"
+        f"{values['task_count']} tasks, {len(values['index_sums'])} map entries; "
+        f"nodes: {counts['start']} started, {counts['leave']} told to leave, {counts['crash']} killed, "
+        f"{counts['pause']} paused, {partition_count} partitioned"
     )
 
 
@@ -100,25 +111,45 @@ def check_termination(record: RunRecord, settings: Settings) -> Iterator[str]:
             yield Violation(f"pid {node.get_pid()} did not exit with code 0: {exits}")
 
 
-def check_counter(operations: list[Operation], tolerance_s: float) -> Iterator[str]:
-    """Check the history of one counter. An increment without a value may or may not have happened."""
-    increment_times = sorted(item.start_time for item in operations if item.kind == "fetch_add")
-    answers = [(item, item.value) for item in operations if item.value is not None]
-    answers.sort(key=lambda answer: answer[0].end_time)
-    end_times = [item.end_time for item, _ in answers]
-    new_values = [value + (item.kind == "fetch_add") for item, value in answers]
-    lower_bounds: list[int] = list(itertools.accumulate([0, *new_values], max))
-    incremented_values = set()
-    for (item, value), new_value in zip(answers, new_values):
+def list_answers(operations: list[Operation]) -> list[tuple[Operation, int, int]]:
+    """Return each answered operation with the counter's value before and after it, in order of reply."""
+    return [
+        (item, item.value, item.value + (item.kind == "fetch_add"))
+        for item in sorted(operations, key=lambda item: item.end_time)
+        if item.value is not None
+    ]
+
+
+def check_freshness(operations: list[Operation], tolerance_s: float) -> Iterator[str]:
+    """Check that each operation on one counter sees all that were answered `tolerance_s` before its start."""
+    answers = list_answers(operations)
+    end_times = [item.end_time for item, _, _ in answers]
+    lower_bounds: list[int] = list(itertools.accumulate([0, *(value for _, _, value in answers)], max))
+    for item, value, _ in answers:
         lower_bound = lower_bounds[bisect.bisect_left(end_times, item.start_time - tolerance_s)]
         if value < lower_bound:
             yield Violation(f"stale value: {item} started after the counter had reached {lower_bound}")
+
+
+def check_increments(operations: list[Operation], tolerance_s: float) -> Iterator[str]:
+    """Check that each increment of one counter applied once. One without a value may not have happened."""
+    increments = [item for item in operations if item.kind == "fetch_add"]
+    increment_times = sorted(item.start_time for item in increments)
+    incremented_values = set()
+    for item, value, new_value in list_answers(operations):
         if new_value > bisect.bisect_right(increment_times, item.end_time + tolerance_s):
             yield Violation(f"repeated increment: the value of {item} exceeds the increments sent so far")
         if item.kind == "fetch_add":
             if value in incremented_values:
                 yield Violation(f"lost increment: {item} is the second to return this value")
             incremented_values.add(value)
+    # Each value that no increment returned needs an unanswered increment that was sent early enough.
+    unanswered_times = sorted(item.start_time for item in increments if item.value is None)
+    answers = sorted(list_answers(increments), key=lambda answer: answer[1])
+    for rank, (item, value, _) in enumerate(answers):
+        if value - rank > bisect.bisect_right(unanswered_times, item.end_time + tolerance_s):
+            yield Violation(f"skipped value: only {rank} increments returned less than {item}")
+            return
 
 
 def check_references(record: RunRecord, settings: Settings) -> Iterator[str]:
@@ -129,15 +160,21 @@ def check_references(record: RunRecord, settings: Settings) -> Iterator[str]:
     for index, history in enumerate(record.histories):
         if not any(item.value is not None and item.end_time > last_time - DONE_LIMIT_S for item in history):
             yield Violation(f"client {index} got no value in the last {2 * DONE_LIMIT_S} s of the job")
+        own_counters = collections.defaultdict(list)
         for item in history:
             if item.kind == "create" and item.error in (None, "already_exists"):
                 continue
-            counters[item.name].append(item)
+            own_counters[item.name].append(item)
             if item.end_time < last_time and item.value is None:
                 yield Violation(f"client {index} got no value: {item}")
             longest_wait_s = max(longest_wait_s, min(item.end_time, last_time) - item.start_time)
+        for name, operations in own_counters.items():
+            counters[name] += operations
+            if settings.clock_tolerance_s > 0:  # One client has one clock.
+                yield from check_freshness(operations, 0)
     for operations in counters.values():
-        yield from check_counter(operations, settings.clock_tolerance_s)
+        yield from check_freshness(operations, settings.clock_tolerance_s)
+        yield from check_increments(operations, settings.clock_tolerance_s)
     message = f"{sum(map(len, counters.values()))} operations; longest wait {longest_wait_s:.3f} s"
     if longest_wait_s > MAX_OPERATION_WAIT_S:
         yield Violation(message)
@@ -185,7 +222,36 @@ def check_fencing(record: RunRecord, settings: Settings) -> Iterator[str]:
         counters["rejected_message_count"] for node in record.processes for counters in node.get_statistics()
     )
     message = f"{fenced_count} nodes silent for two leases; {len(eviction_times)} evictions"
-    yield f"{message}; {rejected_count} messages rejected" if fenced_count else Untested(message)
+    message += f"; {rejected_count} messages rejected"
+    yield message if fenced_count and rejected_count else Untested(message)
+
+
+def check_join_delays(record: RunRecord, settings: Settings, search_end_time: float) -> Iterator[str]:
+    delays_s = []
+    excused_count = 0
+    disruptions = sorted(record.disruptions, key=lambda item: item.start_time)
+    for node in record.processes:
+        start_time = node.get_interval()[0]
+        # A join may need a silent node until its eviction, and a silent joiner cannot proceed at all.
+        ready_time = start_time
+        for item in disruptions:
+            is_excuse = settings.excuses_silence or item.process is node
+            if is_excuse and item.start_time < ready_time + WORK_LIMIT_S:
+                eviction_time = math.inf if item.process is node else item.start_time + 2 * settings.lease_s
+                ready_time = max(ready_time, min(item.end_time, eviction_time))
+        busy_time = node.get_time("all_workers_busy") or math.inf
+        end_time = min(busy_time, node.get_time("leave", "crash") or math.inf, search_end_time - DONE_LIMIT_S)
+        if end_time > ready_time + WORK_LIMIT_S:
+            yield Violation(f"pid {node.get_pid()} had all workers busy after {busy_time - start_time:.3f} s")
+        elif end_time > start_time + WORK_LIMIT_S:
+            excused_count += 1
+        if busy_time != math.inf:
+            delays_s.append(busy_time - start_time)
+    if delays_s:
+        yield (
+            f"all workers busy after: median {statistics.median(delays_s):.3f} s, max {max(delays_s):.3f} s; "
+            f"{excused_count} of {len(record.processes)} nodes exceeded {WORK_LIMIT_S} s during a silence"
+        )
 
 
 def check_elasticity(record: RunRecord, settings: Settings) -> Iterator[str]:
@@ -195,37 +261,28 @@ def check_elasticity(record: RunRecord, settings: Settings) -> Iterator[str]:
         return
     search = report["values"]["search"]
     search_end_time = search["last_task_unix_time_ns"] / 1e9
-    delays_s = []
+    yield from check_join_delays(record, settings, search_end_time)
     granted_s = 0.0
     for node in record.processes:
         start_time, end_time = node.get_interval()
         granted_s += node.worker_count * max(0.0, min(end_time, search_end_time) - start_time)
-        # A join may need a silent node until its eviction, so the limit applies from the end of the silence.
-        ready_time = start_time
-        for item in sorted(record.disruptions, key=lambda item: item.start_time):
-            if item.start_time < ready_time + WORK_LIMIT_S:
-                eviction_time = math.inf if item.process is node else item.start_time + 2 * settings.lease_s
-                ready_time = max(ready_time, min(item.end_time, eviction_time))
-        busy_time = node.get_time("all_workers_busy") or math.inf
-        last_time = min(node.get_time("leave", "crash") or math.inf, search_end_time - DONE_LIMIT_S)
-        if min(busy_time, last_time) > ready_time + WORK_LIMIT_S:
-            yield Violation(f"pid {node.get_pid()} had all workers busy after {busy_time - start_time:.3f} s")
-        if busy_time != math.inf:
-            delays_s.append(busy_time - start_time)
-    if delays_s:
-        yield f"all workers busy after: median {statistics.median(delays_s):.3f} s, max {max(delays_s):.3f} s"
+    # No static run exceeds 100%, so this is a lower bound of the ratio to one.
+    task_s, stalled_s = search["task_time_ns"] / 1e9, search["stalled_time_ns"] / 1e9
+    job_start_time = min(node.get_interval()[0] for node in record.processes)
+    duration_s = search_end_time - job_start_time
+    message = (
+        f"efficiency {task_s / granted_s:.1%} of all granted time; "
+        f"some node was silent for {record.get_silent_duration(search_end_time):.1f} of {duration_s:.1f} s"
+    )
+    yield message if settings.excuses_silence or task_s / granted_s >= MIN_EFFICIENCY else Violation(message)
     for item in record.disruptions:
         end_time = min(item.end_time, item.process.get_interval()[1], search_end_time)
         if item.kind != "broken_link":
             granted_s -= item.process.worker_count * max(0.0, end_time - item.start_time)
-    # No static run exceeds 100%, so this is a lower bound of the ratio to one.
-    task_s, stalled_s = search["task_time_ns"] / 1e9, search["stalled_time_ns"] / 1e9
     yield f"efficiency {task_s / granted_s:.1%} on the nodes that were not paused or partitioned"
     # A claim waits for the eviction of a silent replica. Only a disruption permits that, up to two leases.
     silence_s = sum(min(item.get_duration(), 2 * settings.lease_s) for item in record.disruptions)
-    job_start_time = min(node.get_interval()[0] for node in record.processes)
-    mean_worker_count = granted_s / (search_end_time - job_start_time)
-    efficiency = task_s / (granted_s - min(stalled_s, silence_s * mean_worker_count))
+    efficiency = task_s / (granted_s - min(stalled_s, silence_s * granted_s / duration_s))
     message = f"efficiency {efficiency:.1%} without the claims that waited for those nodes"
     yield message if efficiency >= MIN_EFFICIENCY else Violation(message)
 

@@ -1,10 +1,11 @@
 // The workload of the promise check. promise_checks.py computes its result in closed form.
 //
 // Round 0 has one task for each index below task_count. A task sleeps, adds its index to an accumulator, and
-// proposes a solution if it beats the cached bound. Every 256th task claims a key. Round 1 has a single task,
-// and carries the values of the shared objects to the report.
+// proposes a solution if it beats the cached bound. Every 256th task claims a key and reads it back. Round 1
+// has a single task, and carries the result and the values of the shared objects to the report.
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <thread>
 #include <vector>
@@ -16,6 +17,7 @@ namespace {
 constexpr std::uint64_t accumulator_count = 64;
 constexpr std::uint64_t claim_stride = 256;
 constexpr std::int64_t min_stall_ns = 500'000'000;
+constexpr std::int64_t min_pause_ns = 50'000'000;         // A sleep that overruns by this much was paused.
 constexpr std::uint64_t cost_multiplier = 2'654'435'761;  // A prime above every task_count.
 
 std::int64_t get_unix_time_ns() {
@@ -34,9 +36,11 @@ struct PromiseSearch {
     lifeline::Sum<> square_sum;
     lifeline::Sum<> claim_count;
     lifeline::Sum<> claimed_key_sum;
-    lifeline::Sum<std::int64_t> task_time_ns;     ///< Without the waits for shared objects.
+    lifeline::Sum<> stale_read_count;             ///< Reads that contradict the claim before them.
+    lifeline::Sum<std::int64_t> task_time_ns;     ///< Without pauses and waits for shared objects.
     lifeline::Sum<std::int64_t> stalled_time_ns;  ///< In claims that took longer than min_stall_ns.
     lifeline::Maximum<std::int64_t> last_task_unix_time_ns;
+    std::map<std::uint64_t, std::uint64_t> index_sums;  ///< By index modulo map_size.
   };
 
   struct Round {
@@ -50,6 +54,7 @@ struct PromiseSearch {
   struct Report {
     std::uint64_t expected_task_count;
     std::uint64_t key_count;
+    std::uint64_t map_size;
     Round values;
     lifeline::Maximum<std::int64_t> final_task_unix_time_ns;
   };
@@ -61,11 +66,13 @@ struct PromiseSearch {
   std::uint64_t task_count = 1;
   std::uint32_t task_sleep_us = 1000;
   std::uint64_t key_count = 1024;
+  std::uint64_t map_size = 0;
 
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add("--task-count", "The number of tasks", task_count, 1, cost_multiplier - 1);
     arguments.add("--task-sleep-us", "The duration of a task", task_sleep_us);
     arguments.add("--key-count", "The number of keys that the tasks compete for", key_count, 1);
+    arguments.add("--map-size", "The number of entries of the map in the result", map_size);
   }
 
   [[nodiscard]] Task make_root() const { return {0, task_count}; }
@@ -85,10 +92,16 @@ struct PromiseSearch {
 
   void visit_index(std::uint64_t index, lifeline::Context<PromiseSearch>& context) const {
     const std::int64_t start_time_ns = get_unix_time_ns();
-    std::this_thread::sleep_for(std::chrono::microseconds(task_sleep_us));
-    context.get_result().task_time_ns.add(get_unix_time_ns() - start_time_ns);
+    const std::chrono::nanoseconds sleep_time = std::chrono::microseconds(task_sleep_us);
+    std::this_thread::sleep_for(sleep_time);
+    const std::int64_t elapsed_ns = get_unix_time_ns() - start_time_ns;
+    const bool was_paused = elapsed_ns - sleep_time.count() > min_pause_ns;
+    context.get_result().task_time_ns.add(was_paused ? sleep_time.count() : elapsed_ns);
     context.get_result().task_count.add(1);
     context.get_result().square_sum.add(index * index);
+    if (map_size > 0) {
+      context.get_result().index_sums[index % map_size] += index;
+    }
 
     Accumulator("sum", index % accumulator_count).add(context, index);
     const Incumbent incumbent("incumbent");
@@ -103,7 +116,11 @@ struct PromiseSearch {
 
   static void claim_key(std::uint64_t key, std::uint64_t owner, lifeline::Context<PromiseSearch>& context) {
     const std::int64_t start_time_ns = get_unix_time_ns();
-    if (Claims("claims").claim(context, key, owner)) {
+    const Claims claims("claims");
+    const bool is_owner = claims.claim(context, key, owner);
+    const std::optional<std::uint64_t> stored_owner = claims.find(context, key);
+    context.get_result().stale_read_count.add(stored_owner && (*stored_owner == owner) == is_owner ? 0 : 1);
+    if (is_owner) {
       context.get_result().claim_count.add(1);
       context.get_result().claimed_key_sum.add(key);
     }
@@ -130,7 +147,7 @@ struct PromiseSearch {
   }
 
   [[nodiscard]] Report report(const Round& round, const Result& result) const {
-    return {task_count, key_count, round, result.last_task_unix_time_ns};
+    return {task_count, key_count, map_size, round, result.last_task_unix_time_ns};
   }
 };
 

@@ -26,6 +26,7 @@ EXIT_TIMEOUT_S = 20.0
 # Below the lease, around it, and long enough that the node must be fenced.
 FAULT_DURATION_RANGES_S = [(0.1, 1.5), (1.5, 3.0), (4.5, 6.0), (4.5, 6.0)]
 PARTITIONS = ["isolation", "inbound_loss", "outbound_loss", "broken_link"]
+DEFAULT_FAULTS = ["crash", "crash", "pause", "pause", "none", *PARTITIONS]
 
 
 class FaultDriver:
@@ -35,12 +36,12 @@ class FaultDriver:
         self.job = job
         self.node_count: int = options.nodes
         self.mean_gap_s: float = options.mean_gap_s
+        self.faults = [fault for fault in options.faults if job.network or fault not in PARTITIONS]
         self.generator = random.Random(options.random_seed)
 
     def run_steps(self, deadline: float) -> None:
-        faults = ["crash", "crash", "pause", "pause", "none", *(PARTITIONS if self.job.network else [])]
         while time.monotonic() < deadline:
-            for fault in self.generator.sample(faults, len(faults)):
+            for fault in self.generator.sample(self.faults, len(self.faults)):
                 self.job.wait_for_recovery()
                 self.resize_job()
                 self.job.observe_nodes(self.generator.choice([0, 0.02, 0.1, 2.0]))
@@ -106,6 +107,7 @@ class FaultDriver:
 def record_run(job: RecordedJob, options: argparse.Namespace) -> None:
     task_count = int(options.duration_s * options.nodes * options.workers * EXPECTED_TASKS_PER_WORKER_SECOND)
     arguments = [f"--task-count={task_count}", f"--task-sleep-us={TASK_SLEEP_US}", "--snapshot-interval-s=5"]
+    arguments.append(f"--map-size={options.map_size}")
     for index in range(options.nodes):
         job.start_node(arguments, is_long_lived=index >= options.nodes - LONG_LIVED_NODE_COUNT)
     driver = FaultDriver(job, options)
@@ -127,6 +129,8 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=3)
     parser.add_argument("--clients", type=int, default=3)
     parser.add_argument("--mean-gap-s", type=float, default=1, help="between a fault's end and the next step")
+    parser.add_argument("--faults", nargs="+", choices=sorted(set(DEFAULT_FAULTS)), default=DEFAULT_FAULTS)
+    parser.add_argument("--map-size", type=int, default=0, help="entries of the map in the result")
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))

@@ -50,6 +50,14 @@ class RunRecord:
         """Return the time of the first event `finished`, or infinity."""
         return min((time for node in self.processes for time in node.get_times("finished")), default=math.inf)
 
+    def get_silent_duration(self, end_time: float) -> float:
+        """Return the time before `end_time` during which at least one disruption was active."""
+        duration_s, covered_time = 0.0, -math.inf
+        for item in sorted(self.disruptions, key=lambda item: item.start_time):
+            duration_s += max(0.0, min(item.end_time, end_time) - max(item.start_time, covered_time))
+            covered_time = max(covered_time, item.end_time)
+        return duration_s
+
 
 def read_history(path: Path) -> list[Operation]:
     """Read the output of record_client.py, which may be mixed with diagnostics."""

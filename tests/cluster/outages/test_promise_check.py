@@ -28,7 +28,7 @@ def make_process(node_id):
         node_events=[
             make_event("joined", 0.1, node_id=node_id),
             make_event("all_workers_busy", 0.2, node_id=node_id),
-            make_event("finished", END_TIME + 0.2, node_id=node_id),
+            make_event("finished", END_TIME + 0.2, node_id=node_id, statistics={"rejected_message_count": 1}),
         ],
     )
 
@@ -38,12 +38,12 @@ def make_correct_record():
     """Node 2 is paused from second 10 to 15, and evicted at 12.5."""
     processes = [make_process(1), make_process(2)]
     processes[0].node_events.append(make_event("evicted", 12.5, node_id=1, epoch=5, detail="node 2 at x"))
-    values = checks.compute_expected_values(TASK_COUNT, 16)
-    names = "task_count", "square_sum", "claim_count", "claimed_key_sum"
+    values = checks.compute_expected_values(TASK_COUNT, 16, 100)
+    names = "task_count", "square_sum", "claim_count", "claimed_key_sum", "stale_read_count", "index_sums"
     search = {name: values.pop(name) for name in names}
     search |= {"task_time_ns": 180e9, "stalled_time_ns": 0, "last_task_unix_time_ns": END_TIME * 1e9}
     values |= {"search": search, "search_end_unix_time_ns": (END_TIME + 0.1) * 1e9}
-    report = {"expected_task_count": TASK_COUNT, "key_count": 16, "values": values}
+    report = {"expected_task_count": TASK_COUNT, "key_count": 16, "map_size": 100, "values": values}
     report["final_task_unix_time_ns"] = (END_TIME + 0.1) * 1e9
     history = [
         Operation("fetch_add", "x", 1, 2, value=0),
@@ -83,6 +83,12 @@ def add_operation(record, *arguments, **fields):
     record.histories[0].append(Operation(*arguments, **fields))
 
 
+def add_skipped_value(record):
+    """The first increment applies twice, while the second is pending."""
+    add_operation(record, "fetch_add", "y", 1, 2, value=1)
+    add_operation(record, "fetch_add", "y", 1, 2, value=2)
+
+
 def add_stall_without_disruption(record):
     get_values(record)["search"].update(task_time_ns=150e9, stalled_time_ns=45e9)
 
@@ -94,6 +100,8 @@ DEFECTS = {
         "task_count is": lambda record: get_values(record)["search"].update(task_count=TASK_COUNT + 1),
         "claim_count is": lambda record: get_values(record)["search"].update(claim_count=17),
         "accumulators is": lambda record: get_values(record)["accumulators"].reverse(),
+        "index_sums is": lambda record: get_values(record)["search"]["index_sums"].popitem(),
+        "stale_read_count is": lambda record: get_values(record)["search"].update(stale_read_count=1),
         "witness is": lambda record: get_values(record).update(witness=1),
         "run_count is": lambda record: record.results[0]["statistics"].update(run_count=2),
     },
@@ -106,6 +114,7 @@ DEFECTS = {
         "stale value": lambda record: add_operation(record, "read", "x", 7, 8, value=1),
         "lost increment": lambda record: add_operation(record, "fetch_add", "x", 3, 6, value=1),
         "repeated increment": lambda record: add_operation(record, "read", "x", 98.1, 98.2, value=3),
+        "skipped value": add_skipped_value,
         "got no value:": lambda record: add_operation(record, "read", "x", 7, 8, error="not_found"),
         "longest wait": lambda record: add_operation(record, "read", "x", 7, math.inf),
         "got no value in the last": lambda record: record.histories.append([]),
@@ -128,8 +137,9 @@ DEFECTS = {
 }
 
 
-def list_messages(check, record, message_type):
-    return [message for message in check(record, checks.Settings()) if isinstance(message, message_type)]
+def list_messages(check, record, message_type, **settings):
+    messages = check(record, checks.Settings(**settings))
+    return [message for message in messages if isinstance(message, message_type)]
 
 
 @pytest.mark.parametrize("check", checks.CHECKS)
@@ -144,12 +154,36 @@ def test_check_detects_a_defect(record, check, text):
     assert any(text in message for message in list_messages(check, record, checks.Violation))
 
 
+def test_only_excuses_silence_weakens_promise_5(record):
+    get_values(record)["search"].update(task_time_ns=168e9)
+    record.processes.append(make_process(3))
+    record.processes[2].worker_count = 0
+    record.processes[2].launcher_events[0] = make_event("start", 11)
+    record.processes[2].node_events[1] = make_event("all_workers_busy", 13.5)
+    join_message, efficiency_message = list_messages(checks.check_elasticity, record, checks.Violation)
+    assert "busy after 2.500 s" in join_message and "84.0% of all granted time" in efficiency_message
+    assert list_messages(checks.check_elasticity, record, checks.Violation, excuses_silence=True) == []
+
+
+@pytest.mark.parametrize("text", DEFECTS[checks.check_elasticity])
+def test_excuses_silence_hides_no_other_defect(record, text):
+    DEFECTS[checks.check_elasticity][text](record)
+    messages = list_messages(checks.check_elasticity, record, checks.Violation, excuses_silence=True)
+    assert any(text in message for message in messages)
+
+
+def test_clock_tolerance_does_not_apply_within_one_client(record):
+    add_operation(record, "read", "x", 6.01, 6.02, value=1)
+    [message] = list_messages(checks.check_references, record, checks.Violation, clock_tolerance_s=0.05)
+    assert "stale value" in message
+
+
 def test_seeded_run_keeps_every_promise(cluster):
     directory = cluster.directory / "record"
     options = ["--bin-directory", BIN_DIRECTORY, "--duration-s", 50, "--random-seed", 1, directory]
     recorder = cluster.run_process(sys.executable, TOOL_DIRECTORY / "record_run.py", *options, timeout_s=240)
     recorder.assert_exit_code(0)
     assert (directory / "partitions.jsonl").exists() == is_network_supported()
-    command = [sys.executable, TOOL_DIRECTORY / "check_run.py", directory]
+    command = [sys.executable, TOOL_DIRECTORY / "check_run.py", "--excuse-silence", directory]
     checker = subprocess.run(command, capture_output=True, text=True)
     assert checker.returncode == 0 and "6 of 6 checks passed" in checker.stdout, checker
