@@ -155,7 +155,7 @@ def check_increments(operations: list[Operation], tolerance_s: float) -> Iterato
 def check_references(record: RunRecord, settings: Settings) -> Iterator[str]:
     """3. No client sees a stale or lost value, and each gets answers until the job ends."""
     last_time = record.get_done_time() - DONE_LIMIT_S
-    counters = collections.defaultdict(list)
+    counters: dict[str, list[Operation]] = collections.defaultdict(list)
     longest_wait_s = 0.0
     for index, history in enumerate(record.histories):
         if not any(item.value is not None and item.end_time > last_time - DONE_LIMIT_S for item in history):
