@@ -45,7 +45,7 @@ std::string get_name(MessageType type) {
        {"steal_request", "steal_refusal", "wave_request", "wave_reply", "earlier_chunk_request"}},
       {MessageType::object_request,
        {"object_request", "object_reply", "client_request", "client_routes", "bound_announcement",
-        "chunk_request", "chunk_reply"}}};
+        "chunk_request", "chunk_reply", "term_query", "term_confirmation"}}};
   const auto& [first_type, names] = *groups.lower_bound(type);
   const std::size_t index = to_number(type) - to_number(first_type);
   return index < names.size() ? names[index] : fmt::format("type_{}", to_number(type));

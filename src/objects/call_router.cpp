@@ -144,6 +144,14 @@ void CallRouter::on_reply(ObjectReply reply) {
   }
 }
 
+void CallRouter::on_confirmation(NodeId backup, const TermConfirmation& confirmation) {
+  if (confirmation.shard_index < streams_.size()) {
+    streams_[confirmation.shard_index].on_confirmation(
+        backup, confirmation.request_id,
+        [this](const CallPointer& call, OperationResult result) { on_result(call, result); });
+  }
+}
+
 Time CallRouter::poll(Time now) {
   Time wake_time = never;
   if (std::exchange(may_have_calls_, false)) {

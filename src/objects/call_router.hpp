@@ -22,6 +22,7 @@ class CallRouter {
 
   /// Throws DecodeError.
   void on_reply(ObjectReply reply);
+  void on_confirmation(NodeId backup, const TermConfirmation& confirmation);
 
   /// Sends what is due, and returns the time of the next call.
   Time poll(Time now);

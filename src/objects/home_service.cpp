@@ -84,9 +84,17 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
   ObjectMachine& machine = get_machine(primary);
   std::optional<ObjectReply> reply;
   if (request.kind == ObjectRequest::Kind::read_only) {
-    // The barrier commits only if this primary was not deposed when it executed the reads.
     reply = machine.execute_reads(request);
-    primary.append_entry({.kind = LogEntry::Kind::barrier}, Urgency::immediate);
+    // A learner may have been promoted in a view that neither node knows, and the sender has not queried it.
+    const ShardConfig& config = primary.get_config();
+    reply->needs_confirmations =
+        request.queried_version != 0 && request.queried_version == config.version && config.learners.empty();
+    if (reply->needs_confirmations) {
+      primary.release_entries();
+    } else {
+      // The barrier commits only if this primary was not deposed when it executed the reads.
+      primary.append_entry({.kind = LogEntry::Kind::barrier}, Urgency::immediate);
+    }
   } else {
     primary.submit_command(request.kind == ObjectRequest::Kind::open_session
                                ? encode_opening(request, requester.node, machine, context_.get_view())

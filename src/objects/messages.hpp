@@ -27,6 +27,9 @@ struct ObjectRequest {
   std::uint64_t sequence = 0;            ///< From 1. A session's batches apply once, in this order.
   std::uint64_t lowest_outstanding = 0;  ///< The sender needs no reply to an earlier batch.
   std::uint64_t phase_index = 0;         ///< Of the tasks or set-up code; unused for a client.
+  /// Not 0 if the sender of a `read_only` batch sends a TermQuery to each backup of this version of the
+  /// shard.
+  Epoch queried_version = 0;
   SharedBytes operations;
 };
 
@@ -42,7 +45,26 @@ struct ObjectReply {
   std::uint32_t shard_index = 0;
   std::uint64_t request_id = 0;
   bool is_session_unknown = false;
-  SharedBytes results;  ///< One OperationResult per operation, or the new SessionId.
+  bool needs_confirmations = false;  ///< The results are valid only once every queried backup has confirmed.
+  SharedBytes results;               ///< One OperationResult per operation, or the new SessionId.
+};
+
+/// Replaces the primary's barrier, so that a read takes one round trip. The first primary to serve in a later
+/// term is a replica of the queried version, and has installed that term. So if every replica is still in
+/// `term` after the read has started, no later term acknowledged an update before it.
+struct TermQuery {
+  static constexpr MessageType type = MessageType::term_query;
+  static constexpr Lane lane = Lane::control;
+  std::uint32_t shard_index = 0;
+  std::uint64_t request_id = 0;
+  Epoch term = 0;
+};
+
+struct TermConfirmation {
+  static constexpr MessageType type = MessageType::term_confirmation;
+  static constexpr Lane lane = Lane::control;
+  std::uint32_t shard_index = 0;
+  std::uint64_t request_id = 0;
 };
 
 /// The only message of an external client. It subscribes the client to the recipient's ClientRoutes.

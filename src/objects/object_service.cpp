@@ -29,6 +29,8 @@ ObjectService::ObjectService(MemberContext& context, Messenger& messenger, Failu
                  }}) {
   messenger.register_handler(this, &ObjectService::on_request);
   messenger.register_handler(this, &ObjectService::on_reply);
+  messenger.register_handler(this, &ObjectService::on_term_query);
+  messenger.register_handler(this, &ObjectService::on_term_confirmation);
 }
 
 ObjectService::~ObjectService() {
@@ -112,6 +114,28 @@ void ObjectService::on_reply(const Sender& /*sender*/, ObjectReply reply) {
 
 void ObjectService::send_request(const Route& route, const ObjectRequest& request) {
   messenger_.send(route.primary, request);
+  if (request.queried_version != 0) {
+    for (const NodeId backup : route.backups) {
+      messenger_.send(backup, TermQuery{request.shard_index, request.request_id, route.term});
+    }
+  }
+}
+
+void ObjectService::on_term_query(const Sender& sender, const TermQuery& query) {
+  const std::vector<Route>& routes = router_.get_routes().routes;
+  if (query.shard_index < routes.size() && routes[query.shard_index].term == query.term) {
+    messenger_.send(sender.id, TermConfirmation{query.shard_index, query.request_id});
+  } else {
+    messenger_.reject_outdated(sender);
+  }
+}
+
+void ObjectService::on_term_confirmation(const Sender& sender, const TermConfirmation& confirmation) {
+  try {
+    router_.on_confirmation(sender.id, confirmation);
+  } catch (const DecodeError&) {
+    messenger_.count_rejection();
+  }
 }
 
 // R4: a link with pending traffic is watched, so that it is reported if it stays broken.

@@ -46,6 +46,8 @@ class ObjectService final : private RequestSender {
   void on_stall(const Route& route) override;
   void on_request(const Sender& sender, ObjectRequest request);
   void on_reply(const Sender& sender, ObjectReply reply);
+  void on_term_query(const Sender& sender, const TermQuery& query);
+  void on_term_confirmation(const Sender& sender, const TermConfirmation& confirmation);
   void submit_call(CallPointer call);
   void send_routes(const Address& client, const std::vector<NodeId>& requested_homes = {});
   [[nodiscard]] bool can_be_home(NodeId node) const;

@@ -6,6 +6,7 @@
 namespace lifeline::detail {
 namespace {
 
+constexpr int query_pause_lease_count = 8;
 constexpr std::size_t max_batch_count = 4;
 constexpr std::size_t max_batch_size = std::size_t{64} << 10U;
 
@@ -86,7 +87,10 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
   if (route.primary == NodeId::none) {
     return never;
   }
-  const bool should_resend = is_new_term || now >= retry_time_;
+  const bool has_outdated_query =
+      std::exchange(version_, route.version) != route.version &&
+      std::ranges::any_of(batches_, [](const Batch& batch) { return !batch.unconfirmed_backups.empty(); });
+  const bool should_resend = is_new_term || has_outdated_query || now >= retry_time_;
   if (now >= retry_time_) {
     retry_time_ = now + std::min(now - progress_time_, settings.lease / 2);
   }
@@ -108,10 +112,37 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
     if (is_new || (should_resend && !batch.results)) {
       batch.request.lowest_outstanding = get_lowest_outstanding();
       session_use_time_ = batch.request.kind == Kind::in_session ? now : session_use_time_;
-      sender.send_request(route, batch.request);
+      if (batch.unconfirmed_results && !has_outdated_query) {
+        query_resume_time_ = now + (settings.lease * query_pause_lease_count);
+      }
+      send_batch(
+          batch,
+          is_new && !settings.is_client && batch.request.kind == Kind::read_only && now >= query_resume_time_,
+          route, sender);
     }
   }
   return std::min(retry_time_, now + retry_interval);
+}
+
+/// A repeated request never queries, so all confirmations of a request id belong to one version.
+void RequestStream::send_batch(Batch& batch, bool queries_backups, const Route& route,
+                               RequestSender& sender) {
+  batch.request.queried_version = queries_backups ? route.version : 0;
+  if (queries_backups) {
+    batch.unconfirmed_backups = route.backups;
+  }
+  sender.send_request(route, batch.request);
+}
+
+void RequestStream::on_confirmation(NodeId backup, std::uint64_t request_id, const ResultHandler& on_result) {
+  for (Batch& batch : batches_) {
+    if (batch.request.request_id == request_id && std::erase(batch.unconfirmed_backups, backup) > 0 &&
+        batch.unconfirmed_backups.empty() && batch.unconfirmed_results && !batch.results) {
+      batch.results = batch.unconfirmed_results;
+      has_progressed_ = true;
+    }
+  }
+  complete_batches(on_result);
 }
 
 void RequestStream::on_reply(ObjectReply reply, const StreamSettings& settings,
@@ -130,12 +161,20 @@ void RequestStream::on_reply(ObjectReply reply, const StreamSettings& settings,
   if (batch == batches_.end() || batch->results) {
     return;
   }
+  if (reply.needs_confirmations && !batch->unconfirmed_backups.empty()) {
+    batch->unconfirmed_results = std::move(reply.results);
+    return;
+  }
   has_progressed_ = true;
   batch->results = std::move(reply.results);
   if (reply.is_session_unknown) {
     batch->results.reset();
     on_unknown_session(settings, on_result);
   }
+  complete_batches(on_result);
+}
+
+void RequestStream::complete_batches(const ResultHandler& on_result) {
   while (!batches_.empty() && batches_.front().results) {
     const Batch answered = std::move(batches_.front());
     batches_.pop_front();

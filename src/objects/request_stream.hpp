@@ -47,6 +47,8 @@ class RequestStream {
   /// Throws DecodeError.
   void on_reply(ObjectReply reply, const StreamSettings& settings, const ResultHandler& on_result);
 
+  void on_confirmation(NodeId backup, std::uint64_t request_id, const ResultHandler& on_result);
+
   /// Removes all calls. Abandons the session if one of them may have reached it, or if `ends_session`.
   void take_calls(std::vector<CallPointer>& calls, bool ends_session);
 
@@ -60,9 +62,13 @@ class RequestStream {
     ObjectRequest request;  ///< Its id is 0 until it is sent.
     std::vector<Entry> entries;
     std::optional<SharedBytes> results;
+    std::optional<SharedBytes> unconfirmed_results;
+    std::vector<NodeId> unconfirmed_backups;
   };
 
   void form_batch(const StreamSettings& settings);
+  static void send_batch(Batch& batch, bool queries_backups, const Route& route, RequestSender& sender);
+  void complete_batches(const ResultHandler& on_result);
   bool number_batch(Batch& batch);
   [[nodiscard]] std::uint64_t get_lowest_outstanding() const;
   void on_unknown_session(const StreamSettings& settings, const ResultHandler& on_result);
@@ -75,6 +81,8 @@ class RequestStream {
   std::uint64_t opening_request_id_ = 0;
   std::uint64_t last_sequence_ = 0;
   Epoch term_ = 0;
+  Epoch version_ = 0;
+  Time query_resume_time_{};  ///< After a backup has missed a query, reads use the barrier until then.
   bool has_progressed_ = true;
   Time progress_time_{};  ///< Of the last reply, or of the first request after a pause.
   Time retry_time_ = never;

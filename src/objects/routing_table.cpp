@@ -16,11 +16,14 @@ RoutingTable make_routing_table(const View& view, std::uint32_t pool_size) {
   for (const ShardConfig& shard : view.shards) {
     if (shard.kind == ShardKind::objects) {
       const Member* primary = view.find_member(shard.get_primary());
-      table.routes.push_back({.shard = shard.id,
-                              .term = shard.term,
-                              .primary = shard.get_primary(),
-                              .owner = shard.owner,
-                              .address = primary != nullptr ? primary->process.address : Address()});
+      table.routes.push_back(
+          {.shard = shard.id,
+           .term = shard.term,
+           .primary = shard.get_primary(),
+           .owner = shard.owner,
+           .address = primary != nullptr ? primary->process.address : Address(),
+           .version = shard.version,
+           .backups = {shard.replicas.begin() + (shard.replicas.empty() ? 0 : 1), shard.replicas.end()}});
     }
   }
   return table;

@@ -14,6 +14,8 @@ struct Route {
   NodeId primary = NodeId::none;  ///< `none` while the shard is unavailable.
   NodeId owner = NodeId::none;
   Address address;
+  Epoch version = 0;
+  std::vector<NodeId> backups;
 };
 
 /// The object shards of one view: first the pool, then those that serve chosen homes. Shards are never

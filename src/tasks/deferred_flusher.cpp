@@ -5,7 +5,7 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr int checkpoints_per_flush = 4;
+constexpr int checkpoints_per_flush = 12;
 constexpr std::size_t max_deferred_byte_count = std::size_t{4} << 20U;
 
 /// In a deep, narrow tree a node is idle thousands of times per second.

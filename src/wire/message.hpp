@@ -55,6 +55,8 @@ enum class MessageType : std::uint8_t {
   bound_announcement,
   chunk_request,
   chunk_reply,
+  term_query,
+  term_confirmation,
   // Types from here on belong to the runtime and its tools. They have no MessageHeader, and the protocol node
   // never sees them.
   first_runtime_type = 128,

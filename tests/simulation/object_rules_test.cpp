@@ -166,6 +166,26 @@ TEST_P(ObjectRules, DeposedHomeAnswersNoRead) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(ObjectRules, ReadNeedsEveryBackupOrElseABarrier) {
+  start_object_run();
+  run_client_call(get_objects().make_integer_call(0, Opcode::create, encode(7L)));
+  Process& reader = *get_nodes_without_role().front();
+  const auto make_read = [&] { return get_objects().make_integer_call(0, Opcode::read); };
+  const EndpointIndex backup = get_replicas(0).back()->get_endpoint();
+  block_packets(
+      [backup](const Packet& packet) {
+        return packet.destination == backup && packet.get_type() == MessageType::term_query;
+      },
+      2s);
+  const CallPointer read = make_read();
+  reader.get_objects().get_access().start_call(read, false);
+  get_cluster().run_for(70ms);
+  EXPECT_EQ(read->is_done, 0U);
+  wait_until([&] { return read->is_done != 0; }, 1s);
+  EXPECT_EQ(read->result, encode(7L));
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(ObjectRules, RequestOfAnExpiredSessionIsNotApplied) {
   get_settings().job.lease = 1s;
   start_object_run(3, 3s * session_lease_count);
