@@ -3,7 +3,7 @@
 ## When to flush
 
 A flush can send to all 64 object shards. At every checkpoint that is all-to-all traffic twice a second. Only at the end of a
-round, a monitor would see nothing for hours. A busy shard flushes every fourth checkpoint interval (2 s) or at 4 MiB. An idle
+round, a monitor would see nothing for hours. At first, a busy shard flushed every fourth checkpoint interval or at 4 MiB. An idle
 shard must flush for the round to end, but in a deep, narrow tree a node is idle thousands of times a second, so idle
 flushes are 10 ms apart. These values come from reasoning, and were not tuned. With 276 µs tasks, 20,000 accumulators and 1%
 reads, 8 nodes reach an efficiency of 93% to 96% on an overloaded machine.
@@ -24,3 +24,16 @@ record must end up at least as good. A test that drops one proposal shows that t
 Nodes learn a bound by flooding along the lifelines, with the witness, so that a skeleton can copy it into its result without
 another phase. A node asks the home only if it needs a record of which no neighbor has told it. On 32 nodes the median delay
 is 1.6 to 3.8 ms.
+
+## Packets
+
+`benchmarks/objects/count_packets.sh` with `reference-traffic`, 16 nodes of 4 workers, MTU 1,500. Each figure is the difference of
+one run with 700,000 tasks and one with 100,000, per 1,000 tasks. I had expected the reads to dominate.
+
+| Version | Segments | Without reads | kB |
+|---|---|---|---|
+| 56 bytes per update, one batch per worker | 270 | 190 | 189 |
+| Batches combined before replication, 14 bytes per update | 157 | 61 | 49 |
+
+On 16 one-core machines the packed version reached 85.7% without reads, against 92% for a search without objects. So a busy shard
+now flushes at every twelfth checkpoint interval (9.6 s) instead of every fourth. That change's gain is not measured by itself.

@@ -34,4 +34,34 @@ C++ client runs the event loop on the waiting thread, which spares two thread sw
 A general search for a linearization is exponential in the hundreds of concurrent operations on a hot key. The workload uses
 only operations that never lower a value and that return the previous one, so sorting gives the order. It checks 1.09
 million operations in 0.35 to 0.5 s, and a property test compares it with an exhaustive search. `write` and `update_min` are
-outside this model, and have functional tests only.
+outside this model. A quarter of the objects use them with distinct operands, so each value has one producer and the values form
+chains, each from one write. The check orders the chains in O(n log n) time. It agrees with an exhaustive search, and a
+simulator test that turns writes into reads makes it fail.
+
+## Reads in one round trip
+
+On four eight-core machines with a round trip of 2 ms, workers waited 15.9% of their time for reads. Without a clock, a read must
+hear from every replica, since any one of them may continue alone.
+
+| Option | Messages | One-way delays | Decision |
+|---|---|---|---|
+| Barrier at the primary | 6, measured as 8 to 9.5 segments | 4 | Kept for clients, retries, and shards with a learner |
+| Chain through the backups to the reader | 4; about 6.8 segments, calculated | 4 | Not built: no shorter wait |
+| The reader asks all replicas at once | 6 | 2 | Chosen. It saves no packet, and the reader also connects to the backups. |
+| `TCP_QUICKACK` off at each tick | | | About 4% fewer segments, in disturbed runs. Not kept. |
+
+## Polling before sleeping
+
+A wake-up of an idle vCPU costs about 50 µs here. A caller now polls for up to 500 µs, and backs off when that fails. Medians in µs
+of three alternating runs, with two raw round trips at 207 and reads still behind the barrier:
+
+| Caller | Before | After |
+|---|---|---|
+| Client | 283, 266, 273 | 204, 223, 238 |
+| Task, `claim` | 376, 380, 387 | 265, 302, 280 |
+| Task, `find` | 358, 349, 388 | 249, 276, 295 |
+
+## Moving 1 GiB
+
+Both network threads are saturated. AES-GCM takes 21% to 23% of each, and the rest is copies, page faults and the concurrent load.
+Sparing one copy of each piece gave 473, 550 and 487 MB/s against 532, 500 and 515: no gain. Huge pages for the heap gave 177 to 195.

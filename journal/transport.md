@@ -102,3 +102,17 @@ peak resident memory over all of this was 14 MiB.
 
 One attack remains: someone who can record the job's traffic can replay a ClientHello. Each replay costs a key exchange
 and holds one of 256 slots for 1 s, so a sustained replay delays new connections. It never authenticates.
+
+## Start-up and join bursts
+
+200 one-worker joiners with sleeping tasks on 16 CPUs use about 40 ms of CPU time each in their first 0.7 s. OpenSSL's own code is
+30% of that and the kernel 38%. Its first context and handshake take 3.2 to 4.4 ms, and X25519 is 45% of each later handshake.
+
+| Three alternating runs | CPU per joiner, ms | Last first task, ms |
+|---|---|---|
+| Before | 40.1, 39.9, 41.7 | 514, 517, 541 |
+| Build ID instead of a hash of the executable, and no dial-back probe on the contact's host | 38.8, 36.1, 35.5 | 509, 407, 389 |
+
+The two were only timed together. The hash was about 4% of the profile, and the probe two of a joiner's roughly 13 handshakes.
+Not built: a provider that offers only the needed algorithms, since the default provider's own look-ups would still build the
+tables; and skipping OpenSSL's legacy names, which would change OpenSSL for the user's program too.
