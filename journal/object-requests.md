@@ -50,6 +50,8 @@ hear from every replica, since any one of them may continue alone.
 | The reader asks all replicas at once | 6 | 2 | Chosen. It saves no packet, and the reader also connects to the backups. |
 | `TCP_QUICKACK` off at each tick | | | About 4% fewer segments, in disturbed runs. Not kept. |
 
+On loopback, a task's read fell from 249, 276 and 295 µs to 140, 127 and 141, in runs that were not alternated.
+
 ## Polling before sleeping
 
 A wake-up of an idle vCPU costs about 50 µs here. A caller now polls for up to 500 µs, and backs off when that fails. Medians in µs
