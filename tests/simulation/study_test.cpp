@@ -7,7 +7,8 @@
 namespace lifeline::detail::simulator {
 namespace {
 
-StudyResult run_schedule(std::string_view schedule, std::uint32_t node_count, Duration work_time, StudySettings settings = {}) {
+StudyResult run_schedule(std::string_view schedule, std::uint32_t node_count, Duration work_time,
+                         StudySettings settings = {}) {
   settings.cluster.workload.phase_task_counts = {static_cast<std::uint64_t>(work_time / 10us) * node_count};
   settings.cluster.workload.task_duration = 10us;
   settings.cluster.workload.group_size = 32;
