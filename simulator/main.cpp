@@ -14,7 +14,7 @@ struct SweepArguments {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
   unsigned thread_count = std::max(std::thread::hardware_concurrency(), 1U);
-  TraceLevel trace_level = TraceLevel::none;
+  RandomSimulationOptions options;
 };
 
 struct StudyArguments {
@@ -108,7 +108,9 @@ void add_sweep_options(CLI::App& command, SweepArguments& arguments) {
   CLI::Option* count = command.add_option("--count", arguments.seed_count, "The number of seeds")
                            ->check(CLI::Range(std::int64_t{1}, INT64_MAX));
   command.add_option("--threads", arguments.thread_count)->check(CLI::Range(1, 1024));
-  add_trace_option(command, arguments.trace_level)->excludes(count);
+  command.add_flag("--large-results", arguments.options.has_large_results,
+                   "Stage checkpoints and collect results in parts in every seed");
+  add_trace_option(command, arguments.options.trace_level)->excludes(count);
 }
 
 int run_sweep(const SweepArguments& arguments,
@@ -140,8 +142,7 @@ int run_command_line(int argument_count, char** argument_values) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
-  return run_sweep(sweep,
-                   [&](std::uint64_t seed) { return run_random_simulation(seed, {sweep.trace_level}); });
+  return run_sweep(sweep, [&](std::uint64_t seed) { return run_random_simulation(seed, sweep.options); });
 }
 
 }  // namespace

@@ -125,7 +125,8 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   Workload workload = draw_workload(random, plan);
   workload.is_ordered = seed % 7 == 0;
   workload.uses_objects = seed % 4 == 0;
-  workload.padding_size = seed % padded_seed_period == 0 ? piece_bytes * 3 / 2 : 0;
+  workload.padding_size =
+      options.has_large_results || seed % padded_seed_period == 0 ? piece_bytes * 3 / 2 : 0;
   JobDirectory directory(draw_disk_conditions(random));
   SimulationReport report;
   for (; report.failure.empty() &&

@@ -24,8 +24,12 @@ void ShardChecker::on_step(const Process& process) {
       history.epoch = view->epoch;
       changed_shards.push_back(shard);
     }
-    if (replica->get_commit_index() > committed_states_.at(to_number(shard)).index) {
-      advance_committed_state(*view->find_shard(shard), history, replica->get_commit_index());
+    if (LogIndex& commit_index = commit_indices_.at(to_number(shard));
+        replica->get_commit_index() > commit_index) {
+      commit_index = replica->get_commit_index();
+      if (commit_index > committed_states_[to_number(shard)].index) {
+        advance_committed_state(*view->find_shard(shard), history, commit_index);
+      }
       changed_shards.push_back(shard);
       has_committed = true;
     }
@@ -45,6 +49,7 @@ void ShardChecker::on_step(const Process& process) {
 }
 
 void ShardChecker::on_view(const View& view) {
+  commit_indices_.resize(view.shards.size());
   committed_states_.resize(view.shards.size());
   if (view.epoch > 1) {
     // The deciding node may have committed entries earlier in this step, and may now delete that replica.
@@ -116,13 +121,18 @@ void ShardChecker::advance_committed_state(const ShardConfig& config, const Repl
 }
 
 void ShardChecker::check_durability(const ShardConfig& config) {
-  const ShardState& committed = committed_states_[to_number(config.id)];
+  const LogIndex commit_index = commit_indices_[to_number(config.id)];
+  ShardState& committed = committed_states_[to_number(config.id)];
   for (const NodeId node : config.replicas) {
     const ReplicaHistory* history = find_history(node, config.id);
     const LogIndex last_index = history == nullptr ? 0 : history->states.back().index;
-    check_property(last_index >= committed.index, "durability",
+    check_property(last_index >= commit_index, "durability",
                    "in-sync replica n{} of shard {} has index {}, but index {} is committed", to_number(node),
-                   to_number(config.id), last_index, committed.index);
+                   to_number(config.id), last_index, commit_index);
+    if (history != nullptr && last_index < committed.index) {
+      // A primary without backups holds commits back for a learner, which is then promoted without the rest.
+      committed = history->states.back();
+    }
     const ShardState* state = history == nullptr ? nullptr : history->find_state(committed.index);
     check_property(state == nullptr || *state == committed, "durability",
                    "in-sync replica n{} of shard {} differs from the committed state at index {}",

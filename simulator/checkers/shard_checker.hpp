@@ -41,7 +41,8 @@ class ShardChecker final : public Observer {
 
   Cluster* cluster_;
   std::vector<ProcessReplicas> replicas_;     ///< By process index.
-  std::vector<ShardState> committed_states_;  ///< By shard id.
+  std::vector<LogIndex> commit_indices_;      ///< By shard id. The highest that any node has claimed.
+  std::vector<ShardState> committed_states_;  ///< By shard id. The earliest known from the commit index on.
   std::uint64_t phase_index_ = 0;
 };
 

@@ -23,6 +23,18 @@ TEST_P(RandomSeeds, PassAllChecks) {
 
 INSTANTIATE_TEST_SUITE_P(Blocks, RandomSeeds, testing::Range<std::uint64_t>(0, 8));
 
+/// The parameter is a seed.
+using LargeResults = testing::TestWithParam<std::uint64_t>;
+
+TEST_P(LargeResults, PassAllChecks) {
+  const SimulationReport report = run_random_simulation(GetParam(), {.has_large_results = true});
+  EXPECT_EQ(report.failure, "");
+  EXPECT_TRUE(report.branch_counts.contains("result_collection_started"));
+}
+
+// Each of these seeds promotes a learner while commits are held back for it.
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeResults, testing::Values(12, 69, 256));
+
 TEST(Determinism, SeedDeterminesEveryEvent) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     const SimulationReport first = run_random_simulation(seed);
