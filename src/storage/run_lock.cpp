@@ -20,7 +20,9 @@ struct RunLock::State {
   /// Returns the lock that `command` reports, or F_UNLCK after an error.
   short apply_command(int command, short type) {
     try {
-      const int descriptor = (file ? *file : file.emplace(path, O_RDONLY)).get_number();
+      // O_RDONLY would let an NFSv4 server grant a read delegation, under which a Linux client neither sends
+      // its own locks to the server nor asks it for those of other clients.
+      const int descriptor = (file ? *file : file.emplace(path, O_RDWR)).get_number();
       struct flock lock{.l_type = type, .l_whence = SEEK_SET};
       return ::fcntl(descriptor, command, &lock) == 0 ? lock.l_type : short{F_UNLCK};
     } catch (const std::system_error&) {
