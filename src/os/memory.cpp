@@ -1,5 +1,6 @@
 #include "os/memory.hpp"
 
+#include <fmt/format.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -15,7 +16,7 @@ namespace fs = std::filesystem;
 
 /// The files of one version of the control group interface.
 struct ControlGroupFiles {
-  std::string_view controller_field;  ///< In a line of /proc/self/cgroup.
+  std::string_view controller;  ///< As /proc/self/cgroup lists it.
   const char* mount_point;
   const char* limit;
   const char* usage;
@@ -23,11 +24,14 @@ struct ControlGroupFiles {
   const char* inactive_cache_key;
 };
 
-constexpr ControlGroupFiles version_1{
-    ":memory:",          "sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes",
-    "total_active_file", "total_inactive_file"};
-constexpr ControlGroupFiles version_2{"::",          "sys/fs/cgroup", "memory.max", "memory.current",
-                                      "active_file", "inactive_file"};
+constexpr ControlGroupFiles version_1{"memory",
+                                      "sys/fs/cgroup/memory",
+                                      "memory.limit_in_bytes",
+                                      "memory.usage_in_bytes",
+                                      "total_active_file",
+                                      "total_inactive_file"};
+constexpr ControlGroupFiles version_2{
+    "", "sys/fs/cgroup", "memory.max", "memory.current", "active_file", "inactive_file"};
 
 /// Larger limits stand for "unlimited".
 constexpr std::int64_t max_limit_bytes = std::int64_t{1} << 60U;
@@ -72,15 +76,17 @@ std::int64_t read_available_bytes(const fs::path& root) {
         std::min(available_bytes, static_cast<std::int64_t>(limit.rlim_cur) - get_resident_bytes());
   }
   std::ifstream groups(root / "proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
+  // Each line is ID:CONTROLLERS:PATH, and commas separate controllers that are mounted together.
+  for (std::string id, controllers, group_path; std::getline(groups, id, ':') &&
+                                                std::getline(groups, controllers, ':') &&
+                                                std::getline(groups, group_path);) {
     for (const ControlGroupFiles& files : {version_1, version_2}) {
-      const std::size_t offset = line.find(files.controller_field);
-      if (offset == std::string::npos) {
+      if (fmt::format(",{},", controllers).find(fmt::format(",{},", files.controller)) == std::string::npos) {
         continue;
       }
       // The first component is "/", which stands for the mount point.
       fs::path directory = root / files.mount_point;
-      for (const fs::path& component : fs::path(line.substr(offset + files.controller_field.size()))) {
+      for (const fs::path& component : fs::path(group_path)) {
         directory /= component.relative_path();
         available_bytes = std::min(available_bytes, read_group_available_bytes(directory, files));
       }

@@ -24,9 +24,12 @@ constexpr const char* platform_library_pattern =
 bool is_ignored_library(const std::filesystem::path& path) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): the program has not started its threads.
   const char* user_pattern = std::getenv("LIFELINE_IGNORED_LIBRARIES");
-  const std::string pattern =
-      fmt::format("@({}|{})", platform_library_pattern, user_pattern != nullptr ? user_pattern : "");
-  return ::fnmatch(pattern.c_str(), path.filename().c_str(), FNM_EXTMATCH) == 0;
+  const auto is_match = [&](const std::string& pattern) {
+    return ::fnmatch(pattern.c_str(), path.filename().c_str(), FNM_EXTMATCH) == 0;
+  };
+  // The patterns stay separate, because fnmatch() takes a group with an unbalanced bracket as literal text.
+  return is_match(platform_library_pattern) ||
+         (user_pattern != nullptr && is_match(fmt::format("@({})", user_pattern)));
 }
 
 /// Returns the linker's hash of the library, or nothing if it has none.

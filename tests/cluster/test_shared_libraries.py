@@ -41,6 +41,7 @@ def test_node_with_another_build_of_a_library_is_refused(cluster, start_node, bu
         ("libc-2.28.so", []),
         ("libssl.so.1.1", []),
         ("libsite.so.4", ["LIFELINE_IGNORED_LIBRARIES=libother.so|libsite.so*"]),
+        ("libssl.so.1.1", ["LIFELINE_IGNORED_LIBRARIES=libunbalanced["]),
     ],
 )
 def test_node_with_another_build_of_an_ignored_library_joins(cluster, start_node, name, variables):

@@ -43,5 +43,12 @@ TEST_F(AvailableMemoryTest, FollowsTheLimitOfAContainerInVersion1) {
   EXPECT_EQ(read_available_bytes(root.get_path()), 123);
 }
 
+TEST_F(AvailableMemoryTest, FindsTheMemoryControllerInAListOfControllers) {
+  write_file("proc/self/cgroup", "4:cpuset,memory:/job\n");
+  write_file("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "5000\n");
+  write_file("sys/fs/cgroup/memory/job/memory.usage_in_bytes", "4900\n");
+  EXPECT_EQ(read_available_bytes(root.get_path()), 100);
+}
+
 }  // namespace
 }  // namespace lifeline::detail
