@@ -114,7 +114,7 @@ void ResultCollector::assign_shards(Collection& collection) {
     }
     std::optional<SharedBytes> part;
     if (const Primary* primary = replication_.find_serving_primary(id)) {
-      part = context_.retry_unless_ready(get_machine(*primary).poll_encoded_result(phase_index_));
+      part = context_.retry_unless_ready(get_task_machine(*primary).poll_encoded_result(phase_index_));
     }
     if (part) {
       add_part(collection, std::move(*part));

@@ -46,7 +46,7 @@ void TerminationDetector::poll() {
     is_complete_ = false;  // The coordinator discards its proposal when it steps down.
     final_summary_.reset();
   } else if (final_summary_) {
-    poll_outcome(*final_summary_);
+    propose_outcome_when_ready(*final_summary_);
   } else if (wave_.is_running()) {
     // R4: the wave is pending traffic on the link to the root.
     detector_.watch_node(get_tree_root(context_.get_view()));
@@ -117,11 +117,11 @@ void TerminationDetector::on_wave_complete(const Query& query, const Summary& su
   } else {
     is_complete_ = true;
     final_summary_ = summary;
-    poll_outcome(summary);
+    propose_outcome_when_ready(summary);
   }
 }
 
-std::optional<PhaseOutcome> TerminationDetector::poll_finishing(const Summary& summary) {
+std::optional<PhaseOutcome> TerminationDetector::poll_phase_outcome(const Summary& summary) {
   const Phase& phase = context_.get_view().phase;
   if (!outcome_ || outcome_phase_index_ != phase.index) {
     const std::optional<SharedBytes> result =
@@ -135,14 +135,14 @@ std::optional<PhaseOutcome> TerminationDetector::poll_finishing(const Summary& s
   return context_.retry_unless_ready(outcome_());
 }
 
-void TerminationDetector::poll_outcome(const Summary& summary) {
+void TerminationDetector::propose_outcome_when_ready(const Summary& summary) {
   const auto fail_job = [this](std::string cause) {
     final_summary_.reset();
     coordinator_.propose_outcome({.state = RunState::failed, .text = SharedBytes(std::move(cause))});
   };
   std::optional<PhaseOutcome> outcome;
   try {
-    outcome = poll_finishing(summary);
+    outcome = poll_phase_outcome(summary);
   } catch (const std::bad_alloc&) {
     return fail_job("result_too_large: the combined result does not fit in the coordinator's memory");
   } catch (const std::exception& error) {

@@ -33,8 +33,8 @@ class TerminationDetector {
   void on_wave_complete(const Query& query, const Summary& summary);
 
  private:
-  std::optional<PhaseOutcome> poll_finishing(const Summary& summary);
-  void poll_outcome(const Summary& summary);
+  std::optional<PhaseOutcome> poll_phase_outcome(const Summary& summary);
+  void propose_outcome_when_ready(const Summary& summary);
 
   MemberContext& context_;
   FailureDetector& detector_;

@@ -11,6 +11,7 @@ namespace {
 
 // journal/steal-cost.md has the measurements behind the constants.
 constexpr std::size_t extra_victim_count = 4;
+constexpr std::uint64_t draws_per_extra_victim = 8;
 constexpr std::uint32_t max_extra_attempt_count = 16;
 constexpr int order_interval_divisor = 128;
 constexpr Duration min_phase_age = std::chrono::milliseconds(128);
@@ -76,7 +77,7 @@ void Thief::poll(const std::vector<ShardId>& sources, std::optional<std::uint8_t
       request_earlier_chunks();
     }
   }
-  // No work is in sight, so the phase may be ending, and its waves wait for these entries.
+  // No transfer is expected, so the phase may be ending, and its waves wait for these entries.
   if (load.is_idle() && (pending_victim_ == NodeId::none || failed_attempt_count_ >= attempt_count)) {
     tasks_.release_entries();
   }
@@ -146,7 +147,8 @@ void Thief::request_earlier_chunks() {
 NodeId Thief::choose_victim() {
   const std::vector<NodeId>& slots = context_.get_view().slots;
   // Frequent steals repay the handshakes of a full set.
-  const bool is_growth_due = ++draw_count_ % 8 == 0 && extra_victims_.size() < extra_victim_count;
+  const bool is_growth_due =
+      ++draw_count_ % draws_per_extra_victim == 0 && extra_victims_.size() < extra_victim_count;
   if (extra_victims_.empty() || lifelines_.empty() || context_.get_time() >= rotation_time_ ||
       is_growth_due) {
     const NodeId drawn = slots[context_.draw_index(slots.size() - 1)];

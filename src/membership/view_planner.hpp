@@ -12,8 +12,8 @@ namespace lifeline::detail {
 struct Eviction {
   NodeId node = NodeId::none;
   bool is_dead = false;  ///< The process has exited, so its replicas cannot return.
-  NodeId broken_link_peer =
-      NodeId::none;  ///< Set if the node answers, but its link to this peer does not work.
+  /// Set if the node answers, but its link to this peer does not work.
+  NodeId broken_link_peer = NodeId::none;
 };
 
 /// The changes that the next view must contain. Entries that do not apply to the current view are ignored.

@@ -15,7 +15,7 @@ lifeline_add_layer(objects
     object_store.cpp
     object_table.cpp
     operation.cpp
-          packed_updates.cpp
+    packed_updates.cpp
     request_stream.cpp
     routing_table.cpp
     sequential_access.cpp

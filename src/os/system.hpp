@@ -24,6 +24,8 @@ inline std::chrono::steady_clock::time_point to_time_point(Time time) {
 
 /// Returns 64 bits from the kernel's cryptographic generator.
 std::uint64_t generate_random_number();
+/// Returns a random identifier other than 0, which stands for "none".
+std::uint64_t generate_nonce();
 
 /// Returns the CPUs in the calling thread's affinity mask.
 std::vector<unsigned> get_allowed_cpus();

@@ -208,7 +208,7 @@ class NodeProcess {
     is_private_founder_ = false;
     JobDefinition job = *served_job_;
     ++job.run_number;
-    job.run_nonces.push_back(generate_random_number() | 1U);
+    job.run_nonces.push_back(generate_nonce());
     report_restart(job.run_number, "ended", RestartPoint{}.description);
     RunSession session(context_, {.token = *settings_.token, .previous_address = address_});
     session.found_run(std::move(job), {.crashed_processes = crashed_processes_});

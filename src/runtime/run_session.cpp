@@ -36,12 +36,6 @@ SessionEnd::Reason get_end_reason(ExitReason reason) {
   return SessionEnd::Reason::join_timeout;
 }
 
-/// Returns a random identifier other than `none`.
-template <typename Identifier>
-Identifier generate_identifier() {
-  return Identifier{generate_random_number() | 1U};
-}
-
 }  // namespace
 
 RunSession::RunSession(NodeContext& context, SessionOptions options)
@@ -55,7 +49,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
           start_listening(transport_, context.get_settings(), options_.contacts, options_.previous_address)),
       snapshot_store_(context.get_directory(), options_.run_number, context.get_fingerprints().problem,
                       context.get_snapshot_thread(), context.get_disk_thread()),
-      nonce_(generate_identifier<ProcessNonce>()),
+      nonce_(ProcessNonce{generate_nonce()}),
       application_(context.get_program()),
       node_(make_node_options(),
             {.environment = this,
@@ -137,7 +131,7 @@ NodeOptions RunSession::make_node_options() const {
 
 void RunSession::found_run(JobDefinition job, RestoredState state) {
   has_started_node_ = true;
-  node_.found_run(generate_identifier<RunId>(), std::move(job), std::move(state));
+  node_.found_run(RunId{generate_nonce()}, std::move(job), std::move(state));
   update_identity();
   context_->log_event("founded", fmt::format("run {}", node_.get_job()->run_number));
 }

@@ -183,7 +183,7 @@ std::filesystem::path JobDirectory::get_nonce_path(std::uint32_t run_number, std
 }
 
 std::vector<std::uint64_t> JobDirectory::create_run_nonce(std::uint32_t run_number) const {
-  const std::uint64_t nonce = generate_random_number() | 1U;
+  const std::uint64_t nonce = generate_nonce();
   const FileDescriptor file(get_nonce_path(run_number, nonce), O_WRONLY | O_CREAT);
   std::vector<std::uint64_t> nonces;
   for (std::uint32_t run = 1; run < run_number; ++run) {

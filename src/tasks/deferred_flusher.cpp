@@ -15,7 +15,7 @@ constexpr Duration min_idle_flush_interval = std::chrono::milliseconds(10);
 
 void DeferredFlusher::poll() {
   for (Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
-    const auto& machine = static_cast<const TaskMachine&>(primary->get_replica().get_machine());
+    const TaskMachine& machine = get_task_machine(*primary);
     if (machine.get_deferred_updates().is_empty() || !primary->is_serving() ||
         objects_.request_routes().routes.empty()) {
       continue;

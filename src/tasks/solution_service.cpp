@@ -10,7 +10,7 @@ namespace {
 constexpr std::uint64_t total_window_size = std::uint64_t{8} << 20U;
 
 const SolutionLog& get_solutions(const Primary& primary) {
-  return static_cast<const TaskMachine&>(primary.get_replica().get_machine()).get_solutions();
+  return get_task_machine(primary).get_solutions();
 }
 
 }  // namespace
@@ -19,12 +19,12 @@ void SolutionService::poll(Report& report) {
   if (store_ == nullptr) {
     return;
   }
-  if (publication_ == Publication::running && !store_->is_busy()) {
+  if (publication_state_ == PublicationState::running && !store_->is_busy()) {
     error_ = store_->get_error();
-    publication_ = Publication::done;
+    publication_state_ = PublicationState::done;
   }
   if (Primary* root = replication_.find_serving_primary(root_shard);
-      root != nullptr && !error_ && publication_ != Publication::running) {
+      root != nullptr && !error_ && publication_state_ != PublicationState::running) {
     poll_write(*root);
   }
   std::uint64_t unsent_size = 0;
@@ -52,11 +52,11 @@ bool SolutionService::poll_publication(std::uint64_t size) {
   }
   // The store has one error, which poll_write must read first.
   const bool is_writing = write_ && replication_.find_serving_primary(root_shard) != nullptr;
-  if (publication_ == Publication::not_started && !error_ && !is_writing && !store_->is_busy()) {
-    publication_ = Publication::running;
+  if (publication_state_ == PublicationState::not_started && !error_ && !is_writing && !store_->is_busy()) {
+    publication_state_ = PublicationState::running;
     store_->start_publication(context_.get_job(), size);
   }
-  return publication_ == Publication::done && !error_;
+  return publication_state_ == PublicationState::done && !error_;
 }
 
 void SolutionService::send_blocks(Primary& primary) {

@@ -30,7 +30,7 @@ class SolutionService {
   bool poll_publication(std::uint64_t size);
 
  private:
-  enum class Publication : std::uint8_t { not_started, running, done };
+  enum class PublicationState : std::uint8_t { not_started, running, done };
 
   struct PendingWrite {
     Epoch term = 0;
@@ -50,7 +50,7 @@ class SolutionService {
   std::optional<PendingWrite> write_;
   /// Of the latest write. A new primary writes even if no block waits, which checks that it sees the file.
   std::optional<Epoch> written_term_;
-  Publication publication_ = Publication::not_started;
+  PublicationState publication_state_ = PublicationState::not_started;
   std::optional<std::string> error_;
 };
 

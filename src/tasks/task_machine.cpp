@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "lifeline/detail/codec.hpp"
+#include "replication/primary.hpp"
 #include "wire/hash.hpp"
 #include "wire/invariant.hpp"
 
@@ -253,6 +254,10 @@ void TaskMachine::set_arrival_recording(bool is_enabled) {
 
 std::vector<Arrival> TaskMachine::take_arrivals() {
   return arrivals_ ? std::exchange(*arrivals_, {}) : std::vector<Arrival>();
+}
+
+TaskMachine& get_task_machine(const Primary& primary) {
+  return static_cast<TaskMachine&>(primary.get_replica().get_machine());
 }
 
 }  // namespace lifeline::detail

@@ -117,4 +117,9 @@ class TaskMachine final : public ShardMachine {
   std::optional<std::vector<Arrival>> arrivals_;
 };
 
+class Primary;
+
+/// Requires that `primary` is that of a task shard.
+TaskMachine& get_task_machine(const Primary& primary);
+
 }  // namespace lifeline::detail

@@ -12,15 +12,7 @@ constexpr Duration publication_timeout = std::chrono::milliseconds(20);
 /// No further part of a checkpoint is staged while this many bytes are uncommitted.
 constexpr std::size_t staging_window_size = 8 * piece_bytes;
 
-TaskMachine& get_machine(Replica& replica) {
-  return static_cast<TaskMachine&>(replica.get_machine());
-}
-
 }  // namespace
-
-TaskMachine& get_machine(const Primary& primary) {
-  return get_machine(primary.get_replica());
-}
 
 TaskService::TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas,
                          Workers& workers, const SolutionService& solutions, const ObjectService& objects)
@@ -66,7 +58,7 @@ std::optional<ShardId> TaskService::find_blocked_shard() {
 void TaskService::activate_shard(Primary& primary) {
   active_ = &primary;
   active_term_ = primary.get_config().term;
-  TaskMachine& machine = get_machine(primary);
+  TaskMachine& machine = get_task_machine(primary);
   machine.set_arrival_recording(true);
   committed_statistics_ = machine.get_summary().statistics;
   workers_.begin_phase(context_.get_view().phase);
@@ -81,7 +73,7 @@ void TaskService::deactivate_shard() {
   }
   pending_checkpoint_.reset();
   if (const auto entry = replicas_.find(own_shard_); entry != replicas_.end()) {
-    get_machine(*entry->second).set_arrival_recording(false);
+    static_cast<TaskMachine&>(entry->second->get_machine()).set_arrival_recording(false);
   }
   workers_.reset(context_.draw_number());
 }
@@ -100,7 +92,7 @@ std::vector<ShardId> TaskService::poll() {
   }
   std::vector<ShardId> sources;
   if (active_ != nullptr) {
-    for (Arrival& arrival : get_machine(*active_).take_arrivals()) {
+    for (Arrival& arrival : get_task_machine(*active_).take_arrivals()) {
       sources.push_back(arrival.source);
       has_transfer_in_phase_ |= arrival.source != ShardId::none;
       workers_.add_chunks(std::move(arrival.chunks));
@@ -118,14 +110,14 @@ std::vector<ShardId> TaskService::poll() {
 
 void TaskService::start_phase() {
   Primary* root = replication_.find_serving_primary(root_shard);
-  if (root != nullptr && get_machine(*root).get_summary().started_phase_count <= phase_index_) {
+  if (root != nullptr && get_task_machine(*root).get_summary().started_phase_count <= phase_index_) {
     submit_command(*root, {.adds_root_chunk = true}, Urgency::deferred);
   }
 }
 
 // R7: a spare shard has no workers, so its primary passes its chunks on.
 void TaskService::drain_spare_shard(Primary& primary) {
-  const auto ids = std::views::keys(get_machine(primary).get_chunks());
+  const auto ids = std::views::keys(get_task_machine(primary).get_chunks());
   const View& view = context_.get_view();
   if (ids.empty() || view.slots.empty()) {
     return;
@@ -139,7 +131,7 @@ void TaskService::drain_spare_shard(Primary& primary) {
 }
 
 void TaskService::poll_checkpoint() {
-  if (get_machine(*active_).get_chunks().empty()) {
+  if (get_task_machine(*active_).get_chunks().empty()) {
     publication_time_ = checkpoint_deadline_ = never;
     has_final_checkpoint_ = is_stopping_;
     return;
@@ -192,7 +184,7 @@ bool TaskService::prepare_splitter(PendingCheckpoint& pending) {
   if (pending.splitter) {
     return true;
   }
-  if (get_machine(*active_).is_result_congested()) {
+  if (get_task_machine(*active_).is_result_congested()) {
     return false;
   }
   if (pending.pending_deltas) {
@@ -234,7 +226,7 @@ void TaskService::append_pending_checkpoint() {
         std::min(publication_time_, collection_time + std::max(interval - staging_duration, interval / 2));
   }
   pending_checkpoint_.reset();
-  active_->call_after_commit([this, statistics = get_machine(*active_).get_summary().statistics] {
+  active_->call_after_commit([this, statistics = get_task_machine(*active_).get_summary().statistics] {
     committed_statistics_ = statistics;
   });
 }
@@ -257,7 +249,7 @@ bool TaskService::is_final_checkpoint_committed() const {
 std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results) {
   const std::vector<Primary*>& primaries = replication_.get_primaries(ShardKind::tasks);
   const auto is_idle = [this](const Primary* primary) {
-    const TaskMachine& machine = get_machine(*primary);
+    const TaskMachine& machine = get_task_machine(*primary);
     // R9: before its root chunk is added, a phase only looks complete.
     const bool awaits_root =
         primary->get_config().id == root_shard && machine.get_summary().started_phase_count <= phase_index_;
@@ -277,7 +269,7 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
   }
   IdleSummary summary{.shard_count = primaries.size(), .statistics = idle_statistics_};
   for (const Primary* primary : primaries) {
-    TaskMachine& machine = get_machine(*primary);
+    TaskMachine& machine = get_task_machine(*primary);
     summary.counters.merge(machine.get_summary().counters);
     summary.statistics.merge(machine.get_summary().statistics);
     summary.solution_file_size += machine.get_solutions().get_counters().written_size;
@@ -296,9 +288,9 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
 std::vector<std::pair<ShardId, WorkStatistics>> TaskService::get_committed_statistics() const {
   std::vector<std::pair<ShardId, WorkStatistics>> statistics;
   for (const Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
-    statistics.emplace_back(primary->get_config().id, primary == active_
-                                                          ? committed_statistics_
-                                                          : get_machine(*primary).get_summary().statistics);
+    statistics.emplace_back(
+        primary->get_config().id,
+        primary == active_ ? committed_statistics_ : get_task_machine(*primary).get_summary().statistics);
   }
   return statistics;
 }

@@ -21,8 +21,6 @@ struct IdleSummary {
   bool omits_results = false;  ///< A result is too large for a wave, so `results` is empty.
 };
 
-TaskMachine& get_machine(const Primary& primary);
-
 /// Connects this node's workers to its active task shard, and drains the spare shards of which it is primary.
 class TaskService {
  public:

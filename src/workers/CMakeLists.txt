@@ -1,5 +1,5 @@
 lifeline_add_layer(workers
   SOURCES arguments.cpp background_accumulator.cpp chunk_ledger.cpp json.cpp long_task_monitor.cpp
-          result_buffer.cpp result_compactor.cpp sequential.cpp set_up_bag.cpp spin_policy.cpp worker.cpp
-          worker_coordinator.cpp worker_pool.cpp
-  solution_path.cpp tree_sampler.cpp DEPENDS lifeline_objects nlohmann_json::nlohmann_json Threads::Threads)
+          result_buffer.cpp result_compactor.cpp sequential.cpp set_up_bag.cpp solution_path.cpp spin_policy.cpp
+          tree_sampler.cpp worker.cpp worker_coordinator.cpp worker_pool.cpp
+  DEPENDS lifeline_objects nlohmann_json::nlohmann_json Threads::Threads)

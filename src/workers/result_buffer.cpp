@@ -33,9 +33,10 @@ PendingValue<std::vector<Bytes>> ResultBuffer::start_encoding() {
   std::packaged_task<std::vector<Bytes>()> task([self = shared_from_this()] { return self->take_deltas(); });
   const auto future = std::make_shared<std::future<std::vector<Bytes>>>(task.get_future());
   std::unique_lock lock(mutex_);
-  const bool is_quick = inserted_count_ == announced_count_ && announced_count_ <= max_inline_entry_count;
+  const bool can_run_inline =
+      inserted_count_ == announced_count_ && announced_count_ <= max_inline_entry_count;
   lock.unlock();
-  if (is_quick) {
+  if (can_run_inline) {
     task();
   } else {
     std::thread(std::move(task)).detach();
