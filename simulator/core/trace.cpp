@@ -42,7 +42,9 @@ std::string get_name(MessageType type) {
         "channel_reply"}},
       {MessageType::snapshot_wave_request, {"snapshot_wave_request", "snapshot_wave_reply"}},
       {MessageType::steal_request,
-       {"steal_request", "steal_refusal", "wave_request", "wave_reply", "earlier_chunk_request"}},
+       {"steal_request", "steal_refusal", "wave_request", "wave_reply", "earlier_chunk_request",
+        "result_request", "result_reply"}},
+      {MessageType::timeline_request, {"timeline_request", "timeline_reply"}},
       {MessageType::object_request,
        {"object_request", "object_reply", "client_request", "client_routes", "bound_announcement",
         "chunk_request", "chunk_reply", "term_query", "term_confirmation"}}};
