@@ -58,3 +58,33 @@ A snapshot rarely catches chunks in an outbox, so the sample's search is a chain
 recorder takes snapshots every 10 ms until one has every feature. A resumed job must be told from one that silently started
 over: leaves count whether they ran in the recorded job. The sample has no solution file, whose absolute path is part of
 the problem, and no staged parts. g++ 12 wrote it. Builds with clang 19, and with `-funsigned-char`, resume it exactly.
+
+## Second audit: locks, memory limits, fingerprints and large values
+
+It covers the changes since commit 5f97cd4, and its reader wrote none of them. Again nothing ran on NFS.
+
+| Finding | Effect | Evidence |
+|---|---|---|
+| The nonce file was opened read-only. An NFSv4 server then grants a read delegation, under which the Linux client keeps its locks to itself and answers `F_GETLK` without the server (`_nfs4_proc_setlk`, `do_getlk`). | With default mount options, a join from another machine would see no lock, and wait up to 1.3 s of its 2 s for a refresh. No wrong admission. | The kernel's source. A unit test checks that the lock prevents a read lease. |
+| cgroups(7): a version 1 line lists its controllers with commas | The limit of `cpuset,memory` was missed, so such a node sent no memory alert. | Unit test |
+| fnmatch(3) takes a group with an unbalanced bracket as literal text | A typing error in `LIFELINE_IGNORED_LIBRARIES` also disabled the list of platform libraries, and the node was refused. | Reproduced with glibc's function; cluster test |
+
+**Checked and sound.**
+
+- **Locks.** `l_pid` is 0, as open file description locks require. `F_OFD_GETLK` ignores the caller's own lock, and the
+  descriptor closes on `exec`. Every error, and a lock that the server has dropped, leads to the wait for a refresh.
+- **Memory.** `RLIMIT_RSS` is in bytes, and `statm` in pages. `max` in `memory.max` fails to parse, which means no limit.
+  Swap and reclaimable slabs of a control group do not count as available; that can only cause a spare alert.
+- **ELF notes.** Padding follows the segment's alignment of 4 or 8. The first object of `dl_iterate_phdr` is the executable,
+  and the copied headers stay valid, since nothing is unloaded before they are read.
+- **Large values.** No spliced buffer reaches Asio or OpenSSL: the queue owns it, and copies fragments into a record. The
+  registry drops an entry before its buffer is freed, so a reused address finds no stale owner.
+- **Signals, OpenSSL.** No handler and no OpenSSL call has changed.
+- **Solution file.** The size is checked after an `open`, which revalidates it on NFS, and the directory is synced after the link.
+
+**Left alone.**
+
+- A constant `--build-id=0x...` hides a change of code from the fingerprint. No linker does that by default; the manual says so.
+- The nonce file is not synced by itself. The first snapshot syncs the run's directory, and only a snapshot needs the nonce later.
+- A founder counts the alert file of a process that is still alive. Three such files fail the job, and `lifeline restart` resumes it.
+- A session id holds 24 bits of its owner's id. After 16 million joins in one run, a live session could be closed, with a named error.

@@ -19,7 +19,7 @@ process and file code, and the queues. It did not read every file. The product's
 | Everyday words: `Verdict`, `Welcome`, `thin_timeline`, `is_hopeless_`, `owes_publication`, `get_bystanders` and others, also in comments and test names. | `RunStatus`, `JoinAcceptance`, `downsample_timeline`, `has_publication_request`, and so on. |
 | Verbs without a noun: `found`, `adopt`, `establish`, `subscribe`, `reconfigure` and others. | `found_run`, `adopt_connection`, `complete_handshake`, `register_handler`, `apply_config`. |
 
-No source file exceeds 450 lines.
+No source file exceeded 450 lines.
 
 ## Queues
 
@@ -29,7 +29,7 @@ No source file exceeds 450 lines.
 | Operations of a background thread | `max_pending_count` |
 | Replies that wait for a client marker | `max_client_reply_count` |
 | View deltas | `max_delta_count` and `max_delta_bytes` |
-| Results that wait to be merged | `max_backlog_size`; the producer blocks |
+| Results that wait to be merged | `max_backlog_size`; the next checkpoint waits |
 | Batches of a request stream | `max_batch_count` |
 | Calls that wait for a batch | None at the review. Now `CallWindow`, for each worker or client. Proposals were the real risk, since they have no future. |
 | Callbacks that wait for a commit | None at the review. Now `max_callback_count`: beyond it, object requests wait in their bounded queue and channel data is dropped. The node's own checkpoints still add one each. No test reaches the limit; 400 simulator seeds passed with a limit of 2. |
@@ -39,7 +39,7 @@ No source file exceeds 450 lines.
 | Finding | Reason |
 |---|---|
 | Three bit mixers: `mix_hash`, and `mix_bits` in `synthetic-search` and in the conservation test | Each defines object addresses or the shape of a measured or tested tree. |
-| `Context` and `BagContext` repeat four one-line accessors | A common base would add a public type and save eight lines. |
+| `Context` and `BagContext` repeat four one-line accessors | A common base would add a public type and save eight lines. They got one later: `TaskEnvironment`. |
 | `WorkerPool` forwards ten calls to `WorkerCoordinator` | Detached workers keep the coordinator alive after the pool is destroyed. |
 | `read_file` in `os` and in `workers/arguments.cpp` | The errors differ: the second throws `InputError` with text for the user. |
 | `Backoff`, and two shifts in `view_log.cpp` and `snapshot_service.cpp` | The growth rates differ, so merging would change protocol timing. |
@@ -49,3 +49,25 @@ No source file exceeds 450 lines.
 | `reset`, `stop`, `close`, `flush`, `push`, `poll` and `listen` have no noun | They follow the standard library and POSIX. |
 | The file `waiver` and the run end `vacated` | They are part of the job directory's format. |
 | `objects/gateway` has a mutex in a protocol layer | It is the queue between the workers and the network thread. |
+
+## Second review
+
+It read the changes to `src`, `include` and `simulator` since commit 5f97cd4, and searched them for repeated lines and
+unused names. It found no dead code, and no include of a higher layer.
+
+| Finding | Change |
+|---|---|
+| Three places made a random number nonzero. | `generate_nonce`. |
+| Three files cast a primary's machine, and one exported `get_machine`, a name that `objects` uses for another type. | `get_task_machine`. |
+| `Publication` named a worker's output and a state of the solution file. | The latter is `PublicationState`. |
+| `poll_finishing` and `poll_outcome`; `is_quick`; a bare 8 in the thief. | `poll_phase_outcome` and `propose_outcome_when_ready`; `can_run_inline`; `draws_per_extra_victim`. |
+| The simulator's traces showed four message types as numbers. | Named. |
+| The changelog compared the unreleased version with its own earlier commits. | It lists features. |
+
+| Left as it is | Reason |
+|---|---|
+| `worker_coordinator.cpp` has 478 lines, and `run_session.cpp`, `node_process.cpp` and `launcher.cpp` just over 400 | Each is one class. The first is the workers' hot path, and its `Transaction` is inlined into every operation. |
+| `SpinWaiter` reads a clock in `objects` | It runs only on workers and clients, like `WorkerAccess` and the gateway. They could become a layer of their own. |
+| `LargeBufferRegistry` is global state that the protocol layers reach | It decides only whether bytes are copied, never their value. |
+| Two places start a detached thread to free a large result | Each is one line. A shared function would have to be in a public header. |
+| `ToolServer` also keeps the connections to evicted nodes | It sends them the same summary as its subscribers. |
