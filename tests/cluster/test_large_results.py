@@ -3,21 +3,36 @@
 import json
 import signal
 
+import pytest
+
 TASK_COUNT = 2_000_000
 KEY_COUNT = 2**62  # Every task has its own key, so the map takes 32 MB.
 LARGE_MAP = ["--task-count", TASK_COUNT, "--key-count", KEY_COUNT]
-LARGE_MAP_RESULT = {
-    "index_sum": TASK_COUNT * (TASK_COUNT - 1) // 2,
-    "key_count": TASK_COUNT,
-    "total_count": TASK_COUNT,
-    "indices": [],
-}
+
+
+def make_map_result(task_count):
+    return {
+        "index_sum": task_count * (task_count - 1) // 2,
+        "key_count": task_count,
+        "total_count": task_count,
+        "indices": [],
+    }
+
+
+@pytest.mark.sanitizer
+def test_map_that_several_workers_share_is_exact(cluster):
+    """At 4.8 MB, the map passes through the shared table, the result collector and spliced messages."""
+    cluster.program = "synthetic-search"
+    task_count = 300_000
+    arguments = ["--task-count", task_count, "--key-count", KEY_COUNT, "--task-ns", 20_000]
+    cluster.start_nodes(2, *arguments, worker_count=3)
+    cluster.assert_finished(make_map_result(task_count))
 
 
 def test_large_map_is_collected_while_snapshots_change_the_view(cluster):
     cluster.program = "synthetic-search"
     cluster.start_nodes(3, *LARGE_MAP, "--task-ns", 1000, "--snapshot-interval-s", 0.01, worker_count=1)
-    cluster.assert_finished(LARGE_MAP_RESULT)
+    cluster.assert_finished(make_map_result(TASK_COUNT))
     assert not cluster.list_evicted_nodes()
 
 
@@ -33,7 +48,7 @@ def test_large_map_survives_a_leave_a_crash_and_a_resume(cluster):
     cluster.wait_for_stable_members(nodes)
     cluster.signal_nodes(nodes[:1], signal.SIGKILL)
     cluster.start_node(worker_count=4)
-    cluster.assert_finished(LARGE_MAP_RESULT, run_count=2)
+    cluster.assert_finished(make_map_result(TASK_COUNT), run_count=2)
     assert not cluster.list_evicted_nodes()
 
 
