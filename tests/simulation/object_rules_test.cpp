@@ -66,6 +66,58 @@ class ObjectRules : public Scenario {
     wait_until([&] { return get_objects().get_reply_count() > reply_count + 200; });
   }
 
+  /// Keeps `process` from learning any view after `epoch`.
+  void block_views(const Process& process, Epoch epoch, Duration duration) {
+    block_packets(
+        [epoch, endpoint = process.get_endpoint()](const Packet& packet) {
+          const MessageType type = packet.get_type();
+          return packet.destination == endpoint &&
+                 (type == MessageType::rejection ||
+                  (type == MessageType::view_update && read_header(packet).epoch > epoch));
+        },
+        duration);
+  }
+
+  /// Cuts `replica` off from everything but `reader`, and waits until the pool has replaced it.
+  void replace_isolated_replica(const Process& replica, const Process& reader) {
+    const NodeId id = replica.get_id();
+    block_packets(
+        [endpoint = replica.get_endpoint(), reader_endpoint = reader.get_endpoint()](const Packet& packet) {
+          return (packet.source == endpoint) != (packet.destination == endpoint) &&
+                 packet.source != reader_endpoint && packet.destination != reader_endpoint;
+        },
+        12s);
+    wait_until([&] {
+      const ShardConfig& config = get_config(get_routes().routes.at(0).shard);
+      return !config.has_replica(id) && config.replicas.size() == get_settings().job.replica_count;
+    });
+  }
+
+  /// `reader` must still take the deposed `primary` for the primary of the pool.
+  void expect_fresh_read(Process& reader, const Process& primary) {
+    ASSERT_EQ(run_client_call(get_objects().make_integer_call(0, Opcode::write, encode(8L)))->status,
+              CallStatus::ok);
+    for (const Process* process : {static_cast<const Process*>(&reader), &primary}) {
+      ASSERT_EQ(make_routing_table(*process->get_node().get_view(), 1).routes.at(0).primary,
+                primary.get_id());
+    }
+    EXPECT_EQ(
+        decode<std::int64_t>(run_call(reader, get_objects().make_integer_call(0, Opcode::read))->result), 8);
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+  }
+
+  /// Creates integer 0 with the value 7, and returns a node without a role.
+  Process& start_read_run(std::uint32_t replica_count) {
+    get_settings().job.replica_count = replica_count;
+    // No task ends before the read, because a deposed primary with uncommitted updates answers nothing
+    // anyway.
+    get_settings().workload.task_duration = 10s;
+    start_object_run(16, 20s);
+    run_client_call(get_objects().make_integer_call(0, Opcode::create, encode(7L)));
+    get_cluster().run_for(500ms);
+    return *get_nodes_without_role().back();
+  }
+
   void crash_process(Process& process) {
     const NodeId id = process.get_id();
     get_faults().crash_processes({&process}, CloseMode::reset);
@@ -184,6 +236,43 @@ TEST_P(ObjectRules, ReadNeedsEveryBackupOrElseABarrier) {
   wait_until([&] { return read->is_done != 0; }, 1s);
   EXPECT_EQ(read->result, encode(7L));
   EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(ObjectRules, BackupInALaterTermConfirmsNoRead) {
+  Process& reader = start_read_run(3);
+  const Process& primary = *get_replicas(0).front();
+  block_views(reader, get_view().epoch, 6s);
+  replace_isolated_replica(primary, reader);
+  expect_fresh_read(reader, primary);
+}
+
+TEST_P(ObjectRules, BackupOfAnEarlierVersionConfirmsNoRead) {
+  Process& reader = start_read_run(2);
+  const ProcessList replicas = get_replicas(0);
+  block_views(reader, get_view().epoch, 3s);
+  block_views(*replicas.back(), get_view().epoch, 9s);
+  get_faults().announce_leaves({replicas.back()});
+  get_cluster().run_for(300ms);
+  ASSERT_EQ(std::ranges::count(get_replicas(0), replicas.back()), 0);
+  // The reader gets the primary's view, so that it handles the reply before it learns of the eviction.
+  block_views(reader, get_view().epoch, 8s);
+  replace_isolated_replica(*replicas.front(), reader);
+  expect_fresh_read(reader, *replicas.front());
+}
+
+TEST_P(ObjectRules, PrimaryWithALearnerAnswersNoReadWithoutABarrier) {
+  Process& reader = start_read_run(1);
+  Process& primary = *get_replicas(0).front();
+  const ShardId shard = get_routes().routes.at(0).shard;
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::copy_piece; }, 100ms,
+                true);
+  get_faults().announce_leaves({&primary});
+  get_cluster().run_for(50ms);
+  ASSERT_FALSE(get_config(shard).learners.empty());
+  block_views(reader, get_view().epoch, 1s);
+  block_views(primary, get_view().epoch, 1s);
+  wait_until([&] { return get_config(shard).get_primary() != primary.get_id(); });
+  expect_fresh_read(reader, primary);
 }
 
 TEST_P(ObjectRules, RequestOfAnExpiredSessionIsNotApplied) {

@@ -293,6 +293,7 @@ def check_resources(record: RunRecord, settings: Settings) -> Iterator[str]:
     if not series:
         yield Untested(f"no process has {MIN_SAMPLE_COUNT} samples")
         return
+    finished_results = [document for document in record.results if document["result"]]
     for name, divisor, unit, growth_limit, limit in [
         ("resident_bytes", 2**20, "MiB", MAX_RESIDENT_GROWTH_MIB, MAX_RESIDENT_MIB),
         ("descriptor_count", 1, "descriptors", MAX_DESCRIPTOR_GROWTH, math.inf),
@@ -305,7 +306,10 @@ def check_resources(record: RunRecord, settings: Settings) -> Iterator[str]:
             peak = max(peak, *values)
         sample_count = max(map(len, series))
         message = f"{unit}: peak {peak:.1f}, largest growth {growth:.1f}, in up to {sample_count} samples"
-        yield message if growth <= growth_limit and peak <= limit else Violation(message)
+        if name == "resident_bytes" and any(result["result"]["map_size"] for result in finished_results):
+            yield Untested(f"{message}, including the map in the result")
+        else:
+            yield message if growth <= growth_limit and peak <= limit else Violation(message)
 
 
 CHECKS = [check_result, check_termination, check_references, check_fencing, check_elasticity, check_resources]

@@ -38,12 +38,12 @@ def make_correct_record():
     """Node 2 is paused from second 10 to 15, and evicted at 12.5."""
     processes = [make_process(1), make_process(2)]
     processes[0].node_events.append(make_event("evicted", 12.5, node_id=1, epoch=5, detail="node 2 at x"))
-    values = checks.compute_expected_values(TASK_COUNT, 16, 100)
+    values = checks.compute_expected_values(TASK_COUNT, 16, 0)
     names = "task_count", "square_sum", "claim_count", "claimed_key_sum", "stale_read_count", "index_sums"
     search = {name: values.pop(name) for name in names}
     search |= {"task_time_ns": 180e9, "stalled_time_ns": 0, "last_task_unix_time_ns": END_TIME * 1e9}
     values |= {"search": search, "search_end_unix_time_ns": (END_TIME + 0.1) * 1e9}
-    report = {"expected_task_count": TASK_COUNT, "key_count": 16, "map_size": 100, "values": values}
+    report = {"expected_task_count": TASK_COUNT, "key_count": 16, "map_size": 0, "values": values}
     report["final_task_unix_time_ns"] = (END_TIME + 0.1) * 1e9
     history = [
         Operation("fetch_add", "x", 1, 2, value=0),
@@ -100,7 +100,7 @@ DEFECTS = {
         "task_count is": lambda record: get_values(record)["search"].update(task_count=TASK_COUNT + 1),
         "claim_count is": lambda record: get_values(record)["search"].update(claim_count=17),
         "accumulators is": lambda record: get_values(record)["accumulators"].reverse(),
-        "index_sums is": lambda record: get_values(record)["search"]["index_sums"].popitem(),
+        "index_sums is": lambda record: get_values(record)["search"]["index_sums"].update({"0": 1}),
         "stale_read_count is": lambda record: get_values(record)["search"].update(stale_read_count=1),
         "witness is": lambda record: get_values(record).update(witness=1),
         "run_count is": lambda record: record.results[0]["statistics"].update(run_count=2),
@@ -170,6 +170,12 @@ def test_excuses_silence_hides_no_other_defect(record, text):
     DEFECTS[checks.check_elasticity][text](record)
     messages = list_messages(checks.check_elasticity, record, checks.Violation, excuses_silence=True)
     assert any(text in message for message in messages)
+
+
+def test_memory_with_a_map_in_the_result_is_untested(record):
+    record.results[0]["result"]["map_size"] = 100
+    [message] = list_messages(checks.check_resources, record, checks.Untested)
+    assert "MiB: peak 10.0" in message
 
 
 def test_clock_tolerance_does_not_apply_within_one_client(record):
