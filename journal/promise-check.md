@@ -54,3 +54,65 @@ million tasks and 1,898,915 client operations. Two checks failed:
 - One joiner had all workers busy after 2.57 s, beyond what an overlapping silence excuses. The cause was not traced.
 
 The binaries predated that fix and the one for joiners behind a silent node (placement.md), so the soak must be repeated.
+
+## The second check
+
+Made from the documents and the diffs, without having written the system. It found no wrong result, lost task or stale read.
+
+### Faults in the checks
+
+1. **The efficiency check did not test promise 5.** It removed silent nodes from the granted time, and then the claims that
+   waited for them. It also counted a sleep through a pause as task time, so a pause was credited twice. The default is now
+   task time over all granted time, and 2 s from the start of any node that is not itself silenced. `--excuse-silence` gives
+   the old condition, which the test with the default fault rate uses.
+2. **Gaps.** Added: a map in the result, a task's read after each claim, values that no increment returned, order within one
+   client without the clock tolerance, and at least one rejected message.
+3. **The read and home-move scenarios passed without each of the three guards of the one-round-trip read** (term, version, learners). Each
+   guard now has a scenario that returns a stale value without it. The first attempts passed with the defect: a deposed
+   primary with uncommitted entries answers nothing, and a reader that learns the eviction drops the queued reply.
+4. **One default seed in 1,500 reached the collection of large results.** With `--large-results`, 3 of 300 seeds failed
+   `durability`. The checker had taken the next state that it saw for the committed one, which is wrong since commits are held
+   back for a learner. It now compares with the exact commit index. A promotion one entry too early fails 50 of 600 seeds.
+   With the change, 250 further seeds with large results pass.
+
+### Records
+
+Promises 1 to 4 held in each row. *Silent* is the share of the time with a paused or partitioned node. A *late* joiner
+exceeded 2 s while another node was silent; none did otherwise, apart from joiners that were silenced themselves.
+
+| Commit | Nodes, settings | Starts, leaves, kills, pauses, partitioned | Silent | Efficiency | Old measure | Late joiners |
+|---|---|---|---|---|---|---|
+| 8842b39 | 38 to 46 on 32 machines, `plan.toml` | 82, 35, 6, 6, 2 | 17% | 92.9% | 95.0% | 0 |
+| b7e646a | 72, 50,000 map entries | 147, 54, 18, 16, 39 | 54% | 90.5% | 96.1% | 0 |
+| b7e646a | 8, `--mean-gap-s 10` | 32, 17, 6, 5, 14 | 17% | 90.0% | 97.2% | 0 |
+| b7e646a | 8, default rate | 80, 53, 20, 22, 47 | 57% | **69.8%** | 92.3% | **5**, up to 2.43 s |
+| 8842b39 | 44, 200,000 map entries, beside builds | 88, 38, 8, 12, 25 | 52% | 88.3% | 95.5% | 0 |
+| b7e646a | The same with two workers, beside builds | 130, 71, 18, 22, 43 | 51% | **84.7%** | 91.1% | 0 |
+| 8842b39 | 8, crashes only, beside builds | 181, 85, 95, 0, 0 | 0% | 91.3% | 91.3% | 0 |
+| 8842b39 | 8, `--mean-gap-s 15`, beside builds | 28, 15, 5, 5, 11 | 18% | 87.6% | 95.4% | 0 |
+| 8842b39 | 8, `--mean-gap-s 5`, beside builds | 40, 23, 7, 6, 18 | 28% | **82.9%** | 93.3% | **1**, 2.29 s |
+| 8842b39 | 8, default rate, beside builds | 64, 40, 15, 19, 41 | 52% | **67.8%** | 88.7% | **5**, up to 4.07 s |
+
+So promise 5 fails as written on 8 nodes once some node is silent for more than about a fifth of the time, because a commit
+waits for all replicas. That was not changed. The row with crashes only does not test promise 4.
+
+Nine more records shared saturated CPUs with other builds and tests. Results and client histories were right in all of them, but
+joiners took up to 12.6 s, three healthy nodes were evicted, and two evictions came after two leases. In two, nodes that were paused when the launching shell exited died of SIGHUP.
+The plan and the rows above repeat those settings, some with fewer workers, under less contention.
+
+The resource check failed at 72 nodes: the minimum of one node's descriptors grew by 24, against a limit of 16. The counts
+move in both directions around one per member, so this looks like connections to moving object shards; the cause was not
+traced. A map of 200,000 entries raised the peak memory to 111 MiB.
+
+A separate program ran 1,440 rounds of 1 to 90,000 tasks on 8 and 40 nodes through 642 crashes, and compared eight kinds of
+maps and sets with a sequential recomputation after every round. All were equal, also across three restarts.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The shard checker reads all replicas before every view (b1946cf) | Stricter: the same checks at more points. |
+| The burst of 200 joiners (d747259, 090f359) | As strict. The earlier case is unchanged on every host, and the stretched one is additional. |
+| `check` waits for joins before each fault (fade4aa) | No assertion changed. Its faults no longer hit a node that is still joining. |
+| The workload of `CollectionOfLargeResultsOutlivesViews` (fbba3e6) | The old job had less work than the 1.1 s of start-up, so the test never saw its request. The assertions are the same. |
+| Writes and minima on a quarter of the objects (f14a795), new draws in the random seeds, the promotion scenario (ec8d1b2) | No limit is looser. |
