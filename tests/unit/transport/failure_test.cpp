@@ -117,6 +117,9 @@ TEST_F(Failure, PeerThatNeverReadsIsReleased) {
 }
 
 TEST_F(Failure, PartitionDropsTheConnectionAndBothDirectionsRecover) {
+  if (!can_partition()) {
+    GTEST_SKIP() << "SO_ATTACH_FILTER needs root on this kernel";
+  }
   options_.stall_timeout = 300ms;
   TestProcess& dialer = add_node();
   TestProcess& acceptor = add_node();
@@ -156,6 +159,9 @@ TEST_F(Failure, ProbeDetectsAnAddressAtWhichNothingListens) {
 }
 
 TEST_F(Failure, ProbeDetectsAnAddressThatDiscardsPackets) {
+  if (!can_partition()) {
+    GTEST_SKIP() << "SO_ATTACH_FILTER needs root on this kernel";
+  }
   const TestProcess& member = add_node();
   TestProcess& joiner = add_node();
   set_partitioned(joiner.address, true);

@@ -98,9 +98,23 @@ Bytes make_pattern(std::size_t size) {
   return bytes;
 }
 
-void set_partitioned(const Address& node_address, bool is_partitioned) {
-  sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, is_partitioned ? 0 : UINT32_MAX);
+namespace {
+
+int attach_filter(int descriptor, bool discards_packets) {
+  sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, discards_packets ? 0 : UINT32_MAX);
   const sock_fprog program{.len = 1, .filter = &instruction};
+  return setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program));
+}
+
+}  // namespace
+
+bool can_partition() {
+  asio::io_context io_context;
+  tcp::socket socket(io_context, tcp::v4());
+  return attach_filter(socket.native_handle(), true) == 0 || errno != EPERM;
+}
+
+void set_partitioned(const Address& node_address, bool is_partitioned) {
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     const int descriptor = std::stoi(entry.path().filename());
     for (const auto get_name : {getsockname, getpeername}) {
@@ -108,7 +122,7 @@ void set_partitioned(const Address& node_address, bool is_partitioned) {
       auto size = static_cast<socklen_t>(endpoint.capacity());
       if (get_name(descriptor, endpoint.data(), &size) == 0 && endpoint.data()->sa_family == AF_INET &&
           get_address(endpoint) == node_address) {
-        ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
+        ASSERT_EQ(attach_filter(descriptor, is_partitioned), 0);
       }
     }
   }

@@ -72,4 +72,7 @@ Bytes make_pattern(std::size_t size);
 /// Makes every open socket with an endpoint at `node_address` discard incoming packets, as in a partition.
 void set_partitioned(const Address& node_address, bool is_partitioned);
 
+/// Some kernels let only root attach the filter of set_partitioned to a TCP socket.
+bool can_partition();
+
 }  // namespace lifeline::detail
