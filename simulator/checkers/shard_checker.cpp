@@ -113,7 +113,9 @@ void ShardChecker::advance_committed_state(const ShardConfig& config, const Repl
   };
   select_earlier_state(history);
   for (const NodeId node : list_holders(config)) {
-    if (const ReplicaHistory* other = find_history(node, config.id)) {
+    // A learner that has not seen this term may hold entries of the previous primary that no replica has.
+    if (const ReplicaHistory* other = find_history(node, config.id);
+        other != nullptr && (config.has_replica(node) || other->epoch >= config.term)) {
       select_earlier_state(*other);
     }
   }

@@ -161,6 +161,7 @@ void Coordinator::poll() {
     }
   }
   check_unavailable_shards();
+  eviction_policy_.check_own_links();
   if (consensus_.is_proposing()) {
     consensus_.poll();
     return;

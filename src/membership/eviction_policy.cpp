@@ -68,14 +68,22 @@ void EvictionPolicy::record_suspicion(const Suspicion& suspicion) {
                                    : never;
 }
 
+// R3: the silence that this node observes while it is cut off from the voters says nothing about its peers.
+void EvictionPolicy::check_own_links() {
+  if (!accusations_.empty()) {
+    // Only the first voter pings the others at every heartbeat, and a successor must notice its outage too.
+    for (const NodeId voter : context_.get_view().voters) {
+      detector_.watch_node(voter);
+    }
+  }
+  if (!keeps_voter_majority({})) {
+    last_minority_time_ = context_.get_time();
+  }
+}
+
 std::vector<Eviction> EvictionPolicy::find_evictions(Time coordination_start_time) {
   remove_obsolete_entries();
   const Duration probe_time = context_.get_settings().lease / 4;
-  // R3: the silence that this node observed while it was cut off from the voters says nothing about its
-  // peers.
-  if (!accusations_.empty() && !keeps_voter_majority({})) {
-    last_minority_time_ = context_.get_time();
-  }
   const bool has_probed =
       !accusations_.empty() &&
       context_.is_due(std::max(coordination_start_time, last_minority_time_) + probe_time);

@@ -18,6 +18,9 @@ class EvictionPolicy {
 
   void record_suspicion(const Suspicion& suspicion);
 
+  /// Must run in every poll of the coordinator, also while a proposal is pending.
+  void check_own_links();
+
   /// `coordination_start_time` is when this node last became the coordinator.
   std::vector<Eviction> find_evictions(Time coordination_start_time);
 

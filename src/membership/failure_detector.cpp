@@ -119,7 +119,9 @@ void FailureDetector::record_epoch(NodeId node, Epoch epoch) {
 void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
   messenger_.reply(sender, Pong{.ping_send_time = ping.send_time, .quorum = make_quorum_report()});
   const auto entry = peers_.find(sender.id);
-  if (!ping.confirmation || entry == peers_.end()) {
+  // A confirmation may have been delayed, so it does not outweigh this node's own unanswered pings.
+  if (!ping.confirmation || entry == peers_.end() ||
+      get_silence(sender.id) >= context_.get_settings().get_heartbeat_interval()) {
     return;
   }
   // This overestimates the time by the network delay. Confirmations go to higher ids only, so no cycle
@@ -155,6 +157,12 @@ void FailureDetector::poll() {
     for (const NodeId voter : context_.get_view().voters) {
       watch_node(voter);
     }
+  }
+  const std::vector<NodeId>& slots = context_.get_view().slots;
+  if (!slots.empty() && !context_.get_view().has_ended() && !peers_.empty() &&
+      std::ranges::all_of(std::views::values(peers_), &Peer::is_dead)) {
+    // All neighbors may have left before they passed on the view that removes this node.
+    watch_node(slots[context_.draw_index(slots.size())]);
   }
   std::erase_if(peers_, [now](const auto& entry) {
     return !entry.second.is_neighbor && entry.second.frequent_end_time <= now;
