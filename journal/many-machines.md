@@ -1,6 +1,6 @@
 # Runs on many machines
 
-docs/performance.md has the figures. This file has the path to them. About 680 core-hours were used.
+docs/performance.md has the figures. This file has the path to them. About 970 core-hours were used.
 
 ## Steps
 
@@ -24,8 +24,7 @@ workers on one core, the network thread gets a fifth of it, so that CPU time cor
 Options:
 
 1. Lower the workers' priority when they outnumber the cores. Built; measured below.
-2. Send reports up the tree, merged, so that the coordinator has no new connections. Not built. It adds up to ten hops, and needs the direct
-   path as a fallback for a broken tree.
+2. Send reports up the tree, merged, so that the coordinator has no new connections. Built later; see report-tree.md.
 3. Let a leaver exit once it is in no replica set, without the view that removes it. Not built; saves one view.
 4. A node with `--workers 0` as coordinator. Available today, but not a default.
 
@@ -38,6 +37,29 @@ Option 1 (nice +10) on 300 one-core machines, alternately: 150 nodes, 150 joiner
 
 It is now the default. An earlier measurement elsewhere, in which nice 19 doubled the round trip, had argued against it. It has not run on
 1,000 machines. Leaves gain little, so they are probably bound by the number of views and of new connections: options 2 and 3.
+
+## 600 machines
+
+The remaining budget could not pay for a second run on 1,000 machines, whose start alone costs about 200 core-hours. With reports through the
+tree and the cheaper steals, 600 machines gave p99 figures of 294 ms for joins and 430 ms for leaves, and no false eviction. The plan's first run
+was meant to have 300 joiners at once, but the command reached some machines up to 12 s late, so only its leave is reported. The tens of machines
+got their command up to 8 s late, which cost the first static run about 0.15 points.
+
+I expected the static efficiency to rise, since steals had been most of the messages in the simulator. It went from 93.6% to 96.6% of `sequential`'s,
+but `sequential` itself lost 3.4% in this series instead of 0.9%. On 16 one-core machines, where `sequential` reached 95.0%, a run of 65 s gave:
+
+| Variant, one run each | Efficiency |
+|---|---|
+| Default, four workers | 90.5% |
+| One worker | 91.0% |
+| `--replicas 1` | 91.2% |
+| `--lease-ms 20000`, so a tenth of the pings | 91.0% |
+
+No single source dominates, and each of the two that could go is worth about half a point. Both are needed for the crash goals.
+
+The read of one round trip gained less than its 50% on loopback: a read blocks for about 4.5 ms on four-core machines, against 5.6 ms before on
+eight-core ones. It waits for the slowest of three replies, through tunnels that compete with the workers. Not built: spare threads that run while
+a worker is blocked. Eight workers on four cores approximate that, and reached 87.2% instead of 79.7%.
 
 ## Power loss
 

@@ -116,3 +116,10 @@ maps and sets with a sequential recomputation after every round. All were equal,
 | `check` waits for joins before each fault (fade4aa) | No assertion changed. Its faults no longer hit a node that is still joining. |
 | The workload of `CollectionOfLargeResultsOutlivesViews` (fbba3e6) | The old job had less work than the 1.1 s of start-up, so the test never saw its request. The assertions are the same. |
 | Writes and minima on a quarter of the objects (f14a795), new draws in the random seeds, the promotion scenario (ec8d1b2) | No limit is looser. |
+
+## The second soak
+
+63 minutes on 7cdb5aa, with the first soak's settings. Promises 1 to 4 and the resources passed: 100.8 million tasks, 1,705,105 client operations,
+780 evictions, none of them false. The minimum memory of a long-lived node by eighths, from the second on, was 16.0, 16.3, 16.5, 16.6, 16.8, 16.8
+and 16.8 MiB. Promise 5 failed as written, and passed with `--excuse-silence`: 75.2% efficiency with some node silent for 53% of the time, and
+57 of 1,147 joiners above 2 s, all during a silence, up to 6.5 s. The fixes that the fresh seeds led to (simulator.md) came after this run.

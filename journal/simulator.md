@@ -87,3 +87,17 @@ this model favors random stealing: it has no deep, narrow trees.
   completing, although the coordinator defers views for a fixed allowance. It does not scale with the network delay.
 - The model is not calibrated against real machines. It charges no CPU time for packets, which journal/failure-detection.md
   measured as the largest loss on one-core virtual machines.
+
+## 610,000 fresh seeds
+
+A sweep of about 27 minutes on b7e646a failed 13 seeds. None of the failures was a wrong result.
+
+| Seeds | Failure | Cause | Change |
+|---|---|---|---|
+| 6 | A node stays idle beside a surplus | A view replaced a victim's task shard, which reset its workers. The victim remembered that it had asked them for chunks, and never asked again. | It asks again after every view. |
+| 3 | A healthy node is evicted | A coordinator missed its own outage: a successor pinged the voters only twice per lease; delayed confirmations cleared the silence; and outages were recorded only while an accusation existed and no proposal was pending. | All three. My first two fixes each left one seed failing. |
+| 1 | A leaver does not exit | All its neighbors exited before they passed on its removal. | A node whose neighbors have all exited pings a random member. |
+| 2 | `conservation`, for a moment | The checker took a learner's state from the previous term as the committed one. Both runs ended exact. | The checker ignores such learners. With only that change, both pass. |
+| 1 | `unjustified exit` (seed 2229138) | The job ended 0.1 ms after a leaver's removal, and every other process exited, so the leaver reported a lost quorum. | **Open.** A real node then reads the result from the job directory; one without the directory would exit 75. |
+
+The regression tests pin these seeds, which a later change of the protocol can turn into other runs. Directed scenarios would last longer.
