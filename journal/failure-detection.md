@@ -68,3 +68,9 @@ coordinator is an endpoint like any other: at its second broken link it proposes
 The count of past broken links was kept by node id. A member with three broken links was evicted, joined again under a new id, and this
 time had only one of them in use. Its peer, the coordinator, had that link and the earlier one, so it evicted itself. A test on real
 processes caught it once. The history is now kept by process nonce, for both endpoints, and counts distinct peers for 30 leases.
+
+## The coordinator's own outage
+
+The coordinator now notes every moment at which no majority of the voters answers it, with or without an accusation. The price: for a quarter
+of a lease afterwards it evicts no silent node, though still one that refuses connections. A confirmation no longer clears a silence of a
+heartbeat or more, so one lost ping on an infrequent link can cause a brief suspicion, but no eviction.
