@@ -101,3 +101,6 @@ A sweep of about 27 minutes on b7e646a failed 13 seeds. None of the failures was
 | 1 | `unjustified exit` (seed 2229138) | The job ended 0.1 ms after a leaver's removal, and every other process exited, so the leaver reported a lost quorum. | **Open.** A real node then reads the result from the job directory; one without the directory would exit 75. |
 
 The regression tests pin these seeds, which a later change of the protocol can turn into other runs. Directed scenarios would last longer.
+
+After those changes, 170,000 further seeds on 139914d failed two, both **open**: seed 3025020, like 2229138, and seed 3091399, in which a healthy
+node is evicted just as a coordinator's second outage ends. The second has not been traced.
