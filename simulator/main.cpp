@@ -20,6 +20,7 @@ struct SweepArguments {
 struct StudyArguments {
   StudySettings settings{.cluster = {.batching_probability = 0}};
   std::string schedule_path;
+  std::uint32_t core_count = 0;
   std::uint32_t group_size = 1;
   std::uint64_t task_count = 100'000'000;
   double task_duration_us = 276;
@@ -56,7 +57,7 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
       ->check(CLI::Range(0.0, 1e5));
   command.add_option("--network-cpu-share", arguments.network_cpu_share, "The share of a core for messages")
       ->check(CLI::Range(0.01, 1.0));
-  command.add_option("--cores", settings.core_count, "Of each node; 0 for one per worker")
+  command.add_option("--cores", arguments.core_count, "Of each node; 0 for one per worker")
       ->check(CLI::Range(0, 1024));
   command.add_option("--replicas", settings.cluster.job.replica_count)->check(CLI::Range(1, 7));
   const std::map<std::string, LifelineGraph> graphs{{"hypercube", LifelineGraph::hypercube},
@@ -79,11 +80,12 @@ StudySettings make_study_settings(const StudyArguments& arguments) {
   if (settings.worker_count % arguments.group_size != 0) {
     throw CLI::ValidationError("--group-size", "must divide --workers");
   }
-  if (settings.core_count == 0 || settings.core_count > settings.worker_count) {
-    settings.core_count = settings.worker_count;
-  }
-  const double workers_per_core = static_cast<double>(settings.worker_count) / settings.core_count;
+  const std::uint32_t core_count = arguments.core_count == 0
+                                       ? settings.worker_count
+                                       : std::min(arguments.core_count, settings.worker_count);
+  const double workers_per_core = static_cast<double>(settings.worker_count) / core_count;
   settings.worker_count /= arguments.group_size;
+  settings.cores_per_worker = static_cast<double>(core_count) / settings.worker_count;
   settings.cluster.workload = {.phase_task_counts = {arguments.task_count},
                                .task_duration = from_seconds(arguments.task_duration_us / 1e6 *
                                                              workers_per_core / arguments.group_size),

@@ -142,9 +142,8 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
   const WorkContext& work = cluster.get_work_context();
   const std::uint64_t task_count = workload.get_all_tasks().get_size();
   // The modelled workers are never preempted, so their share of the cores is applied afterwards.
-  const std::uint32_t core_count = settings.core_count == 0 ? settings.worker_count : settings.core_count;
-  const double message_share = to_seconds(cluster.get_network().get_cpu_time()) * settings.worker_count /
-                               (count_granted_seconds(cluster) * core_count);
+  const double message_share = to_seconds(cluster.get_network().get_cpu_time()) /
+                               (count_granted_seconds(cluster) * settings.cores_per_worker);
   const double work_seconds =
       static_cast<double>(task_count) * to_seconds(workload.task_duration) * (1 - message_share);
   result.efficiency = work_seconds / count_granted_seconds(cluster);

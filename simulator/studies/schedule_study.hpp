@@ -12,8 +12,8 @@ struct StudySettings {
   Schedule schedule;
   std::uint32_t initial_node_count = 16;
   std::uint32_t worker_count = 32;
-  /// Of each node, for its workers and its messages. 0 means one for each worker.
-  std::uint32_t core_count = 0;
+  /// The cores of a node, which run its workers and handle its messages, divided by `worker_count`.
+  double cores_per_worker = 1;
   std::uint32_t rack_size = 0;  ///< In slots. 0 means that racks are unknown.
   /// The initial nodes start one after another at this interval. The nodes of a later join start at once.
   Duration start_interval = 1ms;

@@ -50,7 +50,7 @@ Neighborhood MemberStack::on_view() {
   const TreePosition tree = get_tree_position(view, context_.get_self());
   replication_.on_view();
   snapshots_.on_view(tree);
-  objects_.on_view(tree.parent);
+  objects_.on_view(tree);
   tasks_.on_view();
   thief_.on_view();
   victim_.on_view();

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "topology/topology.hpp"
-
 namespace lifeline::detail {
 
 BoundSpreader::BoundSpreader(MemberContext& context, Messenger& messenger, ObjectGateway& gateway)
@@ -12,7 +10,12 @@ BoundSpreader::BoundSpreader(MemberContext& context, Messenger& messenger, Objec
   messenger.register_handler(this, &BoundSpreader::on_announcement);
 }
 
-void BoundSpreader::on_view() {
+void BoundSpreader::on_view(const TreePosition& tree) {
+  // Tree edges always have a connection, and carry a record to each member once.
+  tree_neighbors_ = tree.children;
+  if (tree.parent != NodeId::none) {
+    tree_neighbors_.insert(tree_neighbors_.begin(), tree.parent);
+  }
   if (std::exchange(phase_index_, context_.get_view().phase.index) != context_.get_view().phase.index) {
     entries_.clear();
   }
@@ -49,21 +52,12 @@ void BoundSpreader::merge_updates(std::uint64_t phase_index, const std::vector<B
   }
 }
 
-/// Tree edges always have a connection, and carry a record to each member once.
-std::vector<NodeId> BoundSpreader::find_neighbors() const {
-  TreePosition position = get_tree_position(context_.get_view(), context_.get_self());
-  if (position.parent != NodeId::none) {
-    position.children.insert(position.children.begin(), position.parent);
-  }
-  return position.children;
-}
-
 void BoundSpreader::poll() {
   if (entries_.empty()) {
     return;
   }
-  if (std::exchange(neighbor_epoch_, context_.get_view().epoch) != context_.get_view().epoch) {
-    const std::vector<NodeId> previous_neighbors = std::exchange(neighbors_, find_neighbors());
+  if (neighbors_ != tree_neighbors_) {
+    const std::vector<NodeId> previous_neighbors = std::exchange(neighbors_, tree_neighbors_);
     for (const NodeId node : neighbors_) {
       if (std::ranges::count(previous_neighbors, node) == 0) {
         send_entries(node, true);

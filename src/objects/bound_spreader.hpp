@@ -6,6 +6,7 @@
 #include "membership/messenger.hpp"
 #include "objects/gateway.hpp"
 #include "objects/messages.hpp"
+#include "topology/topology.hpp"
 
 namespace lifeline::detail {
 
@@ -15,7 +16,7 @@ class BoundSpreader {
  public:
   BoundSpreader(MemberContext& context, Messenger& messenger, ObjectGateway& gateway);
 
-  void on_view();
+  void on_view(const TreePosition& tree);
   void poll();
 
   /// `updates` must be committed at their home (R11). `source` already has them.
@@ -30,7 +31,6 @@ class BoundSpreader {
   };
 
   void on_announcement(const Sender& sender, const BoundAnnouncement& announcement);
-  [[nodiscard]] std::vector<NodeId> find_neighbors() const;
   void send_entries(NodeId node, bool includes_sent_entries);
 
   MemberContext& context_;
@@ -39,8 +39,8 @@ class BoundSpreader {
   std::uint64_t phase_index_ = 0;
   std::map<ObjectAddress, Entry> entries_;
   bool has_unsent_entries_ = false;
-  std::vector<NodeId> neighbors_;  ///< They have been sent all entries.
-  Epoch neighbor_epoch_ = 0;
+  std::vector<NodeId> tree_neighbors_;  ///< In the current view.
+  std::vector<NodeId> neighbors_;       ///< They have been sent all entries.
   Time repair_time_{};
 };
 

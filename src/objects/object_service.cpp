@@ -39,15 +39,15 @@ ObjectService::~ObjectService() {
   constants_.cancel_calls();
 }
 
-void ObjectService::on_view(NodeId tree_parent) {
+void ObjectService::on_view(const TreePosition& tree) {
   const View& view = context_.get_view();
   if (std::exchange(phase_index_, view.phase.index) != view.phase.index) {
     gateway_.begin_generation(view.phase.index);
     router_.begin_phase(view.phase.index);
   }
   router_.set_routes(make_routing_table(view, context_.get_settings().object_shard_count));
-  bounds_.on_view();
-  constants_.on_view(tree_parent);
+  bounds_.on_view(tree);
+  constants_.on_view(tree.parent);
   for (const Address& client : clients_) {
     send_routes(client);
   }

@@ -23,7 +23,7 @@ class ObjectService final : private RequestSender {
   ObjectService& operator=(const ObjectService&) = delete;
 
   /// Must precede the workers' begin_phase().
-  void on_view(NodeId tree_parent);
+  void on_view(const TreePosition& tree);
 
   /// Returns false unless `message` is one of an external client.
   bool on_client_message(const Address& source, BytesView message);
