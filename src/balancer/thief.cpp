@@ -145,21 +145,30 @@ void Thief::request_earlier_chunks() {
 }
 
 NodeId Thief::choose_victim() {
-  const std::vector<NodeId>& slots = context_.get_view().slots;
+  // A joiner knows few victims, and all of them may be silent or have no work either.
+  if (eager_retry_count_ > 0) {
+    return add_extra_victim();
+  }
   // Frequent steals repay the handshakes of a full set.
   const bool is_growth_due =
       ++draw_count_ % draws_per_extra_victim == 0 && extra_victims_.size() < extra_victim_count;
   if (extra_victims_.empty() || lifelines_.empty() || context_.get_time() >= rotation_time_ ||
       is_growth_due) {
-    const NodeId drawn = slots[context_.draw_index(slots.size() - 1)];
-    extra_victims_.push_back(drawn == context_.get_self() ? slots.back() : drawn);
-    if (extra_victims_.size() > extra_victim_count) {
-      extra_victims_.pop_front();
-    }
-    rotation_time_ = context_.get_time() + rotation_interval;
+    add_extra_victim();
   }
   const std::size_t index = context_.draw_index(extra_victims_.size() + lifelines_.size());
   return index < lifelines_.size() ? lifelines_[index] : extra_victims_[index - lifelines_.size()];
+}
+
+NodeId Thief::add_extra_victim() {
+  const std::vector<NodeId>& slots = context_.get_view().slots;
+  const NodeId drawn = slots[context_.draw_index(slots.size() - 1)];
+  extra_victims_.push_back(drawn == context_.get_self() ? slots.back() : drawn);
+  if (extra_victims_.size() > extra_victim_count) {
+    extra_victims_.pop_front();
+  }
+  rotation_time_ = context_.get_time() + rotation_interval;
+  return extra_victims_.back();
 }
 
 void Thief::register_on_lifelines(std::uint8_t hop_count) {

@@ -35,6 +35,7 @@ class Thief {
   void request_earlier_chunks();
   [[nodiscard]] Duration get_reply_timeout() const;
   NodeId choose_victim();
+  NodeId add_extra_victim();
   void register_on_lifelines(std::uint8_t hop_count);
 
   MemberContext& context_;

@@ -102,6 +102,8 @@ void Coordinator::on_report(Report report) {
   }
   for (const Suspicion& suspicion : report.suspicions) {
     eviction_policy_.record_suspicion(suspicion);
+    probe_deadlines_.try_emplace(suspicion.suspect,
+                                 context_.get_time() + context_.get_settings().get_retry_interval() * 5 / 4);
   }
   if (report.recovery) {
     recovery_.merge(*report.recovery);
@@ -167,6 +169,7 @@ void Coordinator::poll() {
     return;
   }
   requests_.evictions = eviction_policy_.find_evictions(coordination_start_time_);
+  update_silent_nodes();
   if (!needs_plan_ && voter_candidates_ != context_.get_view().voters && !voter_candidates_.empty()) {
     needs_plan_ =
         are_voter_candidates_confirmed() || std::ranges::any_of(voter_candidates_, [this](NodeId id) {
@@ -196,6 +199,7 @@ void Coordinator::step_down() {
     messenger_.send(detector_.get_coordinator(), report);
   }
   unavailable_since_.clear();
+  probe_deadlines_.clear();
   outcome_.reset();
   needs_plan_ = true;
 }
@@ -221,6 +225,22 @@ void Coordinator::check_unavailable_shards() {
                        .may_continue = true});
     }
   }
+}
+
+void Coordinator::update_silent_nodes() {
+  const bool has_recent_joiner =
+      !requests_.joins.empty() || context_.get_view().last_node_id > requests_.last_established_id;
+  std::set<NodeId> silent_nodes;
+  std::erase_if(probe_deadlines_, [&](const auto& entry) {
+    const auto& [suspect, deadline] = entry;
+    const bool is_silent = detector_.get_silence(suspect) >= context_.get_settings().get_retry_interval();
+    if (is_silent && has_recent_joiner) {
+      silent_nodes.insert(suspect);
+    }
+    return !is_silent && context_.is_due(deadline);
+  });
+  needs_plan_ |= !std::ranges::includes(requests_.silent_nodes, silent_nodes);
+  requests_.silent_nodes = std::move(silent_nodes);
 }
 
 void Coordinator::update_voter_candidates() {

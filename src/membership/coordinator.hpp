@@ -43,6 +43,7 @@ class Coordinator {
  private:
   void step_down();
   void check_unavailable_shards();
+  void update_silent_nodes();
   void update_voter_candidates();
   [[nodiscard]] bool are_voter_candidates_confirmed();
   [[nodiscard]] std::vector<NodeId> select_voters();
@@ -62,6 +63,7 @@ class Coordinator {
   RecoveryState recovery_;  ///< The current view's, merged with the reports.
   std::vector<NodeId> voter_candidates_;
   std::map<ShardId, Time> unavailable_since_;
+  std::map<NodeId, Time> probe_deadlines_;  ///< A suspect that answers by then is forgotten.
   bool was_active_ = false;
   bool needs_plan_ = true;
 

@@ -7,7 +7,8 @@ FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
       messenger_(messenger),
       next_check_time_(context.get_time()),
       last_poll_time_(context.get_time()),
-      last_quorum_time_(context.get_time()) {
+      last_quorum_time_(context.get_time()),
+      last_answer_time_(context.get_time()) {
   messenger.register_handler(this, &FailureDetector::on_ping);
   messenger.register_handler(this, &FailureDetector::on_pong);
 }
@@ -56,16 +57,22 @@ Duration FailureDetector::get_ping_interval(const Peer& peer) const {
 }
 
 void FailureDetector::record_answer(Peer& peer) {
+  const Time now = context_.get_time();
+  if (now - std::exchange(last_answer_time_, now) >= context_.get_settings().lease / 2) {
+    outage_end_time_ = now;
+  }
   peer.first_unanswered_time = never;
   peer.has_answered = true;
   peer.is_dead = false;
   if (!suspicions_.empty()) {
-    schedule_check(context_.get_time());
+    schedule_check(now);
   }
 }
 
-void FailureDetector::record_round_trip(NodeId node) {
-  if (const auto entry = peers_.find(node); entry != peers_.end()) {
+void FailureDetector::record_round_trip(NodeId node, Time start_time) {
+  const auto entry = peers_.find(node);
+  if (entry != peers_.end() &&
+      (entry->second.first_unanswered_time == never || entry->second.first_unanswered_time <= start_time)) {
     Peer& peer = entry->second;
     record_answer(peer);
     // Frequent pings continue, because they carry the quorum reports.
@@ -193,8 +200,9 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
   const Time now = context_.get_time();
   const JobSettings& settings = context_.get_settings();
   if (now >= peer.next_ping_time) {
-    const bool is_confirmed =
-        peer.has_answered && peer.first_unanswered_time == never && context_.get_self() < node;
+    // A confirmation would delay the takeover from a coordinator that can only send, so voters get none.
+    const bool is_confirmed = peer.has_answered && peer.first_unanswered_time == never &&
+                              context_.get_self() < node && !context_.get_view().is_voter(node);
     messenger_.send(node,
                     Ping{.send_time = now,
                          .confirmation = is_confirmed ? std::optional(make_quorum_report()) : std::nullopt});
@@ -213,8 +221,10 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
   if (silence >= settings.lease / 2) {
     suspicions_.push_back(
         {.observer = context_.get_self(), .suspect = node, .is_accusation = silence >= settings.lease});
-    if (silence < settings.lease) {
-      schedule_check(now + (settings.lease - silence));
+  }
+  for (const Duration threshold : {settings.get_takeover_timeout(), settings.lease / 2, settings.lease}) {
+    if (silence < threshold) {
+      schedule_check(now + (threshold - silence));
     }
   }
 }
@@ -300,6 +310,11 @@ bool FailureDetector::is_quorum_lost() const {
   const JobSettings& settings = context_.get_settings();
   return dead_count * 2 >= std::ssize(voters) ||
          age >= std::max(settings.recovery_timeout, get_voter_probe_age() + settings.lease);
+}
+
+bool FailureDetector::has_recent_outage() const {
+  const Time recent_time = context_.get_time() - context_.get_settings().lease / 2;
+  return last_answer_time_ <= recent_time || (outage_end_time_ != never && outage_end_time_ > recent_time);
 }
 
 bool FailureDetector::have_neighbors_reached(Epoch epoch) const {

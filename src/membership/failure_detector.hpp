@@ -29,8 +29,9 @@ class FailureDetector {
   /// Pings `node` at every heartbeat for half a lease from now.
   void watch_node(NodeId node);
 
-  /// Records that a higher layer has seen messages pass both ways between this node and `node`.
-  void record_round_trip(NodeId node);
+  /// Records that a higher layer has seen messages pass both ways between this node and `node`, after
+  /// `start_time`. That does not answer a later ping.
+  void record_round_trip(NodeId node, Time start_time = never);
 
   void ping_all_nodes();
   void on_connection_lost(const Address& address);
@@ -51,6 +52,9 @@ class FailureDetector {
 
   /// Whether no majority of the voters has been reachable for the recovery timeout, or a majority is dead.
   [[nodiscard]] bool is_quorum_lost() const;
+
+  /// Whether no peer at all has answered for half a lease, until now or until at most half a lease ago.
+  [[nodiscard]] bool has_recent_outage() const;
 
   [[nodiscard]] bool have_neighbors_reached(Epoch epoch) const;
   [[nodiscard]] std::vector<NodeId> get_watched_nodes() const;
@@ -91,6 +95,8 @@ class FailureDetector {
   Time next_check_time_;
   Time last_poll_time_;
   Time last_quorum_time_;
+  Time last_answer_time_;
+  Time outage_end_time_ = never;
 };
 
 }  // namespace lifeline::detail

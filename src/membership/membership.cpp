@@ -14,18 +14,6 @@ bool is_independent_of_view(MessageType type) {
          type == MessageType::view_request || type == MessageType::view_update;
 }
 
-std::optional<std::string> describe_mismatch(const Fingerprints& job, const Fingerprints& joiner) {
-  if (joiner.program != job.program) {
-    return fmt::format("the program differs: the job runs build {}, and this node has build {}", job.program,
-                       joiner.program);
-  }
-  if (!joiner.problem.empty() && joiner.problem != job.problem) {
-    return fmt::format("the problem differs: the job solves {}, and this node was given {}", job.problem,
-                       joiner.problem);
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 Membership::Membership(MemberContext& context, Messenger& messenger, ViewFactory& view_factory,
@@ -39,8 +27,8 @@ Membership::Membership(MemberContext& context, Messenger& messenger, ViewFactory
       detector_(context, messenger),
       consensus_(context, messenger, [this](const SplicedBytes& delta) { on_decision(delta); }),
       coordinator_(context, messenger, detector_, consensus_, planner),
-      reporter_(context, messenger, detector_) {
-  messenger.register_handler(this, &Membership::on_join_request);
+      reporter_(context, messenger, detector_),
+      join_relay_(context, messenger, reporter_) {
   messenger.register_handler(this, &Membership::on_report);
   messenger.register_handler(this, &Membership::on_rejection);
 }
@@ -133,22 +121,13 @@ void Membership::poll(Report report) {
     return;
   }
   report.suspicions = detector_.get_suspicions();
+  join_relay_.poll();
   reporter_.poll(std::move(report));
   coordinator_.poll();
 }
 
-void Membership::on_join_request(const Sender& sender, JoinRequest request) {
-  const View& view = context_.get_view();
-  if (auto cause = describe_mismatch(context_.get_job().fingerprints, request.fingerprints)) {
-    messenger_.reply(sender, JoinRefusal{.nonce = request.process.nonce, .cause = std::move(*cause)});
-  } else if (view.has_ended() || view.find_process(request.process.nonce) != nullptr) {
-    messenger_.reply(sender, JoinAcceptance{.job = context_.get_job(), .view = view});
-  } else {
-    reporter_.relay_report({.joins = {std::move(request.process)}});
-  }
-}
-
 void Membership::on_report(const Sender& /*sender*/, Report report) {
+  join_relay_.track_joins(report.joins);
   if (context_.get_view().is_voter(context_.get_self())) {
     coordinator_.on_report(std::move(report));
   } else {
@@ -218,6 +197,7 @@ Neighborhood Membership::update_layers() {
   coordinator_.on_view();
   Neighborhood neighborhood = on_view_();
   reporter_.on_view(neighborhood.tree_parent);
+  join_relay_.on_view();
   detector_.set_neighbors(neighborhood.watched_nodes);
   if (context_.get_view().has_ended()) {
     detector_.ping_all_nodes();

@@ -6,6 +6,7 @@
 #include "membership/consensus.hpp"
 #include "membership/coordinator.hpp"
 #include "membership/failure_detector.hpp"
+#include "membership/join_relay.hpp"
 #include "membership/message_buffer.hpp"
 #include "membership/reporter.hpp"
 #include "membership/view_log.hpp"
@@ -56,7 +57,7 @@ class Membership {
 
  private:
   bool check_identities(const MessageHeader& header, const Sender& sender);
-  void on_join_request(const Sender& sender, JoinRequest request);
+
   void on_report(const Sender& sender, Report report);
   void on_rejection(const Sender& sender, const Rejection& rejection);
   void on_decision(const SplicedBytes& delta);
@@ -73,6 +74,7 @@ class Membership {
   Consensus consensus_;
   Coordinator coordinator_;
   Reporter reporter_;
+  JoinRelay join_relay_;
   MessageBuffer future_messages_;
   bool has_new_view_ = false;
   bool is_removed_ = false;

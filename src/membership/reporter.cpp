@@ -61,7 +61,7 @@ void Reporter::relay_report(Report report) {
 
 void Reporter::send_batch() {
   const NodeId recipient = choose_recipient();
-  if (uses_tree() && recipient != tree_parent_) {
+  if (bypasses_tree(recipient)) {
     // The origins of the batch cannot see that the coordinator is silent, so this node has to.
     detector_.watch_node(recipient);
   }
@@ -76,15 +76,22 @@ bool Reporter::uses_tree() const {
 }
 
 NodeId Reporter::choose_recipient() const {
-  if (uses_tree() && tree_parent_ != NodeId::none &&
-      detector_.get_silence(tree_parent_) < context_.get_settings().get_heartbeat_interval()) {
+  const auto is_answering = [this](NodeId id) {
+    return detector_.get_silence(id) < context_.get_settings().get_heartbeat_interval();
+  };
+  if (uses_tree() && tree_parent_ != NodeId::none && is_answering(tree_parent_)) {
     return tree_parent_;
   }
   const View& view = context_.get_view();
   // Every other attempt goes to the presumed coordinator.
   const NodeId coordinator = detector_.get_coordinator();
   if (retry_count_ % 2 == 0 || coordinator == context_.get_self()) {
-    return coordinator == NodeId::none ? view.voters.front() : coordinator;
+    if (coordinator != NodeId::none && (view.is_voter(context_.get_self()) || is_answering(coordinator))) {
+      return coordinator;
+    }
+    // The voters have watched the coordinator for longer than this node, and forward the report.
+    const auto voter = std::ranges::find_if(view.voters, is_answering);
+    return voter == view.voters.end() ? view.voters.front() : *voter;
   }
   return view.voters[(retry_count_ / 2 + 1) % view.voters.size()];
 }

@@ -23,11 +23,18 @@ class Reporter {
   void on_view(NodeId tree_parent);
   void on_connection_refused(const Address& address);
 
+  /// Returns the node that gets the next batch.
+  [[nodiscard]] NodeId choose_recipient() const;
+
+  /// Whether `recipient` is another node, and does not push views to this one.
+  [[nodiscard]] bool bypasses_tree(NodeId recipient) const {
+    return recipient != tree_parent_ && recipient != context_.get_self();
+  }
+
  private:
   void submit_own_report(Report report);
   void send_batch();
   [[nodiscard]] bool uses_tree() const;
-  [[nodiscard]] NodeId choose_recipient() const;
 
   MemberContext& context_;
   Messenger& messenger_;

@@ -23,6 +23,9 @@ struct ViewRequests {
   std::set<NodeId> leaves;
   std::set<Promotion> promotions;
   std::set<ShardId> blocked_shards;
+  /// Suspects that do not answer the coordinator either. Empty unless a recent joiner may be waiting for
+  /// them.
+  std::set<NodeId> silent_nodes;
   bool needs_object_pool = false;
   std::set<NodeId> object_homes;
   std::vector<NodeId> voters;

@@ -206,21 +206,30 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
       std::views::transform([](const Member& other) -> const Address& { return other.process.address; });
   std::ranges::sample(addresses, std::back_inserter(contacts), rejoin_contact_count, random_);
 
-  // A node that is fenced again and again, as behind a broken link, returns less and less often.
+  const Duration delay = choose_rejoin_delay(member);
+  earlier_rejected_message_count_ += member.get_status().rejected_message_count;
+  member_.reset();
+  start_joiner(std::move(contacts), delay);
+}
+
+Duration Node::Lifecycle::choose_rejoin_delay(MemberStack& member) {
+  const FailureDetector& detector = member.get_membership().get_detector();
+  // This node was paused or cut off from all peers, and no join succeeds before that has ended.
+  if (detector.has_recent_outage()) {
+    environment_.trace_branch("rejoin_after_outage");
+    return {};
+  }
+  // A node that is fenced again and again behind a broken link returns less and less often.
   const Duration lease = member.get_context().get_settings().lease;
   const bool is_repeated = last_fence_time_ != never && get_time() - last_fence_time_ < lease * 30;
   rejoin_delay_ = is_repeated ? std::clamp(rejoin_delay_ * 2, lease / 2, lease * 4) : Duration{};
   // A node that cannot reach a peer stalls the job again when it returns, so the job first gets time to
   // finish.
-  if (std::ranges::any_of(member.get_membership().get_detector().get_suspicions(),
-                          &Suspicion::is_accusation)) {
+  if (std::ranges::any_of(detector.get_suspicions(), &Suspicion::is_accusation)) {
     rejoin_delay_ = std::max(rejoin_delay_, lease / 2);
   }
   last_fence_time_ = get_time();
-
-  earlier_rejected_message_count_ += member.get_status().rejected_message_count;
-  member_.reset();
-  start_joiner(std::move(contacts), rejoin_delay_);
+  return rejoin_delay_;
 }
 
 void Node::Lifecycle::finish_run(ExitReason reason, std::string message) {

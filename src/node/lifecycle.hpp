@@ -28,6 +28,7 @@ class Node::Lifecycle {
   Time poll_member(MemberStack& member);
   Time poll_leave();
   void on_removed(MemberStack& member);
+  Duration choose_rejoin_delay(MemberStack& member);
   void finish_run(ExitReason reason, std::string message);
   [[nodiscard]] Time get_time() const { return environment_.get_time(); }
 

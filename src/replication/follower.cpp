@@ -26,6 +26,7 @@ void FollowerService::on_view() {
   std::erase_if(replicas_, [&](const auto& entry) {
     return !view.find_shard(entry.first)->has_replica(self) && !copies_.contains(entry.first);
   });
+  std::erase_if(append_times_, [&](const auto& entry) { return !replicas_.contains(entry.first); });
   for (const ShardConfig& config : view.shards) {
     // A node is in sync without a replica only if it has been since the shard was empty.
     if (config.has_replica(self) && !replicas_.contains(config.id)) {
@@ -67,8 +68,10 @@ void FollowerService::on_append(const Sender& sender, Append append) {
   Replica& replica = *entry->second;
   const StreamReceipt receipt = receive_items(append.position, append.entries, replica.get_last_index(),
                                               [&](LogEntry next) { replica.append_entry(std::move(next)); });
+  const Time previous_append_time = std::exchange(append_times_[append.target.shard], context_.get_time());
   if (append.commit_index > replica.get_commit_index()) {
-    detector_.record_round_trip(sender.id);  // The commit index advances only with this node's replies.
+    // The commit index advances only with this node's replies, but the previous one may be a checkpoint old.
+    detector_.record_round_trip(sender.id, previous_append_time);
   }
   replica.advance_commit_index(append.commit_index);
   replica.discard_entries_up_to(append.commit_index);

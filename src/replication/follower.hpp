@@ -40,6 +40,7 @@ class FollowerService {
   ReplicaStore& replicas_;
   const MachineFactory& make_machine_;
   std::map<ShardId, Copy> copies_;
+  std::map<ShardId, Time> append_times_;  ///< The arrival of the latest Append.
 };
 
 }  // namespace lifeline::detail

@@ -37,7 +37,7 @@ void TaskService::on_view() {
     deactivate_shard();
   }
   if (own_shard != own_shard_) {
-    activation_deadline_ = context_.get_time() + context_.get_settings().lease / 2;
+    activation_deadline_ = context_.get_time() + context_.get_settings().lease / 4;
   }
   own_shard_ = view.has_ended() ? ShardId::none : own_shard;
   if (active_ != nullptr && phase_index_ != view.phase.index) {

@@ -95,8 +95,30 @@ bool is_available_spare(const ShardConfig& shard) {
   return shard.kind == ShardKind::tasks && shard.owner == NodeId::none && !shard.replicas.empty();
 }
 
-/// A joiner cannot take over a spare shard while one of its replicas is silent. It gets a spare shard with
-/// other replicas instead, or a new one as long as that keeps the shard count proportional to the node count.
+/// A victim commits a transfer on all of its replicas, and a joiner takes over a spare shard from all of
+/// them. So a silent one becomes a learner, which commits do not wait for, if two replicas remain (R4).
+/// Returns the shards that a joiner cannot take over even so.
+std::set<ShardId> demote_silent_replicas(View& next, const std::set<NodeId>& silent_nodes) {
+  const auto is_silent = [&](NodeId id) { return silent_nodes.contains(id); };
+  std::set<ShardId> blocked_shards;
+  for (ShardConfig& shard : next.shards) {
+    const auto silent_count = std::ranges::count_if(shard.replicas, is_silent);
+    if (shard.kind != ShardKind::tasks || silent_count == 0 || shard.owner == NodeId::none ||
+        is_silent(shard.owner)) {
+      continue;
+    }
+    if (std::ssize(shard.replicas) - silent_count >= 2) {
+      std::erase_if(shard.replicas, is_silent);
+    } else if (shard.get_primary() != shard.owner) {
+      blocked_shards.insert(shard.id);
+    }
+  }
+  return blocked_shards;
+}
+
+/// A joiner cannot take over a spare shard while one of its replicas is silent. It gets a new one instead, as
+/// long as that keeps the shard count proportional to the node count, or else a spare one with other
+/// replicas.
 void replace_blocked_shards(View& next, const std::set<ShardId>& blocked_shards) {
   for (Member& member : next.members) {
     if (!blocked_shards.contains(member.task_shard) || next.find_shard(member.task_shard)->is_first_term) {
@@ -107,9 +129,10 @@ void replace_blocked_shards(View& next, const std::set<ShardId>& blocked_shards)
       return is_available_spare(shard) &&
              std::ranges::none_of(blocked.replicas, [&](NodeId id) { return shard.has_replica(id); });
     });
-    const auto shard_count = std::ranges::count(next.shards, ShardKind::tasks, &ShardConfig::kind);
-    if (spare != next.shards.end() || shard_count < 2 * std::ssize(next.members)) {
-      ShardConfig& replacement = spare != next.shards.end() ? *spare : add_shard(next, ShardKind::tasks);
+    const bool can_add_shard =
+        std::ranges::count(next.shards, ShardKind::tasks, &ShardConfig::kind) < 2 * std::ssize(next.members);
+    if (can_add_shard || spare != next.shards.end()) {
+      ShardConfig& replacement = can_add_shard ? add_shard(next, ShardKind::tasks) : *spare;
       replacement.owner = member.id;
       member.task_shard = replacement.id;
       next.shards[to_number(blocked.id)].owner = NodeId::none;
@@ -227,7 +250,9 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   apply_leaves(next, requests.leaves);
   apply_joins(next, view, requests.joins);
   assign_task_shards(next);
-  replace_blocked_shards(next, requests.blocked_shards);
+  std::set<ShardId> blocked_shards = demote_silent_replicas(next, requests.silent_nodes);
+  blocked_shards.insert(requests.blocked_shards.begin(), requests.blocked_shards.end());
+  replace_blocked_shards(next, blocked_shards);
   assign_object_shards(next, requests, object_shard_count_);
   place_replicas(next, replica_count_, view.shards.size(), requests.last_established_id);
   remove_finished_leavers(next, view);

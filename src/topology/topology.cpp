@@ -144,9 +144,7 @@ WatchedNodes get_watched_nodes(const View& view, NodeId node, const TreePosition
   std::vector<NodeId> nodes;
   frequent.push_back(tree.parent);
   if (view.is_voter(node)) {
-    for (const NodeId voter : view.voters) {
-      (node == view.voters.front() || voter == view.voters.front() ? frequent : nodes).push_back(voter);
-    }
+    frequent.insert(frequent.end(), view.voters.begin(), view.voters.end());
   }
   for (const ShardConfig& shard : view.shards) {
     if (shard.get_primary() == node) {

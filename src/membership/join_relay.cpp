@@ -1,0 +1,95 @@
+#include "membership/join_relay.hpp"
+
+#include <fmt/format.h>
+
+namespace lifeline::detail {
+namespace {
+
+std::optional<std::string> describe_mismatch(const Fingerprints& job, const Fingerprints& joiner) {
+  if (joiner.program != job.program) {
+    return fmt::format("the program differs: the job runs build {}, and this node has build {}", job.program,
+                       joiner.program);
+  }
+  if (!joiner.problem.empty() && joiner.problem != job.problem) {
+    return fmt::format("the problem differs: the job solves {}, and this node was given {}", job.problem,
+                       joiner.problem);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+JoinRelay::JoinRelay(MemberContext& context, Messenger& messenger, Reporter& reporter)
+    : context_(context), messenger_(messenger), reporter_(reporter) {
+  messenger.register_handler(this, &JoinRelay::on_join_request);
+}
+
+void JoinRelay::on_join_request(const Sender& sender, JoinRequest request) {
+  const View& view = context_.get_view();
+  if (auto cause = describe_mismatch(context_.get_job().fingerprints, request.fingerprints)) {
+    messenger_.reply(sender, JoinRefusal{.nonce = request.process.nonce, .cause = std::move(*cause)});
+  } else if (view.has_ended() || view.find_process(request.process.nonce) != nullptr) {
+    send_acceptance(sender.address);
+  } else {
+    track_joins({request.process});
+    joins_.at(request.process.nonce).contact_source = sender.address;
+    reporter_.relay_report({.joins = {std::move(request.process)}});
+  }
+}
+
+void JoinRelay::send_acceptance(const Address& address) {
+  messenger_.reply(Sender{.address = address},
+                   JoinAcceptance{.job = context_.get_job(), .view = context_.get_view()});
+}
+
+void JoinRelay::track_joins(const std::vector<ProcessInfo>& joins) {
+  for (const ProcessInfo& process : joins) {
+    const auto entry =
+        joins_.try_emplace(process.nonce, PendingJoin{.process = process, .start_time = context_.get_time()})
+            .first;
+    entry->second.recipient = reporter_.choose_recipient();
+  }
+}
+
+/// In a healthy cluster, the joiner's neighbors have sent it the view by then.
+bool JoinRelay::is_overdue(const PendingJoin& join) const {
+  return context_.get_time() - join.start_time >= context_.get_settings().get_heartbeat_interval();
+}
+
+void JoinRelay::on_view() {
+  if (joins_.empty()) {
+    return;
+  }
+  for (const Member& member : context_.get_view().members) {
+    const auto join = joins_.extract(member.process.nonce);
+    if (join && is_overdue(join.mapped()) && !join.mapped().contact_source.empty()) {
+      context_.trace_branch("overdue_joiner_accepted");
+      send_acceptance(join.mapped().contact_source);
+    }
+  }
+}
+
+void JoinRelay::poll() {
+  if (joins_.empty() || !context_.is_due(next_check_time_)) {
+    return;
+  }
+  const JobSettings& settings = context_.get_settings();
+  next_check_time_ = context_.schedule_after(settings.get_retry_interval() / 2);
+  std::erase_if(joins_, [&](const auto& entry) {
+    return context_.get_time() - entry.second.start_time >= settings.lease;
+  });
+  const NodeId recipient = reporter_.choose_recipient();
+  bool has_overdue_join = false;
+  for (auto& [nonce, join] : joins_) {
+    has_overdue_join |= is_overdue(join);
+    if (std::exchange(join.recipient, recipient) != recipient) {
+      context_.trace_branch("join_relayed_again");
+      reporter_.relay_report({.joins = {join.process}});
+    }
+  }
+  if (has_overdue_join && reporter_.bypasses_tree(recipient)) {
+    messenger_.send(recipient, ViewRequest{});
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,76 @@
+// Promise 5 while other nodes are silent: a joiner does not wait for their eviction.
+#include "scenario.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+class SilentJoin : public Scenario {
+ protected:
+  /// The seed chooses the spare shards, the silent nodes, the kind and time of their fault, and the joiners.
+  void check_joins(std::uint32_t node_count, std::size_t silent_count) {
+    Random random(GetParam());
+    const auto spare_count = static_cast<std::uint32_t>(random.draw_integer(0, 3));
+    start_run(node_count + spare_count, 30s);
+    get_faults().reclaim_processes(random.draw_sample(get_cluster().get_live_processes(), spare_count));
+    get_cluster().run_for(random.draw_duration(1s, 4s));
+
+    const ProcessList silent = random.draw_sample(get_cluster().get_live_processes(), silent_count);
+    const auto fault_delay = random.draw_element<Duration>({0ms, 0ms, 1ms, 3ms});
+    const Duration join_delay = fault_delay > 0ms ? 0ms : random.draw_element<Duration>({0ms, 0ms, 300ms});
+    const auto direction = random.draw_element<std::optional<Direction>>(
+        {std::nullopt, Direction::both, Direction::inbound, Direction::outbound});
+    get_cluster().get_events().schedule_after(fault_delay, [this, silent, direction] {
+      if (direction) {
+        get_faults().isolate_processes(silent, 6s, {.direction = *direction});
+      } else {
+        get_faults().pause_processes(silent, 6s);
+      }
+    });
+    get_cluster().run_for(join_delay);
+    ProcessList joiners(random.draw_integer(1U, 3 + node_count / 3));
+    for (Process*& joiner : joiners) {
+      joiner = &get_cluster().start_process();
+    }
+    get_cluster().run_for(2s);
+    for (const Process* joiner : joiners) {
+      EXPECT_NE(joiner->get_history().all_workers_busy_time, never) << "p" << joiner->get_index();
+    }
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+  }
+};
+
+TEST_P(SilentJoin, OneOfFourNodes) {
+  check_joins(4, 1);
+}
+TEST_P(SilentJoin, TwoOfEightNodes) {
+  check_joins(8, 2);
+}
+TEST_P(SilentJoin, TwoOfFortyNodes) {
+  check_joins(40, 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SilentJoin, testing::Range<std::uint64_t>(1, 61));
+
+using Rejoin = Scenario;
+
+TEST_P(Rejoin, NodeReturnsAtOnceAfterEachOfSeveralOutages) {
+  start_run(9, 40s);
+  Process& node = *get_non_voters().front();
+  for (std::uint32_t fencing_count = 1; fencing_count <= 4; ++fencing_count) {
+    if (fencing_count % 2 == 0) {
+      get_faults().pause_processes({&node}, 4s);
+    } else {
+      get_faults().isolate_processes({&node}, 4s);
+    }
+    wait_until([&] { return node.get_history().fencing_count == fencing_count; });
+    wait_until([&] { return node.get_id() != NodeId::none; }, 500ms);
+    get_cluster().run_for(2s);
+  }
+  EXPECT_EQ(count_branch("rejoin_after_outage"), 4);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Rejoin, get_scenario_seeds());
+
+}  // namespace
+}  // namespace lifeline::detail::simulator
