@@ -142,5 +142,27 @@ TEST(Planner, OnlyALiveProcessOfTheLastInSyncSetRevivesAShard) {
   EXPECT_EQ(cluster.get_view().shards[0].replicas, std::vector{cluster.get_view().last_node_id});
 }
 
+TEST(Planner, DemotesSilentBackupsOnlyWhileTwoReplicasRemain) {
+  PlannedCluster cluster;
+  cluster.join_nodes(7);
+  cluster.settle_view();
+  const View previous = cluster.get_view();
+  const std::vector<NodeId>& replicas = previous.shards.back().replicas;
+  const std::set<NodeId> silent_nodes{replicas[1], replicas[2]};
+  cluster.apply_requests({.silent_nodes = silent_nodes});
+
+  std::size_t demoted_count = 0;
+  for (const ShardConfig& shard : previous.shards) {
+    std::vector<NodeId> expected = shard.replicas;
+    std::erase_if(expected, [&](NodeId id) { return silent_nodes.contains(id); });
+    const bool is_demoted = expected.size() == 2 && !silent_nodes.contains(shard.owner);
+    demoted_count += is_demoted ? 1 : 0;
+    EXPECT_EQ(cluster.get_view().find_shard(shard.id)->replicas, is_demoted ? expected : shard.replicas);
+  }
+  EXPECT_GT(demoted_count, 0U);
+  cluster.settle_view();
+  expect_complete_placement(cluster.get_view());
+}
+
 }  // namespace
 }  // namespace lifeline::detail
