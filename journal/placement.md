@@ -35,4 +35,4 @@ joiner's shard could not serve before the eviction. Three changes close this:
 - A joiner's only lifeline can be the silent node, so it also asks random victims until its first chunk arrives.
 
 A victim must still commit the transfer. If the silent node backs up every victim, as in a cluster of three or four, no
-work moves before the eviction.
+work moves before the eviction. silent-joins.md closes that case and several others.

@@ -1,0 +1,60 @@
+# Joins while another node is silent
+
+## Problem
+
+Promise 5 gives a joiner work within 2 s, and a silent node is evicted after a little more than the lease of 2 s. So any step
+of a join that waits for an eviction breaks the promise. In a soak of 63 minutes, 27 to 57 of 1,147 joiners did, and the earlier
+answer (placement.md) had covered only one of the ways.
+
+The random seeds could not find this, because their liveness deadlines start when the last fault has been repaired. The scenario
+`SilentJoin` silences one or two random nodes (pause, isolation, inbound or outbound loss) within 300 ms of a join, after up to
+three leaves. It reproduced the miss in 17 s. All figures here are **simulated**, and count the runs whose slowest joiner took over 2 s.
+
+| Nodes, of which silent | 4, 1 | 5, 1 | 6, 2 | 8, 1 | 8, 2 | 12, 2 | 24, 2 | 80, 2 | Worst |
+|---|---|---|---|---|---|---|---|---|---|
+| Before, of 200 runs each | 71 | 40 | 87 | 16 | 47 | 20 | 11 | 2 | 3.12 s |
+| Steps 1 and 2 | 4 | 1 | 5 | 2 | 5 | 1 | 4 | 0 | 2.50 s |
+| 3 and 4 | 6 | 1 | 1 | 1 | 7 | 1 | 0 | 0 | 2.30 s |
+| 5 and 6 | 0 | 0 | 0 | 0 | 1 | 0 | 0 | 0 | 2.16 s |
+| 7, of 600 runs each from here on | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 1 | 2.01 s |
+| 8 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 1.76 s |
+
+Steps that share a row were not measured apart. Each was found in the trace of a run that the previous row failed.
+
+1. **Every victim had the silent node as a backup,** so no transfer could commit. While some member is younger than 1.5 to 3 leases,
+   the coordinator now takes a suspect that fails its own probe out of the task shards, if two replicas remain.
+2. **The second voter was silent too.** The others pinged it only twice per lease. All voters now ping each other at every heartbeat.
+   A non-voter never learned that the coordinator was silent, and relayed every join to it; it now watches each recipient.
+3. **Each retry went to a new contact,** which had to discover the silence again, and then lacked the view, since that spreads down a tree
+   with the silent node in it. `JoinRelay` keeps a join for a lease, relays it again when its recipient changes, asks that recipient for
+   the view, and then accepts the joiner. It adds no message in the first 333 ms.
+4. **A coordinator that could only send looked alive** for one more heartbeat through its confirmations. Voters get none now.
+5. **Suspicions came 333 ms late.** Three heartbeats are 1 ns short of half a lease, and nothing else scheduled a check.
+6. **A joiner drew all its random victims from a set of two,** its one lifeline and one other node. Until its first chunk, it now draws from all.
+7. **An `Append` with a new commit index counted as a round trip,** though the reply behind it could be a checkpoint interval old. With
+   inbound loss, the takeover came after 1.86 s. That evidence no longer answers a later ping.
+8. **A blocked spare shard was replaced after 1 s, by another blocked one.** It is now replaced after 500 ms, by a new shard if the bound allows.
+
+The calibrated model of 1,000 one-core machines under high churn gives the same figures before and after: efficiency 96.7% and 96.8%, joiners'
+p99 330 and 314 ms.
+
+## Options for step 1
+
+| Option | Why not |
+|---|---|
+| A shorter lease | It multiplies false evictions, each of which drops work. |
+| The thief starts before the victim's commit | It breaks the rule that a shard releases only committed state. The thief would need a rollback. |
+| Commit on a majority | A single surviving replica could then no longer take over. |
+| Demote in object shards too | A pause of 1.2 s would copy gigabytes. Tasks that wait for objects are the subject of blocked-workers.md. |
+| Demote without a recent joiner | Other thieves have work to run meanwhile: they waited for 0.4% of the granted time in the dense records. |
+
+A wrong demotion costs a copy of two or three task shards, which have two replicas until it ends. While the node is really silent, they
+had only two usable ones anyway. Two cases still wait for the eviction: a job with fewer than three replicas, and one in which every
+node with work has two silent backups.
+
+## Rejoining after an outage
+
+A node that was fenced twice within a minute waited 1 to 8 s before it joined again. That protects the job from a permanently broken link, but
+it also hit nodes that had been paused or isolated, and cost 1.2% to 2.7% of the granted time in three dense records. A node that has had no answer from
+any peer for half a lease now returns at once, since its join cannot succeed before the outage ends. The age of its quorum would have been the simpler
+test, but in a large tree that is normally above a second.
