@@ -52,9 +52,12 @@ A wrong demotion costs a copy of two or three task shards, which have two replic
 had only two usable ones anyway. Two cases still wait for the eviction: a job with fewer than three replicas, and one in which every
 node with work has two silent backups.
 
+The first version looped on real processes, at 590 views per second: behind a broken link to the coordinator, the suspect caught up at once, was promoted,
+and was demoted again. No simulator check limits views during a fault. A suspect's promotion now waits until it answers.
+
 ## Rejoining after an outage
 
 A node that was fenced twice within a minute waited 1 to 8 s before it joined again. That protects the job from a permanently broken link, but
-it also hit nodes that had been paused or isolated, and cost 1.2% to 2.7% of the granted time in three dense records. A node that has had no answer from
-any peer for half a lease now returns at once, since its join cannot succeed before the outage ends. The age of its quorum would have been the simpler
-test, but in a large tree that is normally above a second.
+it also hit nodes that had been paused or isolated, and cost 1.2% to 2.7% of the granted time in three dense records. A node whose quorum time has not advanced
+for half a lease now returns at once, since its join cannot succeed before the outage ends. The age of that time would have been the simpler
+test, but in a large tree it is normally above a second. My first test, no answer from any peer, missed two nodes that were cut off together.

@@ -239,7 +239,7 @@ void Coordinator::update_silent_nodes() {
     }
     return !is_silent && context_.is_due(deadline);
   });
-  needs_plan_ |= !std::ranges::includes(requests_.silent_nodes, silent_nodes);
+  needs_plan_ |= requests_.silent_nodes != silent_nodes;
   requests_.silent_nodes = std::move(silent_nodes);
 }
 

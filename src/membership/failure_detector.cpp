@@ -8,7 +8,7 @@ FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
       next_check_time_(context.get_time()),
       last_poll_time_(context.get_time()),
       last_quorum_time_(context.get_time()),
-      last_answer_time_(context.get_time()) {
+      quorum_news_{context.get_time(), context.get_time()} {
   messenger.register_handler(this, &FailureDetector::on_ping);
   messenger.register_handler(this, &FailureDetector::on_pong);
 }
@@ -56,16 +56,26 @@ Duration FailureDetector::get_ping_interval(const Peer& peer) const {
                                                       : settings.lease / 2;
 }
 
-void FailureDetector::record_answer(Peer& peer) {
+void FailureDetector::record_quorum(Time quorum_time) {
+  last_quorum_time_ = std::max(last_quorum_time_, quorum_time);
+  const JobSettings& settings = context_.get_settings();
+  // Neighbors that are cut off together advance each other's value by the network delay, which is no news.
+  if (quorum_time - quorum_news_.quorum_time < settings.get_retry_interval()) {
+    return;
+  }
   const Time now = context_.get_time();
-  if (now - std::exchange(last_answer_time_, now) >= context_.get_settings().lease / 2) {
+  if (now - quorum_news_.arrival_time >= settings.lease / 2) {
     outage_end_time_ = now;
   }
+  quorum_news_ = {.quorum_time = quorum_time, .arrival_time = now};
+}
+
+void FailureDetector::record_answer(Peer& peer) {
   peer.first_unanswered_time = never;
   peer.has_answered = true;
   peer.is_dead = false;
   if (!suspicions_.empty()) {
-    schedule_check(now);
+    schedule_check(context_.get_time());
   }
 }
 
@@ -133,7 +143,7 @@ void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
   }
   // This overestimates the time by the network delay. Confirmations go to higher ids only, so no cycle
   // repeats it.
-  last_quorum_time_ = std::max(last_quorum_time_, context_.get_time() - ping.confirmation->age);
+  record_quorum(context_.get_time() - ping.confirmation->age);
   Peer& peer = entry->second;
   record_answer(peer);
   peer.lacks_quorum = ping.confirmation->lacks_quorum;
@@ -144,7 +154,7 @@ void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
 
 void FailureDetector::on_pong(const Sender& sender, const Pong& pong) {
   // Counting from the ping's send time keeps a cycle of pongs from renewing its own evidence.
-  last_quorum_time_ = std::max(last_quorum_time_, pong.ping_send_time - pong.quorum.age);
+  record_quorum(pong.ping_send_time - pong.quorum.age);
   if (const auto entry = peers_.find(sender.id); entry != peers_.end()) {
     record_answer(entry->second);
     entry->second.lacks_quorum = pong.quorum.lacks_quorum;
@@ -158,7 +168,7 @@ void FailureDetector::poll() {
   }
   const Time now = context_.get_time();
   if (has_quorum()) {
-    last_quorum_time_ = now;
+    record_quorum(now);
   } else if (!suspicions_.empty() && now - last_quorum_time_ >= get_voter_probe_age()) {
     // The other nodes wait for their neighbors' reports, since pings from all would overload slow voters.
     for (const NodeId voter : context_.get_view().voters) {
@@ -314,7 +324,8 @@ bool FailureDetector::is_quorum_lost() const {
 
 bool FailureDetector::has_recent_outage() const {
   const Time recent_time = context_.get_time() - context_.get_settings().lease / 2;
-  return last_answer_time_ <= recent_time || (outage_end_time_ != never && outage_end_time_ > recent_time);
+  return quorum_news_.arrival_time <= recent_time ||
+         (outage_end_time_ != never && outage_end_time_ > recent_time);
 }
 
 bool FailureDetector::have_neighbors_reached(Epoch epoch) const {

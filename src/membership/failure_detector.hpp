@@ -53,7 +53,8 @@ class FailureDetector {
   /// Whether no majority of the voters has been reachable for the recovery timeout, or a majority is dead.
   [[nodiscard]] bool is_quorum_lost() const;
 
-  /// Whether no peer at all has answered for half a lease, until now or until at most half a lease ago.
+  /// Whether no news of a voter majority has arrived for half a lease, until now or until at most half a
+  /// lease ago.
   [[nodiscard]] bool has_recent_outage() const;
 
   [[nodiscard]] bool have_neighbors_reached(Epoch epoch) const;
@@ -72,8 +73,14 @@ class FailureDetector {
     bool lacks_quorum = false;
   };
 
+  struct QuorumNews {
+    Time quorum_time;
+    Time arrival_time;
+  };
+
   void on_ping(const Sender& sender, const Ping& ping);
   void on_pong(const Sender& sender, const Pong& pong);
+  void record_quorum(Time quorum_time);
   void record_answer(Peer& peer);
   [[nodiscard]] Duration get_ping_interval(const Peer& peer) const;
   void increase_frequency(Peer& peer, Time end_time);
@@ -95,7 +102,7 @@ class FailureDetector {
   Time next_check_time_;
   Time last_poll_time_;
   Time last_quorum_time_;
-  Time last_answer_time_;
+  QuorumNews quorum_news_;  ///< The latest that was substantially newer than the one before.
   Time outage_end_time_ = never;
 };
 

@@ -214,7 +214,7 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
 
 Duration Node::Lifecycle::choose_rejoin_delay(MemberStack& member) {
   const FailureDetector& detector = member.get_membership().get_detector();
-  // This node was paused or cut off from all peers, and no join succeeds before that has ended.
+  // This node was paused or cut off from the majority, and no join succeeds before that has ended.
   if (detector.has_recent_outage()) {
     environment_.trace_branch("rejoin_after_outage");
     return {};

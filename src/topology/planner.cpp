@@ -20,11 +20,13 @@ ShardConfig& add_shard(View& view, ShardKind kind) {
 }
 
 // R6: a promotion holds only for the configuration in which the primary requested it.
-void apply_promotions(View& next, const std::set<Promotion>& promotions) {
-  for (const Promotion& promotion : promotions) {
+void apply_promotions(View& next, const ViewRequests& requests) {
+  for (const Promotion& promotion : requests.promotions) {
     const ShardConfig* current = next.find_shard(promotion.shard);
     if (current != nullptr && current->version == promotion.version &&
-        current->find_learner(promotion.learner) != nullptr) {
+        current->find_learner(promotion.learner) != nullptr &&
+        // A node that is silent only to the coordinator would be demoted and promoted in a loop.
+        !(current->kind == ShardKind::tasks && requests.silent_nodes.contains(promotion.learner))) {
       ShardConfig& shard = next.shards[to_number(promotion.shard)];
       std::erase_if(shard.learners,
                     [&](const Learner& learner) { return learner.node == promotion.learner; });
@@ -245,7 +247,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   View next = view;
   ++next.epoch;
   next.voters = requests.voters;
-  apply_promotions(next, requests.promotions);
+  apply_promotions(next, requests);
   apply_evictions(next, requests.evictions);
   apply_leaves(next, requests.leaves);
   apply_joins(next, view, requests.joins);

@@ -1,5 +1,6 @@
 // Promise 5 while other nodes are silent: a joiner does not wait for their eviction.
 #include "scenario.hpp"
+#include "topology/topology.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -51,6 +52,22 @@ TEST_P(SilentJoin, TwoOfFortyNodes) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SilentJoin, testing::Range<std::uint64_t>(1, 61));
 
+using Demotion = Scenario;
+
+TEST_P(Demotion, BrokenLinkToTheCoordinatorCausesFewViews) {
+  start_run(4);
+  const Epoch epoch = get_view().epoch;
+  Process& suspect = get_cluster().get_process(get_view().voters.back());
+  get_faults().break_link(get_coordinator(), suspect, 1900ms);
+  get_cluster().run_for(1800ms);
+  EXPECT_GT(get_view().epoch, epoch);
+  get_cluster().run_for(1s);
+  EXPECT_LT(get_view().epoch, epoch + 10);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Demotion, get_scenario_seeds());
+
 using Rejoin = Scenario;
 
 TEST_P(Rejoin, NodeReturnsAtOnceAfterEachOfSeveralOutages) {
@@ -60,13 +77,15 @@ TEST_P(Rejoin, NodeReturnsAtOnceAfterEachOfSeveralOutages) {
     if (fencing_count % 2 == 0) {
       get_faults().pause_processes({&node}, 4s);
     } else {
-      get_faults().isolate_processes({&node}, 4s);
+      // Its tree parent shares the outage, and keeps answering it.
+      const NodeId parent = get_tree_position(get_view(), node.get_id()).parent;
+      get_faults().isolate_processes(get_processes({node.get_id(), parent}), 4s);
     }
     wait_until([&] { return node.get_history().fencing_count == fencing_count; });
     wait_until([&] { return node.get_id() != NodeId::none; }, 500ms);
     get_cluster().run_for(2s);
   }
-  EXPECT_EQ(count_branch("rejoin_after_outage"), 4);
+  EXPECT_EQ(count_branch("rejoin_after_outage"), 6);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
