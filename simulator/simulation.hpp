@@ -38,6 +38,7 @@ class Simulation {
 
   Cluster& get_cluster() { return cluster_; }
   FaultInjector& get_faults() { return faults_; }
+  [[nodiscard]] const ShardChecker& get_shards() const { return shard_checker_; }
 
   /// Requires a workload that uses objects.
   ObjectChecker& get_objects() { return object_checker_.value(); }

@@ -22,6 +22,10 @@ class ShardChecker final : public Observer {
   void on_step(const Process& process) override;
   void on_view(const View& view) override;
 
+  [[nodiscard]] const ShardState& get_committed_state(ShardId shard) const {
+    return committed_states_.at(to_number(shard));
+  }
+
  private:
   /// The states in which one replica was seen, from about the commit index on.
   struct ReplicaHistory {

@@ -23,7 +23,7 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
         cluster_->get_events().schedule_after(0s, [this] { apply_input([](Node& /*node*/) {}); });
       }),
       workers_(
-          std::make_unique<ModelWorkers>(cluster.get_work_context(), spec_.worker_count,
+          std::make_unique<ModelWorkers>(cluster.get_work_context(), application_, spec_.worker_count,
                                          cluster.get_settings().workload.uses_objects ? &objects_ : nullptr)),
       store_(cluster.get_directory(), cluster.get_events(), cluster.get_random(),
              [this] { apply_input([](Node& /*node*/) {}); }) {

@@ -5,6 +5,8 @@
 namespace lifeline::detail::simulator {
 namespace {
 
+constexpr Duration maximum_time_slice = 3ms;
+
 std::string describe_processes(const ProcessList& processes) {
   std::string text;
   for (const Process* process : processes) {
@@ -62,6 +64,28 @@ void FaultInjector::pause_processes(const ProcessList& processes, Duration durat
       process->pause();
       cluster_->get_events().schedule_after(duration, [process] { process->resume(); });
     }
+  }
+}
+
+void FaultInjector::starve_processes(const ProcessList& processes, Duration duration,
+                                     Duration maximum_stall) {
+  if (admit_fault(fmt::format("stalls of up to {:.3f} s", to_seconds(maximum_stall)), processes, duration)) {
+    for (Process* process : processes) {
+      stall_repeatedly(*process, cluster_->get_time() + duration, maximum_stall);
+    }
+  }
+}
+
+void FaultInjector::stall_repeatedly(Process& process, Time end_time, Duration maximum_stall) {
+  Random& random = cluster_->get_random();
+  const Time resume_time = std::min(end_time, cluster_->get_time() + random.draw_duration(0s, maximum_stall));
+  const Time next_stall_time = resume_time + random.draw_duration(100us, maximum_time_slice);
+  process.pause();
+  cluster_->get_events().schedule_at(resume_time, [&process] { process.resume(); });
+  if (next_stall_time < end_time) {
+    cluster_->get_events().schedule_at(next_stall_time, [this, &process, end_time, maximum_stall] {
+      stall_repeatedly(process, end_time, maximum_stall);
+    });
   }
 }
 

@@ -31,6 +31,10 @@ class FaultInjector final : public Observer {
   void crash_processes(const ProcessList& processes, CloseMode mode);
   void pause_processes(const ProcessList& processes, Duration duration);
 
+  /// Models a saturated CPU: for `duration`, each process alternates between a stall of up to `maximum_stall`
+  /// and a time slice of up to 3 ms.
+  void starve_processes(const ProcessList& processes, Duration duration, Duration maximum_stall);
+
   /// Returns false if the leave was skipped.
   bool announce_leaves(const ProcessList& processes);
 
@@ -59,6 +63,7 @@ class FaultInjector final : public Observer {
   /// Returns false if the fault must be skipped.
   bool admit_fault(std::string_view description, const ProcessList& processes, Duration duration,
                    bool is_crash = false);
+  void stall_repeatedly(Process& process, Time end_time, Duration maximum_stall);
   void start_block(PacketBlock block, Duration duration);
 
   Cluster* cluster_;

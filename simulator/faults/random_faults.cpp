@@ -15,7 +15,7 @@ RandomFaults::RandomFaults(Cluster& cluster, FaultInjector& faults, ProcessMix m
       &RandomFaults::join_processes,  &RandomFaults::reclaim_processes, &RandomFaults::replace_processes,
       &RandomFaults::crash_processes, &RandomFaults::crash_processes,   &RandomFaults::pause_processes,
       &RandomFaults::break_link,      &RandomFaults::isolate_processes, &RandomFaults::reset_connections,
-      &RandomFaults::degrade_network, &RandomFaults::request_snapshot};
+      &RandomFaults::degrade_network, &RandomFaults::request_snapshot,  &RandomFaults::starve_processes};
   actions_ = random_->draw_sample(all_actions, random_->draw_integer<std::size_t>(2, all_actions.size()));
   if (random_->draw_boolean(0.04)) {
     actions_.push_back(&RandomFaults::suspend_run);
@@ -163,6 +163,12 @@ void RandomFaults::crash_processes(const ProcessList& victims) {
 
 void RandomFaults::pause_processes(const ProcessList& victims) {
   faults_->pause_processes(victims, draw_fault_duration());
+}
+
+void RandomFaults::starve_processes(const ProcessList& victims) {
+  const Duration duration = 2 * draw_fault_duration();
+  const Duration lease = cluster_->get_settings().job.lease;
+  faults_->starve_processes(victims, duration, random_->draw_log_uniform_duration(lease / 32, lease));
 }
 
 void RandomFaults::isolate_processes(const ProcessList& victims) {

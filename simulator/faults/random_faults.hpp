@@ -37,6 +37,7 @@ class RandomFaults {
   void replace_processes(const ProcessList& victims);
   void crash_processes(const ProcessList& victims);
   void pause_processes(const ProcessList& victims);
+  void starve_processes(const ProcessList& victims);
   void isolate_processes(const ProcessList& victims);
   void break_link(const ProcessList& victims);
   void reset_connections(const ProcessList& victims);

@@ -14,7 +14,7 @@ constexpr Duration thread_wakeup_delay = 20us;
 
 void ModelWorkers::reset(std::uint64_t chunk_origin) {
   discard_bags();
-  *this = ModelWorkers(*context_, workers_.size(), objects_);
+  *this = ModelWorkers(*context_, *application_, workers_.size(), objects_);
   ledger_.reset(chunk_origin);
   has_been_reset_ = true;
 }
@@ -249,7 +249,10 @@ void ModelWorkers::publish_bag(Worker& worker) {
     publication.held_chunk = make_chunk(remaining);
     start_bag(worker, remaining, task_boundary_time);
   }
-  ledger_.publish(static_cast<std::uint32_t>(&worker - workers_.data()), std::move(publication));
+  const auto index = static_cast<std::uint32_t>(&worker - workers_.data());
+  compactors_[index].prepare_publication(*application_, ledger_.get_collection_count(), publication);
+  ledger_.publish(index, std::move(publication));
+  compactors_[index].confirm_publication(ledger_.get_collection_count());
 }
 
 void ModelWorkers::schedule_wakeup() {

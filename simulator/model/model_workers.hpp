@@ -8,6 +8,7 @@
 #include "model/model_objects.hpp"
 #include "model/workload.hpp"
 #include "workers/chunk_ledger.hpp"
+#include "workers/result_compactor.hpp"
 
 namespace lifeline::detail::simulator {
 
@@ -29,8 +30,14 @@ struct WorkContext {
 /// irregular.
 class ModelWorkers final : public Workers {
  public:
-  ModelWorkers(WorkContext& context, std::uint32_t worker_count, ModelObjects* objects = nullptr)
-      : context_(&context), objects_(objects), ledger_(worker_count), workers_(worker_count) {}
+  ModelWorkers(WorkContext& context, const Application& application, std::uint32_t worker_count,
+               ModelObjects* objects = nullptr)
+      : context_(&context),
+        application_(&application),
+        objects_(objects),
+        ledger_(worker_count),
+        workers_(worker_count),
+        compactors_(worker_count) {}
 
   void reset(std::uint64_t chunk_origin) override;
   void begin_phase(const Phase& phase) override;
@@ -80,9 +87,11 @@ class ModelWorkers final : public Workers {
   void schedule_wakeup();
 
   WorkContext* context_;
+  const Application* application_;
   ModelObjects* objects_;  ///< Null unless the workload uses objects.
   ChunkLedger ledger_;
   std::vector<Worker> workers_;
+  std::vector<ResultCompactor> compactors_;  ///< By worker index.
   std::uint64_t phase_index_ = 0;
   bool has_been_reset_ = false;
   std::uint32_t unpublished_worker_count_ = 0;

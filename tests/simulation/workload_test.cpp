@@ -2,8 +2,31 @@
 
 #include <gtest/gtest.h>
 
+#include "lifeline/detail/codec.hpp"
+#include "model/model_workers.hpp"
+
 namespace lifeline::detail::simulator {
 namespace {
+
+TEST(ModelWorkers, UncollectedResultDeltasAreCombined) {
+  const Workload workload{.phase_task_counts = {10'000}, .task_duration = 1ms};
+  EventQueue events;
+  Random random(1);
+  WorkContext context{.workload = &workload, .events = &events, .random = &random};
+  ModelApplication application;
+  application.load_problem(encode(workload));
+  ModelWorkers workers(context, application, 1, nullptr);
+  workers.reset(1);
+  workers.add_chunks({{.bytes = SharedBytes(encode(workload.get_all_tasks()))}});
+  for (int count = 0; count < 200; ++count) {
+    workers.request_publication();
+    events.run_next_event(events.get_time() + 2ms);
+    workers.advance_tasks();
+  }
+  const Progress progress = workers.collect_progress();
+  EXPECT_GE(progress.statistics.task_count, 200);
+  EXPECT_LE(progress.result_deltas.size(), 17);
+}
 
 TEST(Workload, SumOfRangeEqualsSumOfItsTasks) {
   TaskSum sum;
