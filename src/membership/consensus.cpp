@@ -12,6 +12,7 @@ Consensus::Consensus(MemberContext& context, Messenger& messenger, DecisionHandl
 
 void Consensus::on_view() {
   acceptor_ = {};
+  decision_deadline_ = never;
   proposal_.reset();
   next_round_ = context_.get_view().voters.front() == context_.get_self() ? 0 : 1;
 }
@@ -19,6 +20,10 @@ void Consensus::on_view() {
 void Consensus::propose_delta(SplicedBytes delta) {
   proposal_ = Proposal{.delta = std::move(delta)};
   poll();
+}
+
+bool Consensus::is_decision_overdue() {
+  return context_.is_due(decision_deadline_);
 }
 
 void Consensus::poll() {
@@ -77,6 +82,8 @@ void Consensus::on_accept(const Sender& sender, const Accept& accept) {
   }
   if (accept.ballot >= acceptor_.promised) {
     acceptor_ = {.promised = accept.ballot, .accepted = accept.ballot, .accepted_delta = accept.delta};
+    decision_deadline_ = context_.schedule_after(context_.get_settings().lease / 4 +
+                                                 get_transfer_allowance(accept.delta.size()));
   }
   messenger_.send(sender.id, Accepted{.promised = acceptor_.promised, .proposed = accept.ballot});
 }

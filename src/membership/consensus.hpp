@@ -30,6 +30,10 @@ class Consensus {
   /// The value that this voter has accepted for the next epoch; empty if none.
   [[nodiscard]] const SplicedBytes& get_accepted_delta() const { return acceptor_.accepted_delta; }
 
+  /// Whether this voter accepted a value a while ago. Its proposer may have given up, and a much later
+  /// proposal would then adopt it, with evictions whose cause has long ended.
+  [[nodiscard]] bool is_decision_overdue();
+
   void poll();
 
  private:
@@ -58,6 +62,7 @@ class Consensus {
   Messenger& messenger_;
   DecisionHandler on_decision_;
   Promise acceptor_;
+  Time decision_deadline_ = never;
   std::optional<Proposal> proposal_;
   std::uint32_t next_round_ = 0;  ///< Above every round that this node has used or seen in this instance.
 };

@@ -54,6 +54,7 @@ void Coordinator::on_view() {
   });
   requests_.blocked_shards.clear();
   next_phase_.reset();
+  has_undecided_value_ = false;
   recovery_.merge(view.recovery);
   recovery_.suspension = view.recovery.suspension ? view.recovery.suspension : recovery_.suspension;
   if (outcome_ && (outcome_->state == RunState::finished || outcome_->state == RunState::lost)) {
@@ -104,6 +105,9 @@ void Coordinator::on_report(Report report) {
     eviction_policy_.record_suspicion(suspicion);
     probe_deadlines_.try_emplace(suspicion.suspect,
                                  context_.get_time() + context_.get_settings().get_retry_interval() * 5 / 4);
+  }
+  if (report.undecided_epoch > context_.get_view().epoch) {
+    needs_plan_ = has_undecided_value_ = true;
   }
   if (report.recovery) {
     recovery_.merge(*report.recovery);
@@ -156,19 +160,16 @@ void Coordinator::poll() {
     step_down();
     return;
   }
-  if (!std::exchange(was_active_, true)) {
-    coordination_start_time_ = now;
-    if (context_.get_view().voters.front() != context_.get_self()) {
-      context_.trace_branch("coordinator_takeover");
-    }
+  if (!std::exchange(was_active_, true) && context_.get_view().voters.front() != context_.get_self()) {
+    context_.trace_branch("coordinator_takeover");
   }
   check_unavailable_shards();
-  eviction_policy_.check_own_links();
+  eviction_policy_.poll();
   if (consensus_.is_proposing()) {
     consensus_.poll();
     return;
   }
-  requests_.evictions = eviction_policy_.find_evictions(coordination_start_time_);
+  requests_.evictions = eviction_policy_.find_evictions();
   update_silent_nodes();
   if (!needs_plan_ && voter_candidates_ != context_.get_view().voters && !voter_candidates_.empty()) {
     needs_plan_ =
@@ -293,6 +294,9 @@ void Coordinator::propose_next_view() {
   } else if (!consensus_.get_accepted_delta().empty()) {
     // An earlier coordinator may have decided this value without telling anyone.
     consensus_.propose_delta(consensus_.get_accepted_delta());
+  } else if (has_undecided_value_) {
+    context_.trace_branch("undecided_value_resolved");
+    consensus_.propose_delta(encode_spliced(delta));
   }
 }
 

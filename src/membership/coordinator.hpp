@@ -66,8 +66,8 @@ class Coordinator {
   std::map<NodeId, Time> probe_deadlines_;  ///< A suspect that answers by then is forgotten.
   bool was_active_ = false;
   bool needs_plan_ = true;
+  bool has_undecided_value_ = false;  ///< Another voter holds one, so even an empty delta is proposed.
 
-  Time coordination_start_time_{};
   Time last_view_time_{};
   Time churn_start_time_{};  ///< Since then, no epoch has lasted long enough for termination detection.
   Time deferral_end_time_{};

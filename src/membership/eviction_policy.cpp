@@ -1,5 +1,6 @@
 #include "membership/eviction_policy.hpp"
 
+#include <set>
 #include <tuple>
 
 namespace lifeline::detail {
@@ -7,102 +8,97 @@ namespace {
 
 constexpr int link_history_lease_count = 30;
 
+/// Fewer confirmations could come from an endpoint that is connected for a moment between two outages.
+constexpr std::uint32_t required_confirmation_count = 3;
+
 }  // namespace
 
 EvictionPolicy::EvictionPolicy(MemberContext& context, Messenger& messenger, FailureDetector& detector)
-    : context_(context), messenger_(messenger), detector_(detector) {
-  messenger.register_handler(this, &EvictionPolicy::on_probe_request);
-  messenger.register_handler(this, &EvictionPolicy::on_probe_reply);
-}
-
-void EvictionPolicy::request_probes(NodeId suspect) {
-  constexpr std::size_t prober_count = 2;
-  const auto can_probe = [&](NodeId voter) {
-    return voter != context_.get_self() && voter != suspect && detector_.is_responsive(voter);
-  };
-  for (const NodeId voter :
-       context_.get_view().voters | std::views::filter(can_probe) | std::views::take(prober_count)) {
-    messenger_.send(voter, ProbeRequest{.suspect = suspect});
-  }
-}
-
-void EvictionPolicy::on_probe_request(const Sender& sender, const ProbeRequest& request) {
-  detector_.watch_node(request.suspect);
-  if (detector_.is_responsive(request.suspect)) {
-    messenger_.send(sender.id, ProbeReply{.suspect = request.suspect});
-  }
-}
-
-void EvictionPolicy::on_probe_reply(const Sender& sender, const ProbeReply& reply) {
-  accusations_.erase(Link(sender.id, reply.suspect));
-  probe_reply_times_[reply.suspect] = context_.get_time();
-}
-
-bool EvictionPolicy::is_reached_by_others(const Link& link) const {
-  const auto entry = probe_reply_times_.find(link.second);
-  return link.first == context_.get_self() && entry != probe_reply_times_.end() &&
-         context_.get_time() - entry->second < context_.get_settings().get_retry_interval() * 3;
-}
+    : context_(context),
+      detector_(detector),
+      prober_(context, messenger, detector,
+              [this](NodeId witness, const ProbeReply& reply) { on_probe_reply(witness, reply); }) {}
 
 void EvictionPolicy::record_suspicion(const Suspicion& suspicion) {
   detector_.watch_node(suspicion.suspect);
-  const Link link(suspicion.observer, suspicion.suspect);
-  if (suspicion.observer == context_.get_self()) {
-    request_probes(suspicion.suspect);
-  }
-  if (!suspicion.is_accusation) {
-    return;
-  }
-  Accusation& accusation = accusations_[link];
-  accusation.last_report_time = context_.get_time();
-  if (!detector_.is_responsive(suspicion.suspect) && !is_reached_by_others(link)) {
-    accusation.confirmed_since = never;
-    return;
-  }
-  context_.trace_branch("accused_node_answered_probe");
-  detector_.watch_node(suspicion.observer);
-  // The report may have waited in a paused node for seconds. If so, the observer's reply withdraws it.
-  messenger_.send(suspicion.observer, ProbeRequest{.suspect = suspicion.suspect});
-  accusation.confirmed_since = detector_.is_responsive(suspicion.observer)
-                                   ? std::min(accusation.confirmed_since, context_.get_time())
-                                   : never;
-}
-
-// R3: the silence that this node observes while it is cut off from the voters says nothing about its peers.
-void EvictionPolicy::check_own_links() {
-  if (!accusations_.empty()) {
-    // Only the first voter pings the others at every heartbeat, and a successor must notice its outage too.
-    for (const NodeId voter : context_.get_view().voters) {
-      detector_.watch_node(voter);
-    }
-  }
-  if (!keeps_voter_majority({})) {
-    last_minority_time_ = context_.get_time();
+  suspicion_times_[suspicion.suspect] = context_.get_time();
+  if (suspicion.is_accusation) {
+    accusations_[Link(suspicion.observer, suspicion.suspect)].last_report_time = context_.get_time();
   }
 }
 
-std::vector<Eviction> EvictionPolicy::find_evictions(Time coordination_start_time) {
+void EvictionPolicy::poll() {
   remove_obsolete_entries();
-  const Duration probe_time = context_.get_settings().lease / 4;
-  const bool has_probed =
-      !accusations_.empty() &&
-      context_.is_due(std::max(coordination_start_time, last_minority_time_) + probe_time);
-  std::set<NodeId> silent_nodes;
-  for (const auto& [link, accusation] : accusations_) {
-    if ((has_probed || detector_.is_dead(link.second)) && detector_.get_silence(link.second) >= probe_time &&
-        !is_reached_by_others(link)) {
-      silent_nodes.insert(link.second);
+  if (!suspicion_times_.empty() && context_.is_due(next_probe_time_)) {
+    next_probe_time_ = context_.schedule_after(context_.get_settings().get_retry_interval());
+    request_probes();
+  }
+}
+
+/// Asks the voters about the suspects that do not answer this node, and each accuser about those of its
+/// suspects that answer anyone.
+void EvictionPolicy::request_probes() {
+  std::map<NodeId, std::vector<NodeId>> suspects_by_witness;
+  for (const NodeId suspect : std::views::keys(suspicion_times_)) {
+    if (detector_.get_silence(suspect) >= context_.get_settings().get_retry_interval() &&
+        !detector_.is_dead(suspect)) {
+      for (const NodeId voter : context_.get_view().voters) {
+        if (voter != context_.get_self() && voter != suspect) {
+          suspects_by_witness[voter].push_back(suspect);
+        }
+      }
     }
+  }
+  for (auto& [link, accusation] : accusations_) {
+    const auto [observer, suspect] = link;
+    const bool is_answering = prober_.find_answer_time(suspect).has_value();
+    if (!is_answering || !prober_.is_replying(observer)) {
+      accusation.confirmation_count = 0;
+    }
+    if (is_answering) {
+      context_.trace_branch("accused_node_answered_probe");
+      detector_.watch_node(observer);
+      suspects_by_witness[observer].push_back(suspect);
+    }
+  }
+  prober_.request_probes(suspects_by_witness);
+}
+
+void EvictionPolicy::on_probe_reply(NodeId observer, const ProbeReply& reply) {
+  const Time now = context_.get_time();
+  for (const auto& [suspect, status] : reply.statuses) {
+    const auto entry = accusations_.find(Link(observer, suspect));
+    if (entry == accusations_.end()) {
+      continue;
+    }
+    Accusation& accusation = entry->second;
+    if (status.answer_age) {
+      accusations_.erase(entry);  // The report may have waited in a paused node for seconds.
+    } else if (status.silence >= context_.get_settings().lease / 2 &&
+               reply.request_time > accusation.last_confirmation_time &&
+               prober_.find_answer_time(suspect) > accusation.last_confirmation_time) {
+      accusation.last_confirmation_time = now;
+      if (accusation.confirmation_count++ == 0) {
+        accusation.first_confirmation_time = now;
+      }
+    }
+  }
+}
+
+std::vector<Eviction> EvictionPolicy::find_evictions() {
+  std::set<NodeId> accused_nodes;
+  for (const Link& link : std::views::keys(accusations_)) {
+    accused_nodes.insert(link.second);
   }
   std::vector<Eviction> evictions;
-  evictions.reserve(silent_nodes.size());
-  for (const NodeId node : silent_nodes) {
-    evictions.push_back({.node = node, .is_dead = detector_.is_dead(node)});
+  for (const NodeId node : accused_nodes) {
+    if (detector_.is_dead(node) || prober_.is_silent_to_majority(node)) {
+      evictions.push_back({.node = node, .is_dead = detector_.is_dead(node)});
+    }
   }
-  if (const std::vector<Link> broken_links = find_broken_links();
-      evictions.empty() && !broken_links.empty()) {
+  if (const std::optional<Eviction> endpoint = evictions.empty() ? choose_endpoint() : std::nullopt) {
     context_.trace_branch("link_endpoint_evicted");
-    evictions.push_back(choose_endpoint(broken_links));
+    evictions.push_back(*endpoint);
   }
   return evictions.empty() || keeps_voter_majority(evictions) ? evictions : std::vector<Eviction>();
 }
@@ -113,9 +109,7 @@ bool EvictionPolicy::keeps_voter_majority(const std::vector<Eviction>& evictions
   const std::vector<NodeId>& voters = context_.get_view().voters;
   const auto remaining_count = std::ranges::count_if(voters, [&](NodeId voter) {
     // A coordinator with broken links must count the voters behind them, or it could never evict itself.
-    const bool is_alive =
-        detector_.is_responsive(voter) || is_reached_by_others({context_.get_self(), voter});
-    return is_alive && std::ranges::count(evictions, voter, &Eviction::node) == 0;
+    return prober_.find_answer_time(voter) && std::ranges::count(evictions, voter, &Eviction::node) == 0;
   });
   return remaining_count * 2 > std::ssize(voters);
 }
@@ -128,36 +122,36 @@ void EvictionPolicy::remove_obsolete_entries() {
     return accusation.last_report_time < oldest_time || view.find_member(link.first) == nullptr ||
            view.find_member(link.second) == nullptr;
   });
-  std::erase_if(probe_reply_times_, [&](const auto& entry) { return entry.second < oldest_time; });
+  std::erase_if(suspicion_times_, [&](const auto& entry) {
+    return entry.second < oldest_time || view.find_member(entry.first) == nullptr;
+  });
   std::erase_if(broken_link_times_, [&](const auto& entry) {
     return context_.get_time() - entry.second > context_.get_settings().lease * link_history_lease_count;
   });
 }
 
-/// Returns all links between responsive nodes that are reported, once one has been for a quarter of a lease.
-std::vector<EvictionPolicy::Link> EvictionPolicy::find_broken_links() const {
-  std::set<Link> links;
-  bool is_persistent = false;
+/// Once a link has been confirmed as broken for a quarter of a lease, chooses the endpoint with broken links
+/// to the most processes, now and recently. So one faulty node cannot get its peers evicted one by one and
+/// remain as the only replica, and it is recognized when it joins again.
+std::optional<Eviction> EvictionPolicy::choose_endpoint() {
+  const Time now = context_.get_time();
+  std::vector<Eviction> candidates;
   for (const auto& [link, accusation] : accusations_) {
-    if (accusation.confirmed_since != never) {
-      links.insert(std::minmax(link.first, link.second));
-      is_persistent |=
-          accusation.last_report_time - accusation.confirmed_since >= context_.get_settings().lease / 4;
+    if (accusation.confirmation_count >= required_confirmation_count &&
+        now - accusation.first_confirmation_time >= context_.get_settings().lease / 4) {
+      candidates.push_back({.node = link.first, .broken_link_peer = link.second});
+      candidates.push_back({.node = link.second, .broken_link_peer = link.first});
     }
   }
-  return is_persistent ? std::vector<Link>(links.begin(), links.end()) : std::vector<Link>();
-}
-
-/// Chooses the process with broken links to the most processes, now and recently. So one faulty node cannot
-/// get its peers evicted one by one and remain as the only replica, and it is recognized when it joins again.
-Eviction EvictionPolicy::choose_endpoint(const std::vector<Link>& broken_links) {
+  if (candidates.empty()) {
+    return std::nullopt;
+  }
   const View& view = context_.get_view();
   const auto get_nonce = [&](NodeId id) { return view.find_member(id)->process.nonce; };
-  std::vector<Eviction> candidates;
-  for (const auto& [first, second] : broken_links) {
-    for (const auto& [node, peer] : {Link(first, second), Link(second, first)}) {
-      broken_link_times_[{get_nonce(node), get_nonce(peer)}] = context_.get_time();
-      candidates.push_back({.node = node, .broken_link_peer = peer});
+  for (const auto& [link, accusation] : accusations_) {
+    if (accusation.confirmation_count > 0) {
+      broken_link_times_[{get_nonce(link.first), get_nonce(link.second)}] = now;
+      broken_link_times_[{get_nonce(link.second), get_nonce(link.first)}] = now;
     }
   }
   return std::ranges::max(candidates, {}, [&](const Eviction& candidate) {

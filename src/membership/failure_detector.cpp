@@ -1,5 +1,7 @@
 #include "membership/failure_detector.hpp"
 
+#include <fmt/format.h>
+
 namespace lifeline::detail {
 
 FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
@@ -8,13 +10,19 @@ FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
       next_check_time_(context.get_time()),
       last_poll_time_(context.get_time()),
       last_quorum_time_(context.get_time()),
-      quorum_news_{context.get_time(), context.get_time()} {
+      quorum_news_{context.get_time(), context.get_time()},
+      last_node_id_(context.get_view().last_node_id) {
   messenger.register_handler(this, &FailureDetector::on_ping);
   messenger.register_handler(this, &FailureDetector::on_pong);
 }
 
 void FailureDetector::set_neighbors(const WatchedNodes& neighbors) {
   const Time now = context_.get_time();
+  if (const NodeId last_id = context_.get_view().last_node_id; last_id != last_node_id_) {
+    last_earlier_id_ = now >= admission_expiry_time_ ? last_node_id_ : last_earlier_id_;
+    last_node_id_ = last_id;
+    admission_expiry_time_ = now + context_.get_settings().get_retry_interval();
+  }
   for (auto& [node, peer] : peers_) {
     peer.is_neighbor = false;
     if (peer.frequent_end_time == never) {
@@ -72,6 +80,7 @@ void FailureDetector::record_quorum(Time quorum_time) {
 
 void FailureDetector::record_answer(Peer& peer) {
   peer.first_unanswered_time = never;
+  peer.last_answer_time = context_.get_time();
   peer.has_answered = true;
   peer.is_dead = false;
   if (!suspicions_.empty()) {
@@ -104,7 +113,7 @@ void FailureDetector::update_peers_at(const Address& address, Function update) {
   for (auto& [node, peer] : peers_) {
     const Member* member = context_.get_view().find_member(node);
     if (member != nullptr && member->process.address == address) {
-      update(peer);
+      update(node, peer);
       schedule_check(context_.get_time());
     }
   }
@@ -112,11 +121,19 @@ void FailureDetector::update_peers_at(const Address& address, Function update) {
 
 void FailureDetector::on_connection_lost(const Address& address) {
   // The ping opens a new connection, which is refused if the process has crashed.
-  update_peers_at(address, [](Peer& peer) { peer.next_ping_time = {}; });
+  update_peers_at(address, [](NodeId /*node*/, Peer& peer) { peer.next_ping_time = {}; });
 }
 
 void FailureDetector::on_connection_refused(const Address& address) {
-  update_peers_at(address, [](Peer& peer) { peer.is_dead = true; });
+  update_peers_at(address, [this](NodeId node, Peer& peer) {
+    if (node > last_earlier_id_ && context_.get_time() < admission_expiry_time_) {
+      // The refused dial may have been meant for an earlier process at the address of this new member.
+      context_.trace_branch("early_refusal_ignored");
+      peer.next_ping_time = std::min(peer.next_ping_time, admission_expiry_time_);
+    } else {
+      peer.is_dead = true;
+    }
+  });
 }
 
 void FailureDetector::on_wrong_recipient(NodeId node, ProcessNonce nonce) {
@@ -124,6 +141,13 @@ void FailureDetector::on_wrong_recipient(NodeId node, ProcessNonce nonce) {
   if (member != nullptr && member->process.nonce != nonce && peers_.contains(node)) {
     peers_[node].is_dead = true;
     schedule_check(context_.get_time());
+  }
+}
+
+void FailureDetector::on_joiner_answer(NodeId node, ProcessNonce nonce) {
+  on_wrong_recipient(node, nonce);
+  if (const auto entry = peers_.find(node); entry != peers_.end()) {
+    entry->second.first_unanswered_time = never;
   }
 }
 
@@ -175,12 +199,7 @@ void FailureDetector::poll() {
       watch_node(voter);
     }
   }
-  const std::vector<NodeId>& slots = context_.get_view().slots;
-  if (!slots.empty() && !context_.get_view().has_ended() && !peers_.empty() &&
-      std::ranges::all_of(std::views::values(peers_), &Peer::is_dead)) {
-    // All neighbors may have left before they passed on the view that removes this node.
-    watch_node(slots[context_.draw_index(slots.size())]);
-  }
+  replace_dead_neighbors();
   std::erase_if(peers_, [now](const auto& entry) {
     return !entry.second.is_neighbor && entry.second.frequent_end_time <= now;
   });
@@ -192,6 +211,21 @@ void FailureDetector::poll() {
   context_.wake_at(next_check_time_);
 }
 
+/// All neighbors may have left before they passed on the view that removes this node.
+void FailureDetector::replace_dead_neighbors() {
+  const View& view = context_.get_view();
+  if (view.has_ended() || peers_.empty() ||
+      !std::ranges::all_of(std::views::values(peers_), &Peer::is_dead)) {
+    return;
+  }
+  std::vector<NodeId> candidates = view.slots;
+  std::erase_if(candidates, [this](NodeId id) { return id == context_.get_self() || is_dead(id); });
+  if (!candidates.empty()) {
+    context_.trace_branch("dead_neighbors_replaced");
+    watch_node(candidates[context_.draw_index(candidates.size())]);
+  }
+}
+
 // R3: the silence that a stalled node observes says nothing about its peers.
 void FailureDetector::discount_own_stall() {
   const Time now = context_.get_time();
@@ -200,6 +234,7 @@ void FailureDetector::discount_own_stall() {
     return;
   }
   context_.trace_branch("own_stall_discounted");
+  context_.get_environment().log_event("stalled", fmt::format("for up to {:.3f} s", to_seconds(poll_gap)));
   last_quorum_time_ = std::min(now, last_quorum_time_ + poll_gap);
   for (auto& [node, peer] : peers_) {
     peer.first_unanswered_time = never;
@@ -264,6 +299,14 @@ bool FailureDetector::is_responsive(NodeId node) const {
   return node == context_.get_self() ||
          (entry != peers_.end() && entry->second.has_answered &&
           get_silence(node) < context_.get_settings().get_heartbeat_interval());
+}
+
+std::optional<Duration> FailureDetector::find_answer_age(NodeId node) const {
+  if (node == context_.get_self()) {
+    return Duration{};
+  }
+  return is_responsive(node) ? std::optional(context_.get_time() - peers_.at(node).last_answer_time)
+                             : std::nullopt;
 }
 
 bool FailureDetector::is_reachable(NodeId node) const {

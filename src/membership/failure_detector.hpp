@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "membership/messages.hpp"
@@ -37,6 +38,10 @@ class FailureDetector {
   void on_connection_lost(const Address& address);
   void on_connection_refused(const Address& address);
   void on_wrong_recipient(NodeId node, ProcessNonce nonce);
+
+  /// Ends the silence of `node`, if it is process `nonce`. It stays unresponsive, since it cannot vote yet.
+  void on_joiner_answer(NodeId node, ProcessNonce nonce);
+
   void record_epoch(NodeId node, Epoch epoch);
   void poll();
 
@@ -46,6 +51,9 @@ class FailureDetector {
 
   /// Whether `node` is this node, or is watched and has answered a recent ping.
   [[nodiscard]] bool is_responsive(NodeId node) const;
+
+  /// The time since the latest answer of `node`; nothing if it is not responsive.
+  [[nodiscard]] std::optional<Duration> find_answer_age(NodeId node) const;
 
   /// The first voter that this voter reaches and that reaches a majority; `none` if there is no such voter.
   [[nodiscard]] NodeId get_coordinator() const;
@@ -67,6 +75,7 @@ class FailureDetector {
     Time frequent_end_time{};  ///< Until then it is pinged at every heartbeat.
     Time next_ping_time{};
     Time first_unanswered_time = never;
+    Time last_answer_time{};
     Epoch epoch = 0;
     bool has_answered = false;
     bool is_dead = false;
@@ -84,6 +93,7 @@ class FailureDetector {
   void record_answer(Peer& peer);
   [[nodiscard]] Duration get_ping_interval(const Peer& peer) const;
   void increase_frequency(Peer& peer, Time end_time);
+  void replace_dead_neighbors();
   void discount_own_stall();
   void poll_peer(NodeId node, Peer& peer);
   void schedule_check(Time time) { next_check_time_ = std::min(next_check_time_, time); }
@@ -104,6 +114,10 @@ class FailureDetector {
   Time last_quorum_time_;
   QuorumNews quorum_news_;  ///< The latest that was substantially newer than the one before.
   Time outage_end_time_ = never;
+  NodeId last_node_id_;
+  /// Until `admission_expiry_time_`, the members with ids above `last_earlier_id_` count as new.
+  NodeId last_earlier_id_ = NodeId::none;
+  Time admission_expiry_time_{};
 };
 
 }  // namespace lifeline::detail

@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration retry_interval = std::chrono::milliseconds(250);
 
+/// An acceptance with a large input can take longer than a lease, so a joiner that has waited this long
+/// answers pings.
+constexpr Duration ping_answer_delay = std::chrono::milliseconds(20);
+
 }  // namespace
 
 Joiner::Joiner(Environment& environment, JoinRequest request, RunId run_id, NodeId previous_id,
@@ -70,6 +74,12 @@ void Joiner::on_message(const Address& source, BytesView message) {
   } else if (header.recipient > previous_id_ && (run_id_ == RunId::none || run_id_ == header.run_id)) {
     early_messages_.push_message(source, message);
     const Time now = environment_.get_time();
+    first_message_time_ = std::min(first_message_time_, now);
+    if (header.type == MessageType::ping && now - first_message_time_ >= ping_answer_delay) {
+      send_message(environment_, source,
+                   {.run_id = header.run_id, .sender = header.recipient, .recipient = header.sender},
+                   Rejection{.cause = Rejection::Cause::joining, .nonce = request_.process.nonce});
+    }
     if (now >= next_neighbor_request_time_) {
       send_request(source);
       next_neighbor_request_time_ = next_request_time_ = now + retry_interval;

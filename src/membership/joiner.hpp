@@ -50,6 +50,7 @@ class Joiner {
   std::size_t refused_connection_count_ = 0;
   Time next_request_time_;
   Time next_neighbor_request_time_{};
+  Time first_message_time_ = never;  ///< From a member that knows of the admission.
   MessageBuffer early_messages_;
   std::optional<JoinAcceptance> acceptance_;
   std::optional<std::string> refusal_;

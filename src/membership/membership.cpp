@@ -121,6 +121,7 @@ void Membership::poll(Report report) {
     return;
   }
   report.suspicions = detector_.get_suspicions();
+  report.undecided_epoch = consensus_.is_decision_overdue() ? context_.get_view().epoch + 1 : 0;
   join_relay_.poll();
   reporter_.poll(std::move(report));
   coordinator_.poll();
@@ -142,6 +143,8 @@ void Membership::on_rejection(const Sender& sender, const Rejection& rejection) 
     removal_source_ = sender.address;
   } else if (rejection.cause == Rejection::Cause::wrong_recipient) {
     detector_.on_wrong_recipient(sender.id, rejection.nonce);
+  } else if (rejection.cause == Rejection::Cause::joining) {
+    detector_.on_joiner_answer(sender.id, rejection.nonce);
   }
 }
 
@@ -153,8 +156,15 @@ void Membership::on_decision(const SplicedBytes& delta) {
     context_.trace_branch("all_voters_replaced");
   }
   Environment& environment = context_.get_environment();
+  const Time now = context_.get_time();
+  std::erase_if(removed_leavers_, [now](const RemovedLeaver& leaver) { return leaver.expiry_time < now; });
   for (const Member& member : previous->members) {
-    if (!member.is_leaving && view.find_member(member.id) == nullptr) {
+    if (view.find_member(member.id) != nullptr) {
+      continue;
+    }
+    if (member.is_leaving) {
+      removed_leavers_.push_back({member.id, member.process.address, now + context_.get_settings().lease});
+    } else {
       environment.log_event(
           "evicted", fmt::format("node {} at {}, pid {}: {}", to_number(member.id), member.process.address,
                                  member.process.pid, coordinator_.describe_eviction(member.id)));
@@ -210,10 +220,21 @@ void Membership::notify_removed_nodes(const View& previous) {
   for (const NodeId node : detector_.get_watched_nodes()) {
     const Member* member = previous.find_member(node);
     if (member != nullptr && context_.get_view().find_member(node) == nullptr && !detector_.is_dead(node)) {
-      messenger_.reply(Sender{.id = node, .address = member->process.address},
-                       Rejection{.cause = Rejection::Cause::not_member});
+      notify_removed_node(node, member->process.address);
     }
   }
+}
+
+void Membership::notify_removed_leavers() {
+  for (const RemovedLeaver& leaver : removed_leavers_) {
+    if (leaver.expiry_time >= context_.get_time()) {
+      notify_removed_node(leaver.id, leaver.address);
+    }
+  }
+}
+
+void Membership::notify_removed_node(NodeId node, const Address& address) {
+  messenger_.reply(Sender{.id = node, .address = address}, Rejection{.cause = Rejection::Cause::not_member});
 }
 
 }  // namespace lifeline::detail

@@ -45,6 +45,10 @@ class Membership {
   /// `report` holds the requests of the higher layers.
   void poll(Report report);
 
+  /// Tells the leavers that this node's recent decisions have removed. Call it before the process exits: a
+  /// leaver whose neighbors have left too may have nobody else to ask.
+  void notify_removed_leavers();
+
   /// Whether a decided view has removed this node (R5).
   [[nodiscard]] bool is_removed() const { return is_removed_; }
 
@@ -56,6 +60,12 @@ class Membership {
   [[nodiscard]] const Coordinator& get_coordinator() const { return coordinator_; }
 
  private:
+  struct RemovedLeaver {
+    NodeId id = NodeId::none;
+    Address address;
+    Time expiry_time{};
+  };
+
   bool check_identities(const MessageHeader& header, const Sender& sender);
 
   void on_report(const Sender& sender, Report report);
@@ -64,6 +74,7 @@ class Membership {
   void on_install(const View& previous, NodeId source);
   Neighborhood update_layers();
   void notify_removed_nodes(const View& previous);
+  void notify_removed_node(NodeId node, const Address& address);
 
   MemberContext& context_;
   Messenger& messenger_;
@@ -76,6 +87,7 @@ class Membership {
   Reporter reporter_;
   JoinRelay join_relay_;
   MessageBuffer future_messages_;
+  std::vector<RemovedLeaver> removed_leavers_;
   bool has_new_view_ = false;
   bool is_removed_ = false;
   Address removal_source_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -41,6 +42,7 @@ struct Rejection {
     outdated_view,    ///< The header of the rejection carries the newer epoch.
     not_member,       ///< A decided view has removed the recipient of the rejection.
     wrong_recipient,  ///< Process `nonce` listens at the address, and does not hold the addressed id.
+    joining,          ///< Process `nonce` listens at the address, and has not received its first view.
   };
   Cause cause = Cause::outdated_view;
   ProcessNonce nonce = ProcessNonce::none;
@@ -119,23 +121,30 @@ struct Report {
   std::vector<NodeId> object_homes;  ///< Members that a creator of objects has chosen.
   std::optional<EndRequest> end;
   std::optional<RecoveryState> recovery;
+  Epoch undecided_epoch = 0;  ///< A voter has accepted a value for this view, and no decision has followed.
   std::uint8_t forward_count = 0;
 
   friend bool operator==(const Report&, const Report&) = default;
 };
 
-/// The coordinator asks another voter about a node that only the coordinator suspects.
+/// The coordinator asks a voter or an accuser to ping `suspects`.
 struct ProbeRequest {
   static constexpr MessageType type = MessageType::probe_request;
   static constexpr Lane lane = Lane::control;
-  NodeId suspect = NodeId::none;
+  Time send_time{};
+  std::vector<NodeId> suspects;
 };
 
-/// Sent only if the suspect answers.
+struct SuspectStatus {
+  Duration silence{};
+  std::optional<Duration> answer_age;  ///< Present if the suspect is responsive.
+};
+
 struct ProbeReply {
   static constexpr MessageType type = MessageType::probe_reply;
   static constexpr Lane lane = Lane::control;
-  NodeId suspect = NodeId::none;
+  Time request_time{};
+  std::map<NodeId, SuspectStatus> statuses;
 };
 
 struct LeaveCommand {

@@ -234,6 +234,9 @@ Duration Node::Lifecycle::choose_rejoin_delay(MemberStack& member) {
 
 void Node::Lifecycle::finish_run(ExitReason reason, std::string message) {
   exit_ = NodeExit{.reason = reason, .message = std::move(message)};
+  if (member_) {
+    member_->get_membership().notify_removed_leavers();
+  }
   if (reason == ExitReason::left) {
     environment_.log_event("left", {});
   }

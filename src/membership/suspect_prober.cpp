@@ -1,0 +1,82 @@
+#include "membership/suspect_prober.hpp"
+
+namespace lifeline::detail {
+
+SuspectProber::SuspectProber(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                             ReplyHandler on_reply)
+    : context_(context), messenger_(messenger), detector_(detector), on_reply_(std::move(on_reply)) {
+  messenger.register_handler(this, &SuspectProber::on_probe_request);
+  messenger.register_handler(this, &SuspectProber::on_probe_reply);
+}
+
+void SuspectProber::request_probes(const std::map<NodeId, std::vector<NodeId>>& suspects_by_witness) {
+  std::erase_if(witnesses_, [this](const auto& entry) { return !is_replying(entry.first); });
+  for (const auto& [witness, suspects] : suspects_by_witness) {
+    messenger_.send(witness, ProbeRequest{.send_time = context_.get_time(), .suspects = suspects});
+  }
+}
+
+void SuspectProber::on_probe_request(const Sender& sender, const ProbeRequest& request) {
+  ProbeReply reply{.request_time = request.send_time};
+  for (const NodeId suspect : request.suspects) {
+    detector_.watch_node(suspect);
+    reply.statuses[suspect] = {.silence = detector_.get_silence(suspect),
+                               .answer_age = detector_.find_answer_age(suspect)};
+  }
+  messenger_.send(sender.id, reply);
+}
+
+void SuspectProber::on_probe_reply(const Sender& sender, ProbeReply reply) {
+  const Time now = context_.get_time();
+  if (!is_replying(sender.id)) {
+    witnesses_[sender.id] = {.contact_start_time = now};
+  }
+  Witness& witness = witnesses_[sender.id];
+  witness.last_reply_time = now;
+  if (reply.request_time > witness.reply.request_time) {
+    witness.reply = std::move(reply);
+    on_reply_(sender.id, witness.reply);
+  }
+}
+
+bool SuspectProber::is_replying(NodeId witness) const {
+  const auto entry = witnesses_.find(witness);
+  return entry != witnesses_.end() && context_.get_time() - entry->second.last_reply_time <
+                                          context_.get_settings().get_heartbeat_interval();
+}
+
+bool SuspectProber::is_silent_to_majority(NodeId suspect) const {
+  const Duration probe_time = context_.get_settings().lease / 4;
+  if (detector_.get_silence(suspect) < probe_time) {
+    return false;
+  }
+  const std::vector<NodeId>& voters = context_.get_view().voters;
+  const auto vote_count = std::ranges::count_if(voters, [&](NodeId voter) {
+    if (voter == context_.get_self() || !is_replying(voter)) {
+      return voter == context_.get_self();
+    }
+    // The silence that a witness has observed during an outage of the voters says nothing about the suspect.
+    const Witness& witness = witnesses_.at(voter);
+    const auto status = witness.reply.statuses.find(suspect);
+    return witness.reply.request_time >= witness.contact_start_time + probe_time &&
+           status != witness.reply.statuses.end() && status->second.silence >= probe_time;
+  });
+  return vote_count * 2 > std::ssize(voters);
+}
+
+std::optional<Time> SuspectProber::find_answer_time(NodeId suspect) const {
+  std::optional<Time> answer_time;
+  const auto record_answer = [&](Time time, std::optional<Duration> age) {
+    answer_time = age ? std::max(answer_time, std::optional(time - *age)) : answer_time;
+  };
+  record_answer(context_.get_time(), detector_.find_answer_age(suspect));
+  for (const auto& [node, witness] : witnesses_) {
+    if (const auto status = witness.reply.statuses.find(suspect);
+        status != witness.reply.statuses.end() && is_replying(node)) {
+      record_answer(witness.reply.request_time, status->second.answer_age);
+    }
+  }
+  return answer_time;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "membership/failure_detector.hpp"
+
+namespace lifeline::detail {
+
+/// Asks other members, the witnesses, to ping suspects, and keeps each one's latest reply. A missing reply
+/// is evidence of nothing, so an outage of this node cannot make a suspect appear silent (R3).
+class SuspectProber {
+ public:
+  using ReplyHandler = std::function<void(NodeId witness, const ProbeReply& reply)>;
+
+  SuspectProber(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                ReplyHandler on_reply);
+
+  /// Sends a request to each witness that is a key of `suspects_by_witness`. The replies replace the earlier
+  /// ones, so the caller repeats all suspects at every retry interval.
+  void request_probes(const std::map<NodeId, std::vector<NodeId>>& suspects_by_witness);
+
+  /// Whether this node and a majority of the voters, which includes it, find `suspect` silent for a quarter
+  /// of a lease.
+  [[nodiscard]] bool is_silent_to_majority(NodeId suspect) const;
+
+  /// When `suspect` last answered this node or a witness; nothing if it is responsive to none of them.
+  [[nodiscard]] std::optional<Time> find_answer_time(NodeId suspect) const;
+
+  /// Whether `witness` has replied within the last heartbeat interval.
+  [[nodiscard]] bool is_replying(NodeId witness) const;
+
+ private:
+  struct Witness {
+    Time contact_start_time{};  ///< Since then, its replies have been less than a heartbeat interval apart.
+    Time last_reply_time{};
+    ProbeReply reply;
+  };
+
+  void on_probe_request(const Sender& sender, const ProbeRequest& request);
+  void on_probe_reply(const Sender& sender, ProbeReply reply);
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  FailureDetector& detector_;
+  ReplyHandler on_reply_;
+  std::map<NodeId, Witness> witnesses_;
+};
+
+}  // namespace lifeline::detail
