@@ -24,20 +24,6 @@ TEST_P(RandomSeeds, PassAllChecks) {
 INSTANTIATE_TEST_SUITE_P(Blocks, RandomSeeds, testing::Range<std::uint64_t>(0, 8));
 
 /// The parameter is a seed.
-using RareInterleavings = testing::TestWithParam<std::uint64_t>;
-
-TEST_P(RareInterleavings, PassAllChecks) {
-  EXPECT_EQ(run_random_simulation(GetParam()).failure, "");
-}
-
-INSTANTIATE_TEST_SUITE_P(LeaverLosesAllNeighbors, RareInterleavings, testing::Values(2034709));
-INSTANTIATE_TEST_SUITE_P(CoordinatorHasOutage, RareInterleavings, testing::Values(2067381, 2132641, 2304071));
-INSTANTIATE_TEST_SUITE_P(VictimChangesTaskShard, RareInterleavings,
-                         testing::Values(2141596, 2160317, 2227259));
-
-INSTANTIATE_TEST_SUITE_P(LearnerOfEarlierTerm, RareInterleavings, testing::Values(2432849, 2517202));
-
-/// The parameter is a seed.
 using LargeResults = testing::TestWithParam<std::uint64_t>;
 
 TEST_P(LargeResults, PassAllChecks) {

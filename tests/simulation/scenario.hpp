@@ -40,6 +40,7 @@ class Scenario : public testing::TestWithParam<std::uint64_t> {
   Cluster& get_cluster() { return simulation_->get_cluster(); }
   FaultInjector& get_faults() { return simulation_->get_faults(); }
   ObjectChecker& get_objects() { return simulation_->get_objects(); }
+  const ShardChecker& get_shards() { return simulation_->get_shards(); }
   const View& get_view() { return get_cluster().get_latest_view(); }
 
   Process& get_coordinator() { return get_cluster().get_process(get_view().voters.front()); }
@@ -62,6 +63,17 @@ class Scenario : public testing::TestWithParam<std::uint64_t> {
 
   /// Stops the matching packets for `duration`. Any node may be evicted because of it.
   void block_packets(PacketPredicate predicate, Duration duration, bool retains_packets = false);
+
+  /// Sends `message` as if the node of `sender` had, in the latest view.
+  template <typename Message>
+  void inject_message(Process& sender, const Process& recipient, const Message& message) {
+    send_message(sender, get_cluster().get_network().get_address(recipient.get_endpoint()),
+                 {.run_id = get_view().run_id,
+                  .sender = sender.get_id(),
+                  .recipient = recipient.get_id(),
+                  .epoch = get_view().epoch},
+                 message);
+  }
 
   RunStatus finish_run() { return simulation_->finish_run(); }
 

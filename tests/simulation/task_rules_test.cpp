@@ -1,4 +1,5 @@
 // The named scenarios of rules R6 to R9.
+#include "balancer/messages.hpp"
 #include "membership/messages.hpp"
 #include "scenario.hpp"
 #include "topology/topology.hpp"
@@ -53,6 +54,48 @@ TEST_P(TaskRules, R6DelayedPromotionIsIgnoredAfterPrimaryMoved) {
   get_coordinator().on_packet(request);
   EXPECT_GT(count_branch("outdated_promotion_ignored"), ignored_count);
   EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+// A transfer is in transit when its receiver's primary crashes, and only a learner has that primary's last
+// entries. The sole surviving replica then passes the commit index and decides a view within one step. The
+// shard checker must not take the learner's state for the committed one, whichever index it has.
+TEST_P(TaskRules, LearnerHoldsEntriesOfAnEarlierTermThatNoReplicaHas) {
+  get_settings().batching_probability = 1;
+  get_settings().job.checkpoint_interval = 10ms;
+  struct ViewObserver : Observer {
+    std::function<void()> check_view;
+    void on_view(const View& /*view*/) override { check_view(); }
+  } observer;
+  for (int repetition = 0; repetition < 10; ++repetition) {
+    start_run(1, 1000s);
+    Random& random = get_cluster().get_random();
+    const Process& backup = get_coordinator();
+    Process& primary = get_cluster().start_process();
+    wait_until([&] { return primary.get_workers().get_load().busy_worker_count > 0; });
+    get_cluster().run_for(200ms);
+    const ShardId shard = get_task_shard(primary);
+    inject_message(primary, backup, StealRequest{.is_lifeline = true});
+    wait_for_packet([](const Packet& packet) { return packet.get_type() == MessageType::channel_data; });
+    block_packets(
+        [&](const Packet& packet) {
+          return packet.source == primary.get_endpoint() && packet.destination == backup.get_endpoint() &&
+                 (packet.get_type() == MessageType::append || packet.get_type() == MessageType::append_reply);
+        },
+        1s);
+    get_cluster().run_for(random.draw_duration(10ms, 25ms));
+    const Process& learner = get_cluster().start_process();
+    get_cluster().run_for(random.draw_duration(3ms, 10ms));
+    ASSERT_NE(get_config(shard).find_learner(learner.get_id()), nullptr);
+    ASSERT_GT(learner.get_node().get_replicas().at(shard)->get_last_index(),
+              backup.get_node().get_replicas().at(shard)->get_last_index());
+    const ShardState stale_state =
+        read_shard_state(*learner.get_node().get_replicas().at(shard), get_settings().workload,
+                         [](ShardId /*id*/) { return true; });
+    observer.check_view = [&] { EXPECT_NE(get_shards().get_committed_state(shard), stale_state); };
+    get_cluster().add_observer(observer);
+    get_faults().crash_processes({&primary}, CloseMode::reset);
+    wait_until([&] { return get_config(shard).has_replica(learner.get_id()); });
+  }
 }
 
 TEST_P(TaskRules, R7RetransmittedTransferToReusedShardIsAppliedOnce) {

@@ -1,0 +1,204 @@
+// Evidence that is outdated or incomplete must evict no healthy node, and must not delay a due eviction.
+#include "membership/messages.hpp"
+#include "scenario.hpp"
+#include "topology/topology.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+class FailureDetection : public Scenario {
+ protected:
+  Duration get_lease() { return get_settings().job.lease; }
+
+  /// Returns a neighbor of `process` in the tree that is not the first voter.
+  Process& get_tree_neighbor(const Process& process) {
+    const TreePosition tree = get_tree_position(get_view(), process.get_id());
+    return get_cluster().get_process(tree.children.empty() ? tree.parent : tree.children.back());
+  }
+
+  /// Stops the packets from `source` to `impaired`. Only `impaired` may be evicted because of it.
+  void block_source(const Process& source, Process& impaired, Duration duration) {
+    get_faults().block_packets({.matches =
+                                    [&](const Packet& packet) {
+                                      return packet.source == source.get_endpoint() &&
+                                             packet.destination == impaired.get_endpoint();
+                                    },
+                                .retains_packets = true},
+                               {&impaired}, duration);
+  }
+
+  /// Stops all packets to `impaired`, and the reports of the other nodes, which would get it evicted.
+  void block_inbound_packets(Process& impaired, Duration duration) {
+    get_faults().isolate_processes({&impaired}, duration,
+                                   {.direction = Direction::inbound, .retains_packets = true});
+    get_faults().block_packets(
+        {.matches =
+             [&](const Packet& packet) {
+               return packet.source != impaired.get_endpoint() &&
+                      (packet.get_type() == MessageType::report || packet.get_type() == MessageType::prepare);
+             }},
+        {&impaired}, duration);
+  }
+
+  /// Returns right after the coordinator's next round of pings.
+  void wait_for_heartbeat() {
+    wait_for_packet([source = get_coordinator().get_endpoint()](const Packet& packet) {
+      return packet.source == source && packet.get_type() == MessageType::ping;
+    });
+  }
+
+  void expect_no_fencing(const Process& process) {
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+    EXPECT_EQ(process.get_history().fencing_count, 0);
+  }
+};
+
+TEST_P(FailureDetection, CoordinatorIsConnectedForAMomentBetweenTwoOutages) {
+  start_run(9, 8s);
+  Process& coordinator = get_coordinator();
+  const Process& healthy = get_tree_neighbor(coordinator);
+  wait_for_heartbeat();
+  const Duration first_outage = get_lease() + get_settings().job.get_heartbeat_interval() + 10ms;
+  const Duration second_outage = get_lease() * 3 / 8;
+  block_source(healthy, coordinator, first_outage + second_outage);
+  block_inbound_packets(coordinator, first_outage);
+  get_cluster().run_for(first_outage + 150us);
+  block_inbound_packets(coordinator, second_outage);
+  expect_no_fencing(healthy);
+}
+
+TEST_P(FailureDetection, CoordinatorHasAnOutageWhileItsProposalIsPending) {
+  start_run(9, 8s);
+  Process& coordinator = get_coordinator();
+  const Process& healthy = get_tree_neighbor(coordinator);
+  wait_for_heartbeat();
+  const Duration delay = get_lease() + 1ms;
+  const Duration outage = get_lease() * 9 / 20;
+  const Duration end_time = delay + outage + get_lease() / 5;
+  block_source(healthy, coordinator, end_time);
+  get_faults().block_packets(
+      {.matches = [](const Packet& packet) { return packet.get_type() == MessageType::probe_reply; }},
+      {&coordinator}, end_time);
+  get_cluster().run_for(delay);
+  block_inbound_packets(coordinator, outage);
+  coordinator.apply_input([](Node& node) { node.request_snapshot(); });
+  expect_no_fencing(healthy);
+}
+
+TEST_P(FailureDetection, SuccessorOfTheCoordinatorHasAnOutage) {
+  start_run(24, 8s);
+  Process& successor = get_cluster().get_process(get_view().voters.at(1));
+  const Process& healthy = get_tree_neighbor(successor);
+  ASSERT_NE(&healthy, &get_coordinator());
+  block_source(healthy, successor, get_lease() * 3 / 2);
+  get_cluster().run_for(get_lease() * 2 / 5);
+  get_faults().crash_processes({&get_coordinator()}, CloseMode::silent);
+  wait_for_branch("coordinator_takeover");
+  get_cluster().run_for(5ms);
+  block_inbound_packets(successor, get_lease() * 3 / 4);
+  expect_no_fencing(healthy);
+}
+
+TEST_P(FailureDetection, VotersRecoverFromAnOutageShortlyBeforeTheOthers) {
+  start_run(12, 8s);
+  const ProcessList non_voters = get_non_voters();
+  get_faults().isolate_processes(non_voters, 3s + get_lease() / 5, {.retains_packets = true});
+  block_packets([](const Packet& /*packet*/) { return true; }, 3s, true);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(count_fencings(), 0);
+}
+
+// Otherwise a view would adopt the value much later, and evict a node whose fault has long ended.
+TEST_P(FailureDetection, ValueOfAnAbandonedProposalIsResolvedPromptly) {
+  start_run(5, 8s);
+  const ProcessList voters = get_processes(get_view().voters);
+  Process& proposer = *voters.at(1);
+  const Process& acceptor = *voters.at(2);
+  const Epoch epoch = get_view().epoch;
+  inject_message(proposer, acceptor,
+                 Accept{.ballot = {.round = 1, .proposer = proposer.get_id()},
+                        .delta = encode_spliced(ViewDelta{.epoch = epoch + 1, .voters = get_view().voters})});
+  wait_until([&] { return get_view().epoch > epoch; }, get_lease() / 2);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(count_branch("undecided_value_resolved"), 1);
+}
+
+TEST_P(FailureDetection, DelayedConfirmationDoesNotPostponeTheAccusation) {
+  start_run(12, 8s);
+  const Packet confirmation = wait_for_packet([this](const Packet& packet) {
+    const std::optional<Ping> ping = read_message<Ping>(packet);
+    const MessageHeader header = read_header(packet);
+    return ping && ping->confirmation &&
+           get_tree_position(get_view(), header.recipient).parent == header.sender;
+  });
+  const MessageHeader header = read_header(confirmation);
+  Process& observer = get_cluster().get_process(header.recipient);
+  get_faults().break_link(get_cluster().get_process(header.sender), observer, 2 * get_lease());
+  get_cluster().run_for(get_lease() * 3 / 4);
+  observer.on_packet(confirmation);
+  const Suspicion expected{.observer = header.recipient, .suspect = header.sender, .is_accusation = true};
+  wait_for_packet(
+      [expected](const Packet& packet) {
+        const std::optional<Report> report = read_message<Report>(packet);
+        return report && std::ranges::count(report->suspicions, expected) > 0;
+      },
+      get_lease() / 2);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(FailureDetection, LateRefusalOfAnEarlierProcessEvictsNoJoiner) {
+  start_run(3, 4s);
+  const Process& joiner = get_cluster().start_process();
+  wait_until([&] { return get_view().find_process(joiner.get_nonce()) != nullptr; });
+  for (Process* voter : get_processes(get_view().voters)) {
+    get_cluster().run_for(100us);
+    voter->on_connection_refused(joiner.get_endpoint());
+  }
+  expect_no_fencing(joiner);
+  EXPECT_GT(count_branch("early_refusal_ignored"), 0);
+}
+
+TEST_P(FailureDetection, JoinerThatCrashesAtOnceIsEvictedPromptly) {
+  start_run(3, 4s);
+  Process& joiner = get_cluster().start_process();
+  wait_until([&] { return joiner.get_id() != NodeId::none; });
+  get_faults().crash_processes({&joiner}, CloseMode::reset);
+  wait_until([&] { return get_view().find_process(joiner.get_nonce()) == nullptr; }, get_lease() / 8);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(FailureDetection, JoinerWhoseInputTakesSeveralLeasesIsNotEvicted) {
+  start_run(4, 12s);
+  const Process& joiner = get_cluster().start_process();
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::join_acceptance; },
+                3 * get_lease(), true);
+  wait_until([&] { return get_view().find_process(joiner.get_nonce()) != nullptr; });
+  const NodeId id = get_view().last_node_id;
+  wait_until([&] { return joiner.get_id() != NodeId::none; });
+  EXPECT_EQ(get_view().last_node_id, id);
+  expect_no_fencing(joiner);
+}
+
+TEST_P(FailureDetection, JoinerDoesNotAnswerForTheCrashedMemberAtItsAddress) {
+  start_run(5, 12s);
+  Process& crashed = *get_cluster().get_live_processes().back();
+  const NodeId id = crashed.get_id();
+  get_faults().crash_processes({&crashed}, CloseMode::silent);
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::join_request; },
+                2 * get_lease());
+  get_cluster().start_process({.endpoint = crashed.get_endpoint()});
+  wait_until([&] { return get_view().find_member(id) == nullptr; }, get_lease());
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(FailureDetection, RepeatedStallsOfAllNodesEvictNobody) {
+  start_run(12, 2s);
+  get_faults().starve_processes(get_cluster().get_live_processes(), 120s, get_lease() * 9 / 10);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(count_fencings(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FailureDetection, get_scenario_seeds());
+
+}  // namespace
+}  // namespace lifeline::detail::simulator
