@@ -1,10 +1,35 @@
 #include "objects/worker_access.hpp"
 
 #include <chrono>
+#include <optional>
 
 #include "lifeline/objects/constant.hpp"
 
 namespace lifeline::detail {
+
+/// While it exists, another thread may run in place of the worker.
+class WorkerAccess::BlockingScope {
+ public:
+  explicit BlockingScope(WorkerAccess& access) : access_(&access) {
+    access.is_blocking_ = true;
+    if (access.wait_listener_ != nullptr) {
+      access.wait_listener_->begin_blocking();
+    }
+  }
+
+  BlockingScope(const BlockingScope&) = delete;
+  BlockingScope& operator=(const BlockingScope&) = delete;
+
+  ~BlockingScope() {
+    WaitListener* const listener = access_->wait_listener_;
+    access_->record_wait(start_time_ + (listener == nullptr ? Duration() : listener->end_blocking()));
+    access_->is_blocking_ = false;
+  }
+
+ private:
+  WorkerAccess* access_;
+  std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+};
 
 void WorkerAccess::begin_phase(const Phase& phase) {
   clear_caches();
@@ -26,11 +51,26 @@ void WorkerAccess::limit_pending_calls(const CallPointer& call, std::size_t argu
 }
 
 void WorkerAccess::wait_for_call(const Call& call) {
-  const auto start_time = std::chrono::steady_clock::now();
   // Relaxed: the wait below acquires the result.
-  spin_waiter_.spin_until([&] { return call.is_done.load(std::memory_order_relaxed) != 0; });
+  const auto is_done = [&] { return call.is_done.load(std::memory_order_relaxed) != 0; };
+  std::optional<BlockingScope> blocking_scope;
+  if (!is_blocking_) {
+    const auto start_time = std::chrono::steady_clock::now();
+    if (wait_listener_ != nullptr) {
+      wait_listener_->on_wait();
+    }
+    spin_waiter_.spin_until(is_done);
+    record_wait(start_time);
+    if (!is_done()) {
+      blocking_scope.emplace(*this);
+    }
+  }
   call.is_done.wait(0, std::memory_order_acquire);
-  wait_ns_ += static_cast<std::uint64_t>(Duration(std::chrono::steady_clock::now() - start_time).count());
+}
+
+void WorkerAccess::record_wait(std::chrono::steady_clock::time_point start_time) {
+  const Duration duration = std::chrono::steady_clock::now() - start_time;
+  wait_ns_ += static_cast<std::uint64_t>(std::max(duration, Duration()).count());
 }
 
 const BoundCell* WorkerAccess::load_bound(ObjectAddress address, TypeId type,
@@ -62,8 +102,12 @@ const void* WorkerAccess::load_constant(ObjectAddress address, std::uint32_t chu
   std::shared_ptr<const void>& value = constants_[address];
   if (!value) {
     const std::shared_ptr<ObjectGateway::Constant> constant = gateway_->get_constant(address);
+    // The scope ends after the lock, for which the holders of all permits may be waiting. They keep their
+    // permits, because further tasks would probably need the same constant.
+    std::optional<BlockingScope> blocking_scope;
     const std::scoped_lock lock(constant->mutex);
     if (!constant->value) {
+      blocking_scope.emplace(*this);
       const ConstantHandle handle{
           .id_high = address.id_high, .id_low = address.id_low, .chunk_count = chunk_count};
       constant->value = decode_constant(fetch_constant(*this, handle, Opcode::read_constant));

@@ -16,6 +16,7 @@ class WorkerAccess : public ObjectAccess {
 
   void begin_phase(const Phase& phase) override;
   std::uint64_t take_wait_ns() override { return std::exchange(wait_ns_, 0); }
+  void set_wait_listener(WaitListener& listener) override { wait_listener_ = &listener; }
 
   void start_call(const CallPointer& call, bool is_set_up) override;
   void wait_for_call(const Call& call) override;
@@ -33,11 +34,16 @@ class WorkerAccess : public ObjectAccess {
   [[nodiscard]] ObjectGateway& get_gateway() const { return *gateway_; }
 
  private:
+  class BlockingScope;
+
+  void record_wait(std::chrono::steady_clock::time_point start_time);
   void limit_pending_calls(const CallPointer& call, std::size_t argument_bytes);
 
   std::shared_ptr<ObjectGateway> gateway_;
   CallWindow window_;
   SpinWaiter spin_waiter_;
+  WaitListener* wait_listener_ = nullptr;
+  bool is_blocking_ = false;
   std::uint64_t generation_ = 0;
   std::uint64_t set_up_step_count_ = 0;
   std::uint64_t wait_ns_ = 0;

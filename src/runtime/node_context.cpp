@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "objects/worker_access.hpp"
+#include "os/memory.hpp"
 #include "os/program_fingerprint.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
@@ -48,7 +49,8 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
                     [this](std::uint32_t /*worker_index*/) {
                       return std::make_unique<WorkerAccess>(object_gateway_);
                     },
-                .prepare_thread = [count = settings_.worker_count] { prepare_worker_thread(count); }}) {}
+                .prepare_thread = [count = settings_.worker_count] { prepare_worker_thread(count); },
+                .get_resident_bytes = get_resident_bytes}) {}
 
 WorkerPoolCallbacks NodeContext::make_worker_callbacks() {
   return {.wake_network_thread = send_notification,

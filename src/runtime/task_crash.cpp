@@ -85,8 +85,12 @@ void watch_thread_for_crashes() {
   if (std::exchange(is_worker_thread, true)) {
     return;
   }
-  // Each call of exit() consumes one registration, and all workers may call it at once.
-  std::atexit(on_exit_call);
+  // Each call of exit() consumes one registration, and all workers may call it at once. Spare threads
+  // start throughout a run, and a registration is never freed.
+  constexpr std::uint64_t max_registration_count = 4096;
+  if (static std::atomic<std::uint64_t> thread_count = 0; thread_count++ < max_registration_count) {
+    std::atexit(on_exit_call);
+  }
   stack_t stack{};
   if (::sigaltstack(nullptr, &stack) == 0 && (stack.ss_flags & SS_DISABLE) != 0) {
     // Not initialized, so its pages use no memory before a crash.

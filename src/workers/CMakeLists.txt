@@ -1,5 +1,6 @@
 lifeline_add_layer(workers
-  SOURCES arguments.cpp background_accumulator.cpp chunk_ledger.cpp json.cpp long_task_monitor.cpp
-          result_buffer.cpp result_compactor.cpp sequential.cpp set_up_bag.cpp solution_path.cpp spin_policy.cpp
-          tree_sampler.cpp worker.cpp worker_coordinator.cpp worker_pool.cpp
+  SOURCES arguments.cpp background_accumulator.cpp chunk_ledger.cpp cpu_handover.cpp json.cpp result_buffer.cpp
+          result_compactor.cpp run_permits.cpp sequential.cpp set_up_bag.cpp solution_path.cpp spin_policy.cpp
+          tree_sampler.cpp worker.cpp worker_coordinator.cpp worker_pool.cpp worker_scheduling.cpp
+          worker_threads.cpp worker_transaction.cpp
   DEPENDS lifeline_objects nlohmann_json::nlohmann_json Threads::Threads)

@@ -24,7 +24,7 @@ ChunkLedger::ChunkLedger(std::uint32_t worker_count) : workers_(worker_count) {}
 void ChunkLedger::reset(std::uint64_t chunk_origin) {
   const std::uint64_t collection_count = collection_count_;
   const std::uint64_t sequence = next_id_.sequence;  // Ids stay unique even if an origin is repeated.
-  *this = ChunkLedger(static_cast<std::uint32_t>(workers_.size()));
+  *this = ChunkLedger(get_worker_count());
   next_id_ = {.origin = chunk_origin, .sequence = sequence};
   collection_count_ = collection_count + 1;
 }

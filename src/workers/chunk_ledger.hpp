@@ -38,13 +38,17 @@ class ChunkLedger {
  public:
   explicit ChunkLedger(std::uint32_t worker_count);
 
+  /// Appends a worker that holds no chunk.
+  void add_worker() { workers_.emplace_back(); }
+  [[nodiscard]] std::uint32_t get_worker_count() const { return static_cast<std::uint32_t>(workers_.size()); }
+
   /// Discards all chunks and uncollected progress.
   void reset(std::uint64_t chunk_origin);
 
   void add_chunks(std::vector<Chunk> chunks);
 
   /// Makes `worker_index`, which holds no chunk, the holder of an available one. Requires that there is one.
-  /// The reference is valid until that worker's next publication.
+  /// The reference is valid until that worker's next publication, or add_worker().
   const Chunk& take_chunk(std::uint32_t worker_index);
 
   /// Adds available chunks without a priority to the one that `worker_index` holds: up to about 1 MiB of the

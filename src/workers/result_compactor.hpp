@@ -19,9 +19,9 @@ class ResultCompactor {
   /// `collection_count` is the ledger's at the time of the publication.
   void confirm_publication(std::uint64_t collection_count);
 
- private:
   void discard_collected_deltas(std::uint64_t collection_count);
 
+ private:
   std::uint64_t collection_count_ = 0;
   std::vector<Bytes> deltas_;  ///< Equal to the ledger's list while it has `collection_count_`.
   std::size_t total_size_ = 0;

@@ -22,13 +22,14 @@ Chunk make_chunk(EncodedBag bag) {
 }  // namespace
 
 Worker::Worker(std::uint32_t index, std::shared_ptr<WorkerCoordinator> coordinator,
-               std::shared_ptr<const Program> program, std::unique_ptr<WorkerService> service)
-    : index_(index),
-      coordinator_(std::move(coordinator)),
-      program_(std::move(program)),
-      service_(std::move(service)) {}
+               std::shared_ptr<const Program> program)
+    : index_(index), coordinator_(std::move(coordinator)), program_(std::move(program)) {}
 
-void Worker::run_until_shutdown() {
+void Worker::run_assignments(std::unique_ptr<WorkerService> service) {
+  service_ = std::move(service);
+  if (service_) {
+    service_->set_wait_listener(*this);
+  }
   while (const auto assignment = coordinator_->wait_for_chunk(index_, pacing_.get_starvation_timeout())) {
     inspection_lock_.lock();
     try {
@@ -38,6 +39,29 @@ void Worker::run_until_shutdown() {
     }
     inspection_lock_.unlock();
   }
+  phase_.reset();
+  bag_.reset();
+  service_.reset();
+  compactor_.discard_collected_deltas(coordinator_->get_collection_count());
+}
+
+void Worker::on_wait() {
+  if (!bag_->is_set_up()) {
+    coordinator_->enable_reserve();
+  }
+}
+
+/// A released permit later makes a thread publish, so the release obeys the rate limit of result deltas.
+void Worker::begin_blocking() {
+  if (!bag_->is_set_up()) {
+    coordinator_->begin_blocking(index_, pacing_.get_next_result_time());
+  }
+}
+
+std::chrono::nanoseconds Worker::end_blocking() {
+  const auto duration = bag_->is_set_up() ? WorkerClock::duration() : coordinator_->end_blocking(index_);
+  released_duration_ += duration;
+  return duration;
 }
 
 void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
@@ -113,6 +137,11 @@ void Worker::run_bag() {
       publish_bag(NextStep::wait_for_chunk);
       return;
     }
+    if (coordinator_->claim_surplus()) {
+      bag_->release_all_tasks(released_bags_);
+      publish_bag(NextStep::park);
+      return;
+    }
     serve_requests();
     if (coordinator_->is_paused()) {
       std::this_thread::sleep_for(pause_poll_interval);
@@ -160,6 +189,10 @@ void Worker::serve_requests() {
       pacing_.record_failed_split();
     }
   }
+  if (coordinator_->is_stalled(time_) && pacing_.is_stall_release_due(time_)) {
+    bag_->isolate_next_task(released_bags_);
+    pacing_.record_stall_release(time_, released_bags_.size());
+  }
   if (pacing_.should_isolate()) {
     bag_->isolate_next_task(released_bags_);
     publish_bag(NextStep::run_isolated_task);
@@ -179,14 +212,15 @@ void Worker::run_batch(std::uint32_t signal) {
   if (!is_isolated_ && bag_->allows_inspection()) {
     batch_state_ = BatchState::running;
   }
+  released_duration_ = {};
   inspection_lock_.unlock();
   const std::uint64_t task_count = bag_->process_tasks(condition);
   inspection_lock_.lock();
 
   const WorkerClock::duration duration = advance_time();
-  pacing_.record_batch(task_count, duration);
+  pacing_.record_batch(task_count, duration, released_duration_);
   statistics_.task_count += task_count;
-  statistics_.busy_worker_ns += count_nanoseconds(duration);
+  statistics_.busy_worker_ns += count_nanoseconds(duration - released_duration_);
   if (std::exchange(batch_state_, BatchState::uninspectable) == BatchState::published) {
     bag_->remove_released_tasks();
     statistics_.task_count -= published_task_count_;
@@ -212,7 +246,7 @@ Publication Worker::start_publication() {
 
 void Worker::publish_bag(NextStep next_step) {
   std::optional<Chunk> held_chunk;
-  if (next_step != NextStep::wait_for_chunk) {
+  if (!is_idle_step(next_step)) {
     held_chunk = make_chunk(bag_->spill_and_encode(released_bags_));
   }
   Publication publication = start_publication();
@@ -233,17 +267,19 @@ void Worker::publish_bag(NextStep next_step) {
     statistics.busy_worker_ns -= statistics.object_wait_worker_ns;
   }
 
+  // The thread that gets the permit may preempt this one, which is no cost of the publication.
+  const auto park_cost = next_step == NextStep::park ? std::optional(advance_time()) : std::nullopt;
   if (const auto collection_count = coordinator_->publish(index_, std::move(publication), next_step,
                                                           std::exchange(claimed_share_count_, 0))) {
     compactor_.confirm_publication(*collection_count);
   }
   is_isolated_ = next_step == NextStep::run_isolated_task;
-  const WorkerClock::duration cost = advance_time();
+  const WorkerClock::duration cost = park_cost.value_or(advance_time());
   pacing_.record_publication(time_, cost);
   statistics_.publishing_worker_ns = count_nanoseconds(cost);
   if (const std::shared_ptr<ResultBuffer> buffer = coordinator_->take_result_buffer(index_)) {
     buffer->insert_entries(*bag_, entry_count);
-    if (next_step != NextStep::wait_for_chunk) {  // Otherwise the pool counts this time as waiting.
+    if (!is_idle_step(next_step)) {  // Otherwise the pool counts this time as waiting.
       statistics_.publishing_worker_ns += count_nanoseconds(advance_time());
     }
   }

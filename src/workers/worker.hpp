@@ -12,13 +12,14 @@
 namespace lifeline::detail {
 
 /// One compute thread. It owns everything that it uses, so it may outlive the pool.
-class Worker {
+class Worker final : private WaitListener {
  public:
   Worker(std::uint32_t index, std::shared_ptr<WorkerCoordinator> coordinator,
-         std::shared_ptr<const Program> program, std::unique_ptr<WorkerService> service);
+         std::shared_ptr<const Program> program);
 
-  /// Returns once the coordinator has shut down.
-  void run_until_shutdown();
+  /// Returns once the coordinator has shut down, or no longer needs this thread. In the second case another
+  /// thread may call it again. `service` may be null.
+  void run_assignments(std::unique_ptr<WorkerService> service);
 
   /// Called periodically by the monitor thread. If the worker is in the same batch as at the previous
   /// call, publishes for it: the running task stays held, and the tasks behind it become available.
@@ -27,6 +28,10 @@ class Worker {
 
  private:
   enum class BatchState : std::uint8_t { uninspectable, running, observed, published };
+
+  void on_wait() override;
+  void begin_blocking() override;
+  std::chrono::nanoseconds end_blocking() override;
 
   /// Each of these ends with the worker idle.
   void run_assignment(const Assignment& assignment);
@@ -46,7 +51,7 @@ class Worker {
   std::uint32_t index_;
   std::shared_ptr<WorkerCoordinator> coordinator_;
   std::shared_ptr<const Program> program_;
-  std::unique_ptr<WorkerService> service_;
+  WorkerClock::duration released_duration_{};  ///< The time without a run permit in the current batch.
 
   /// The worker holds it while it has an assignment, except inside a batch. It guards the fields below.
   std::mutex inspection_mutex_;
@@ -54,6 +59,7 @@ class Worker {
   BatchState batch_state_ = BatchState::uninspectable;
   std::uint64_t published_task_count_ = 0;  ///< Of the current batch.
 
+  std::unique_ptr<WorkerService> service_;
   std::shared_ptr<const Phase> phase_;  ///< The phase of `bag_`, or null if `bag_` must not be used again.
   std::unique_ptr<WorkerBag> bag_;
   std::vector<EncodedBag> released_bags_;

@@ -22,18 +22,26 @@ class WorkerPacing {
     return std::clamp<std::uint64_t>(task_count, 1, max_task_limit_);
   }
 
-  void record_batch(std::uint64_t task_count, Duration duration) {
+  /// `released_duration` is the part of `duration` in which the thread had no run permit.
+  void record_batch(std::uint64_t task_count, Duration duration, Duration released_duration) {
     task_count = std::max<std::uint64_t>(task_count, 1);
     task_ns_ = std::max(static_cast<double>(duration.count()) / static_cast<double>(task_count), 0.1);
     max_task_limit_ = 4 * task_count;  // A few short tasks say little about the next ones.
-    if (duration >= long_task_duration) {
-      isolation_credit_ = std::min(isolation_credit_ + (duration / 200), max_isolation_credit);
+    if (const Duration run_duration = duration - released_duration; run_duration >= long_task_duration) {
+      isolation_credit_ = std::min(isolation_credit_ + (run_duration / 200), max_isolation_credit);
     }
   }
 
   /// True if the worker should publish before its next task, and release all other tasks. The time that this
   /// takes is bounded by 0.5% of the time in long tasks, plus an initial credit.
   [[nodiscard]] bool should_isolate() const { return isolation_credit_ > Duration::zero(); }
+
+  /// During a stall, a worker releases the tasks behind its next one, so that it holds few when it blocks.
+  /// Each of the `chunk_count` chunks costs a later publication, and these take about 0.5% of the time.
+  [[nodiscard]] bool is_stall_release_due(Time now) const { return now >= next_stall_release_time_; }
+  void record_stall_release(Time now, std::size_t chunk_count) {
+    next_stall_release_time_ = now + (200 * static_cast<Duration::rep>(chunk_count) * typical_cost_);
+  }
 
   [[nodiscard]] bool may_share(Time now) const { return now >= next_share_time_; }
 
@@ -47,6 +55,8 @@ class WorkerPacing {
   void record_result_delta(Time now, std::size_t size, std::uint32_t worker_count) {
     next_result_time_ = now + std::chrono::nanoseconds(20 * size * worker_count);
   }
+
+  [[nodiscard]] Time get_next_result_time() const { return next_result_time_; }
 
   void record_publication(Time now, Duration cost) {
     if (should_isolate()) {
@@ -103,6 +113,7 @@ class WorkerPacing {
   Time next_share_time_;
   Time next_publication_time_;
   Time next_result_time_;
+  Time next_stall_release_time_;
 };
 
 }  // namespace lifeline::detail

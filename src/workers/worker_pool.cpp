@@ -1,58 +1,16 @@
 #include "workers/worker_pool.hpp"
 
-#include <pthread.h>
-
 #include <utility>
 
-#include "workers/long_task_monitor.hpp"
-#include "workers/worker.hpp"
+#include "workers/worker_threads.hpp"
 
 namespace lifeline::detail {
-namespace {
-
-constexpr auto shutdown_timeout = std::chrono::milliseconds(20);
-
-}  // namespace
 
 WorkerPool::WorkerPool(std::shared_ptr<const Program> program, const WorkerPoolOptions& options)
-    : coordinator_(std::make_shared<WorkerCoordinator>(options)) {
-  try {
-    std::vector<std::shared_ptr<Worker>> workers;
-    for (std::uint32_t index = 0; index < options.worker_count; ++index) {
-      workers.push_back(std::make_shared<Worker>(
-          index, coordinator_, program, options.make_service ? options.make_service(index) : nullptr));
-      threads_.emplace_back([worker = workers.back(), prepare_thread = options.prepare_thread] {
-        if (prepare_thread) {
-          prepare_thread();
-        }
-        worker->run_until_shutdown();
-      });
-      pthread_setname_np(threads_.back().native_handle(), "lifeline-worker");
-    }
-    monitor_thread_ = std::thread(monitor_long_tasks, std::ref(*coordinator_), std::move(workers));
-  } catch (...) {
-    end_threads();
-    throw;
-  }
-}
+    : coordinator_(std::make_shared<WorkerCoordinator>(options)),
+      threads_(std::make_unique<WorkerThreads>(coordinator_, std::move(program), options)) {}
 
-WorkerPool::~WorkerPool() {
-  end_threads();
-}
-
-void WorkerPool::end_threads() {
-  const std::vector<bool> idle_flags = coordinator_->shut_down(shutdown_timeout);
-  if (monitor_thread_.joinable()) {
-    monitor_thread_.join();
-  }
-  for (std::size_t index = 0; index < threads_.size(); ++index) {
-    if (idle_flags[index]) {
-      threads_[index].join();
-    } else {
-      threads_[index].detach();
-    }
-  }
-}
+WorkerPool::~WorkerPool() = default;
 
 void WorkerPool::reset(std::uint64_t chunk_origin) {
   coordinator_->reset(chunk_origin);

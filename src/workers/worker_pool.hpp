@@ -27,13 +27,16 @@ struct WorkerPoolOptions {
   /// The start of the granted time in WorkStatistics.
   std::chrono::steady_clock::time_point process_start_time = std::chrono::steady_clock::now();
   WorkerPoolCallbacks callbacks;
-  /// Called once per worker by the constructor, if set.
+  /// Called before each start of a worker thread, if set: by the constructor, or by the monitor thread.
   std::function<std::unique_ptr<WorkerService>(std::uint32_t worker_index)> make_service;
   /// Called on each worker thread before its first task, if set.
   std::function<void()> prepare_thread;
+  /// Returns the memory use of the process, which limits the spare threads if this is set.
+  std::function<std::int64_t()> get_resident_bytes;
 };
 
 class WorkerCoordinator;
+class WorkerThreads;
 
 /// The worker threads of a node. They inherit the signal mask of the constructing thread.
 class WorkerPool final : public Workers {
@@ -64,11 +67,8 @@ class WorkerPool final : public Workers {
   [[nodiscard]] WorkerLoad get_load() const override;
 
  private:
-  void end_threads();
-
   std::shared_ptr<WorkerCoordinator> coordinator_;
-  std::vector<std::thread> threads_;
-  std::thread monitor_thread_;
+  std::unique_ptr<WorkerThreads> threads_;
 };
 
 }  // namespace lifeline::detail

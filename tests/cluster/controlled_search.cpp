@@ -5,6 +5,7 @@
 //   release        The final task, which is at the bottom of the root's stack, ends only once it exists.
 //   final-task     The final task appends "started PID" and "ended PID" to it.
 //   PID.block.N    One task of process PID renames it to PID.blocked.N, and then lasts 10 s.
+//   PID.claims     Tasks of process PID append "+" before a claim, and "-" after it.
 #include <unistd.h>
 
 #include <atomic>
@@ -42,12 +43,14 @@ struct ControlledSearch {
   std::string control_directory;
   std::uint64_t task_count = 2;
   std::uint32_t task_sleep_us = 0;
+  std::uint64_t claim_period = 0;
   std::string final_action;
 
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add("--control-directory", "The directory of the control files", control_directory);
     arguments.add("--task-count", "The number of tasks", task_count, 2);
     arguments.add("--task-sleep-us", "The duration of a task before acceleration", task_sleep_us);
+    arguments.add("--claim-period", "Before acceleration, one task in this many makes a claim", claim_period);
     arguments.add("--final-action", "What the final task does once released: throw or crash", final_action);
   }
 
@@ -61,6 +64,9 @@ struct ControlledSearch {
     }
     if (!is_accelerated) {
       delay_task();
+      if (claim_period > 0 && task.begin % claim_period == 0) {
+        claim_index(task.begin, context);
+      }
     }
     std::uint64_t begin = task.begin + 1;
     if (task.begin == 0) {
@@ -92,6 +98,19 @@ struct ControlledSearch {
     std::this_thread::sleep_for(std::chrono::microseconds(task_sleep_us));
     if (std::filesystem::exists(get_path("accelerate"))) {
       is_accelerated = true;
+    }
+  }
+
+  void claim_index(std::uint64_t index, lifeline::Context<ControlledSearch>& context) const {
+    const std::filesystem::path path = get_path(std::to_string(getpid()) + ".claims");
+    thread_local std::uint64_t scratch_index = 0;
+    scratch_index = index;
+    std::ofstream(path, std::ios::app) << '+';
+    const lifeline::GlobalRef<lifeline::Table<std::uint64_t, std::uint64_t>> owners("owners");
+    const bool is_owner = owners.claim(context, index, index);
+    std::ofstream(path, std::ios::app) << '-';
+    if (!is_owner || scratch_index != index) {
+      throw std::runtime_error("a claim failed, or thread_local data changed during it");
     }
   }
 

@@ -44,6 +44,12 @@ class ControlledSearch:
             (self.control_directory / f"{node.pid}.block.{index}").touch()
             wait_until((self.control_directory / f"{node.pid}.blocked.{index}").exists, "a long task")
 
+    def count_pending_claims(self, node: Process) -> int:
+        """Return the number of tasks of `node` that are inside a claim, or were rolled back in one."""
+        path = self.control_directory / f"{node.pid}.claims"
+        marks = path.read_text() if path.exists() else ""
+        return marks.count("+") - marks.count("-")
+
     def read_final_task_pids(self, state: str) -> list[int]:
         """Return the processes in which the final task has `started` or `ended`, in order of time."""
         path = self.control_directory / "final-task"

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -15,8 +16,21 @@
 
 namespace lifeline::detail {
 
+/// Lets a worker pass its core to another thread while its task waits for a shared object.
+class WaitListener {
+ public:
+  virtual ~WaitListener() = default;
+
+  /// Precedes every wait for an operation, also one that ends before the thread would sleep.
+  virtual void on_wait() = 0;
+
+  /// These enclose the sleep. The second returns the time in which the thread did not count as a worker.
+  virtual void begin_blocking() = 0;
+  virtual std::chrono::nanoseconds end_blocking() = 0;
+};
+
 /// What a worker offers to tasks and set-up code beyond its bag, such as access to global references. There
-/// is one instance per worker, and only that worker's thread calls it, except where noted.
+/// is one instance per worker thread, and only that thread calls it, except where noted.
 class WorkerService {
  public:
   virtual ~WorkerService() = default;
@@ -29,8 +43,12 @@ class WorkerService {
   /// thread publish for the worker.
   [[nodiscard]] virtual bool may_have_deferred_updates() const { return true; }
 
-  /// Returns the time that tasks have waited for objects since the last call.
+  /// Returns the time that tasks have waited for objects since the last call, less the time that
+  /// WaitListener::end_blocking has returned.
   virtual std::uint64_t take_wait_ns() = 0;
+
+  /// `listener` must outlive the service.
+  virtual void set_wait_listener(WaitListener& /*listener*/) {}
 
   /// Called before the worker's first task in `phase`, and again after its unpublished tasks were rolled
   /// back. Must discard the deferred updates that have not been taken.

@@ -1,0 +1,149 @@
+#include "workers/worker_threads.hpp"
+
+#include <linux/membarrier.h>
+#include <malloc.h>
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <utility>
+
+namespace lifeline::detail {
+namespace {
+
+constexpr auto observation_interval = std::chrono::milliseconds(5);
+constexpr auto shutdown_timeout = std::chrono::milliseconds(20);
+/// Each thread has its own result and the user's thread_local data. Further spare threads start only while
+/// the process uses at most this much memory, or at most a quarter more than before the first.
+constexpr std::int64_t min_memory_limit_bytes = std::int64_t{48} << 20U;
+/// Trimming a larger heap gains relatively little, and its locks would delay the network thread.
+constexpr std::int64_t max_trimmed_process_bytes = std::int64_t{128} << 20U;
+
+/// glibc would create an arena for each spare thread, and keeps about 100 KiB of an arena after its thread.
+void limit_malloc_arenas(std::uint32_t worker_count) {
+  constexpr int other_thread_count = 8;
+  if (std::getenv("MALLOC_ARENA_MAX") == nullptr) {  // NOLINT(concurrency-mt-unsafe)
+    mallopt(M_ARENA_MAX,
+            (2 * static_cast<int>(worker_count)) + other_thread_count);  // NOLINT(concurrency-mt-unsafe)
+  }
+}
+
+bool call_membarrier(membarrier_cmd command) {
+  return syscall(SYS_membarrier, command, 0, 0) == 0;  // NOLINT(cppcoreguidelines-pro-type-vararg)
+}
+
+/// Makes every running thread of this process execute a memory barrier, so that the workers need none per
+/// task.
+bool flush_stores() {
+  static const bool is_registered = call_membarrier(MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED);
+  return is_registered && call_membarrier(MEMBARRIER_CMD_PRIVATE_EXPEDITED);
+}
+
+}  // namespace
+
+WorkerThreads::WorkerThreads(std::shared_ptr<WorkerCoordinator> coordinator,
+                             std::shared_ptr<const Program> program, WorkerPoolOptions options)
+    : coordinator_(std::move(coordinator)), program_(std::move(program)), options_(std::move(options)) {
+  limit_malloc_arenas(options_.worker_count);
+  try {
+    for (std::uint32_t index = 0; index < options_.worker_count; ++index) {
+      start_thread(index);
+    }
+    monitor_thread_ = std::thread(&WorkerThreads::run_monitor, this);
+  } catch (...) {
+    end_threads();
+    throw;
+  }
+}
+
+WorkerThreads::~WorkerThreads() {
+  end_threads();
+}
+
+void WorkerThreads::run_monitor() {
+  pthread_setname_np(pthread_self(), "task-monitor");
+  while (true) {
+    switch (coordinator_->wait_for_monitor_event(observation_interval)) {
+      case MonitorEvent::request_pending:
+        for (const Entry& entry : entries_) {
+          entry.worker->publish_if_in_long_task(flush_stores);
+        }
+        break;
+      case MonitorEvent::thread_needed: {
+        const SpareSlot slot = coordinator_->reserve_slot();
+        coordinator_->finish_thread_start(slot.worker_index, start_spare_thread(slot));
+        break;
+      }
+      case MonitorEvent::threads_ended:
+        release_ended_threads();
+        break;
+      case MonitorEvent::shutdown:
+        return;
+    }
+  }
+}
+
+void WorkerThreads::start_thread(std::uint32_t worker_index) {
+  if (worker_index == entries_.size()) {
+    entries_.push_back({.worker = std::make_shared<Worker>(worker_index, coordinator_, program_)});
+  }
+  Entry& entry = entries_[worker_index];
+  if (entry.thread.joinable()) {
+    entry.thread.join();
+  }
+  entry.thread = std::thread(
+      [worker = entry.worker, prepare_thread = options_.prepare_thread,
+       service = options_.make_service ? options_.make_service(worker_index) : nullptr]() mutable {
+        if (prepare_thread) {
+          prepare_thread();
+        }
+        worker->run_assignments(std::move(service));
+      });
+  pthread_setname_np(entry.thread.native_handle(), "lifeline-worker");
+}
+
+bool WorkerThreads::start_spare_thread(const SpareSlot& slot) {
+  const std::int64_t resident_bytes = get_resident_bytes();
+  if (slot.is_only_spare) {
+    max_resident_bytes_ = std::max(min_memory_limit_bytes, resident_bytes + (resident_bytes / 4));
+  }
+  if (resident_bytes > max_resident_bytes_) {
+    return false;
+  }
+  try {
+    start_thread(slot.worker_index);
+    return true;
+  } catch (const std::exception&) {  // The process has reached its limit of threads or memory.
+    return false;
+  }
+}
+
+void WorkerThreads::release_ended_threads() {
+  for (const std::uint32_t worker_index : coordinator_->take_ended_workers()) {
+    entries_[worker_index].thread.join();
+  }
+  if (get_resident_bytes() <= max_trimmed_process_bytes) {
+    malloc_trim(0);
+  }
+}
+
+std::int64_t WorkerThreads::get_resident_bytes() const {
+  return options_.get_resident_bytes ? options_.get_resident_bytes() : 0;
+}
+
+void WorkerThreads::end_threads() {
+  const std::vector<bool> idle_flags = coordinator_->shut_down(shutdown_timeout);
+  if (monitor_thread_.joinable()) {
+    monitor_thread_.join();
+  }
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    if (std::thread& thread = entries_[index].thread; thread.joinable() && idle_flags[index]) {
+      thread.join();
+    } else if (thread.joinable()) {
+      thread.detach();
+    }
+  }
+}
+
+}  // namespace lifeline::detail
