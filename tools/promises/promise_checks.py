@@ -267,7 +267,7 @@ def check_elasticity(record: RunRecord, settings: Settings) -> Iterator[str]:
         start_time, end_time = node.get_interval()
         granted_s += node.worker_count * max(0.0, min(end_time, search_end_time) - start_time)
     # No static run exceeds 100%, so this is a lower bound of the ratio to one.
-    task_s, stalled_s = search["task_time_ns"] / 1e9, search["stalled_time_ns"] / 1e9
+    task_s = search["task_time_ns"] / 1e9
     job_start_time = min(node.get_interval()[0] for node in record.processes)
     duration_s = search_end_time - job_start_time
     message = (
@@ -279,12 +279,8 @@ def check_elasticity(record: RunRecord, settings: Settings) -> Iterator[str]:
         end_time = min(item.end_time, item.process.get_interval()[1], search_end_time)
         if item.kind != "broken_link":
             granted_s -= item.process.worker_count * max(0.0, end_time - item.start_time)
-    yield f"efficiency {task_s / granted_s:.1%} on the nodes that were not paused or partitioned"
-    # A claim waits for the eviction of a silent replica. Only a disruption permits that, up to two leases.
-    silence_s = sum(min(item.get_duration(), 2 * settings.lease_s) for item in record.disruptions)
-    efficiency = task_s / (granted_s - min(stalled_s, silence_s * granted_s / duration_s))
-    message = f"efficiency {efficiency:.1%} without the claims that waited for those nodes"
-    yield message if efficiency >= MIN_EFFICIENCY else Violation(message)
+    message = f"efficiency {task_s / granted_s:.1%} on the nodes that were not paused or partitioned"
+    yield message if task_s / granted_s >= MIN_EFFICIENCY else Violation(message)
 
 
 def check_resources(record: RunRecord, settings: Settings) -> Iterator[str]:

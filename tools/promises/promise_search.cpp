@@ -16,7 +16,6 @@ namespace {
 
 constexpr std::uint64_t accumulator_count = 64;
 constexpr std::uint64_t claim_stride = 256;
-constexpr std::int64_t min_stall_ns = 500'000'000;
 constexpr std::int64_t min_pause_ns = 50'000'000;         // A sleep that overruns by this much was paused.
 constexpr std::uint64_t cost_multiplier = 2'654'435'761;  // A prime above every task_count.
 
@@ -36,9 +35,8 @@ struct PromiseSearch {
     lifeline::Sum<> square_sum;
     lifeline::Sum<> claim_count;
     lifeline::Sum<> claimed_key_sum;
-    lifeline::Sum<> stale_read_count;             ///< Reads that contradict the claim before them.
-    lifeline::Sum<std::int64_t> task_time_ns;     ///< Without pauses and waits for shared objects.
-    lifeline::Sum<std::int64_t> stalled_time_ns;  ///< In claims that took longer than min_stall_ns.
+    lifeline::Sum<> stale_read_count;          ///< Reads that contradict the claim before them.
+    lifeline::Sum<std::int64_t> task_time_ns;  ///< Without pauses and waits for shared objects.
     lifeline::Maximum<std::int64_t> last_task_unix_time_ns;
     std::map<std::uint64_t, std::uint64_t> index_sums;  ///< By index modulo map_size.
   };
@@ -115,7 +113,6 @@ struct PromiseSearch {
   }
 
   static void claim_key(std::uint64_t key, std::uint64_t owner, lifeline::Context<PromiseSearch>& context) {
-    const std::int64_t start_time_ns = get_unix_time_ns();
     const Claims claims("claims");
     const bool is_owner = claims.claim(context, key, owner);
     const std::optional<std::uint64_t> stored_owner = claims.find(context, key);
@@ -123,9 +120,6 @@ struct PromiseSearch {
     if (is_owner) {
       context.get_result().claim_count.add(1);
       context.get_result().claimed_key_sum.add(key);
-    }
-    if (const std::int64_t wait_ns = get_unix_time_ns() - start_time_ns; wait_ns > min_stall_ns) {
-      context.get_result().stalled_time_ns.add(wait_ns);
     }
   }
 

@@ -41,7 +41,7 @@ def make_correct_record():
     values = checks.compute_expected_values(TASK_COUNT, 16, 0)
     names = "task_count", "square_sum", "claim_count", "claimed_key_sum", "stale_read_count", "index_sums"
     search = {name: values.pop(name) for name in names}
-    search |= {"task_time_ns": 180e9, "stalled_time_ns": 0, "last_task_unix_time_ns": END_TIME * 1e9}
+    search |= {"task_time_ns": 180e9, "last_task_unix_time_ns": END_TIME * 1e9}
     values |= {"search": search, "search_end_unix_time_ns": (END_TIME + 0.1) * 1e9}
     report = {"expected_task_count": TASK_COUNT, "key_count": 16, "map_size": 0, "values": values}
     report["final_task_unix_time_ns"] = (END_TIME + 0.1) * 1e9
@@ -89,10 +89,6 @@ def add_skipped_value(record):
     add_operation(record, "fetch_add", "y", 1, 2, value=2)
 
 
-def add_stall_without_disruption(record):
-    get_values(record)["search"].update(task_time_ns=150e9, stalled_time_ns=45e9)
-
-
 DEFECTS = {
     checks.check_result: {
         "did not finish": lambda record: record.results.clear(),
@@ -128,7 +124,6 @@ DEFECTS = {
     checks.check_elasticity: {
         "all workers busy": lambda record: record.processes[0].node_events[1].update(unix_time_ns=2.1e9),
         "efficiency 84": lambda record: get_values(record)["search"].update(task_time_ns=165e9),
-        "efficiency 80": add_stall_without_disruption,
     },
     checks.check_resources: {
         "MiB": lambda record: add_leak(record, "resident_bytes", 10 << 20),
