@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +13,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <forward_list>
+#include <memory>
 #include <mutex>
 
 #include "os/signals.hpp"
@@ -93,10 +95,14 @@ void watch_thread_for_crashes() {
   }
   stack_t stack{};
   if (::sigaltstack(nullptr, &stack) == 0 && (stack.ss_flags & SS_DISABLE) != 0) {
-    // Not initialized, so its pages use no memory before a crash.
-    thread_local const auto memory = std::make_unique_for_overwrite<std::array<char, signal_stack_bytes>>();
-    stack = {.ss_sp = memory->data(), .ss_flags = 0, .ss_size = signal_stack_bytes};
-    ::sigaltstack(&stack, nullptr);
+    // Its pages use no memory before a crash. On the heap, the stacks of spare threads would fragment it.
+    thread_local const std::shared_ptr<void> memory(
+        ::mmap(nullptr, signal_stack_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
+        [](void* address) { ::munmap(address, signal_stack_bytes); });
+    if (memory.get() != MAP_FAILED) {
+      stack = {.ss_sp = memory.get(), .ss_flags = 0, .ss_size = signal_stack_bytes};
+      ::sigaltstack(&stack, nullptr);
+    }
   }
 }
 
