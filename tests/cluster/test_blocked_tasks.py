@@ -27,17 +27,18 @@ def start_job(search, node_count, *arguments):
     return search.start_job(node_count, "--claim-period", 16, *arguments, worker_count=WORKER_COUNT)
 
 
-def wait_for_blocked_tasks(search, nodes, task_count):
-    wait_until(
-        lambda: all(search.count_pending_claims(node) >= task_count for node in nodes),
-        f"{task_count} blocked tasks on each of {nodes}",
-    )
+def wait_for_blocked_tasks(search, node):
+    wait_until(lambda: search.count_pending_claims(node) >= BLOCKED_TASK_COUNT, f"blocked tasks on {node}")
 
 
 def test_spare_threads_start_up_to_the_limit_and_end_when_idle(cluster, search):
     paused_node, *nodes = start_job(search, 3, *LONG_LEASE)
     cluster.signal_nodes([paused_node], signal.SIGSTOP)
-    wait_for_blocked_tasks(search, nodes, MAX_THREAD_COUNT)
+
+    def count_occupied_threads(node):
+        return search.count_pending_claims(node) + search.read_final_task_pids("started").count(node.pid)
+
+    wait_until(lambda: all(count_occupied_threads(node) == MAX_THREAD_COUNT for node in nodes), "all threads")
     assert all(count_worker_threads(node) == MAX_THREAD_COUNT for node in nodes)
     cluster.signal_nodes([paused_node], signal.SIGCONT)
     status = cluster.wait_for_members([paused_node, *nodes])
@@ -64,7 +65,7 @@ def test_search_without_blocking_operations_starts_no_spare_thread(cluster, sear
 def test_node_with_blocked_tasks_departs(cluster, search, fault):
     paused_node, departing_node, other_node = start_job(search, 3, *LONG_LEASE)
     cluster.signal_nodes([paused_node], signal.SIGSTOP)
-    wait_for_blocked_tasks(search, [departing_node], BLOCKED_TASK_COUNT)
+    wait_for_blocked_tasks(search, departing_node)
     cluster.signal_nodes([departing_node], fault)
     cluster.signal_nodes([paused_node], signal.SIGCONT)
     if fault == signal.SIGTERM:
@@ -77,7 +78,7 @@ def test_node_with_blocked_tasks_departs(cluster, search, fault):
 def test_node_with_blocked_tasks_is_fenced(cluster, search):
     paused_node, fenced_node, other_node = nodes = start_job(search, 3, "--lease-ms", 6000)
     cluster.signal_nodes([paused_node], signal.SIGSTOP)
-    wait_for_blocked_tasks(search, [fenced_node], BLOCKED_TASK_COUNT)
+    wait_for_blocked_tasks(search, fenced_node)
     cluster.signal_nodes([fenced_node], signal.SIGSTOP)
     cluster.signal_nodes([paused_node], signal.SIGCONT)
     cluster.wait_for_members([paused_node, other_node])
