@@ -43,13 +43,16 @@ void Cluster::poll_job_directory(Process& process) {
     const Duration grace_period = process.get_id() == NodeId::none ? 0s : 5s;
     if (report_time_ != never && report_time_ + grace_period <= get_time()) {
       process.terminate(ProcessState::exited, CloseMode::reset);
-    } else if (process.get_node().get_id() == NodeId::none) {
+    } else if (process.get_node().get_id() == NodeId::none || process.get_node().needs_contacts()) {
       std::vector<Address> contacts;
       for (const Member& member : latest_view_->members) {
         contacts.push_back(member.process.address);
       }
       contacts = random_.draw_sample(contacts, std::min(contacts.size(), max_contact_count));
-      process.apply_input([&contacts](Node& node) { node.join_run(contacts); });
+      process.apply_input([&contacts](Node& node) {
+        node.join_run(contacts);
+        node.ping_contacts(contacts);
+      });
     }
   }
   if (process.is_alive()) {

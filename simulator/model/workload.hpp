@@ -51,6 +51,7 @@ struct Workload {
   bool uses_objects = false;  ///< See ModelObjects.
   /// Bytes added to each chunk and result delta. With any, encodings and outcomes also take several polls.
   std::size_t padding_size = 0;
+  SharedBytes problem_padding;  ///< Enlarges what each joiner receives.
 
   [[nodiscard]] Bytes add_padding(const Bytes& bytes) const { return bytes + Bytes(padding_size, '\0'); }
 

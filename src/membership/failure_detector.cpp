@@ -353,9 +353,13 @@ Duration FailureDetector::get_voter_probe_age() const {
          settings.get_heartbeat_interval() * 2 * std::bit_width(context_.get_view().members.size());
 }
 
+bool FailureDetector::is_quorum_overdue() const {
+  return context_.get_time() - last_quorum_time_ >= get_voter_probe_age() && !has_quorum();
+}
+
 bool FailureDetector::is_quorum_lost() const {
   const Duration age = context_.get_time() - last_quorum_time_;
-  if (age < get_voter_probe_age() || has_quorum()) {
+  if (!is_quorum_overdue()) {
     return false;
   }
   const std::vector<NodeId>& voters = context_.get_view().voters;

@@ -58,6 +58,9 @@ class FailureDetector {
   /// The first voter that this voter reaches and that reaches a majority; `none` if there is no such voter.
   [[nodiscard]] NodeId get_coordinator() const;
 
+  /// Whether no majority of the voters has been reachable for longer than the news of one takes to spread.
+  [[nodiscard]] bool is_quorum_overdue() const;
+
   /// Whether no majority of the voters has been reachable for the recovery timeout, or a majority is dead.
   [[nodiscard]] bool is_quorum_lost() const;
 

@@ -5,6 +5,8 @@
 namespace lifeline::detail {
 namespace {
 
+constexpr Duration min_announced_transfer_time = std::chrono::milliseconds(100);
+
 std::optional<std::string> describe_mismatch(const Fingerprints& job, const Fingerprints& joiner) {
   if (joiner.program != job.program) {
     return fmt::format("the program differs: the job runs build {}, and this node has build {}", job.program,
@@ -38,8 +40,13 @@ void JoinRelay::on_join_request(const Sender& sender, JoinRequest request) {
 }
 
 void JoinRelay::send_acceptance(const Address& address) {
-  messenger_.reply(Sender{.address = address},
-                   JoinAcceptance{.job = context_.get_job(), .view = context_.get_view()});
+  const View& view = context_.get_view();
+  const Duration transfer_time = get_transfer_allowance(context_.get_job().problem.size() +
+                                                        view.phase.input.size() + view.outcome.text.size());
+  if (transfer_time >= min_announced_transfer_time) {
+    messenger_.reply(Sender{.address = address}, AcceptanceNotice{.transfer_time = transfer_time});
+  }
+  messenger_.reply(Sender{.address = address}, JoinAcceptance{.job = context_.get_job(), .view = view});
 }
 
 void JoinRelay::track_joins(const std::vector<ProcessInfo>& joins) {

@@ -45,6 +45,13 @@ void Joiner::send_request(const Address& address) {
   send_message(environment_, address, {.run_id = run_id_}, request_);
 }
 
+void Joiner::on_connection_lost(const Address& address) {
+  if (address == acceptance_source_) {
+    acceptance_source_.clear();
+    next_neighbor_request_time_ = next_request_time_ = {};
+  }
+}
+
 void Joiner::on_connection_refused(const Address& address) {
   if (address != current_contact_ || contacts_.empty()) {
     return;
@@ -65,6 +72,12 @@ void Joiner::on_message(const Address& source, BytesView message) {
   if (header.type == MessageType::join_acceptance) {
     if (auto acceptance = try_decode<JoinAcceptance>(body)) {
       on_join_acceptance(std::move(*acceptance));
+    }
+  } else if (header.type == MessageType::acceptance_notice) {
+    if (const auto notice = try_decode<AcceptanceNotice>(body)) {
+      acceptance_source_ = source;
+      next_neighbor_request_time_ = next_request_time_ =
+          environment_.get_time() + retry_interval + notice->transfer_time;
     }
   } else if (header.type == MessageType::join_refusal) {
     if (const auto refusal = try_decode<JoinRefusal>(body);

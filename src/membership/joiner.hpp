@@ -20,6 +20,7 @@ class Joiner {
 
   void set_contacts(std::vector<Address> contacts);
   void on_message(const Address& source, BytesView message);
+  void on_connection_lost(const Address& address);
   void on_connection_refused(const Address& address);
 
   /// Returns the time of the next call.
@@ -46,6 +47,7 @@ class Joiner {
   std::mt19937_64 random_;
   std::vector<Address> contacts_;
   Address current_contact_;
+  Address acceptance_source_;  ///< It has announced a large acceptance.
   std::size_t request_count_ = 0;
   std::size_t refused_connection_count_ = 0;
   Time next_request_time_;

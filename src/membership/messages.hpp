@@ -35,6 +35,14 @@ struct JoinAcceptance {
   View view;
 };
 
+/// Announces a large JoinAcceptance, so that the joiner requests no further copy while that one is in
+/// transit.
+struct AcceptanceNotice {
+  static constexpr MessageType type = MessageType::acceptance_notice;
+  static constexpr Lane lane = Lane::control;
+  Duration transfer_time{};
+};
+
 struct Rejection {
   static constexpr MessageType type = MessageType::rejection;
   static constexpr Lane lane = Lane::control;

@@ -88,6 +88,16 @@ void MemberStack::begin_leave() {
   leave_report_time_ = context_.get_time() + final_checkpoint_timeout;
 }
 
+void MemberStack::ping_contacts(const std::vector<Address>& contacts) {
+  for (const Address& address : contacts) {
+    if (std::ranges::none_of(context_.get_view().members,
+                             [&](const Member& member) { return member.process.address == address; })) {
+      context_.trace_branch("unknown_contact_pinged");
+      messenger_.reply(Sender{.address = address}, Ping{.send_time = context_.get_time()});
+    }
+  }
+}
+
 void MemberStack::command_leave(NodeId id) {
   messenger_.send(id, LeaveCommand{});
 }

@@ -30,6 +30,9 @@ class MemberStack {
   /// Stops the workers, commits their progress, and then asks the coordinator to move everything away.
   void begin_leave();
 
+  /// Pings those of `contacts` that the view lacks. They reject this node if a later view has removed it.
+  void ping_contacts(const std::vector<Address>& contacts);
+
   /// Tells another member to leave.
   void command_leave(NodeId id);
   [[nodiscard]] bool has_leave_command() const { return has_leave_command_; }

@@ -21,6 +21,17 @@ void Node::join_run(std::vector<Address> contacts) {
   }
 }
 
+bool Node::needs_contacts() const {
+  return lifecycle_->member_ && !lifecycle_->exit_ &&
+         lifecycle_->member_->get_membership().get_detector().is_quorum_overdue();
+}
+
+void Node::ping_contacts(const std::vector<Address>& contacts) {
+  if (needs_contacts()) {
+    lifecycle_->member_->ping_contacts(contacts);
+  }
+}
+
 void Node::leave_run() {
   lifecycle_->begin_leave();
 }
@@ -67,6 +78,8 @@ void Node::on_message(const Address& source, BytesView message) {
 void Node::on_connection_lost(const Address& address) {
   if (lifecycle_->member_) {
     lifecycle_->member_->on_connection_lost(address);
+  } else if (lifecycle_->joiner_) {
+    lifecycle_->joiner_->on_connection_lost(address);
   }
 }
 

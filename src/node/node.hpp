@@ -91,6 +91,11 @@ class Node {
   /// Joins the run of any of `contacts`. A repeated call replaces the contacts.
   void join_run(std::vector<Address> contacts);
 
+  /// Whether this member reaches no majority of its voters. A view may have removed it, and every member that
+  /// it knows may have gone since, so the owner should pass the run's current contacts to ping_contacts().
+  [[nodiscard]] bool needs_contacts() const;
+  void ping_contacts(const std::vector<Address>& contacts);
+
   /// Announces a leave. Repeated calls change nothing.
   void leave_run();
 

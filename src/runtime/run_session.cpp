@@ -273,6 +273,9 @@ void RunSession::on_observation(const DirectoryObservation& observation, Time no
       end_session(prober_.are_all_contacts_absent() ? SessionEnd::Reason::run_dead
                                                     : SessionEnd::Reason::run_silent);
     }
+  } else if (state.contacts && node_.needs_contacts()) {
+    node_.ping_contacts(state.contacts->addresses);
+    loop_.schedule_poll();
   }
 }
 

@@ -24,6 +24,7 @@ enum class MessageType : std::uint8_t {
   leave_command,
   probe_request,
   probe_reply,
+  acceptance_notice,
   // replication
   sync_request = 32,
   sync_reply,

@@ -179,6 +179,37 @@ TEST_P(FailureDetection, JoinerWhoseInputTakesSeveralLeasesIsNotEvicted) {
   expect_no_fencing(joiner);
 }
 
+TEST_P(FailureDetection, JoinerReceivesALargeInputOnce) {
+  get_settings().job.lease = 500ms;
+  get_settings().network.bytes_per_second = 10e6;
+  get_settings().workload.problem_padding = SharedBytes(Bytes(9'000'000, '\0'));
+  start_run(1, 20s);
+  std::size_t acceptance_count = 0;
+  get_cluster().get_network().add_interceptor([&acceptance_count](const Packet& packet) {
+    acceptance_count += packet.get_type() == MessageType::join_acceptance ? 1 : 0;
+  });
+  const Process& joiner = get_cluster().start_process();
+  wait_until([&] { return joiner.get_id() != NodeId::none; });
+  EXPECT_GT(joiner.get_history().join_time - joiner.get_history().start_time, get_lease());
+  EXPECT_EQ(acceptance_count, 1);
+  expect_no_fencing(joiner);
+}
+
+TEST_P(FailureDetection, EvictedNodeFindsTheRunAfterAllMembersThatItKnowsAreGone) {
+  start_run(2, 30s);
+  Process& coordinator = get_coordinator();
+  Process& evicted = *get_non_voters().front();
+  const NodeId id = evicted.get_id();
+  // The second block outlasts the coordinator, so its address looks like that of a host that is down.
+  get_faults().isolate_processes({&evicted}, 2 * get_lease());
+  get_faults().break_link(evicted, coordinator, 20s);
+  wait_until([&] { return get_view().find_member(id) == nullptr; });
+  get_cluster().start_process();
+  get_faults().announce_leaves({&coordinator});
+  wait_until([&] { return evicted.get_id() > id; }, 3 * get_lease());
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(FailureDetection, JoinerDoesNotAnswerForTheCrashedMemberAtItsAddress) {
   start_run(5, 12s);
   Process& crashed = *get_cluster().get_live_processes().back();
