@@ -110,7 +110,8 @@ bool Primary::is_copying() const {
 
 void Primary::on_sync_reply(NodeId sender, SyncReply reply) {
   const auto entry = followers_.find(sender);
-  if (is_serving_ || entry == followers_.end() || entry->second.is_started ||
+  // R6: a backup that has become a learner since it replied has deleted its replica, and needs a copy.
+  if (is_serving_ || entry == followers_.end() || !entry->second.is_counted || entry->second.is_started ||
       reply.entries.size() > reply.last_index) {
     return;
   }

@@ -1,6 +1,7 @@
 // The named scenarios of rules R6 to R9.
 #include "balancer/messages.hpp"
 #include "membership/messages.hpp"
+#include "replication/messages.hpp"
 #include "scenario.hpp"
 #include "topology/topology.hpp"
 
@@ -56,6 +57,30 @@ TEST_P(TaskRules, R6DelayedPromotionIsIgnoredAfterPrimaryMoved) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+// A backup answers a new primary's request for its log, and is then demoted and deletes its replica.
+TEST_P(TaskRules, R6DelayedSyncReplyOfALearnerDoesNotReplaceItsCopy) {
+  start_run(12);
+  Process& crashed = *get_non_voters().front();
+  const ShardId shard = get_task_shard(crashed);
+  const ProcessList replicas = get_processes(get_config(shard).replicas);
+  block_packets(
+      [replicas](const Packet& packet) {
+        return packet.get_type() == MessageType::sync_reply &&
+               std::ranges::count(replicas, packet.source, &Process::get_endpoint) > 0;
+      },
+      100ms, true);
+  get_faults().crash_processes({&crashed}, CloseMode::reset);
+  get_cluster().run_for(50ms);
+  const ShardConfig config = get_config(shard);
+  const Process& primary = get_cluster().get_process(config.get_primary());
+  Process& learner = get_cluster().get_process(config.learners.at(0).node);
+  inject_message(learner, primary,
+                 SyncReply{.target = {.shard = shard, .term = config.term},
+                           .last_index = primary.get_node().get_replicas().at(shard)->get_last_index()});
+  wait_until([&] { return get_config(shard).has_replica(learner.get_id()); }, 1s);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 // A transfer is in transit when its receiver's primary crashes, and only a learner has that primary's last
 // entries. The sole surviving replica then passes the commit index and decides a view within one step. The
 // shard checker must not take the learner's state for the committed one, whichever index it has.
@@ -66,7 +91,7 @@ TEST_P(TaskRules, LearnerHoldsEntriesOfAnEarlierTermThatNoReplicaHas) {
     std::function<void()> check_view;
     void on_view(const View& /*view*/) override { check_view(); }
   } observer;
-  for (int repetition = 0; repetition < 10; ++repetition) {
+  for (int repetition = 0; repetition < 30; ++repetition) {
     start_run(1, 1000s);
     Random& random = get_cluster().get_random();
     const Process& backup = get_coordinator();
