@@ -61,3 +61,13 @@ A node that was fenced twice within a minute waited 1 to 8 s before it joined ag
 it also hit nodes that had been paused or isolated, and cost 1.2% to 2.7% of the granted time in three dense records. A node whose quorum time has not advanced
 for half a lease now returns at once, since its join cannot succeed before the outage ends. The age of that time would have been the simpler
 test, but in a large tree it is normally above a second. My first test, no answer from any peer, missed two nodes that were cut off together.
+
+## Faults that a review found
+
+Each has a test that failed before its fix.
+
+| Fault | Fix |
+|---|---|
+| A node with broken links to all its neighbors gets no news of a quorum, yet its join succeeds. It returned at once and stalled its neighbors every 2.2 s: 33 evictions in a job of 60 s (simulated), against 8 or 9 with one broken link. | An outage needs some news since the admission. At most 11 evictions in 300 runs with broken links. Requiring half a lease of news delayed nodes that were cut off soon after a join. |
+| A repeated join that reached the coordinator after the admission stayed pending. If the next view evicted that member, the one after it admitted the dead process again. Until then it also counted as a recent joiner. | A report's joins of current members are dropped. |
+| At the bound of the shard count, a joiner alternated between two blocked spare shards, once per view. | The replacement must not be blocked itself. |

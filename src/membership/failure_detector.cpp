@@ -9,6 +9,7 @@ FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
       messenger_(messenger),
       next_check_time_(context.get_time()),
       last_poll_time_(context.get_time()),
+      start_time_(context.get_time()),
       last_quorum_time_(context.get_time()),
       quorum_news_{context.get_time(), context.get_time()},
       last_node_id_(context.get_view().last_node_id) {
@@ -72,7 +73,7 @@ void FailureDetector::record_quorum(Time quorum_time) {
     return;
   }
   const Time now = context_.get_time();
-  if (now - quorum_news_.arrival_time >= settings.lease / 2) {
+  if (is_in_outage()) {
     outage_end_time_ = now;
   }
   quorum_news_ = {.quorum_time = quorum_time, .arrival_time = now};
@@ -369,10 +370,16 @@ bool FailureDetector::is_quorum_lost() const {
          age >= std::max(settings.recovery_timeout, get_voter_probe_age() + settings.lease);
 }
 
+/// A node that has had no news since its admission was admitted in spite of its fault, as behind broken links
+/// to all its neighbors. That is no outage.
+bool FailureDetector::is_in_outage() const {
+  return quorum_news_.arrival_time > start_time_ &&
+         context_.get_time() - quorum_news_.arrival_time >= context_.get_settings().lease / 2;
+}
+
 bool FailureDetector::has_recent_outage() const {
-  const Time recent_time = context_.get_time() - context_.get_settings().lease / 2;
-  return quorum_news_.arrival_time <= recent_time ||
-         (outage_end_time_ != never && outage_end_time_ > recent_time);
+  return is_in_outage() || (outage_end_time_ != never &&
+                            context_.get_time() - outage_end_time_ < context_.get_settings().lease / 2);
 }
 
 bool FailureDetector::have_neighbors_reached(Epoch epoch) const {

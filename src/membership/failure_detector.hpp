@@ -93,6 +93,7 @@ class FailureDetector {
   void on_ping(const Sender& sender, const Ping& ping);
   void on_pong(const Sender& sender, const Pong& pong);
   void record_quorum(Time quorum_time);
+  [[nodiscard]] bool is_in_outage() const;
   void record_answer(Peer& peer);
   [[nodiscard]] Duration get_ping_interval(const Peer& peer) const;
   void increase_frequency(Peer& peer, Time end_time);
@@ -114,6 +115,7 @@ class FailureDetector {
   std::vector<Suspicion> suspicions_;
   Time next_check_time_;
   Time last_poll_time_;
+  Time start_time_;
   Time last_quorum_time_;
   QuorumNews quorum_news_;  ///< The latest that was substantially newer than the one before.
   Time outage_end_time_ = never;

@@ -129,6 +129,10 @@ void Membership::poll(Report report) {
 }
 
 void Membership::on_report(const Sender& /*sender*/, Report report) {
+  // A repeated join that stayed pending would admit its process again after that has crashed or left.
+  std::erase_if(report.joins, [this](const ProcessInfo& process) {
+    return context_.get_view().find_process(process.nonce) != nullptr;
+  });
   join_relay_.track_joins(report.joins);
   if (context_.get_view().is_voter(context_.get_self())) {
     coordinator_.on_report(std::move(report));

@@ -67,7 +67,6 @@ class Membership {
   };
 
   bool check_identities(const MessageHeader& header, const Sender& sender);
-
   void on_report(const Sender& sender, Report report);
   void on_rejection(const Sender& sender, const Rejection& rejection);
   void on_decision(const SplicedBytes& delta);

@@ -97,6 +97,13 @@ bool is_available_spare(const ShardConfig& shard) {
   return shard.kind == ShardKind::tasks && shard.owner == NodeId::none && !shard.replicas.empty();
 }
 
+/// Whether `shard` has a silent replica, and too few others to demote it (R4).
+bool must_keep_silent_replica(const ShardConfig& shard, const std::set<NodeId>& silent_nodes) {
+  const auto answering_count =
+      std::ranges::count_if(shard.replicas, [&](NodeId id) { return !silent_nodes.contains(id); });
+  return answering_count < 2 && answering_count < std::ssize(shard.replicas);
+}
+
 /// A victim commits a transfer on all of its replicas, and a joiner takes over a spare shard from all of
 /// them. So a silent one becomes a learner, which commits do not wait for, if two replicas remain (R4).
 /// Returns the shards that a joiner cannot take over even so.
@@ -104,12 +111,10 @@ std::set<ShardId> demote_silent_replicas(View& next, const std::set<NodeId>& sil
   const auto is_silent = [&](NodeId id) { return silent_nodes.contains(id); };
   std::set<ShardId> blocked_shards;
   for (ShardConfig& shard : next.shards) {
-    const auto silent_count = std::ranges::count_if(shard.replicas, is_silent);
-    if (shard.kind != ShardKind::tasks || silent_count == 0 || shard.owner == NodeId::none ||
-        is_silent(shard.owner)) {
+    if (shard.kind != ShardKind::tasks || shard.owner == NodeId::none || is_silent(shard.owner)) {
       continue;
     }
-    if (std::ssize(shard.replicas) - silent_count >= 2) {
+    if (!must_keep_silent_replica(shard, silent_nodes)) {
       std::erase_if(shard.replicas, is_silent);
     } else if (shard.get_primary() != shard.owner) {
       blocked_shards.insert(shard.id);
@@ -121,14 +126,15 @@ std::set<ShardId> demote_silent_replicas(View& next, const std::set<NodeId>& sil
 /// A joiner cannot take over a spare shard while one of its replicas is silent. It gets a new one instead, as
 /// long as that keeps the shard count proportional to the node count, or else a spare one with other
 /// replicas.
-void replace_blocked_shards(View& next, const std::set<ShardId>& blocked_shards) {
+void replace_blocked_shards(View& next, const std::set<ShardId>& blocked_shards,
+                            const std::set<NodeId>& silent_nodes) {
   for (Member& member : next.members) {
     if (!blocked_shards.contains(member.task_shard) || next.find_shard(member.task_shard)->is_first_term) {
       continue;
     }
     const ShardConfig blocked = *next.find_shard(member.task_shard);
     const auto spare = std::ranges::find_if(next.shards, [&](const ShardConfig& shard) {
-      return is_available_spare(shard) &&
+      return is_available_spare(shard) && !must_keep_silent_replica(shard, silent_nodes) &&
              std::ranges::none_of(blocked.replicas, [&](NodeId id) { return shard.has_replica(id); });
     });
     const bool can_add_shard =
@@ -254,7 +260,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   assign_task_shards(next);
   std::set<ShardId> blocked_shards = demote_silent_replicas(next, requests.silent_nodes);
   blocked_shards.insert(requests.blocked_shards.begin(), requests.blocked_shards.end());
-  replace_blocked_shards(next, blocked_shards);
+  replace_blocked_shards(next, blocked_shards, requests.silent_nodes);
   assign_object_shards(next, requests, object_shard_count_);
   place_replicas(next, replica_count_, view.shards.size(), requests.last_established_id);
   remove_finished_leavers(next, view);

@@ -156,8 +156,8 @@ TEST_P(Mutations, MissingDoneIsCaught) {
 
 TEST_P(Mutations, EvictionWithoutFaultIsCaught) {
   start_run(5);
-  get_cluster().run_for(3 *
-                        get_settings().job.lease);  // Soon after a join, the victim would be demoted first.
+  // Soon after a join, the victim would be demoted first.
+  get_cluster().run_for(3 * get_settings().job.lease);
   const EndpointIndex victim = get_cluster().get_live_processes().back()->get_endpoint();
   get_cluster().get_network().add_interceptor(
       [victim](Packet& packet) { packet.is_dropped = packet.source == victim; });

@@ -1,4 +1,5 @@
 // Promise 5 while other nodes are silent: a joiner does not wait for their eviction.
+#include "membership/messages.hpp"
 #include "scenario.hpp"
 #include "topology/topology.hpp"
 
@@ -68,6 +69,24 @@ TEST_P(Demotion, BrokenLinkToTheCoordinatorCausesFewViews) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Demotion, get_scenario_seeds());
 
+using RepeatedJoin = Scenario;
+
+TEST_P(RepeatedJoin, DoesNotAdmitACrashedMemberAgain) {
+  start_run(6);
+  Process& member = *get_non_voters().front();
+  const NodeId last_node_id = get_view().last_node_id;
+  const ProcessInfo process = get_view().find_member(member.get_id())->process;
+  inject_message(get_cluster().get_process(get_view().voters.back()), get_coordinator(),
+                 Report{.joins = {process}});
+  get_cluster().run_for(10ms);
+  get_faults().crash_processes({&member}, CloseMode::reset);
+  get_cluster().run_for(1s);
+  EXPECT_EQ(get_view().last_node_id, last_node_id);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedJoin, get_scenario_seeds());
+
 using Rejoin = Scenario;
 
 TEST_P(Rejoin, NodeReturnsAtOnceAfterEachOfSeveralOutages) {
@@ -86,6 +105,19 @@ TEST_P(Rejoin, NodeReturnsAtOnceAfterEachOfSeveralOutages) {
     get_cluster().run_for(2s);
   }
   EXPECT_EQ(count_branch("rejoin_after_outage"), 6);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(Rejoin, NodeWithBrokenLinksToTwoVotersReturnsLessAndLessOften) {
+  start_run(5, 40s);
+  const ProcessList voters = get_processes(get_view().voters);
+  Process& node = *voters.back();
+  for (Process* peer : voters | std::views::take(2)) {
+    get_faults().break_link(node, *peer, 30s);
+  }
+  get_cluster().run_for(30s);
+  EXPECT_GE(node.get_history().fencing_count, 2);
+  EXPECT_LE(node.get_history().fencing_count, 6);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

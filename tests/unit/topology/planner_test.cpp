@@ -164,5 +164,28 @@ TEST(Planner, DemotesSilentBackupsOnlyWhileTwoReplicasRemain) {
   expect_complete_placement(cluster.get_view());
 }
 
+TEST(Planner, JoinerDoesNotAlternateBetweenBlockedSpareShards) {
+  PlannedCluster cluster;
+  cluster.join_nodes(39);
+  cluster.settle_view();
+  ViewRequests leaves;
+  for (const Member& member : std::views::drop(cluster.get_view().members, 12)) {
+    leaves.leaves.insert(member.id);
+  }
+  cluster.apply_requests(leaves);
+  cluster.settle_view();
+
+  // Every replica is silent, and the bound on the shard count allows no new shard.
+  ViewRequests silence;
+  for (const Member& member : cluster.get_view().members) {
+    silence.silent_nodes.insert(member.id);
+  }
+  cluster.join_nodes(1);
+  cluster.apply_requests(silence);
+  const ShardId shard = cluster.get_view().members.back().task_shard;
+  cluster.apply_requests(silence);
+  EXPECT_EQ(cluster.get_view().members.back().task_shard, shard);
+}
+
 }  // namespace
 }  // namespace lifeline::detail
