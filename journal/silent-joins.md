@@ -68,6 +68,7 @@ Each has a test that failed before its fix.
 
 | Fault | Fix |
 |---|---|
+| **Data loss.** A new primary took the delayed `SyncReply` of a demoted backup as the start of that learner's log. It sent no copy, and an empty replica was promoted. Before demotion, no backup became a learner in one view. A random seed found it, after an unrelated change. | Only a current backup's reply counts. |
 | A node with broken links to all its neighbors gets no news of a quorum, yet its join succeeds. It returned at once and stalled its neighbors every 2.2 s: 33 evictions in a job of 60 s (simulated), against 8 or 9 with one broken link. | An outage needs some news since the admission. At most 11 evictions in 300 runs with broken links. Requiring half a lease of news delayed nodes that were cut off soon after a join. |
 | A repeated join that reached the coordinator after the admission stayed pending. If the next view evicted that member, the one after it admitted the dead process again. Until then it also counted as a recent joiner. | A report's joins of current members are dropped. |
 | At the bound of the shard count, a joiner alternated between two blocked spare shards, once per view. | The replacement must not be blocked itself. |

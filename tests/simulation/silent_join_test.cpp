@@ -67,6 +67,38 @@ TEST_P(Demotion, BrokenLinkToTheCoordinatorCausesFewViews) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(Demotion, DelayedSyncReplyDoesNotReplaceTheCopy) {
+  start_run(3);
+  Process& leaver = get_cluster().get_process(get_view().voters.back());
+  const ShardId shard = get_task_shard(leaver);
+  get_faults().announce_leaves({&leaver});
+  get_cluster().run_for(1s);
+
+  // The joiner keeps the spare shard, but cannot complete its takeover.
+  Process& joiner = get_cluster().start_process();
+  const auto is_blocking = std::make_shared<bool>(true);
+  const auto sync_replies = std::make_shared<std::map<NodeId, Packet>>();
+  get_cluster().get_network().add_interceptor([=, endpoint = joiner.get_endpoint()](Packet& packet) {
+    if (*is_blocking && packet.destination == endpoint && packet.get_type() == MessageType::sync_reply) {
+      sync_replies->emplace(read_header(packet).sender, packet);
+      packet.is_dropped = true;
+    }
+    const std::optional<Report> report = read_message<Report>(packet);
+    packet.is_dropped |= *is_blocking && report && !report->blocked_shards.empty();
+  });
+  wait_until([&] { return sync_replies->size() >= 2 && get_config(shard).replicas.size() == 3; });
+  const std::vector<NodeId> replicas = get_config(shard).replicas;
+  const NodeId backup = replicas[1] == get_coordinator().get_id() ? replicas[2] : replicas[1];
+  get_faults().break_link(get_coordinator(), get_cluster().get_process(backup), 1900ms);
+  wait_until([&] { return !joiner.get_node().get_view()->find_shard(shard)->has_replica(backup); });
+  ASSERT_NE(get_config(shard).find_learner(backup), nullptr);
+
+  joiner.on_packet(sync_replies->at(backup));
+  *is_blocking = false;
+  wait_until([&] { return get_config(shard).has_replica(backup); });
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Demotion, get_scenario_seeds());
 
 using RepeatedJoin = Scenario;
