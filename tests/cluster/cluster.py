@@ -13,6 +13,10 @@ NOTICE_S = 10.0
 SANITIZER_REPORT_MARKERS = ("Sanitizer:", "runtime error:")
 
 
+def list_member_pids(status: Document) -> list[int]:
+    return sorted(member["pid"] for member in status["nodes"])
+
+
 class Cluster:
     """Owns the job directory, the logs and every process of one test."""
 
@@ -93,18 +97,18 @@ class Cluster:
         """Wait until the job is running and its members are exactly `nodes`."""
         expected_pids = sorted(node.pid for node in nodes)
         return self.wait_for_status(
-            lambda status: sorted(member["pid"] for member in status["nodes"]) == expected_pids,
+            lambda status: list_member_pids(status) == expected_pids,
             f"the member pids {expected_pids}",
             timeout_s,
         )
 
     def wait_for_stable_members(self, nodes: Sequence[Process]) -> Document:
         """Like wait_for_members, and wait for the crash tolerance that the default replica count gives."""
-        self.wait_for_members(nodes)
-        crash_count = min(2, (len(nodes) - 1) // 2)
+        # One status must show both, because an evicted node can answer with its outdated view.
+        expected = sorted(node.pid for node in nodes), min(2, (len(nodes) - 1) // 2)
         return self.wait_for_status(
-            lambda status: status["tolerated_crash_count"] == crash_count,
-            f"a tolerance of {crash_count} crashes",
+            lambda status: (list_member_pids(status), status["tolerated_crash_count"]) == expected,
+            f"the member pids {expected[0]} with a tolerance of {expected[1]} crashes",
         )
 
     def wait_for_progress(self, nodes: Sequence[Process]) -> None:

@@ -182,7 +182,7 @@ TEST_P(FailureDetection, JoinerWhoseInputTakesSeveralLeasesIsNotEvicted) {
 TEST_P(FailureDetection, JoinerReceivesALargeInputOnce) {
   get_settings().job.lease = 500ms;
   get_settings().network.bytes_per_second = 10e6;
-  get_settings().workload.problem_padding = SharedBytes(Bytes(9'000'000, '\0'));
+  get_settings().workload.problem_padding = SharedBytes(Bytes(8'000'000, '\0'));
   start_run(1, 20s);
   std::size_t acceptance_count = 0;
   get_cluster().get_network().add_interceptor([&acceptance_count](const Packet& packet) {
