@@ -96,6 +96,7 @@ void ModelApplication::load_problem(BytesView problem) {
   const auto workload = decode<Workload>(problem);
   phase_count_ = workload.phase_task_counts.size();
   padding_size_ = workload.padding_size;
+  input_padding_size_ = workload.input_padding_size;
 }
 
 std::unique_ptr<ResultAccumulator> ModelApplication::make_accumulator() const {
@@ -107,7 +108,8 @@ PhaseOutcome ModelApplication::finish_phase(const Phase& phase, BytesView result
   TaskSum total = decode_task_sum(phase.input.get_view());
   total += decode_task_sum(result);
   const bool is_final = phase.index + 1 == phase_count_;
-  return {is_final, SharedBytes(is_final ? format_result(total) : encode(total))};
+  return {is_final,
+          SharedBytes(is_final ? format_result(total) : encode(total) + Bytes(input_padding_size_, '\0'))};
 }
 
 PendingValue<PhaseOutcome> ModelApplication::start_finishing_phase(const Phase& phase,

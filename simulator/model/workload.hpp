@@ -52,6 +52,7 @@ struct Workload {
   /// Bytes added to each chunk and result delta. With any, encodings and outcomes also take several polls.
   std::size_t padding_size = 0;
   SharedBytes problem_padding;  ///< Enlarges what each joiner receives.
+  std::size_t input_padding_size = 0;  ///< Bytes added to the input of each later phase.
 
   [[nodiscard]] Bytes add_padding(const Bytes& bytes) const { return bytes + Bytes(padding_size, '\0'); }
 
@@ -89,6 +90,7 @@ class ModelApplication final : public Application {
  private:
   std::size_t phase_count_ = 0;
   std::size_t padding_size_ = 0;
+  std::size_t input_padding_size_ = 0;
 };
 
 }  // namespace lifeline::detail::simulator

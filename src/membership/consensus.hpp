@@ -12,7 +12,9 @@ namespace lifeline::detail {
 /// The acceptor and the proposer of the single-decree Paxos instance that decides the next view.
 class Consensus {
  public:
-  using DecisionHandler = std::function<void(const SplicedBytes& delta)>;
+  /// `proposer` has decided `delta`. The `informed_voters` get a Decision, and need no copy of `delta`.
+  using DecisionHandler = std::function<void(const SplicedBytes& delta, NodeId proposer,
+                                             const std::set<NodeId>& informed_voters)>;
 
   Consensus(MemberContext& context, Messenger& messenger, DecisionHandler on_decision);
 
@@ -52,11 +54,13 @@ class Consensus {
   void on_promise(const Sender& sender, const Promise& promise);
   void on_accept(const Sender& sender, const Accept& accept);
   void on_accepted(const Sender& sender, const Accepted& accepted);
+  void on_decision(const Sender& sender, const Decision& decision);
   bool check_instance(const Sender& sender);
   bool count_reply(const Sender& sender, Stage stage, Ballot promised);
   [[nodiscard]] bool has_majority(const Proposal& proposal) const;
   void enter_stage(Proposal& proposal, Stage stage);
   void send_requests(Proposal& proposal);
+  void send_to_majority(Proposal& proposal);
 
   MemberContext& context_;
   Messenger& messenger_;

@@ -25,7 +25,7 @@ Membership::Membership(MemberContext& context, Messenger& messenger, ViewFactory
       view_log_(context, messenger, view_factory,
                 [this](const View& previous, NodeId source) { on_install(previous, source); }),
       detector_(context, messenger),
-      consensus_(context, messenger, [this](const SplicedBytes& delta) { on_decision(delta); }),
+      consensus_(context, messenger, std::bind_front(&Membership::on_decision, this)),
       coordinator_(context, messenger, detector_, consensus_, planner),
       reporter_(context, messenger, detector_),
       join_relay_(context, messenger, reporter_) {
@@ -153,9 +153,15 @@ void Membership::on_rejection(const Sender& sender, const Rejection& rejection) 
   }
 }
 
-void Membership::on_decision(const SplicedBytes& delta) {
+void Membership::on_decision(const SplicedBytes& delta, NodeId proposer,
+                             const std::set<NodeId>& informed_voters) {
   const ViewPointer previous = context_.get_view_pointer();
-  view_log_.install_decision(delta);
+  informed_voters_ = informed_voters;
+  view_log_.install_decision(delta, proposer);
+  informed_voters_.clear();
+  if (proposer != context_.get_self()) {
+    return;
+  }
   const View& view = context_.get_view();
   if (std::ranges::none_of(previous->voters, [&](NodeId voter) { return view.is_voter(voter); })) {
     context_.trace_branch("all_voters_replaced");
@@ -201,7 +207,8 @@ void Membership::on_install(const View& previous, NodeId source) {
   }
   for (const NodeId recipient : recipients) {
     // A joiner asks for the whole view when its neighbors ping it.
-    if (recipient != self && recipient != source && recipient <= previous.last_node_id) {
+    if (recipient != self && recipient != source && !informed_voters_.contains(recipient) &&
+        recipient <= previous.last_node_id) {
       view_log_.push_views(recipient, previous.epoch);
     }
   }

@@ -4,6 +4,7 @@
 #include <compare>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -196,6 +197,14 @@ struct Accepted {
   static constexpr Lane lane = Lane::control;
   Ballot promised;  ///< Higher than the proposed ballot if that was refused.
   Ballot proposed;
+};
+
+/// Tells the voters that have accepted a large delta that it is decided, instead of sending it again.
+struct Decision {
+  static constexpr MessageType type = MessageType::decision;
+  static constexpr Lane lane = Lane::control;
+  Ballot ballot;
+  std::set<NodeId> recipients;
 };
 
 }  // namespace lifeline::detail

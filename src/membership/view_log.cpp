@@ -15,8 +15,8 @@ ViewLog::ViewLog(MemberContext& context, Messenger& messenger, ViewFactory& fact
   messenger.register_handler(this, &ViewLog::on_view_update);
 }
 
-void ViewLog::install_decision(const SplicedBytes& delta) {
-  install_update({.first_epoch = context_.get_view().epoch + 1, .deltas = {delta}}, context_.get_self());
+void ViewLog::install_decision(const SplicedBytes& delta, NodeId proposer) {
+  install_update({.first_epoch = context_.get_view().epoch + 1, .deltas = {delta}}, proposer);
 }
 
 void ViewLog::push_views(NodeId recipient, Epoch epoch) {

@@ -16,8 +16,8 @@ class ViewLog {
 
   ViewLog(MemberContext& context, Messenger& messenger, ViewFactory& factory, InstallHandler on_install);
 
-  /// Installs the view that this node has decided as proposer.
-  void install_decision(const SplicedBytes& delta);
+  /// Installs the view that `proposer`, which may be this node, has decided.
+  void install_decision(const SplicedBytes& delta, NodeId proposer);
 
   /// Sends the views after `epoch` to `recipient`.
   void push_views(NodeId recipient, Epoch epoch);

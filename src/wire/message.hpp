@@ -25,6 +25,7 @@ enum class MessageType : std::uint8_t {
   probe_request,
   probe_reply,
   acceptance_notice,
+  decision,
   // replication
   sync_request = 32,
   sync_reply,
