@@ -334,7 +334,7 @@ int run_program(std::shared_ptr<Program> program, int argc, const char* const* a
   commands.add_subcommands(application, command_name);
   return run_command_line(application, argc, argv, [&commands](const CLI::App& command) {
     // Before the problem's parsers, which run only on some nodes and may load libraries.
-    get_program_fingerprint();
+    get_program_fingerprint(command.get_name() == "run" || command.get_name() == "node");
     return commands.run_command(command);
   });
 }

@@ -1,14 +1,25 @@
 #include "os/program_fingerprint.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <fnmatch.h>
 #include <link.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
 #include <cstdlib>
 #include <cstring>
+#include <future>
+#include <memory>
 #include <set>
 #include <span>
+#include <system_error>
 
+#include "os/files.hpp"
 #include "os/system.hpp"
 
 namespace lifeline::detail {
@@ -20,6 +31,12 @@ constexpr const char* platform_library_pattern =
     "@(linux-vdso*|ld|ld64|ld-linux*|libc|libm|libmvec|libdl|librt|libpthread|libresolv|libnss_*|libutil|"
     "libstdc++|libc++|libc++abi|libgcc_s|libunwind|libatomic|libgomp|libomp|lib[alt]san|libubsan|libjemalloc|"
     "libtcmalloc*|libmimalloc|libssl|libcrypto|libz|libzstd|libfmt|libxxhash|libhwy)?(-[0-9]*).so*";
+
+/// For a larger section the build id is trusted, since reading it over NFS would delay a join by seconds.
+constexpr std::size_t max_hashed_section_size = std::size_t{64} << 20U;
+constexpr std::size_t block_size = std::size_t{1} << 20U;
+constexpr std::size_t min_size_per_thread = 2 * block_size;
+constexpr std::size_t max_thread_count = 4;
 
 bool is_ignored_library(const std::filesystem::path& path) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): the program has not started its threads.
@@ -54,7 +71,83 @@ BytesView find_build_id(const dl_phdr_info& library) {
   return {};
 }
 
-std::string compute_program_fingerprint() {
+/// Maps a file for reading.
+std::shared_ptr<const char> map_file(const std::filesystem::path& path, std::size_t& size) {
+  const FileDescriptor file(path, O_RDONLY);
+  size = static_cast<std::size_t>(::lseek(file.get_number(), 0, SEEK_END));
+  void* const contents = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get_number(), 0);
+  if (contents == MAP_FAILED) {
+    throw std::system_error(errno, std::generic_category(), "mmap of " + path.string());
+  }
+  return {static_cast<const char*>(contents),
+          [contents, size](const char* /*data*/) { ::munmap(contents, size); }};
+}
+
+/// Returns the code and data that the loader maps from `file`, or all of it if it has no section headers.
+/// Unlike segments, sections exclude the headers and the padding, which `strip` rewrites.
+std::vector<BytesView> list_loaded_sections(BytesView file) {
+  std::vector<BytesView> sections;
+  ElfW(Ehdr) header{};
+  file.copy(reinterpret_cast<char*>(&header), sizeof(header));
+  const auto get_tail = [file](std::size_t offset) { return file.substr(std::min(offset, file.size())); };
+  for (std::size_t index = 0; index < header.e_shnum; ++index) {
+    ElfW(Shdr) section{};
+    get_tail(header.e_shoff + (index * sizeof(section)))
+        .copy(reinterpret_cast<char*>(&section), sizeof(section));
+    // The symbol table holds section indices, which `strip` may change.
+    if ((section.sh_flags & SHF_ALLOC) != 0 && section.sh_type != SHT_NOBITS &&
+        section.sh_type != SHT_DYNSYM && section.sh_size > 0) {
+      sections.push_back(get_tail(section.sh_offset).substr(0, section.sh_size));
+    }
+  }
+  return sections.empty() ? std::vector{file} : sections;
+}
+
+/// Returns the concatenated fingerprints of `blocks`, which do not depend on `thread_count`.
+std::string hash_blocks(const std::vector<BytesView>& blocks, std::size_t thread_count) {
+  std::vector<std::string> fingerprints(blocks.size());
+  std::atomic<std::size_t> next_index = 0;
+  const auto hash_next_blocks = [&] {
+    for (std::size_t index = next_index++; index < blocks.size(); index = next_index++) {
+      fingerprints[index] = compute_fingerprint(blocks[index]);
+    }
+  };
+  std::vector<std::future<void>> helpers;
+  while (helpers.size() + 1 < thread_count) {
+    helpers.push_back(std::async(hash_next_blocks));  // Deferred if no thread can start.
+  }
+  hash_next_blocks();
+  std::ranges::for_each(helpers, &std::future<void>::get);
+  return fmt::to_string(fmt::join(fingerprints, ""));
+}
+
+/// Reads the file, because a debugger's breakpoints and the relocations change the memory. The build id is
+/// that of the loaded code, so a file that was replaced after loading matches neither build.
+std::string compute_object_fingerprint(const dl_phdr_info& object, const std::filesystem::path& path,
+                                       bool may_use_threads) {
+  std::size_t file_size = 0;
+  const std::shared_ptr<const char> contents = map_file(path, file_size);
+  const BytesView build_id = find_build_id(object);
+  std::string description(build_id);
+  std::vector<BytesView> blocks;
+  std::size_t hashed_size = 0;
+  for (const BytesView section : list_loaded_sections({contents.get(), file_size})) {
+    description += fmt::format(",{}", section.size());
+    if (build_id.empty() || section.size() <= max_hashed_section_size) {
+      for (std::size_t offset = 0; offset < section.size(); offset += block_size) {
+        blocks.push_back(section.substr(offset, block_size));
+      }
+      hashed_size += section.size();
+    }
+  }
+  const std::size_t thread_count =
+      may_use_threads
+          ? std::min({hashed_size / min_size_per_thread, get_allowed_cpus().size(), max_thread_count})
+          : 1;
+  return compute_fingerprint(description + hash_blocks(blocks, thread_count));
+}
+
+std::string compute_program_fingerprint(bool may_use_threads) {
   std::vector<dl_phdr_info> libraries;
   ::dl_iterate_phdr(
       [](dl_phdr_info* library, std::size_t /*size*/, void* list) {
@@ -65,18 +158,10 @@ std::string compute_program_fingerprint() {
   std::set<std::string> library_fingerprints;
   for (const dl_phdr_info& library : libraries) {
     if (*library.dlpi_name != '\0' && !is_ignored_library(library.dlpi_name)) {
-      // A build id describes the loaded code even after the file is replaced, and spares reading the file.
-      const BytesView build_id = find_build_id(library);
-      library_fingerprints.insert(build_id.empty() ? compute_file_fingerprint(library.dlpi_name)
-                                                   : compute_fingerprint(build_id));
+      library_fingerprints.insert(compute_object_fingerprint(library, library.dlpi_name, may_use_threads));
     }
   }
-  // The first object is the executable. Hashing its file takes over 1 ms at each start.
-  const BytesView program_build_id = find_build_id(libraries.front());
-  std::string fingerprint = program_build_id.empty()
-                                ? compute_file_fingerprint(executable_link)
-                                : compute_fingerprint(fmt::format(
-                                      "{}{}", program_build_id, std::filesystem::file_size(executable_link)));
+  std::string fingerprint = compute_object_fingerprint(libraries.front(), executable_link, may_use_threads);
   for (const std::string& library_fingerprint : library_fingerprints) {
     fingerprint = compute_fingerprint(fingerprint.append(library_fingerprint));
   }
@@ -85,8 +170,8 @@ std::string compute_program_fingerprint() {
 
 }  // namespace
 
-const std::string& get_program_fingerprint() {
-  static const std::string fingerprint = compute_program_fingerprint();
+const std::string& get_program_fingerprint(bool may_use_threads) {
+  static const std::string fingerprint = compute_program_fingerprint(may_use_threads);
   return fingerprint;
 }
 

@@ -6,6 +6,7 @@ namespace lifeline::detail {
 
 /// Returns the fingerprint of the executable and of the shared libraries that are loaded at the first call.
 /// It omits the platform's libraries, and those named in the variable LIFELINE_IGNORED_LIBRARIES.
-const std::string& get_program_fingerprint();
+/// Threads shorten the first call, but a process that has ever had one pays for locks in `malloc`.
+const std::string& get_program_fingerprint(bool may_use_threads = false);
 
 }  // namespace lifeline::detail

@@ -1,9 +1,7 @@
 #include "os/system.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
@@ -116,16 +114,6 @@ std::filesystem::path get_executable_path() {
 std::string compute_fingerprint(BytesView bytes) {
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
-}
-
-std::string compute_file_fingerprint(const std::filesystem::path& path) {
-  const FileDescriptor file(path, O_RDONLY);
-  const std::size_t size = std::filesystem::file_size(path);
-  void* contents = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.get_number(), 0);
-  check_system_call(contents != MAP_FAILED, ("mmap of " + path.string()).c_str());
-  std::string fingerprint = compute_fingerprint({static_cast<const char*>(contents), size});
-  ::munmap(contents, size);
-  return fingerprint;
 }
 
 }  // namespace lifeline::detail

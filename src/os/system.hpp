@@ -46,6 +46,5 @@ std::filesystem::path get_executable_path();
 
 /// Returns 32 hexadecimal digits.
 std::string compute_fingerprint(BytesView bytes);
-std::string compute_file_fingerprint(const std::filesystem::path& path);
 
 }  // namespace lifeline::detail

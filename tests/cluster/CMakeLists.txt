@@ -12,7 +12,7 @@ target_link_libraries(documented_fragments PRIVATE lifeline::lifeline)
 lifeline_add_program(lifeline-library-search NO_INSTALL SOURCES library_search.cpp
                      DEPENDS lifeline::lifeline ${CMAKE_DL_LIBS})
 foreach(value 1 2)
-  foreach(build_id sha1 none)
+  foreach(build_id sha1 none 0x0123456789abcdef)
     set(library leaf-value-${value}-${build_id})
     add_library(${library} MODULE leaf_value.cpp)
     target_compile_definitions(${library} PRIVATE LEAF_VALUE=${value})
