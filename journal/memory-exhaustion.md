@@ -18,5 +18,23 @@ the available memory, between 10 ms and 1 s. The limits are read only after the 
 **Errors.** An unrelated kill during an alert counts; three fail the job, and `lifeline restart` resumes it. A kill is missed if the process
 crosses the second half of its memory between two samples, or if it did not grow and another process took the memory.
 
-**Not tested** with the kernel's OOM killer. The tests announce a limit in `RLIMIT_RSS` and send SIGKILL above it, and the control group
-files are mocks.
+The first tests announce a limit in `RLIMIT_RSS` and send SIGKILL above it, and their control group files are mocks.
+
+## Alerts of live processes
+
+A founder counted every alert file, also that of a paused or cut-off process, or of one that was just leaving the old run. Three runs that
+each ended with a node paused during its alert failed a healthy job; the test reproduces that.
+
+| Option | Verdict |
+|---|---|
+| A pid and host in the file | On paper: only a founder on the same host can check it. |
+| A file that the process refreshes | On paper: a paused process looks dead, and the founder must wait for a refresh. |
+| **A lock that the kernel releases at the death** | Built. The file gets its name after the lock, and loses it before. |
+
+An uncounted file stays, so a later founder counts it if the process dies after all. Without locks in the file system every file counts, as
+before, because the opposite error never ends. The voters still count a node that is evicted for silence during its alert.
+
+## With the kernel's OOM killer
+
+A root-only test creates a control group of 200 MiB below its own. The kernel killed three nodes in turn, each had sent its alert, and the
+fourth failed the job with "out of memory". That ran with version 1 of the interface. The test's branch for version 2 has not run.

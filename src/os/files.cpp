@@ -3,13 +3,16 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <charconv>
 #include <cstdio>
 #include <system_error>
+#include <utility>
 
 #include "os/system.hpp"
 
@@ -69,6 +72,16 @@ FileDescriptor::~FileDescriptor() {
   ::close(number_);
 }
 
+void FileDescriptor::acquire_shared_lock() const {
+  struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
+  ::fcntl(number_, F_OFD_SETLK, &lock);
+}
+
+bool FileDescriptor::is_locked_elsewhere() const {
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  return ::fcntl(number_, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_RDLCK;
+}
+
 bool write_fully(int descriptor, std::string_view bytes) {
   while (!bytes.empty()) {
     const ssize_t size = ::write(descriptor, bytes.data(), bytes.size());
@@ -87,6 +100,9 @@ bool write_fully(int descriptor, std::string_view bytes) {
 std::string read_file(const std::filesystem::path& path, std::size_t max_size) {
   const FileDescriptor file(path, O_RDONLY);
   std::string contents;
+  if (struct stat status{}; ::fstat(file.get_number(), &status) == 0) {
+    contents.reserve(std::min(static_cast<std::size_t>(status.st_size), max_size));
+  }
   std::array<char, 16384> buffer{};
   while (const ssize_t size = ::read(file.get_number(), buffer.data(), buffer.size())) {
     if (size < 0) {
@@ -168,6 +184,26 @@ bool create_file_exclusively(const std::filesystem::path& path, std::string_view
   }
   // On NFS, a retransmitted link() reports EEXIST although the first request succeeded.
   return std::filesystem::hard_link_count(file.get_path()) == 2;
+}
+
+LivenessFile::LivenessFile(std::filesystem::path path) : path_(std::move(path)) {
+  const TemporaryFile temporary_file(path_);  // So that the name never appears without the lock.
+  file_.emplace(temporary_file.get_path(), O_RDWR | O_CREAT | O_EXCL).acquire_shared_lock();
+  temporary_file.rename_to(path_);
+}
+
+LivenessFile::~LivenessFile() {
+  ::unlink(path_.c_str());
+}
+
+bool LivenessFile::is_abandoned(const std::filesystem::path& path) {
+  try {
+    if (FileDescriptor(path, O_RDWR).is_locked_elsewhere()) {
+      return false;
+    }
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): decided below.
+  }
+  return has_shared_file(path);  // A live owner removes the name before it releases the lock.
 }
 
 TemporaryDirectory::TemporaryDirectory(const std::string& prefix) {

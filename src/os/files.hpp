@@ -20,6 +20,14 @@ class FileDescriptor {
 
   [[nodiscard]] int get_number() const { return number_; }
 
+  // Both need O_RDWR. With O_RDONLY an NFSv4 server may grant a read delegation, under which a Linux client
+  // neither sends its own locks to the server nor asks it for those of other clients.
+
+  /// Takes a shared lock, which ends with this descriptor. Does nothing if the file system has no locks.
+  void acquire_shared_lock() const;
+  /// Returns false if the file system has no locks.
+  [[nodiscard]] bool is_locked_elsewhere() const;
+
  private:
   int number_;
 };
@@ -54,6 +62,22 @@ bool replace_with_link(const std::filesystem::path& path, const std::filesystem:
 /// Creates `path` with all of its contents at once. Does nothing and returns false if it exists.
 bool create_file_exclusively(const std::filesystem::path& path, std::string_view contents,
                              WriteOptions options = {});
+
+/// An empty file that is locked while this object exists. The file remains, unlocked, if the process dies.
+class LivenessFile {
+ public:
+  explicit LivenessFile(std::filesystem::path path);
+  ~LivenessFile();
+  LivenessFile(const LivenessFile&) = delete;
+  LivenessFile& operator=(const LivenessFile&) = delete;
+
+  /// Returns whether `path` exists and has no lock. Without locks in the file system, that is any such file.
+  static bool is_abandoned(const std::filesystem::path& path);
+
+ private:
+  std::filesystem::path path_;
+  std::optional<FileDescriptor> file_;
+};
 
 /// A new directory with mode 0700 under TMPDIR. The destructor removes it with its contents, unless
 /// keep_directory() was called.

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
+#include <system_error>
 #include <utility>
 
 #include "os/memory.hpp"
@@ -58,7 +58,7 @@ Time MemoryMonitor::poll(Time now) {
 MemoryAlerts::~MemoryAlerts() {
   if (is_alerting_) {
     set_alerting(false);
-    context_->get_disk_thread().wait_until_idle(1s);
+    context_->get_lock_thread().wait_until_idle(1s);
   }
 }
 
@@ -87,11 +87,13 @@ void MemoryAlerts::set_alerting(bool is_alerting) {
   }
   context_->log_event(is_alerting ? "memory_alert" : "memory_alert_ended");
   if (!record_path_.empty()) {
-    context_->get_disk_thread().post_operation([path = record_path_, is_alerting] {
-      if (std::error_code ignored; !is_alerting) {
-        std::filesystem::remove(path, ignored);
-      } else {
-        const std::ofstream record(path);
+    context_->get_lock_thread().post_operation([record = record_, path = record_path_, is_alerting] {
+      try {
+        record->reset();
+        if (is_alerting) {
+          record->emplace(path);
+        }
+      } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the voters still get the alert.
       }
     });
   }

@@ -4,8 +4,11 @@
 
 #include <filesystem>
 #include <map>
+#include <memory>
+#include <optional>
 
 #include "client/tool_messages.hpp"
+#include "os/files.hpp"
 #include "runtime/node_context.hpp"
 #include "transport/transport.hpp"
 
@@ -31,7 +34,8 @@ class MemoryMonitor {
 /// Sends this node's alerts to the voters and to the job directory, and judges the alerts of other nodes.
 class MemoryAlerts {
  public:
-  /// The file `record_path`, unless that is empty, exists for the duration of each alert of this node.
+  /// The file `record_path`, unless that is empty, is a LivenessFile for the duration of each alert of this
+  /// node.
   MemoryAlerts(Node& node, Transport& transport, NodeContext& context, std::filesystem::path record_path)
       : node_(&node), transport_(&transport), context_(&context), record_path_(std::move(record_path)) {}
   ~MemoryAlerts();
@@ -56,6 +60,8 @@ class MemoryAlerts {
   Transport* transport_;
   NodeContext* context_;
   std::filesystem::path record_path_;
+  /// Only the lock thread uses the value.
+  std::shared_ptr<std::optional<LivenessFile>> record_ = std::make_shared<std::optional<LivenessFile>>();
   MemoryMonitor monitor_;
   bool is_alerting_ = false;
   Time send_time_{};

@@ -208,10 +208,15 @@ RestartPoint RecoveryFiles::find_restart_point(std::uint32_t last_run_number,
   bool is_restored = false;
   for (std::uint32_t run = last_run_number; run > 0; --run) {
     is_waived = is_waived || has_shared_file(directory_->get_run_path(run) / waiver_name);
-    for (const std::string_view prefix : {crash_prefix, memory_alert_prefix}) {
-      for (const std::uint64_t nonce : is_waived ? std::vector<std::uint64_t>() : list_numbers(run, prefix)) {
+    if (!is_waived) {
+      for (const std::uint64_t nonce : list_numbers(run, crash_prefix)) {
         crashed_processes.insert(ProcessNonce{nonce});
-        point.has_memory_crash |= prefix == memory_alert_prefix;
+      }
+      for (const std::uint64_t nonce : list_numbers(run, memory_alert_prefix)) {
+        if (LivenessFile::is_abandoned(get_memory_alert_path(run, ProcessNonce{nonce}))) {
+          crashed_processes.insert(ProcessNonce{nonce});
+          point.has_memory_crash = true;
+        }
       }
     }
     if (is_restored) {

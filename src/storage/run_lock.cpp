@@ -17,16 +17,12 @@ struct RunLock::State {
   std::atomic<bool> is_verified = false;
   std::atomic<bool> is_verifying = false;
 
-  /// Returns the lock that `command` reports, or F_UNLCK after an error.
-  short apply_command(int command, short type) {
+  /// Returns null if the file cannot be opened.
+  const FileDescriptor* open_file() {
     try {
-      // O_RDONLY would let an NFSv4 server grant a read delegation, under which a Linux client neither sends
-      // its own locks to the server nor asks it for those of other clients.
-      const int descriptor = (file ? *file : file.emplace(path, O_RDWR)).get_number();
-      struct flock lock{.l_type = type, .l_whence = SEEK_SET};
-      return ::fcntl(descriptor, command, &lock) == 0 ? lock.l_type : short{F_UNLCK};
+      return file ? &*file : &file.emplace(path, O_RDWR);
     } catch (const std::system_error&) {
-      return F_UNLCK;
+      return nullptr;
     }
   }
 };
@@ -42,7 +38,11 @@ RunLock::~RunLock() {
 
 void RunLock::acquire_lock() {
   if (!state_->is_verified.exchange(true)) {
-    thread_->post_operation([state = state_] { state->apply_command(F_OFD_SETLK, F_RDLCK); });
+    thread_->post_operation([state = state_] {
+      if (const FileDescriptor* file = state->open_file()) {
+        file->acquire_shared_lock();
+      }
+    });
   }
 }
 
@@ -51,10 +51,10 @@ void RunLock::start_verification() {
     return;
   }
   thread_->post_operation([state = state_] {
-    if (state->apply_command(F_OFD_GETLK, F_WRLCK) == F_RDLCK) {
+    if (const FileDescriptor* file = state->open_file(); file != nullptr && file->is_locked_elsewhere()) {
       state->is_verified = true;
       send_notification();
-      state->apply_command(F_OFD_SETLK, F_RDLCK);
+      file->acquire_shared_lock();
     }
     state->is_verifying = false;
   });

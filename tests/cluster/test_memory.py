@@ -1,8 +1,10 @@
 """Nodes bound their queues, and a task that exhausts the memory of node after node fails the job."""
 
 import contextlib
+import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -75,6 +77,63 @@ def test_kills_after_the_end_of_an_alert_do_not_fail_the_job(cluster, trigger_pa
     trigger_path.unlink()
     trigger_path.mkdir()
     cluster.start_node().assert_exit_code(0)
+
+
+def test_alerts_of_live_processes_do_not_fail_the_next_run(cluster, trigger_path):
+    """Three runs end with a node that is paused during its alert, and that is never killed."""
+    trigger_path.touch()
+    options = ["--lease-ms", 200, "--recovery-timeout-s", 0.2]
+    for run_number in (1, 2, 3):
+        (node,) = start_limited_nodes(cluster, 1, trigger_path, *options)
+        wait_until(lambda: list(cluster.job_directory.glob(f"run-{run_number}/memory-alert-*")), "an alert")
+        node.send_signal(signal.SIGSTOP)
+    trigger_path.unlink()
+    trigger_path.mkdir()
+    cluster.command_prefix = []
+    cluster.start_node(*options).assert_exit_code(0)
+    assert len(list(cluster.job_directory.glob("run-*/memory-alert-*"))) == 3
+    cluster.kill_processes()
+
+
+@pytest.fixture(name="memory_group")
+def create_memory_group(cluster):
+    """Yield a new control group with a limit, below the test's own group, whose limits still apply."""
+    lines = [line.split(":", 2) for line in Path("/proc/self/cgroup").read_text().splitlines()]
+    own_paths = {controllers: path for _, controllers, path in lines}
+    if "memory" in own_paths:
+        parent, limit_name = "memory" + own_paths["memory"], "memory.limit_in_bytes"
+        swap_limit = ("memory.memsw.limit_in_bytes", LIMIT_MIB << 20)
+    else:
+        parent, limit_name, swap_limit = own_paths.get("", "/"), "memory.max", ("memory.swap.max", 0)
+    group = Path(f"/sys/fs/cgroup/{parent}/lifeline-test-{os.getpid()}")
+    if os.geteuid() != 0:
+        pytest.skip("a memory control group needs root")
+    try:
+        group.mkdir()
+    except OSError as error:
+        pytest.skip(f"cannot create a memory control group: {error}")
+    try:
+        if not (group / limit_name).exists():
+            pytest.skip(f"the memory controller is not enabled for the children of {group.parent}")
+        (group / limit_name).write_text(str(LIMIT_MIB << 20))
+        if (group / swap_limit[0]).exists():
+            (group / swap_limit[0]).write_text(str(swap_limit[1]))
+        yield group
+    finally:
+        cluster.kill_processes()
+        group.rmdir()
+
+
+def test_kills_by_the_kernel_for_lack_of_memory_fail_the_job(cluster, trigger_path, memory_group):
+    cluster.command_prefix = ["sh", "-c", 'echo $$ > "$0" && exec "$@"', memory_group / "cgroup.procs"]
+    trigger_path.touch()
+    for _ in range(3):
+        node = cluster.start_node("allocate", trigger_path)
+        node.assert_exit_code(-signal.SIGKILL)
+        assert node.read_events("memory_alert")
+    cluster.start_node().assert_exit_code(1)
+    error = cluster.read_result()["error"]
+    assert error.startswith("task_crashed") and "out of memory" in error
 
 
 def test_proposals_wait_in_bounded_memory_while_a_replica_is_paused(cluster, trigger_path):
