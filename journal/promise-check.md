@@ -123,3 +123,20 @@ maps and sets with a sequential recomputation after every round. All were equal,
 780 evictions, none of them false. The minimum memory of a long-lived node by eighths, from the second on, was 16.0, 16.3, 16.5, 16.6, 16.8, 16.8
 and 16.8 MiB. Promise 5 failed as written, and passed with `--excuse-silence`: 75.2% efficiency with some node silent for 53% of the time, and
 57 of 1,147 joiners above 2 s, all during a silence, up to 6.5 s. The fixes that the fresh seeds led to (simulator.md) came after this run.
+
+## The growth of descriptors at 72 nodes
+
+I expected a leak. Three more records (60 s, and twice 100 s with 50,000 map entries, beside builds) had growths of 7, 10 and **17**.
+Each sampled the kernel's sockets of all nodes with `ss`, about every 12 to 20 s.
+
+- Of about 58,000 sampled connections, none had been silent for more than 16.5 s; in the two longer records the maximum was 15.3 s. The idle
+  timeout of 15 s works.
+- In the first record, 98.8% of the pairs of a node and a peer's host had one connection. Most others had three, the number of clients.
+- The node that grew by 17 stayed near 66 descriptors for 45 samples, and then near 83 for 55. Its accepted connections rose from 4 to 27, and 63
+  of its 75 connections had carried data in the last 3 s. The node that grew by 14 did the same.
+- About 83 is where most nodes stay: one connection for each member, and 11 other descriptors.
+
+So nothing leaks, and no connection is kept without traffic. Every task may claim a key in any of 64 object shards. A node dials their owners,
+and an owner is dialed by every member. The step fits a node that is given its first object shard; the records lack the shards' owners, so that
+part is an inference. With more nodes than object shards the step grows with the cluster, and the check can fail there on a healthy system.
+Neither the system nor the limit was changed. Routing requests through the tree would flatten the count, and add hops to each read.
