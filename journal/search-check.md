@@ -24,3 +24,11 @@ root after all faults. The first fault is now a leave or a pause, and faults bef
 On a machine with four runnable threads for each CPU, the test of a correct search ended `INCONCLUSIVE`. Four nodes needed about 70 ms, and
 up to 100 ms, to join there, against 21 ms on an idle one. The first crash is due after about 100 ms, so it could hit a founder that was still
 alone, and the restart erased every fault. A fault now waits until all started nodes have joined.
+
+## Faults of joiners
+
+The wait removed every fault of a node that is still joining. Now the replacement of each crashed node is itself crashed or told to leave 1 to
+8 ms after its start, without a wait. The other three nodes have joined by then, so the race at start-up does not return.
+
+The wait compared the number of joins with that of starts, which never match once a joiner is killed. It now looks at the running processes. A
+fault of a joiner takes back no task, so it is counted apart and cannot turn `INCONCLUSIVE` into `PASSED`.

@@ -66,8 +66,7 @@ class Launcher {
       handle_exits();
       handle_remote_end();
       while (get_monotonic_time() >= get_next_action_time()) {
-        if (settings_.is_ready_for_action && !children_.get_children().empty() &&
-            !settings_.is_ready_for_action(start_count_)) {
+        if (!is_ready_for_action()) {
           start_time_ += get_monotonic_time() - get_next_action_time() + readiness_poll_interval;
         } else {
           apply_next_actions();
@@ -83,10 +82,24 @@ class Launcher {
     }
   }
 
+  /// Returns the result if run_nodes() has read it, which spares reading a large one again.
+  std::optional<ResultDocument> take_result() { return std::move(result_); }
+
  private:
   [[nodiscard]] Time get_next_action_time() const {
     return is_schedule_active_ && expander_.get_next_time() != never ? start_time_ + expander_.get_next_time()
                                                                      : never;
+  }
+
+  [[nodiscard]] bool is_ready_for_action() const {
+    if (!settings_.is_ready_for_action) {
+      return true;
+    }
+    std::vector<pid_t> pids;
+    for (const auto& [number, child] : children_.get_children()) {
+      pids.push_back(child.pid);
+    }
+    return settings_.is_ready_for_action(expander_.get_next_time(), pids);
   }
 
   /// Continues the paused nodes, since their `resume` actions no longer run.
@@ -114,11 +127,11 @@ class Launcher {
 
   void handle_exits() {
     const std::vector<ChildExit> exits = children_.reap_children();
-    if (exits.empty() || has_result_) {
+    if (exits.empty() || result_) {
       return;
     }
-    has_result_ = directory_.read_result().has_value();
-    if (has_result_) {
+    result_ = directory_.read_result();
+    if (result_) {
       stop_schedule(exit_timeout);
       return;
     }
@@ -155,8 +168,7 @@ class Launcher {
       print_diagnostic("no member of the job answers");
       has_failed_node_ = true;
     } else if (const auto* result = std::get_if<ResultDocument>(&*end)) {
-      directory_.record_result(*result);
-      has_result_ = true;
+      result_ = directory_.record_result(*result);
       // A node that is still joining has no member left to contact.
       children_.signal_all_children(SIGTERM, "leave");
     }
@@ -232,7 +244,6 @@ class Launcher {
       cpus.push_back(allowed_cpus_[((local_index * cpu_count) + index) % allowed_cpus_.size()]);
     }
     children_.start_child(instance, std::move(arguments), cpus);
-    ++start_count_;
   }
 
   std::vector<Address> sample_addresses(std::vector<NodeInstance> instances) {
@@ -312,12 +323,11 @@ class Launcher {
   std::mt19937_64 random_generator_;
   std::vector<NodeInstance> established_instances_;  ///< Those that were live before the current actions.
   std::set<std::uint32_t> paused_numbers_;
-  std::size_t start_count_ = 0;
   Time start_time_;
   Time kill_time_ = never;
+  std::optional<ResultDocument> result_;
   bool is_schedule_active_ = true;
   bool has_started_ = false;
-  bool has_result_ = false;
   bool has_failed_node_ = false;
   bool has_forwarded_interrupt_ = false;
   bool has_forwarded_leave_ = false;
@@ -338,7 +348,11 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   if (!state.result) {
     // The nodes take the problem from here, so an input file is read once and may be a pipe.
     directory.record_job({.fingerprints = fingerprints, .start_unix_time_ns = get_unix_time_ns()}, problem);
-    have_nodes_succeeded = Launcher(settings, directory).run_nodes();
+    Launcher launcher(settings, directory);
+    have_nodes_succeeded = launcher.run_nodes();
+    state.result = launcher.take_result();
+  }
+  if (!state.result) {
     state = directory.read_state();
   }
   if (state.result) {
@@ -396,7 +410,7 @@ ExitCode run_launcher(const LauncherSettings& settings) {
   }
   if (exit_code == ExitCode::suspended) {
     temporary_directory.keep_directory();
-  } else {
+  } else if (exit_code != ExitCode::success || is_leave_requested()) {  // Else the result is printed.
     keep_if_needed(settings, temporary_directory, true);
   }
   return exit_code;

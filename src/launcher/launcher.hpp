@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
 #include <optional>
 #include <string>
@@ -35,9 +37,9 @@ struct LauncherSettings {
   bool pins_nodes = false;
   std::filesystem::path process_log_path;  ///< Empty for processes.jsonl in the job directory.
   std::string program_name;                ///< As the user typed it.
-  /// If set, the rest of the schedule is postponed for as long as this returns false for the number of nodes
-  /// that have been started.
-  std::function<bool(std::size_t start_count)> is_ready_for_action;
+  /// If set, the rest of the schedule is postponed for as long as this returns false for the schedule's time
+  /// of the next action and the running node processes.
+  std::function<bool(Duration action_time, const std::vector<pid_t>& pids)> is_ready_for_action;
 };
 
 /// Runs `APP run`. Requires install_signal_handlers().

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -27,15 +28,27 @@ constexpr long fault_count = 8;
 /// The time that the initial nodes get to start.
 constexpr Duration start_delay = 50ms;
 constexpr Duration min_fault_interval = 20ms;
+/// About the duration of a join, and less than the time to the next fault.
+constexpr long max_joiner_fault_delay_ms = 8;
+
+struct CheckSchedule {
+  std::string text;
+  std::set<Duration> joiner_fault_times;  ///< These faults are meant for a node that is still joining.
+};
 
 /// Returns a schedule in which single crashes alternate with leaves and pauses. A new node replaces each one
-/// that departs. It depends only on the arguments.
-std::string make_schedule_text(std::uint64_t seed, Duration duration) {
+/// that departs, and the one that follows a crash is itself removed during its join. The schedule depends
+/// only on the arguments.
+CheckSchedule make_schedule(std::uint64_t seed, Duration duration) {
   std::mt19937_64 generator(seed);
   const long interval_ms = std::max(duration * 9 / 10 / fault_count, min_fault_interval) / 1ms;
-  std::string text = fmt::format("seed {}\n", seed);
+  CheckSchedule schedule{.text = fmt::format("seed {}\n", seed)};
+  const auto add_replacement = [&](long time_ms, const char* fault, std::uint64_t count,
+                                   const char* selection) {
+    schedule.text += fmt::format("{0}ms {1} {2} {3}\n{0}ms join {2}\n", time_ms, fault, count, selection);
+  };
   if (duration < start_delay) {
-    return text;  // Faults could hit only the start-up, and each would cost a restart.
+    return schedule;  // Faults could hit only the start-up, and each would cost a restart.
   }
   for (long index = 0; index < fault_count; ++index) {
     const long time_ms = (start_delay / 1ms) + (index * interval_ms) +
@@ -45,18 +58,23 @@ std::string make_schedule_text(std::uint64_t seed, Duration duration) {
     const bool is_crash = index % 2 == 1;
     const std::uint64_t count = is_crash ? 1 : variant;
     if (count == 0) {
-      text += fmt::format("{}ms pause 1 {} for={}ms\n", time_ms, selection, interval_ms / 3);
+      schedule.text += fmt::format("{}ms pause 1 {} for={}ms\n", time_ms, selection, interval_ms / 3);
     } else {
-      text += fmt::format("{0}ms {1} {2} {3}\n{0}ms join {2}\n", time_ms, is_crash ? "crash" : "leave", count,
-                          selection);
+      add_replacement(time_ms, is_crash ? "crash" : "leave", count, selection);
+    }
+    if (is_crash) {
+      const long joiner_time_ms = time_ms + 1 + static_cast<long>(generator() % max_joiner_fault_delay_ms);
+      add_replacement(joiner_time_ms, variant == 0 ? "leave" : "crash", 1, "newest");
+      schedule.joiner_fault_times.insert(joiner_time_ms * 1ms);
     }
   }
-  return text;
+  return schedule;
 }
 
 struct FaultCounts {
   unsigned crash_count = 0;
   unsigned leave_count = 0;
+  unsigned joiner_fault_count = 0;  ///< Of nodes that had not yet joined. The other counts omit them.
 };
 
 std::vector<nlohmann::json> read_json_lines(const std::filesystem::path& path) {
@@ -72,20 +90,27 @@ std::vector<nlohmann::json> read_json_lines(const std::filesystem::path& path) {
 
 /// On a busy machine, a fault that did not wait for this would hit a job of one or two nodes. That job would
 /// restart, and the fault would test nothing.
-bool have_nodes_joined(const std::filesystem::path& job_directory, std::size_t start_count) {
-  const auto is_join = [](const nlohmann::json& event) { return event.at("event") == "joined"; };
-  return std::cmp_greater_equal(
-      std::ranges::count_if(read_json_lines(job_directory / "events.jsonl"), is_join), start_count);
+bool have_nodes_joined(const std::filesystem::path& job_directory, const std::vector<pid_t>& pids) {
+  std::set<pid_t> joining_pids(pids.begin(), pids.end());
+  for (const nlohmann::json& event : read_json_lines(job_directory / "events.jsonl")) {
+    if (event.at("event") == "joined") {
+      joining_pids.erase(event.at("pid").get<pid_t>());
+    }
+  }
+  return joining_pids.empty();
 }
 
 /// Counts the faults that happened while tasks were spread over several nodes.
 FaultCounts count_effective_faults(const std::filesystem::path& job_directory, const ResultDocument& result) {
   std::vector<std::uint64_t> first_task_times;
+  std::map<pid_t, std::uint64_t> join_times;
   for (const nlohmann::json& event : read_json_lines(job_directory / "events.jsonl")) {
     if (event.at("event") == "founded") {
       first_task_times.clear();  // A restart has erased the effects of the earlier faults.
     } else if (event.at("event") == "first_task") {
       first_task_times.push_back(event.at("unix_time_ns"));
+    } else if (event.at("event") == "joined") {
+      join_times.try_emplace(event.at("pid"), event.at("unix_time_ns"));
     }
   }
   std::ranges::sort(first_task_times);
@@ -94,9 +119,16 @@ FaultCounts count_effective_faults(const std::filesystem::path& job_directory, c
   FaultCounts counts;
   for (const nlohmann::json& event : read_json_lines(job_directory / "processes.jsonl")) {
     const std::uint64_t time = event.at("unix_time_ns");
-    if (first_task_times.size() > 1 && time > first_task_times[1] && time < last_task_time) {
-      counts.crash_count += event.at("event") == "crash" ? 1 : 0;
-      counts.leave_count += event.at("event") == "leave" ? 1 : 0;
+    const bool is_crash = event.at("event") == "crash";
+    if ((!is_crash && event.at("event") != "leave") || first_task_times.size() < 2 ||
+        time <= first_task_times[1] || time >= last_task_time) {
+      continue;
+    }
+    const auto join_time = join_times.find(event.at("pid"));
+    if (join_time == join_times.end() || join_time->second > time) {
+      ++counts.joiner_fault_count;
+    } else {
+      ++(is_crash ? counts.crash_count : counts.leave_count);
     }
   }
   return counts;
@@ -165,8 +197,8 @@ class SearchCheck {
     print_output(fmt::format("{}: ", options));
     const JobDirectory job(directory_.get_path() / "job");
     std::filesystem::remove_all(job.get_path());
-    const std::string schedule_text = make_schedule_text(seed, duration_);
-    replace_file(directory_.get_path() / "schedule.txt", schedule_text);
+    const CheckSchedule schedule = make_schedule(seed, duration_);
+    replace_file(directory_.get_path() / "schedule.txt", schedule.text);
     // Checkpoints are frequent enough that a crash takes back a part of a node's work, not all of it.
     const long checkpoint_interval_ms = std::clamp<long>(duration_ / fault_count / 4ms, 5, 500);
     run_launcher(
@@ -179,8 +211,11 @@ class SearchCheck {
                             "--recovery-timeout-s=2",
                             fmt::format("--event-log={}", (job.get_path() / "events.jsonl").string())},
          .node_count = node_count,
-         .schedule = parse_schedule(schedule_text),
-         .is_ready_for_action = std::bind_front(have_nodes_joined, job.get_path())});
+         .schedule = parse_schedule(schedule.text),
+         .is_ready_for_action = [&](Duration action_time, const std::vector<pid_t>& pids) {
+           return schedule.joiner_fault_times.contains(action_time) ||
+                  have_nodes_joined(job.get_path(), pids);
+         }});
     if (get_interrupt_count() > 0 || is_leave_requested()) {
       print_output("interrupted\n");
       return false;
@@ -200,7 +235,8 @@ class SearchCheck {
     const FaultCounts faults = count_effective_faults(job.get_path(), *result);
     faults_.crash_count += faults.crash_count;
     faults_.leave_count += faults.leave_count;
-    print_output(fmt::format("equal; crashes: {}, leaves: {}\n", faults.crash_count, faults.leave_count));
+    print_output(fmt::format("equal; crashes: {}, leaves: {}, interrupted joins: {}\n", faults.crash_count,
+                             faults.leave_count, faults.joiner_fault_count));
     return true;
   }
 

@@ -1,11 +1,13 @@
 #include "os/memory.hpp"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -93,6 +95,13 @@ std::int64_t read_available_bytes(const fs::path& root) {
     }
   }
   return std::max<std::int64_t>(available_bytes, 0);
+}
+
+void populate_pages(void* address, std::size_t size) {
+  constexpr int populate_write = 23;  // MADV_POPULATE_WRITE, which older C libraries do not define.
+  if (std::align(static_cast<std::size_t>(::sysconf(_SC_PAGESIZE)), 1, address, size) != nullptr) {
+    ::madvise(address, size, populate_write);
+  }
 }
 
 }  // namespace lifeline::detail

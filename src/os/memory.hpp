@@ -11,4 +11,7 @@ std::int64_t get_resident_bytes();
 /// machine, its control groups and RLIMIT_RSS allow. Tests pass a `root` with their own proc and sys.
 std::int64_t read_available_bytes(const std::filesystem::path& root = "/");
 
+/// Makes the pages of a writable range resident without changing them. Does nothing before Linux 5.14.
+void populate_pages(void* address, std::size_t size);
+
 }  // namespace lifeline::detail

@@ -2,10 +2,10 @@ lifeline_add_layer(storage
   SOURCES
     disk_snapshot_store.cpp
     job_directory.cpp
+    json_members.cpp
     record_file.cpp
     recovery_files.cpp
     result_document.cpp
-    result_fields.cpp
     run_end.cpp
     run_liveness.cpp
     run_lock.cpp

@@ -237,13 +237,13 @@ std::optional<ResultDocument> JobDirectory::read_result() const {
   return text ? parse_result_document(std::move(*text)) : std::nullopt;
 }
 
-ResultDocument JobDirectory::record_result(const ResultDocument& document) const {
-  const std::optional<ResultDocument> existing = write_unless_intact(
+ResultDocument JobDirectory::record_result(ResultDocument document) const {
+  std::optional<ResultDocument> existing = write_unless_intact(
       path_ / result_name, document.text, {.is_durable = !is_temporary_}, [this] { return read_result(); });
   if (!existing && !is_temporary_) {
     sync_path(path_);
   }
-  return existing.value_or(document);
+  return std::move(existing ? *existing : document);
 }
 
 void JobDirectory::delete_result() const {

@@ -101,7 +101,7 @@ class JobDirectory {
   [[nodiscard]] std::optional<ResultDocument> read_result() const;
 
   /// Writes result.json durably unless it exists, and returns the document that it then holds.
-  ResultDocument record_result(const ResultDocument& document) const;
+  ResultDocument record_result(ResultDocument document) const;
   void delete_result() const;
 
  private:

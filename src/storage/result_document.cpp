@@ -2,14 +2,27 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
 #include "os/console.hpp"
 #include "os/json_text.hpp"
+#include "storage/json_members.hpp"
 #include "storage/statistics_json.hpp"
 
 namespace lifeline::detail {
 namespace {
+
+constexpr std::string_view result_name = R"("result")";
+
+/// Appends a string without its quotes and escapes, and any other value unchanged.
+void append_readable_value(std::string& output, std::string_view json_text) {
+  if (json_text.starts_with('"')) {
+    output += decode_json_string(json_text);
+  } else {
+    output += json_text;
+  }
+}
 
 nlohmann::ordered_json make_statistics(const View& view, const JobDefinition& job,
                                        std::uint64_t unix_time_ns) {
@@ -53,12 +66,17 @@ ResultDocument make_result_document(const View& view, const JobDefinition& job, 
 }
 
 std::optional<ResultDocument> parse_result_document(std::string text) {
+  const std::optional<std::vector<JsonMember>> members = split_json_object(text);
+  if (!members) {
+    return std::nullopt;
+  }
   try {
-    // The result, which may be large, is checked but not stored.
-    const auto json = nlohmann::json::parse(
-        text, [](int depth, nlohmann::json::parse_event_t event, const nlohmann::json& value) {
-          return depth != 1 || event != nlohmann::json::parse_event_t::key || value != "result";
-        });
+    nlohmann::json json = nlohmann::json::object();
+    for (const auto& [name, value] : *members) {
+      if (name != result_name) {
+        json[decode_json_string(name)] = nlohmann::json::parse(value);
+      }
+    }
     for (const RunState state : {RunState::finished, RunState::failed, RunState::cancelled}) {
       if (json.at("state").get<std::string>() == get_state_name(state)) {
         return ResultDocument{
@@ -74,6 +92,27 @@ std::optional<ResultDocument> parse_result_document(std::string text) {
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
+}
+
+std::string format_result_fields(std::string_view document_text) {
+  const std::optional<std::vector<JsonMember>> members = split_json_object(document_text);
+  if (!members) {
+    throw std::runtime_error("the result is not valid JSON");
+  }
+  const auto result = std::ranges::find(*members, result_name, &JsonMember::name);
+  const std::string_view result_text = result != members->end() ? result->value : "";
+  std::string text;
+  text.reserve(result_text.size() + 1);
+  if (const std::optional<std::vector<JsonMember>> fields = split_json_object(result_text)) {
+    for (const auto& [name, value] : *fields) {
+      append_readable_value(text += text.empty() ? "" : "\n", name);
+      append_readable_value(text += ": ", value);
+    }
+  } else {
+    append_readable_value(text, result_text);
+  }
+  text += '\n';
+  return text;
 }
 
 ExitCode report_result(const ResultDocument& document, bool is_json) {

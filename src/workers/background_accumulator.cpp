@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "lifeline/detail/search_program.hpp"
+#include "workers/pending_future.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -17,15 +18,6 @@ constexpr std::size_t max_inline_total_size = std::size_t{64} << 20U;
 
 /// How long the caller waits for work on another thread before it returns to its event loop.
 constexpr auto initial_wait_duration = std::chrono::milliseconds(1);
-
-template <typename Value>
-PendingValue<Value> make_pending_value(std::shared_future<Value> future) {
-  future.wait_for(initial_wait_duration);
-  return [future = std::move(future)] {
-    const bool is_ready = future.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
-    return is_ready ? std::optional(future.get()) : std::nullopt;
-  };
-}
 
 /// Runs operations in order on a temporary thread, which keeps the queue alive.
 class OperationQueue : public std::enable_shared_from_this<OperationQueue> {
@@ -77,6 +69,30 @@ class OperationQueue : public std::enable_shared_from_this<OperationQueue> {
   bool is_running_ = false;
 };
 
+/// The merges that accumulate while the queue is busy, and that can then run in parallel.
+class MergeBatch {
+ public:
+  /// Moves from `fragments`, unless take_merges() was called.
+  bool try_add_merge(std::vector<SharedBytes>& fragments) {
+    const std::scoped_lock lock(mutex_);
+    if (!is_taken_) {
+      merges_.push_back(std::move(fragments));
+    }
+    return !is_taken_;
+  }
+
+  std::vector<std::vector<SharedBytes>> take_merges() {
+    const std::scoped_lock lock(mutex_);
+    is_taken_ = true;
+    return std::move(merges_);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::vector<SharedBytes>> merges_;
+  bool is_taken_ = false;
+};
+
 class BackgroundAccumulator final : public ResultAccumulator {
  public:
   explicit BackgroundAccumulator(std::unique_ptr<ResultAccumulator> accumulator)
@@ -112,10 +128,16 @@ class BackgroundAccumulator final : public ResultAccumulator {
     if (can_run_inline(size)) {
       return state_->get_accumulator().merge_fragments(std::move(fragments));
     }
+    if (open_batch_ && open_batch_->try_add_merge(fragments)) {
+      return queue_->add_operation([] {}, size);  // Counts toward the backlog until the batch is done.
+    }
+    open_batch_ = std::make_shared<MergeBatch>();
+    open_batch_->try_add_merge(fragments);
     queue_->add_operation(
-        [state = state_, fragments = std::move(fragments)]() mutable {
+        [state = state_, batch = open_batch_] {
           try {
-            state->get_accumulator().merge_fragments(std::move(fragments));
+            auto merges = batch->take_merges();
+            state->get_accumulator().merge_batch(std::move(merges));
           } catch (...) {
             state->error = std::current_exception();
           }
@@ -132,11 +154,12 @@ class BackgroundAccumulator final : public ResultAccumulator {
     if (can_run_inline(merged_size_)) {
       return ResultAccumulator::start_encoding();
     }
+    open_batch_.reset();  // A later merge must not precede the encoding.
     const auto task = std::make_shared<std::packaged_task<SharedBytes()>>(
-        [state = state_] { return SharedBytes(state->get_accumulator().encode_result()); });
+        [state = state_] { return state->get_accumulator().start_encoding()().value(); });
     std::shared_future<SharedBytes> future = task->get_future();
     queue_->add_operation([task] { (*task)(); }, 0);
-    return make_pending_value(std::move(future));
+    return make_pending_value(std::move(future), initial_wait_duration);
   }
 
  private:
@@ -160,6 +183,7 @@ class BackgroundAccumulator final : public ResultAccumulator {
 
   std::shared_ptr<State> state_;
   std::shared_ptr<OperationQueue> queue_ = std::make_shared<OperationQueue>();
+  mutable std::shared_ptr<MergeBatch> open_batch_;
   std::size_t merged_size_ = 0;  ///< Estimates the size of the result from above.
 };
 
@@ -174,7 +198,7 @@ PendingValue<PhaseOutcome> compute_in_background(std::function<PhaseOutcome()> c
   std::packaged_task<PhaseOutcome()> task(std::move(compute_outcome));
   std::shared_future<PhaseOutcome> future = task.get_future();
   std::thread(std::move(task)).detach();
-  return make_pending_value(std::move(future));
+  return make_pending_value(std::move(future), initial_wait_duration);
 }
 
 }  // namespace lifeline::detail

@@ -1,15 +1,106 @@
 #include "lifeline/detail/json.hpp"
 
+#include <algorithm>
+#include <cstdint>
 #include <nlohmann/json.hpp>
 
-namespace lifeline::detail {
+#include "lifeline/detail/parallel_loop.hpp"
+#include "os/json_text.hpp"
 
-std::string format_json_string(std::string_view text) {
-  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t part_count = 64;
+
+/// Compares like `text`, which it reads only if the first 8 bytes are equal.
+struct SortItem {
+  std::uint64_t prefix = 0;
+  std::string_view text;
+
+  explicit SortItem(std::string_view item_text) : text(item_text) {
+    for (std::size_t index = 0; index < sizeof(prefix); ++index) {
+      prefix = (prefix << 8U) | (index < text.size() ? static_cast<unsigned char>(text[index]) : 0U);
+    }
+  }
+
+  friend bool operator<(const SortItem& left, const SortItem& right) {
+    return left.prefix != right.prefix ? left.prefix < right.prefix : left.text < right.text;
+  }
+};
+
+void append_in_order(std::string& output, std::span<SortItem> items) {
+  std::sort(items.begin(), items.end());
+  for (const SortItem& item : items) {
+    (&item != items.data() ? output += ',' : output) += item.text;
+  }
 }
 
-std::string format_json_number(double number) {
-  return nlohmann::json(number).dump();
+/// Returns the index at which part `index` of `count` equal parts of `item_count` items begins.
+std::size_t get_part_offset(std::size_t item_count, std::size_t index, std::size_t count) {
+  return item_count * index / count;
+}
+
+/// Halves `items` at the median until each of `part_count` parts holds its share of the sorted order.
+void partition_items(std::span<SortItem> items) {
+  for (std::size_t count = 1; count < part_count; count *= 2) {
+    run_parallel_loop(count, [&](std::size_t index) {
+      const auto get_half = [&](std::size_t half) {
+        return items.data() + get_part_offset(items.size(), (2 * index) + half, 2 * count);
+      };
+      std::nth_element(get_half(0), get_half(1), get_half(2));
+    });
+  }
+}
+
+}  // namespace
+
+void append_json_string(std::string& output, std::string_view text) {
+  if (std::ranges::all_of(text, is_plain_json_character)) {
+    ((output += '"') += text) += '"';
+  } else {
+    output += dump_json(text);
+  }
+}
+
+void append_json_number(std::string& output, double number) {
+  output += dump_json(number);
+}
+
+void append_sorted_items(std::string& output, std::string_view text, std::span<const std::size_t> item_ends) {
+  std::vector<SortItem> items;
+  items.reserve(item_ends.size());
+  std::size_t begin = 0;
+  for (const std::size_t end : item_ends) {
+    items.emplace_back(text.substr(begin, end - begin));
+    begin = end;
+  }
+  if (items.size() < min_parallel_element_count) {
+    return append_in_order(output, items);
+  }
+  partition_items(items);
+  append_items_in_parallel(output, items.size(), [&](std::size_t part_begin, std::size_t part_end) {
+    std::string part_text;
+    append_in_order(part_text, std::span(items).first(part_end).subspan(part_begin));
+    return part_text;
+  });
+}
+
+void append_items_in_parallel(
+    std::string& output, std::size_t item_count,
+    const std::function<std::string(std::size_t begin, std::size_t end)>& format_items) {
+  std::vector<std::string> parts(part_count);
+  run_parallel_loop(part_count, [&](std::size_t index) {
+    parts[index] = format_items(get_part_offset(item_count, index, part_count),
+                                get_part_offset(item_count, index + 1, part_count));
+  });
+  std::size_t size = 0;
+  for (const std::string& part : parts) {
+    size += part.size() + 1;
+  }
+  reserve_more_bytes(output, size);
+  for (const std::string& part : parts) {
+    (&part != parts.data() ? output += ',' : output) += part;
+  }
 }
 
 }  // namespace lifeline::detail

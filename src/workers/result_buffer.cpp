@@ -3,6 +3,8 @@
 #include <future>
 #include <thread>
 
+#include "workers/pending_future.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -31,7 +33,7 @@ void ResultBuffer::insert_entries(WorkerBag& bag, std::size_t entry_count) {
 
 PendingValue<std::vector<Bytes>> ResultBuffer::start_encoding() {
   std::packaged_task<std::vector<Bytes>()> task([self = shared_from_this()] { return self->take_deltas(); });
-  const auto future = std::make_shared<std::future<std::vector<Bytes>>>(task.get_future());
+  std::future<std::vector<Bytes>> future = task.get_future();
   std::unique_lock lock(mutex_);
   const bool can_run_inline =
       inserted_count_ == announced_count_ && announced_count_ <= max_inline_entry_count;
@@ -41,10 +43,7 @@ PendingValue<std::vector<Bytes>> ResultBuffer::start_encoding() {
   } else {
     std::thread(std::move(task)).detach();
   }
-  return [future] {
-    const bool is_ready = future->wait_for(std::chrono::seconds(0)) == std::future_status::ready;
-    return is_ready ? std::optional(future->get()) : std::nullopt;
-  };
+  return make_pending_value(std::move(future));
 }
 
 std::vector<Bytes> ResultBuffer::take_deltas() {

@@ -13,7 +13,10 @@ class SetUpBag final : public WorkerBag {
 
   /// Set-up code does not count as a task.
   std::uint64_t process_tasks(const YieldCondition& /*condition*/) override {
-    result_ = encode(ResultKind::set_up, set_up_());
+    const PhaseOutcome outcome = set_up_();
+    result_.clear();
+    reserve_more_bytes(result_, outcome.output.size());
+    Encoder(result_).write(std::pair(ResultKind::set_up, outcome));
     is_pending_ = false;
     return 0;
   }

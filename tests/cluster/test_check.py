@@ -20,6 +20,7 @@ def test_correct_search_passes_after_real_faults(cluster):
     process.assert_exit_code(0)
     match = re.search(r"PASSED: .* after (\d+) crashes", process.read_stdout())
     assert match and int(match[1]) > 0
+    assert sum(map(int, re.findall(r"interrupted joins: (\d+)", process.read_stdout()))) > 0
     assert len(set(re.findall(r"--schedule-seed (\d+)", process.read_stdout()))) == 3
     assert not list(cluster.directory.glob("lifeline-check-*"))
 

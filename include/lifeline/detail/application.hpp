@@ -29,6 +29,11 @@ PendingValue<Value> make_ready_value(Value value) {
   return [value = std::move(value)] { return std::optional(value); };
 }
 
+inline SharedBytes join_fragments(std::vector<SharedBytes> fragments) {
+  return fragments.size() == 1 ? std::move(fragments.front())
+                               : SharedBytes(concatenate_bytes(std::move(fragments)));
+}
+
 /// Combines encoded partial results of one phase. Empty bytes encode the identity.
 class ResultAccumulator {
  public:
@@ -38,10 +43,14 @@ class ResultAccumulator {
 
   /// Merges the concatenation of `fragments`.
   virtual void merge_fragments(std::vector<SharedBytes> fragments) {
-    if (fragments.size() == 1) {
-      return merge(fragments.front().get_view());
+    merge(join_fragments(std::move(fragments)).get_view());
+  }
+
+  /// Like merge_fragments() for each element of `batch`.
+  virtual void merge_batch(std::vector<std::vector<SharedBytes>> batch) {
+    for (std::vector<SharedBytes>& fragments : batch) {
+      merge_fragments(std::move(fragments));
     }
-    merge(concatenate_bytes(std::move(fragments)));
   }
 
   /// Whether so many merges are waiting that no further large one should be added.

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <variant>
 
+#include "lifeline/detail/container_decoder.hpp"
 #include "lifeline/detail/flat_table.hpp"
 #include "lifeline/detail/program.hpp"
 
@@ -69,7 +70,7 @@ void decode_flat_result(Decoder& decoder, Result& result) {
   visit_elements(
       [&]<typename Leaf>(Leaf& leaf) {
         if constexpr (FlattenableContainer<Leaf>) {
-          FlatTable<Leaf>::decode_container(decoder, leaf);
+          ContainerDecoder<Leaf>::decode_container(decoder, leaf);
         } else {
           decoder.read_into(leaf);
         }
@@ -98,7 +99,9 @@ class FlatResult final : public ResultTable {
         tie_leaves(result), tables_);
   }
 
-  void merge_encoding(Decoder& decoder) {
+  /// Adds the containers of an encoded Result, and returns its other leaves for combine_other_leaves().
+  /// Several threads may call this at once.
+  [[nodiscard]] std::unique_ptr<Result> merge_containers(Decoder decoder) {
     auto part = std::make_unique<Result>();
     visit_elements(
         [&]<typename Leaf>(Leaf& leaf, auto& table) {
@@ -110,7 +113,15 @@ class FlatResult final : public ResultTable {
         },
         tie_leaves(*part), tables_);
     decoder.check_end();
-    lifeline::combine(*other_leaves_, std::move(*part));
+    return part;
+  }
+
+  void combine_other_leaves(std::unique_ptr<Result> part) {
+    if (std::exchange(has_other_leaves_, true)) {
+      lifeline::combine(*other_leaves_, std::move(*part));
+    } else {
+      other_leaves_ = std::move(part);  // Combining with the identity would copy a large leaf.
+    }
   }
 
   [[nodiscard]] Bytes encode_partitions(PartitionRange range) const {
@@ -119,8 +130,8 @@ class FlatResult final : public ResultTable {
     visit_elements(
         [&]<typename Leaf>(const Leaf& leaf, const auto& table) {
           if constexpr (FlattenableContainer<Leaf>) {
-            if constexpr (is_raw<FlatEntry<Leaf>>()) {  // The margin is for the length and small leaves.
-              bytes.reserve(bytes.size() + (table.count_entries(range) * (sizeof(FlatEntry<Leaf>) + 1)));
+            if constexpr (is_raw<FlatEntry<Leaf>>()) {
+              reserve_more_bytes(bytes, table.count_entries(range) * sizeof(FlatEntry<Leaf>));
             }
             table.encode_partitions(encoder, range);
           } else {
@@ -134,17 +145,22 @@ class FlatResult final : public ResultTable {
   /// Requires that only absorb_containers() has added to this, so that the other leaves are the identity.
   std::vector<Bytes> take_deltas() override {
     constexpr std::size_t min_delta_entry_count = std::size_t{1} << 15U;
-    std::vector<Bytes> deltas;
+    std::vector<PartitionRange> ranges;
     for (PartitionRange range{.end = 1}; range.end <= partition_count; ++range.end) {
       std::size_t entry_count = 0;
       visit_tables([&](const auto& table) { entry_count += table.count_entries(range); });
       if (entry_count >= min_delta_entry_count || range.end == partition_count) {
-        deltas.push_back(encode_partitions(range));
-        for (; range.begin < range.end; ++range.begin) {
-          visit_tables([&](auto& table) { table.release_partition(range.begin); });
-        }
+        ranges.push_back(range);
+        range.begin = range.end;
       }
     }
+    std::vector<Bytes> deltas(ranges.size());
+    run_parallel_loop(ranges.size(), [&](std::size_t index) {
+      deltas[index] = encode_partitions(ranges[index]);
+      for (std::size_t partition = ranges[index].begin; partition < ranges[index].end; ++partition) {
+        visit_tables([&](auto& table) { table.release_partition(partition); });
+      }
+    });
     return deltas;
   }
 
@@ -161,6 +177,7 @@ class FlatResult final : public ResultTable {
 
   decltype(list_tables(tie_leaves(std::declval<Result&>()))) tables_;
   std::unique_ptr<Result> other_leaves_ = std::make_unique<Result>();  ///< Its containers are not used.
+  bool has_other_leaves_ = false;
 };
 
 }  // namespace lifeline::detail

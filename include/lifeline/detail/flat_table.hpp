@@ -7,14 +7,14 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <mutex>
-#include <numeric>
 #include <span>
 #include <vector>
 
-#include "lifeline/results.hpp"
-#include "lifeline/serialization.hpp"
+#include "lifeline/detail/flat_entries.hpp"
+#include "lifeline/detail/parallel_loop.hpp"
 
 namespace lifeline::detail {
 
@@ -25,44 +25,6 @@ struct PartitionRange {
   std::size_t begin = 0;
   std::size_t end = partition_count;
 };
-
-template <typename T>
-concept HashedContainer = std::is_empty_v<typename T::key_equal>;
-
-/// A map or set with unique keys and a stateless comparison.
-template <typename T>
-concept FlattenableContainer =
-    get_encoding<T>() == Encoding::container && !HasCombine<T> &&
-    (HashedContainer<T> || std::is_empty_v<typename T::key_compare>) &&
-    requires(T container) { container.insert(*container.begin()).second; } &&
-    (!MapLike<T> || requires(T map) { map.try_emplace(map.end(), map.begin()->first); });
-
-template <typename Container>
-struct FlatEntry {
-  typename Container::key_type key;
-};
-
-template <MapLike Container>
-struct FlatEntry<Container> {
-  typename Container::key_type key;
-  typename Container::mapped_type value;
-};
-
-/// Moves `items` to `output` in order of `get_group(item)`, and returns the end offset of each group.
-template <std::size_t GroupCount, typename Item>
-std::array<std::size_t, GroupCount> sort_by_group(std::vector<Item>& items, std::vector<Item>& output,
-                                                  const auto& get_group) {
-  std::array<std::size_t, GroupCount> offsets{};
-  for (const Item& item : items) {
-    ++offsets[get_group(item)];
-  }
-  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::size_t{0});
-  output.resize(items.size());
-  for (Item& item : items) {
-    output[offsets[get_group(item)]++] = std::move(item);
-  }
-  return offsets;
-}
 
 template <typename Container>
 class FlatTable {
@@ -79,30 +41,21 @@ class FlatTable {
           sources.push_back({hash_key(*element), &*element, nullptr});
         }
       }
-      const auto ends = sort_by_group<partition_count>(
-          sources, sorted_sources, [](const Source& source) { return get_partition_index(source.hash); });
-      insert_groups(sorted_sources, ends);
+      insert_batch(sources, sorted_sources);
     }
     container.clear();
   }
 
-  /// Adds the entries of an encoded container.
+  /// Adds the entries of an encoded container. Several threads may call this at once.
   void merge_encoding(Decoder& decoder) {
-    std::vector<Entry> entries;
-    std::vector<Source> sources;
-    for (std::size_t remaining_count = decoder.read_element_count(1); remaining_count > 0;) {
-      entries.clear();
-      sources.clear();
-      for (; remaining_count > 0 && entries.size() < decoding_batch_size; --remaining_count) {
-        entries.push_back(decoder.read_element<Entry>());
-      }
-      for (Entry& entry : entries) {
-        sources.push_back({hash_key(entry.key), &entry.key, nullptr});
-        if constexpr (MapLike<Container>) {
-          sources.back().value = &entry.value;
-        }
-      }
-      insert_sources(sources);
+    std::size_t remaining_count = read_entry_count<Entry>(decoder);
+    if (remaining_count >= min_parallel_element_count) {
+      return merge_in_parallel(decoder, remaining_count);
+    }
+    while (remaining_count > 0) {
+      auto entries = read_entries<Entry>(decoder, std::min(remaining_count, decoding_batch_size));
+      remaining_count -= entries.size();
+      insert_entries(entries);
     }
   }
 
@@ -116,34 +69,30 @@ class FlatTable {
 
   /// Writes the encoding of a container with the entries of `range`.
   void encode_partitions(Encoder& encoder, PartitionRange range) const {
-    encoder.write_length(count_entries(range));
-    for (std::size_t index = range.begin; index < range.end; ++index) {
-      encoder.write_elements_without_length(partitions_[index].entries);
+    const std::size_t entry_count = count_entries(range);
+    encoder.write_length(entry_count);
+    const std::span partitions = std::span(partitions_).first(range.end).subspan(range.begin);
+    if (is_raw<Entry>() || entry_count < min_parallel_element_count) {
+      for (const Partition& partition : partitions) {
+        encoder.write_elements_without_length(partition.entries);
+      }
+      return;
     }
+    std::vector<Bytes> parts(partitions.size());
+    run_parallel_loop(
+        parts.size(),
+        [&](std::size_t index) {
+          Encoder(parts[index]).write_elements_without_length(partitions[index].entries);
+        },
+        [&](std::size_t index) {
+          const Bytes part = std::move(parts[index]);
+          encoder.write_raw(part.data(), part.size());
+        });
   }
 
   void release_partition(std::size_t index) {
     partitions_[index].entries = std::vector<Entry>();
     partitions_[index].slots = std::vector<std::uint32_t>();
-  }
-
-  /// Reads an encoded container, and combines the values of equivalent keys.
-  static void decode_container(Decoder& decoder, Container& container) {
-    auto entries = decoder.read<std::vector<Entry>>();
-    container.clear();
-    sort_for_insertion(entries, container);
-    for (Entry& entry : entries) {
-      if constexpr (MapLike<Container>) {
-        const std::size_t old_size = container.size();
-        const auto element =
-            container.try_emplace(container.end(), std::move(entry.key), std::move(entry.value));
-        if (container.size() == old_size) {  // try_emplace has not moved the value.
-          lifeline::combine(element->second, std::move(entry.value));
-        }
-      } else {
-        container.insert(container.end(), std::move(entry.key));
-      }
-    }
   }
 
  private:
@@ -153,7 +102,8 @@ class FlatTable {
   static constexpr bool has_plain_key =
       std::is_integral_v<Key> || std::is_enum_v<Key> || std::is_same_v<Key, std::string>;
   static constexpr std::size_t max_batch_size = std::size_t{1} << 16U;
-  static constexpr std::size_t decoding_batch_size = 1024;
+  static constexpr std::size_t decoding_batch_size = 2048;
+  static constexpr std::size_t min_slot_count = 16;
   static constexpr std::size_t prefetch_block_size = 128;
 
   /// An entry that is about to be inserted.
@@ -219,34 +169,55 @@ class FlatTable {
     }
   }
 
-  /// Puts `entries` into the order in which `container` takes them without cache misses.
-  static void sort_for_insertion(std::vector<Entry>& entries, Container& container) {
-    if constexpr (!HashedContainer<Container>) {
-      if (!std::ranges::is_sorted(entries, container.key_comp(), &Entry::key)) {
-        std::ranges::sort(entries, container.key_comp(), &Entry::key);
+  void insert_entries(std::span<Entry> entries) {
+    std::vector<Source> sources;
+    std::vector<Source> sorted_sources;
+    while (!entries.empty()) {
+      sources.clear();
+      for (Entry& entry : entries.first(std::min(entries.size(), decoding_batch_size))) {
+        sources.push_back({hash_key(entry.key), &entry.key, nullptr});
+        if constexpr (MapLike<Container>) {
+          sources.back().value = &entry.value;
+        }
       }
-    } else if constexpr (requires { container.bucket(entries.front().key); }) {
-      constexpr std::size_t group_count = 2048;
-      if (entries.size() >= max_batch_size) {
-        container.reserve(entries.size());
-        const auto shift = std::bit_width(container.bucket_count() / group_count);
-        std::vector<Entry> unsorted_entries = std::exchange(entries, {});
-        sort_by_group<group_count>(unsorted_entries, entries,
-                                   [&](const Entry& entry) { return container.bucket(entry.key) >> shift; });
-      }
+      entries = entries.subspan(sources.size());
+      insert_batch(sources, sorted_sources);
     }
   }
 
+  /// The encoding of a FlatTable is in order of partition, so the threads rarely need the same lock.
+  void merge_in_parallel(Decoder& decoder, std::size_t entry_count) {
+    EntrySlices<Entry> slices(decoder, entry_count);
+    run_parallel_loop(partition_count, [&](std::size_t index) {
+      const std::size_t expected_count = entry_count / partition_count * 17 / 16;
+      const std::scoped_lock lock(partitions_[index].mutex);
+      partitions_[index].entries.reserve(expected_count);
+      if (partitions_[index].slots.size() < 2 * expected_count) {
+        resize_slots(partitions_[index], std::bit_ceil(2 * expected_count));
+      }
+    });
+    run_parallel_loop(EntrySlices<Entry>::slice_count, [&](std::size_t index) {
+      std::vector<Entry> entries = slices.take_slice(index);
+      insert_entries(entries);
+    });
+  }
+
   /// Skips the partitions that another thread holds, and waits only if all remaining ones are held.
-  void insert_groups(std::span<const Source> sources, const std::array<std::size_t, partition_count>& ends) {
+  /// `sorted_sources` is scratch space.
+  void insert_batch(std::vector<Source>& sources, std::vector<Source>& sorted_sources) {
+    const std::vector<std::size_t> offsets =
+        sort_by_group(sources, sorted_sources, partition_count,
+                      [](const Source& source) { return get_partition_index(source.hash); });
     std::bitset<partition_count> is_done;
+    for (std::size_t index = 0; index < partition_count; ++index) {
+      is_done[index] = offsets[index] == offsets[index + 1];
+    }
     for (bool must_wait = false; !is_done.all();) {
       const std::size_t done_count = is_done.count();
       for (std::size_t index = 0; index < partition_count; ++index) {
         std::unique_lock lock(partitions_[index].mutex, std::defer_lock);
         if (!is_done[index] && (std::exchange(must_wait, false) ? (lock.lock(), true) : lock.try_lock())) {
-          const std::size_t begin = index == 0 ? 0 : ends[index - 1];
-          insert_sources(sources.subspan(begin, ends[index] - begin));
+          insert_sources(std::span(sorted_sources).first(offsets[index + 1]).subspan(offsets[index]));
           is_done.set(index);
         }
       }
@@ -262,7 +233,7 @@ class FlatTable {
       for (const Source& source : block) {
         Partition& partition = get_partition(source.hash);
         if (partition.slots.empty()) {
-          grow_slots(partition);
+          resize_slots(partition, min_slot_count);
         }
         __builtin_prefetch(&partition.slots[source.hash & partition.get_mask()]);
       }
@@ -282,7 +253,7 @@ class FlatTable {
   void insert_source(const Source& source) {
     Partition& partition = get_partition(source.hash);
     if (partition.entries.size() >= partition.slots.size() / 2) {
-      grow_slots(partition);
+      resize_slots(partition, 2 * partition.slots.size());
     }
     const std::uint32_t mask = partition.get_mask();
     std::uint32_t& slot = partition.find_slot(
@@ -302,8 +273,8 @@ class FlatTable {
     slot = partition.make_slot(source.hash, partition.entries.size() - 1);
   }
 
-  [[gnu::noinline]] static void grow_slots(Partition& partition) {
-    partition.slots.assign(std::max<std::size_t>(2 * partition.slots.size(), 16), 0);
+  [[gnu::noinline]] static void resize_slots(Partition& partition, std::size_t slot_count) {
+    partition.slots.assign(slot_count, 0);
     for (std::size_t index = 0; index < partition.entries.size(); ++index) {
       const std::uint64_t hash = hash_key(partition.entries[index].key);
       partition.find_slot(hash, [](const Entry& /*entry*/) { return false; }) =

@@ -3,31 +3,47 @@
 // replaced by the value that it returns.
 #pragma once
 
-#include <algorithm>
+#include <array>
+#include <charconv>
+#include <functional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "lifeline/arguments.hpp"
 #include "lifeline/detail/encoding.hpp"
+#include "lifeline/detail/parallel_loop.hpp"
 
 namespace lifeline::detail {
 
 /// Replaces invalid UTF-8 by U+FFFD.
-std::string format_json_string(std::string_view text);
+void append_json_string(std::string& output, std::string_view text);
 
-/// Returns "null" if `number` is not finite.
-std::string format_json_number(double number);
+/// Appends "null" if `number` is not finite.
+void append_json_number(std::string& output, double number);
+
+/// Appends the items in `text`, which end at `item_ends`, in lexicographic order and separated by commas.
+void append_sorted_items(std::string& output, std::string_view text, std::span<const std::size_t> item_ends);
+
+/// Divides `item_count` items into ranges, formats those in parallel, and appends them with commas in
+/// between.
+void append_items_in_parallel(
+    std::string& output, std::size_t item_count,
+    const std::function<std::string(std::size_t begin, std::size_t end)>& format_items);
 
 template <typename T>
-std::string format_json(const T& value);
+void append_json(std::string& output, const T& value);
 
-inline std::string join_json(char opening, const std::vector<std::string>& items, char closing) {
-  std::string text(1, opening);
-  for (const std::string& item : items) {
-    text.append(text.size() > 1 ? "," : "").append(item);
-  }
-  return text + closing;
+template <typename T>
+std::string format_json(const T& value) {
+  std::string text;
+  append_json(text, value);
+  return text;
+}
+
+inline std::string format_json_string(std::string_view text) {
+  return format_json(text);
 }
 
 template <typename T>
@@ -36,63 +52,124 @@ concept JsonObjectMap = MapLike<T> && requires(T map) { map[map.begin()->first];
                          std::is_convertible_v<typename T::key_type, std::string_view>);
 
 template <typename Range>
-std::string format_json_range(const Range& range) {
-  std::vector<std::string> items;
-  for (const std::ranges::range_value_t<Range>& element : range) {
-    if constexpr (JsonObjectMap<Range>) {
-      const std::string key = format_json(element.first);
-      items.push_back((key.starts_with('"') ? key : format_json_string(key)) + ':' +
-                      format_json(element.second));
+void append_json_element(std::string& output, const std::ranges::range_value_t<Range>& element) {
+  if constexpr (!JsonObjectMap<Range>) {
+    append_json(output, element);
+  } else {
+    if constexpr (std::is_integral_v<typename Range::key_type>) {
+      append_json(output += '"', element.first);
+      output += '"';
     } else {
-      items.push_back(format_json(element));
+      const std::size_t key_offset = output.size();
+      append_json(output, element.first);
+      if (output[key_offset] != '"') {  // The key has a report() that is not a string.
+        const std::string key = output.substr(key_offset);
+        append_json_string(output.erase(key_offset), key);
+      }
     }
+    append_json(output += ':', element.second);
   }
-  if constexpr (requires { typename Range::hasher; }) {
-    std::ranges::sort(items);  // The iteration order of a hash table differs between runs.
-  }
-  return JsonObjectMap<Range> ? join_json('{', items, '}') : join_json('[', items, ']');
 }
 
-template <typename T, std::size_t... Index>
-std::string format_json_fields(const T& value, std::index_sequence<Index...> /*indices*/) {
-  return join_json('{',
-                   {(format_json_string(get_field_name<T, Index>()) + ':' +
-                     format_json(std::get<Index>(tie_fields(value))))...},
-                   '}');
+template <typename Range>
+void append_json_elements(std::string& output, const Range& range) {
+  const std::size_t offset = output.size();
+  for (const std::ranges::range_value_t<Range>& element : range) {
+    append_json_element<Range>(output.size() > offset ? output += ',' : output, element);
+  }
 }
 
 template <typename T>
-std::string format_json(const T& value) {  // NOLINT(readability-function-cognitive-complexity): a flat table.
+void append_json_numbers(std::string& output, std::span<const T> numbers) {
+  if (numbers.size() < min_parallel_element_count) {
+    return append_json_elements(output, numbers);
+  }
+  append_items_in_parallel(output, numbers.size(), [numbers](std::size_t begin, std::size_t end) {
+    std::string text;
+    append_json_elements(text, numbers.first(end).subspan(begin));
+    return text;
+  });
+}
+
+template <typename Range>
+void append_json_range(std::string& output, const Range& range) {
+  output += JsonObjectMap<Range> ? '{' : '[';
+  if constexpr (requires { typename Range::hasher; }) {
+    // The iteration order of a hash table differs between runs.
+    std::string items;
+    std::vector<std::size_t> item_ends;
+    for (const std::ranges::range_value_t<Range>& element : range) {
+      append_json_element<Range>(items, element);
+      item_ends.push_back(items.size());
+    }
+    append_sorted_items(output, items, item_ends);
+  } else if constexpr (std::ranges::contiguous_range<const Range> && std::ranges::sized_range<const Range> &&
+                       std::is_arithmetic_v<std::ranges::range_value_t<Range>>) {
+    append_json_numbers<std::ranges::range_value_t<Range>>(
+        output, {std::ranges::data(range), std::ranges::size(range)});
+  } else {
+    append_json_elements(output, range);
+  }
+  output += JsonObjectMap<Range> ? '}' : ']';
+}
+
+template <typename T, std::size_t... Index>
+void append_json_fields(std::string& output, const T& value, std::index_sequence<Index...> /*indices*/) {
+  output += '{';
+  ((append_json_string(output += Index > 0 ? "," : "", get_field_name<T, Index>()),
+    append_json(output += ':', std::get<Index>(tie_fields(value)))),
+   ...);
+  output += '}';
+}
+
+template <typename T>
+void append_json_tuple(std::string& output, const T& tuple) {
+  const std::size_t offset = (output += '[').size();
+  std::apply(
+      [&](const auto&... elements) {
+        (append_json(output.size() > offset ? output += ',' : output, elements), ...);
+      },
+      tuple);
+  output += ']';
+}
+
+template <typename T>
+// NOLINTNEXTLINE(readability-function-cognitive-complexity): a flat table.
+void append_json(std::string& output, const T& value) {
   if constexpr (requires { value.report(); }) {
-    return format_json(value.report());
+    append_json(output, value.report());
   } else if constexpr (std::is_same_v<T, bool>) {
-    return value ? "true" : "false";
+    output += value ? "true" : "false";
   } else if constexpr (std::is_integral_v<T>) {
-    return format_number(+value);
+    std::array<char, 40> digits{};  // Enough for 128 bits and a sign.
+    const char* const end = std::to_chars(digits.data(), digits.data() + digits.size(), +value).ptr;
+    output.append(digits.data(), static_cast<std::size_t>(end - digits.data()));
   } else if constexpr (std::is_floating_point_v<T>) {
-    return format_json_number(static_cast<double>(value));
+    append_json_number(output, static_cast<double>(value));
   } else if constexpr (std::is_enum_v<T>) {
-    return format_json(static_cast<std::underlying_type_t<T>>(value));
+    append_json(output, static_cast<std::underlying_type_t<T>>(value));
   } else if constexpr (std::is_convertible_v<T, std::string_view>) {
-    return format_json_string(value);
+    append_json_string(output, value);
   } else if constexpr (is_bitset<T>) {
-    return format_json_string(value.to_string());
+    append_json_string(output, value.to_string());
   } else if constexpr (is_specialization<T, std::optional>) {
-    return value ? format_json(*value) : "null";
+    if (value) {
+      append_json(output, *value);
+    } else {
+      output += "null";
+    }
   } else if constexpr (is_specialization<T, std::variant>) {
-    return std::visit([](const auto& alternative) { return format_json(alternative); }, value);
+    std::visit([&](const auto& alternative) { append_json(output, alternative); }, value);
   } else if constexpr (std::ranges::range<T>) {
-    return format_json_range(value);
+    append_json_range(output, value);
   } else if constexpr (TupleLike<T>) {
-    return std::apply([](const auto&... elements) { return join_json('[', {format_json(elements)...}, ']'); },
-                      value);
+    append_json_tuple(output, value);
   } else if constexpr (Aggregate<T>) {
-    return format_json_fields(value, std::make_index_sequence<count_fields<T>()>());
+    append_json_fields(output, value, std::make_index_sequence<count_fields<T>()>());
   } else {
     static_assert(
         Aggregate<T>,
         "lifeline: a class in the Result needs a member `report() const` that returns a printable value");
-    return {};
   }
 }
 

@@ -25,8 +25,8 @@ inline constexpr std::size_t min_background_size = std::size_t{256} << 10U;
 
 PendingValue<PhaseOutcome> compute_in_background(std::function<PhaseOutcome()> compute_outcome);
 
-/// Wraps `accumulator` so that large partial results are merged on a temporary thread, in their order of
-/// arrival, and delay no heartbeat or steal.
+/// Wraps `accumulator` so that large partial results are merged on a temporary thread, and delay no heartbeat
+/// or steal. The start_encoding() of `accumulator` must return a ready value.
 std::unique_ptr<ResultAccumulator> make_background_accumulator(
     std::unique_ptr<ResultAccumulator> accumulator);
 
@@ -34,27 +34,55 @@ template <typename Result>
 class SearchAccumulator final : public ResultAccumulator {
  public:
   void merge(BytesView partial_result) override {
-    if (partial_result.empty()) {
-      return;
+    if (is_search_result(partial_result)) {
+      get_result().combine_other_leaves(get_result().merge_containers(Decoder(partial_result.substr(1))));
+    } else if (!partial_result.empty()) {
+      set_up_result_ = SharedBytes::retain_range(partial_result);
     }
-    if (Decoder(partial_result).read<ResultKind>() == ResultKind::set_up) {
-      set_up_result_ = partial_result;
-      return;
+  }
+
+  /// The deltas of one checkpoint hold different partitions, so their threads rarely need the same lock.
+  void merge_batch(std::vector<std::vector<SharedBytes>> batch) override {
+    constexpr std::size_t min_parallel_batch_size = 8;  // Below that, each merge has its own parallel loop.
+    const auto has_search_result = [](const std::vector<SharedBytes>& fragments) {
+      return !fragments.empty() && is_search_result(fragments.front().get_view());
+    };
+    if (batch.size() < min_parallel_batch_size || !std::ranges::all_of(batch, has_search_result)) {
+      return ResultAccumulator::merge_batch(std::move(batch));
     }
-    if (!result_) {
-      result_ = std::make_unique<FlatResult<Result>>();
-    }
-    Decoder decoder(partial_result.substr(1));
-    result_->merge_encoding(decoder);
+    FlatResult<Result>& result = get_result();
+    std::vector<std::unique_ptr<Result>> other_leaves(batch.size());
+    run_parallel_loop(
+        batch.size(),
+        [&](std::size_t index) {
+          const SharedBytes bytes = join_fragments(std::move(batch[index]));
+          other_leaves[index] = result.merge_containers(Decoder(bytes.get_view().substr(1)));
+        },
+        [&](std::size_t index) { result.combine_other_leaves(std::move(other_leaves[index])); });
   }
 
   [[nodiscard]] Bytes encode_result() const override {
-    return result_ ? result_->encode_partitions({}) : set_up_result_;
+    return result_ ? result_->encode_partitions({}) : Bytes(set_up_result_.get_view());
+  }
+
+  [[nodiscard]] PendingValue<SharedBytes> start_encoding() const override {
+    return make_ready_value(result_ ? SharedBytes(encode_result()) : set_up_result_);
   }
 
  private:
+  static bool is_search_result(BytesView partial_result) {
+    return !partial_result.empty() && Decoder(partial_result).read<ResultKind>() != ResultKind::set_up;
+  }
+
+  FlatResult<Result>& get_result() {
+    if (!result_) {
+      result_ = std::make_unique<FlatResult<Result>>();
+    }
+    return *result_;
+  }
+
   std::unique_ptr<FlatResult<Result>> result_;
-  Bytes set_up_result_;
+  SharedBytes set_up_result_;
 };
 
 /// The phases of one search.
@@ -133,8 +161,10 @@ struct SearchPhases {
       return decode<std::pair<ResultKind, PhaseOutcome>>(result).second;
     }
     if constexpr (HasNextRound<Search> || HasSetUpReport<Search>) {
-      return {.is_final = false,
-              .output = SharedBytes(encode(CompletedRound{phase.input.get_view(), result}))};
+      Bytes output;
+      reserve_more_bytes(output, phase.input.size() + result.size());
+      Encoder(output).write(CompletedRound{phase.input.get_view(), result});
+      return {.is_final = false, .output = SharedBytes(std::move(output))};
     } else {
       return report_result(search, decode_round(phase.input.get_view()), *decode_result(result));
     }

@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "lifeline/detail/search_program.hpp"
 
@@ -98,6 +99,96 @@ TEST(Results, ConcurrentInsertionsAreCountedOnce) {
   Summary result;
   decode_flat_result(decoder, result);
   EXPECT_TRUE(format_json(result) == format_json(expected));
+}
+
+template <typename Container>
+class LargeContainers : public testing::Test {};
+
+using ContainerTypes =
+    testing::Types<std::map<double, int>, std::unordered_map<double, int>, std::map<std::string, int>,
+                   std::unordered_map<std::uint64_t, std::uint64_t>, std::set<int, std::greater<>>,
+                   std::unordered_set<std::string>>;
+TYPED_TEST_SUITE(LargeContainers, ContainerTypes);
+
+/// Key 0 of a floating-point type is -0.0 if `first_key` is negative, and otherwise 0.0.
+template <typename Container>
+Container make_container(int first_key, int end_key) {
+  Container container;
+  for (int number = first_key; number < end_key; ++number) {
+    typename Container::key_type key{};
+    if constexpr (std::is_same_v<decltype(key), std::string>) {
+      key = "key " + std::to_string(number);
+    } else {
+      key = static_cast<decltype(key)>(number == 0 && first_key < 0 ? -0.0 : number + 1e6 * (number < 0));
+    }
+    if constexpr (MapLike<Container>) {
+      container[key] = 1;
+    } else {
+      container.insert(key);
+    }
+  }
+  return container;
+}
+
+TYPED_TEST(LargeContainers, ParallelMergesAndDecodingAgreeWithCombine) {
+  constexpr int large_size = min_parallel_element_count + 1000;
+  TypeParam expected;
+  SearchAccumulator<TypeParam> accumulator;
+  std::vector<std::vector<SharedBytes>> batch;
+  for (int index = 0; index < 12; ++index) {
+    const auto part = make_container<TypeParam>(-100 * index, index < 3 ? large_size + index : 5000);
+    const Bytes bytes = encode(ResultKind::search, part);
+    if (index < 2) {
+      accumulator.merge(bytes);
+    } else {
+      batch.push_back({SharedBytes(bytes.substr(0, 10)), SharedBytes(bytes.substr(10))});
+    }
+    combine(expected, part);
+  }
+  accumulator.merge_batch(std::move(batch));
+  const Bytes bytes = accumulator.encode_result().substr(1);
+  Decoder decoder(bytes);
+  TypeParam result;
+  decode_flat_result(decoder, result);
+  EXPECT_TRUE(result == expected);
+  Decoder truncated_decoder(BytesView(bytes).substr(0, bytes.size() - 1));
+  EXPECT_THROW(decode_flat_result(truncated_decoder, result), DecodeError);
+}
+
+TEST(Results, EncodingOfBackgroundAccumulatorOmitsLaterMerges) {
+  using Result = std::map<int, int>;
+  const auto accumulator = make_background_accumulator(std::make_unique<SearchAccumulator<Result>>());
+  const Bytes delta = encode(ResultKind::search, make_container<Result>(0, 100'000));
+  std::vector<PendingValue<SharedBytes>> encodings;
+  for (int index = 0; index < 3; ++index) {
+    for (int merge_index = 0; merge_index < 10; ++merge_index) {
+      accumulator->merge(delta);
+    }
+    encodings.push_back(accumulator->start_encoding());
+  }
+  static_cast<void>(accumulator->encode_result());  // Waits for the earlier operations.
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(decode<Result>(encodings[index]().value().get_view().substr(1)).at(7), 10 * (index + 1));
+  }
+}
+
+TEST(Results, LargeContainersPrintLikeSmallOnes) {
+  const auto join_items = [](const std::vector<std::string>& items) {
+    std::string text;
+    for (const std::string& item : items) {
+      text.append(text.empty() ? "[" : ",").append(item);
+    }
+    return text + ']';
+  };
+  std::vector<std::int64_t> numbers;
+  std::vector<std::string> items;
+  for (std::int64_t index = 0; index < std::int64_t{min_parallel_element_count} + 77; ++index) {
+    numbers.push_back((index * index) - 5000);
+    items.push_back(std::to_string(numbers.back()));
+  }
+  EXPECT_TRUE(format_json(numbers) == join_items(items));
+  std::ranges::sort(items);
+  EXPECT_TRUE(format_json(std::unordered_set(numbers.begin(), numbers.end())) == join_items(items));
 }
 
 TEST(Results, PrintAsValidJson) {

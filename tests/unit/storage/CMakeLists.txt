@@ -1,4 +1,4 @@
 lifeline_add_test(storage_test
-  SOURCES job_directory_test.cpp record_file_test.cpp restart_point_test.cpp
+  SOURCES job_directory_test.cpp json_members_test.cpp record_file_test.cpp restart_point_test.cpp
           result_document_test.cpp run_lock_test.cpp timeline_file_test.cpp
   DEPENDS lifeline_storage)

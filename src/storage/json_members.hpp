@@ -1,0 +1,24 @@
+// Finds the members of a JSON object without decoding their values. A parser is ten times slower on a large
+// result, and rounds integers beyond 64 bits (journal/large-results.md).
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace lifeline::detail {
+
+/// Both views are JSON text, so `name` includes its quotes.
+struct JsonMember {
+  std::string_view name;
+  std::string_view value;
+};
+
+/// Returns the members in their order, or nothing unless all of `text` is a valid JSON object.
+std::optional<std::vector<JsonMember>> split_json_object(std::string_view text);
+
+/// Returns the contents of `text`, which must be a valid JSON string.
+std::string decode_json_string(std::string_view text);
+
+}  // namespace lifeline::detail

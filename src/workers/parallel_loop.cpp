@@ -1,0 +1,113 @@
+#include "lifeline/detail/parallel_loop.hpp"
+
+#include <algorithm>
+#include <condition_variable>
+#include <exception>
+#include <mutex>
+#include <system_error>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "os/memory.hpp"
+#include "os/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// The loops are bound by page faults and by their serial parts, so further threads would gain little.
+constexpr std::size_t max_thread_count = 16;
+
+thread_local bool is_in_parallel_loop = false;
+
+class ParallelLoop {
+ public:
+  ParallelLoop(std::size_t count, const LoopBody& body, const LoopBody& commit)
+      : count_(count), body_(body), commit_(commit) {}
+
+  void run_iterations() {
+    std::unique_lock lock(mutex_);
+    while (next_index_ < count_ && !error_) {
+      const std::size_t index = next_index_++;
+      call_unlocked(body_, index, lock);
+      if (commit_) {
+        progress_.wait(lock, [&] { return committed_count_ == index; });
+        call_unlocked(commit_, index, lock);
+        ++committed_count_;
+        progress_.notify_all();
+      }
+    }
+  }
+
+  /// Requires that every call of run_iterations() has returned.
+  void rethrow_error() const {
+    if (error_) {
+      std::rethrow_exception(error_);
+    }
+  }
+
+ private:
+  /// Does nothing once a call has failed.
+  void call_unlocked(const LoopBody& function, std::size_t index, std::unique_lock<std::mutex>& lock) {
+    if (error_) {
+      return;
+    }
+    std::exception_ptr error;
+    lock.unlock();
+    try {
+      function(index);
+    } catch (...) {
+      error = std::current_exception();
+    }
+    lock.lock();
+    error_ = error_ ? error_ : error;
+  }
+
+  std::size_t count_;
+  const LoopBody& body_;
+  const LoopBody& commit_;
+  std::mutex mutex_;
+  std::condition_variable progress_;
+  std::size_t next_index_ = 0;
+  std::size_t committed_count_ = 0;
+  std::exception_ptr error_;
+};
+
+}  // namespace
+
+void run_parallel_loop(std::size_t count, const LoopBody& body, const LoopBody& commit) {
+  const std::size_t thread_count =
+      is_in_parallel_loop || count <= 1 ? 1 : std::min({count, get_allowed_cpus().size(), max_thread_count});
+  ParallelLoop loop(count, body, commit);
+  std::vector<std::jthread> threads;
+  try {
+    while (threads.size() + 1 < thread_count) {
+      threads.emplace_back([&loop] {
+        is_in_parallel_loop = true;
+        loop.run_iterations();
+      });
+    }
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): fewer threads only take longer.
+  }
+  const bool was_in_parallel_loop =
+      std::exchange(is_in_parallel_loop, is_in_parallel_loop || !threads.empty());
+  loop.run_iterations();
+  is_in_parallel_loop = was_in_parallel_loop;
+  threads.clear();
+  loop.rethrow_error();
+}
+
+void reserve_more_bytes(Bytes& bytes, std::size_t size) {
+  constexpr std::size_t block_size = std::size_t{4} << 20U;
+  constexpr std::size_t min_block_count = 4;
+  bytes.reserve(bytes.size() + size + (size / 16));
+  if (size < min_block_count * block_size) {
+    return;
+  }
+  char* const unused_capacity = bytes.data() + bytes.size();
+  run_parallel_loop(size / block_size, [&](std::size_t index) {
+    populate_pages(unused_capacity + (index * block_size), block_size);
+  });
+}
+
+}  // namespace lifeline::detail
