@@ -83,24 +83,30 @@ std::shared_ptr<const char> map_file(const std::filesystem::path& path, std::siz
           [contents, size](const char* /*data*/) { ::munmap(contents, size); }};
 }
 
-/// Returns the code and data that the loader maps from `file`, or all of it if it has no section headers.
-/// Unlike segments, sections exclude the headers and the padding, which `strip` rewrites.
+/// Returns the code and data that the loader maps from `file`, and any data appended to it; or all of it if
+/// it has no section headers. Unlike segments, sections exclude the headers and the padding, which `strip`
+/// rewrites.
 std::vector<BytesView> list_loaded_sections(BytesView file) {
   std::vector<BytesView> sections;
   ElfW(Ehdr) header{};
   file.copy(reinterpret_cast<char*>(&header), sizeof(header));
   const auto get_tail = [file](std::size_t offset) { return file.substr(std::min(offset, file.size())); };
+  std::size_t end_offset = header.e_shoff + (header.e_shnum * sizeof(ElfW(Shdr)));
   for (std::size_t index = 0; index < header.e_shnum; ++index) {
     ElfW(Shdr) section{};
     get_tail(header.e_shoff + (index * sizeof(section)))
         .copy(reinterpret_cast<char*>(&section), sizeof(section));
+    if (section.sh_type == SHT_NOBITS || section.sh_size == 0) {
+      continue;
+    }
+    end_offset = std::max<std::size_t>(end_offset, section.sh_offset + section.sh_size);
     // The symbol table holds section indices, which `strip` may change.
-    if ((section.sh_flags & SHF_ALLOC) != 0 && section.sh_type != SHT_NOBITS &&
-        section.sh_type != SHT_DYNSYM && section.sh_size > 0) {
+    if ((section.sh_flags & SHF_ALLOC) != 0 && section.sh_type != SHT_DYNSYM) {
       sections.push_back(get_tail(section.sh_offset).substr(0, section.sh_size));
     }
   }
-  return sections.empty() ? std::vector{file} : sections;
+  sections.push_back(sections.empty() ? file : get_tail(end_offset));
+  return sections;
 }
 
 /// Returns the concatenated fingerprints of `blocks`, which do not depend on `thread_count`.

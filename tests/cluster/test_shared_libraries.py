@@ -61,7 +61,7 @@ def test_changed_executable_with_the_same_build_id_and_size_has_another_fingerpr
     original_path = BIN_DIRECTORY / "lifeline-leaf-search"
     changed_path = shutil.copy(original_path, cluster.directory / "changed")
     contents = original_path.read_bytes()
-    changed_path.write_bytes(contents.replace(b"Run the search in one thread", b"Run the search in ONE thread"))
+    changed_path.write_bytes(contents.replace(b"search in one thread", b"search in ONE thread"))
     assert changed_path.read_bytes() != contents
     assert read_program_fingerprint(cluster, changed_path) != read_program_fingerprint(cluster, original_path)
 
@@ -70,4 +70,5 @@ def test_stripped_executable_has_the_same_fingerprint(cluster):
     original_path, stripped_path = BIN_DIRECTORY / "lifeline-leaf-search", cluster.directory / "stripped"
     subprocess.run(["strip", "-o", stripped_path, original_path], check=True)
     assert stripped_path.stat().st_size < original_path.stat().st_size
-    assert read_program_fingerprint(cluster, stripped_path) == read_program_fingerprint(cluster, original_path)
+    expected_fingerprint = read_program_fingerprint(cluster, original_path)
+    assert read_program_fingerprint(cluster, stripped_path) == expected_fingerprint
