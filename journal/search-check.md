@@ -32,3 +32,7 @@ The wait removed every fault of a node that is still joining. Now the replacemen
 
 The wait compared the number of joins with that of starts, which never match once a joiner is killed. It now looks at the running processes. A
 fault of a joiner takes back no task, so it is counted apart and cannot turn `INCONCLUSIVE` into `PASSED`.
+
+At first, 4 of 12 trials on a loaded machine then restarted the job, against 1 of 40 before: "joined" does not mean that the replicas are
+restored, and a dead joiner presumably delays that further. A fault now also waits for a view with three voters, three replicas of every shard,
+and no dead or leaving member. After that, none of 48 trials restarted. In the 12 of them that I read, every fault of a joiner preceded its join.

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "client/job_client.hpp"
 #include "launcher/launcher.hpp"
 #include "launcher/result_comparison.hpp"
 #include "os/console.hpp"
@@ -98,6 +99,26 @@ bool have_nodes_joined(const std::filesystem::path& job_directory, const std::ve
     }
   }
   return joining_pids.empty();
+}
+
+/// Returns false while the view lacks a voter or a replica, or holds a process that is not among `pids`. A
+/// crash could then restart the job, which erases the effects of the earlier faults.
+bool has_recovered(const JobDirectory& directory, const std::vector<pid_t>& pids) {
+  try {
+    const std::optional<RunDescription> run = JobClient({.directory = directory}).fetch_description(200ms);
+    const std::size_t replica_count = JobSettings{}.replica_count;
+    const auto is_running = [&pids](const Member& member) {
+      return std::ranges::count(pids, static_cast<pid_t>(member.process.pid)) > 0 && !member.is_leaving;
+    };
+    const auto is_replicated = [&](const ShardConfig& shard) {
+      return shard.replicas.size() >= replica_count;
+    };
+    return !run ||
+           (run->view.voters.size() >= replica_count && std::ranges::all_of(run->view.members, is_running) &&
+            std::ranges::all_of(run->view.shards, is_replicated));
+  } catch (const JobUnreachableError&) {
+    return false;
+  }
 }
 
 /// Counts the faults that happened while tasks were spread over several nodes.
@@ -213,8 +234,8 @@ class SearchCheck {
          .node_count = node_count,
          .schedule = parse_schedule(schedule.text),
          .is_ready_for_action = [&](Duration action_time, const std::vector<pid_t>& pids) {
-           return schedule.joiner_fault_times.contains(action_time) ||
-                  have_nodes_joined(job.get_path(), pids);
+           return schedule.joiner_fault_times.contains(action_time) || pids.empty() ||
+                  (have_nodes_joined(job.get_path(), pids) && has_recovered(job, pids));
          }});
     if (get_interrupt_count() > 0 || is_leave_requested()) {
       print_output("interrupted\n");
