@@ -34,6 +34,8 @@ With the tables of [large-results.md](large-results.md), the 320 MB map takes 8.
 
 ## What remains
 
+The first two items are the starting point of the last section of [large-results.md](large-results.md).
+
 - A 1.1 GB map as 3 × 2 gave the exact result in 41 s on a busy host, 28 s of them after the last task, with 6.8 GiB in
   the largest process.
 - A report of 2 × 10^7 numbers (170 MB of JSON) finishes 20 s after its last task. It was not profiled; one thread

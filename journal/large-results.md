@@ -68,3 +68,64 @@ costs most of the throughput, so it was not built.
 
 Two later changes have no measurement: the checkpoint interval shrinks by the duration of the last staging, down to half,
 and another thread frees the user's container after `report`.
+
+## From the last task to the result
+
+Promise 2 was missed: 8 s for a map of 2 × 10^7 keys (320 MB), and 12 s for a report of 170 MB of JSON, which `run` printed after 22 s. All
+figures are from 8 vCPUs, while builds used the other 24. I expected the user's container to dominate. It was a third.
+
+**Limits, measured here.** Fresh pages cost 0.8 s per GB on one thread, four times the copy into them. One TLS transfer of 320 MB takes 0.3 to
+0.45 s of the sender's network thread. As 4 × 2, the map crosses about three such transfers in sequence, and linking 2 × 10^7 nodes is serial, so
+I estimate a floor of 1.5 to 2 s. The report has 1 s of the program's own sort.
+
+| Phase, 4 × 2, from profiles | Before | Change | After |
+|---|---|---|---|
+| Map: merges and collection | 3.1 s | Parallel merges into presized partitions; parallel page faults | 1.6 s |
+| Map: deciding the view with the result | 1.5 s | A bare majority first | 1.0 s before this change; not profiled after |
+| Map: building and reading the container | 3.1 s | Groups of buckets or keys, whose nodes are allocated in parallel | 1.2 s |
+| Report: formatting | 7 s | Append to one buffer, not a string for each value; arrays of numbers in parallel | 0.3 s |
+| Report: each reading of `result.json` | 1.5 to 3 s | A scanner instead of a parser; the launcher reads it once | 0.5 s |
+
+The steps, with one run each. The figure is the time to the final view.
+
+| Step | Map, 4 × 2 | Map, 1 × 8 | Map, 8 × 1 | Report, 4 × 2 | Report, 8 × 1 |
+|---|---|---|---|---|---|
+| Start | 7.8 | 5.3 | 7.7 | 11.7 | 11.9 |
+| Parallel merge and decoding, one JSON buffer | 5.3 | | | 5.0 | |
+| Nodes in bucket order, parallel page faults, fewer copies | 4.1 | 4.0 | | 4.4 | |
+| The deltas of a checkpoint merge as a batch | 2.4, 2.9 | 1.7 | 6.0, 6.7 | 3.9, 3.6 | 5.4, 5.1 |
+| A large view goes to each voter once | 3.1 | | 4.9, 3.9 | 4.0 | 4.3 |
+
+Old and new alternately, to the creation of `result.json`. The result and the printed text had equal hashes in all runs.
+
+| Case | Old | New |
+|---|---|---|
+| Map, 1 × 8 | 5.3, 6.7, 5.0 | 1.5, 1.8, 1.7 |
+| Map, 4 × 2 | 8.6, 6.3, 7.7 | 3.1, 3.3, 3.2 |
+| Map, 8 × 1 | 7.7, 7.4, 6.6 | 3.9, 3.6, 4.0 |
+| Report, 1 × 8 | 8.0, 10.0, 7.4 | 3.6, 3.9, 3.3 |
+| Report, 4 × 2 | 11.3, 9.7, 9.3 | 4.5, 4.7, 3.9 |
+| Report, 8 × 1 | 12.5, 10.7, 11.2 | 5.3, 4.5, 5.4 |
+| 1.1 GB map, 4 × 2 | 34.3 | 11.4, 10.3, 10.3 |
+| 5 × 10^6 string keys, 4 × 2 | 12.7 | 5.4 |
+
+The exit of `run` with the report went from 15 to 22 s down to 5.6 to 7.8 s. The cost: with several nodes, the map's tasks took 0.1 to 0.5 s
+longer, of 1.4 s, presumably because the merges now compete with the workers instead of piling up. Peak memory was not compared.
+
+**What failed.**
+
+- Huge pages: 320 MB took 0.02 s if the virtual machine had used that memory recently, and 2.0 s if not. The file's large page-cache folios show
+  the same symptom, which is most of the 0.9 s for writing the report.
+- My first parallel decoder made the program's loop over the map take 1.2 s, since the nodes of a group were linked in another order than they
+  were allocated.
+- Threads inside one merge did nothing for 1 × 8: each delta holds one partition, so they queued for one lock. Hence the batches.
+
+**JSON.** nlohmann's parser reads about 100 MB/s. simdjson and RapidJSON would be new dependencies, Boost.JSON's source header can clash with a
+user's copy, and a checksum would change the document; none was tried. The scanner checks the grammar, leaves escapes and UTF-8 to the library,
+and is tested against it for every change of one byte in a sample.
+
+**Views.** The coordinator sent a large delta twice to each of six voters. It now proposes to three, tells those only the ballot, and sends the view
+to the rest. With that path forced on for every delta, 600 random simulations passed.
+
+**What remains.** The input of a set-up phase goes to every node, although one worker reads it. Sorting string keys misses the TLB. Every node reads
+`result.json` before it exits.
