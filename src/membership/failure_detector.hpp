@@ -45,6 +45,9 @@ class FailureDetector {
   void record_epoch(NodeId node, Epoch epoch);
   void poll();
 
+  /// Logs a long gap since the previous call, and forgets the silence that was observed. Every poll calls it.
+  void discount_own_stall();
+
   /// Zero for a node that is not watched. `Duration::max()` for one whose process has exited.
   [[nodiscard]] Duration get_silence(NodeId node) const;
   [[nodiscard]] bool is_dead(NodeId node) const { return get_silence(node) == Duration::max(); }
@@ -98,7 +101,6 @@ class FailureDetector {
   [[nodiscard]] Duration get_ping_interval(const Peer& peer) const;
   void increase_frequency(Peer& peer, Time end_time);
   void replace_dead_neighbors();
-  void discount_own_stall();
   void poll_peer(NodeId node, Peer& peer);
   void schedule_check(Time time) { next_check_time_ = std::min(next_check_time_, time); }
   template <typename Function>

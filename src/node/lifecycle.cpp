@@ -195,6 +195,8 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
     finish_run(ExitReason::left, {});
     return;
   }
+  // A process that resumes reads its removal before its next poll. The log should still show the stall.
+  member.get_membership().get_detector().discount_own_stall();
   environment_.log_event("fenced", {});
   last_view_ = member.get_context().get_view_pointer();
   std::vector<Address> contacts;
