@@ -74,3 +74,21 @@ processes caught it once. The history is now kept by process nonce, for both end
 The coordinator now notes every moment at which no majority of the voters answers it, with or without an accusation. The price: for a quarter
 of a lease afterwards it evicts no silent node, though still one that refuses connections. A confirmation no longer clears a silence of a
 heartbeat or more, so one lost ping on an infrequent link can cause a brief suspicion, but no eviction.
+
+## A missing reply is no evidence
+
+That check failed in turn (simulator.md, seed 3091399): a coordinator cannot see an outage that began less than a third of a lease ago.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| A longer probe | Delays every eviction, and two outages can still enclose it. |
+| A round trip to the voters before the proposal | Their delayed answers can arrive just before the suspect's. |
+| A majority of the voters reports the suspect silent | Chosen. A healthy node is then evicted only if most voters have a fault. |
+
+It replaces the outage check. The coordinator asks only about suspects that do not answer it, in one request per voter and retry interval,
+and not about those that refuse connections. A vote counts once the voter has replied for a quarter of a lease, so that nobody is evicted when
+the whole network returns. By calculation the votes are complete 15/16 of a lease after the first unanswered ping, before the accusation. The
+price, not measured: every voter dials every silent suspect.
+
+A broken link now needs three replies in which the accuser repeats the accusation, each after a new answer of the suspect to someone else.
+That closes the same gap by reasoning; no seed or scenario showed it.

@@ -97,7 +97,7 @@ So promise 5 fails as written on 8 nodes once some node is silent for more than 
 waits for all replicas. That was not changed. The row with crashes only does not test promise 4.
 
 Nine more records shared saturated CPUs with other builds and tests. Results and client histories were right in all of them, but
-joiners took up to 12.6 s, three healthy nodes were evicted, and two evictions came after two leases. In two, nodes that were paused when the launching shell exited died of SIGHUP.
+joiners took up to 12.6 s, three healthy nodes were evicted (see "CPU starvation" in simulator.md), and two evictions came after two leases. In two, nodes that were paused when the launching shell exited died of SIGHUP.
 The plan and the rows above repeat those settings, some with fewer workers, under less contention.
 
 The resource check failed at 72 nodes: the minimum of one node's descriptors grew by 24, against a limit of 16. The counts

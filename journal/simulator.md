@@ -98,9 +98,68 @@ A sweep of about 27 minutes on b7e646a failed 13 seeds. None of the failures was
 | 3 | A healthy node is evicted | A coordinator missed its own outage: a successor pinged the voters only twice per lease; delayed confirmations cleared the silence; and outages were recorded only while an accusation existed and no proposal was pending. | All three. My first two fixes each left one seed failing. |
 | 1 | A leaver does not exit | All its neighbors exited before they passed on its removal. | A node whose neighbors have all exited pings a random member. |
 | 2 | `conservation`, for a moment | The checker took a learner's state from the previous term as the committed one. Both runs ended exact. | The checker ignores such learners. With only that change, both pass. |
-| 1 | `unjustified exit` (seed 2229138) | The job ended 0.1 ms after a leaver's removal, and every other process exited, so the leaver reported a lost quorum. | **Open.** A real node then reads the result from the job directory; one without the directory would exit 75. |
+| 1 | `unjustified exit` (seed 2229138) | The job ended 0.1 ms after a leaver's removal, and every other process exited, so the leaver reported a lost quorum. | Fixed later; see the next section. |
 
-The regression tests pin these seeds, which a later change of the protocol can turn into other runs. Directed scenarios would last longer.
+After those changes, 170,000 further seeds on 139914d failed two: 3025020 and 3091399.
 
-After those changes, 170,000 further seeds on 139914d failed two, both **open**: seed 3025020, like 2229138, and seed 3091399, in which a healthy
-node is evicted just as a coordinator's second outage ends. The second has not been traced.
+## Three open seeds, and 590,000 fresh ones
+
+Seeds 4,000,000 to 4,589,999 ran on eight successive builds, from 67d6a90 on, and nine failed. The last 90,000, on the builds with all
+protocol fixes below, failed none. At the earlier rate of about 1 in 60,000 that is weak evidence. A seed reproduces only on its own build.
+
+| Seeds | Failure | Cause | Change |
+|---|---|---|---|
+| 2229138, 3025020 | A leaver exits with `quorum_lost` | Only its neighbors announce a removal. They were removed too and skipped that view, and the job ended before the leaver could ask anyone. | Before it exits, a node tells the leavers that its decisions removed in the last lease. Telling them at once would connect the coordinator to every leaver of a burst. |
+| 3091399 | Two healthy nodes are evicted | The coordinator was connected for 0.3 ms between two outages. Those answers kept the voters responsive for a third of a lease, and a probe lasts a quarter. The guess of a lingering proposal was only the last step. | A majority of the voters must report the silence (failure-detection.md). |
+| 4072224, 4135098 | A joiner is evicted as exited | A refusal for the previous process at its address arrived after its admission. | For 1/16 of a lease after an admission, a refusal only causes another ping. A joiner that crashes at once is evicted that much later. |
+| 4194021, 4293893 | A healthy node is evicted 9 and 16 s after its fault | A temporary coordinator proposed the eviction and stepped down. A minority had accepted it, and the next proposal adopted it. | A voter reports a value that stays undecided for a quarter of a lease, and the coordinator finishes the instance, with an empty delta if necessary. |
+| 4335355 | A node works on until the job ends | It was evicted while cut off, and the only member that it knew then crashed silently. It would have waited for the recovery timeout. | A member without a quorum pings the contacts in the job directory. |
+| 4433184, 4452650, 4486319 | **`durability`: a replica is promoted without any state** | Since 3272eda a silent backup can become a learner, and then deletes its replica. A new primary took its earlier sync reply as proof that it had the log, and sent no copy. | A sync reply counts only from an in-sync replica. The first seed was traced; the others pass with the fix. |
+| 4108000 | Done comes late, with padded results | A fault of the model: its workers kept every result delta, so each slow commit made the next one larger. Real workers combine them. | The model uses the production `ResultCompactor`. |
+
+No checker was changed. The row of 4335355 was fixed in the system, although the documents allowed that behavior.
+
+### Scenarios instead of pinned seeds
+
+Each was run with 20 seeds against the code without its fix. The tests use the first three.
+
+| Scenario | Without | Failed seeds |
+|---|---|---|
+| The three of `LeaverExit` | The notice before the exit; the replacement of dead neighbors | 20 each |
+| `CoordinatorIsConnectedForAMoment...`, `LateRefusal...`, `JoinerWhoseInput...`, `JoinerDoesNotAnswer...` | All changes of this section | 20 each |
+| `CoordinatorHasAnOutageWhile...`; `SuccessorOfTheCoordinator...` | 139914d | 20; 6, one of them among the three |
+| `VotersRecoverFromAnOutage...` | A witness's quarter of a lease in contact | 5, one of them among the three |
+| `DelayedConfirmation...`, `ValueOfAnAbandoned...`, `EvictedNodeFinds...`, `JoinerReceivesALargeInputOnce`, `VictimWhoseTaskShard...` | Its own fix | 20 each |
+| `LearnerHoldsEntriesOfAnEarlierTerm...` | The checker's test of the term | 8, all three among them, with 10 repetitions; now 30 |
+| `R6DelayedSyncReply...` | Its own fix | 3 of 3 |
+
+First attempts that passed with the defect: a leaver that loses only its neighbors still reports to the voters; a retained probe reply
+rescues the suspect; a resumed coordinator proposes anyway, which hides an abandoned value. A stale learner's state mostly conserves the
+tasks too, so that scenario reads the checker's committed state instead of waiting for a failure.
+
+## CPU starvation
+
+Nine promise records on saturated CPUs had evicted three healthy nodes. Their logs were not examined, so this is a reproduction and no trace.
+
+`starve_processes` alternates stalls with time slices of up to 3 ms, and is one of the random faults. With stalls of up to 0.9 leases on all
+12 nodes for 120 s, 20 seeds evicted nobody, before or after the changes above. The model has no handshakes that wait for a stalled peer.
+
+Real nodes ran at nice 19 on one CPU beside busy loops, for 60 s, with no other fault. The new event `stalled` gives the gaps between polls.
+
+| Starved nodes | Busy loops | Logged stalls: median, maximum | Evictions |
+|---|---|---|---|
+| 8 of 8 | 16 | 1.0 s, 2.2 s | 0, also on an earlier build |
+| 8 of 8 | 40 | 1.8 s, 5.1 s | 0, also on an earlier build |
+| 3 of 7 | 16 | 1.0 s, 1.6 s | 0 |
+| 3 of 7 | 30 | 1.2 s, 2.0 s | 36, all of the three starved processes |
+
+In the last row, a running member was typically evicted 0.7 s after its last logged stall, and read its removal another 2 s later: it was
+silent for over a lease. Rejoining nodes were evicted as well, since they needed 2 to 4 s for their handshakes. No node with CPU time was
+evicted, so these runs show no fault of the detector. The stall before a fencing was missing from the log, and is now written.
+
+## A joiner with a large input
+
+Confirmed: a joiner answered no ping until its first view had arrived, with the problem and the round's input, so a transfer longer than a lease
+got it evicted. It also asked again every 250 ms, and each request queued another copy. Now it answers pings with its nonce, which ends its
+silence but does not make it eligible as a voter, and a notice on the control lane holds back its requests for the transfer time. Both were
+tested in the simulator only.
