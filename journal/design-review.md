@@ -71,3 +71,24 @@ unused names. It found no dead code, and no include of a higher layer.
 | `LargeBufferRegistry` is global state that the protocol layers reach | It decides only whether bytes are copied, never their value. |
 | Two places start a detached thread to free a large result | Each is one line. A shared function would have to be in a public header. |
 | `ToolServer` also keeps the connections to evicted nodes | It sends them the same summary as its subscribers. |
+
+## Third review
+
+It read the changes to `src` and `simulator` since commit 67d6a90, and those to `include` except the JSON formatter. A search for repeated lines found
+only the set-up of two tests. `os` is now below `workers`, and no file includes a higher layer. The faults that it found are in silent-joins.md.
+
+| Finding | Change |
+|---|---|
+| The planner needed "too few replicas to demote" in two places. | `must_keep_silent_replica`. |
+| `QuorumNews` was an everyday word. | `QuorumUpdate`. |
+| `RunPermits::get_permit_count` had no caller. | Deleted. |
+| The formatter had joined two rows of the file table in `recovery_files.hpp`. | Separated. |
+
+| Left as it is | Reason |
+|---|---|
+| `Coordinator::probe_deadlines_` and `EvictionPolicy::suspicion_times_` both list the suspects | They expire by different rules, so merging them changes when a demotion ends. |
+| `FailureDetector` has 400 lines and three jobs: the peers, the age of the quorum, and outages | The last two could be a class of their own. They are fed by the same pings. |
+| `hash_blocks` repeats a part of `run_parallel_loop` | It is in `os`, below that loop, and has 14 lines. |
+| `json_members.cpp` scans JSON by hand | It exists for speed (large-results.md), and calls the library for escapes and UTF-8. |
+| `WorkerCoordinator` has three source files | They share one mutex and its invariants. The arithmetic of the permits is separate, in `RunPermits`. |
+| A worker index now identifies a thread, and there can be more of them than workers | The class comment says so. A new name would touch every line of the ledger. |

@@ -116,6 +116,15 @@ maps and sets with a sequential recomputation after every round. All were equal,
 | `check` waits for joins before each fault (fade4aa) | No assertion changed. Its faults no longer hit a node that is still joining. |
 | The workload of `CollectionOfLargeResultsOutlivesViews` (fbba3e6) | The old job had less work than the 1.1 s of start-up, so the test never saw its request. The assertions are the same. |
 | Writes and minima on a quarter of the objects (f14a795), new draws in the random seeds, the promotion scenario (ec8d1b2) | No limit is looser. |
+| `EvictionWithoutFaultIsCaught` waits three leases (3272eda) | As strict: the same mutation and expected message. Without the wait, the liveness checker reports the demotion first. |
+| Directed scenarios replace `RareInterleavings` (0651e16) | Stricter, since a pinned seed is another run after any change. I reverted five fixes in one build: the leaver's, the victim's, the checker's, the delayed confirmation and the voters' probes. Seven of the scenarios, at least one for each fix, then failed on all three seeds. |
+| Starvation among the random faults, and combined deltas in the model (fda93ed) | No check is looser. Every seed is now another run. |
+| `--excuse-silence` no longer excuses stalled claims (8531ae4) | Stricter: the denominator can only grow. The removed defect tested the bound of that excuse, and "efficiency 84" still fails the check. |
+| The efficiency of `promise_search.cpp` with spare threads | Not inflated. With a temporary counter around the sleep, none of 650,000 tasks began while `--workers` others were sleeping (8 nodes of 3 workers, 12 pauses, 9 crashes). A task sleeps before its claim, so an extra permit covers no sleep. |
+| The thread limit counts the final task's thread (f020bdb) | As strict: the assertion on the thread count is the same. |
+| `wait_for_stable_members` reads one status; an input of 8 MB for 9 MB in `JoinerReceivesALargeInputOnce` (c2e834d) | The first is stricter. The second still fails on all three seeds without `AcceptanceNotice`. |
+| `check` interrupts joins, and waits for restored replicas (dba03c4, 8219425) | One assertion more. Its other faults no longer hit a job that is copying replicas; the simulator's do. |
+| `Barrier` moved to a header; a third build id in `test_shared_libraries.py`; 30 repetitions for 10 in `TaskRules` | The same assertions, in as many cases or more. |
 
 ## The second soak
 

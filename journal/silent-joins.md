@@ -72,3 +72,8 @@ Each has a test that failed before its fix.
 | A node with broken links to all its neighbors gets no news of a quorum, yet its join succeeds. It returned at once and stalled its neighbors every 2.2 s: 33 evictions in a job of 60 s (simulated), against 8 or 9 with one broken link. | An outage needs some news since the admission. At most 11 evictions in 300 runs with broken links. Requiring half a lease of news delayed nodes that were cut off soon after a join. |
 | A repeated join that reached the coordinator after the admission stayed pending. If the next view evicted that member, the one after it admitted the dead process again. Until then it also counted as a recent joiner. | A report's joins of current members are dropped. |
 | At the bound of the shard count, a joiner alternated between two blocked spare shards, once per view. | The replacement must not be blocked itself. |
+
+To search for more like the first, a temporary change demoted a random healthy node every 7 ms, in bursts after each join. Of 6,000 seeds,
+1,205 failed, and the 1,000 that were printed broke no safety check. 987 only moved replicas for too long, as the change must cause. In 13 a shard
+was lost or stayed unavailable; in the three that I read, a remaining replica had crashed. That is the price of a wrong demotion, and
+docs/guarantees.md now states it.

@@ -11,7 +11,7 @@ FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
       last_poll_time_(context.get_time()),
       start_time_(context.get_time()),
       last_quorum_time_(context.get_time()),
-      quorum_news_{context.get_time(), context.get_time()},
+      quorum_update_{context.get_time(), context.get_time()},
       last_node_id_(context.get_view().last_node_id) {
   messenger.register_handler(this, &FailureDetector::on_ping);
   messenger.register_handler(this, &FailureDetector::on_pong);
@@ -68,15 +68,15 @@ Duration FailureDetector::get_ping_interval(const Peer& peer) const {
 void FailureDetector::record_quorum(Time quorum_time) {
   last_quorum_time_ = std::max(last_quorum_time_, quorum_time);
   const JobSettings& settings = context_.get_settings();
-  // Neighbors that are cut off together advance each other's value by the network delay, which is no news.
-  if (quorum_time - quorum_news_.quorum_time < settings.get_retry_interval()) {
+  // Neighbors that are cut off together advance each other's value by the network delay, which is no update.
+  if (quorum_time - quorum_update_.quorum_time < settings.get_retry_interval()) {
     return;
   }
   const Time now = context_.get_time();
   if (is_in_outage()) {
     outage_end_time_ = now;
   }
-  quorum_news_ = {.quorum_time = quorum_time, .arrival_time = now};
+  quorum_update_ = {.quorum_time = quorum_time, .arrival_time = now};
 }
 
 void FailureDetector::record_answer(Peer& peer) {
@@ -370,11 +370,11 @@ bool FailureDetector::is_quorum_lost() const {
          age >= std::max(settings.recovery_timeout, get_voter_probe_age() + settings.lease);
 }
 
-/// A node that has had no news since its admission was admitted in spite of its fault, as behind broken links
-/// to all its neighbors. That is no outage.
+/// A node that has had no quorum update since its admission was admitted in spite of its fault, as behind
+/// broken links to all its neighbors. That is no outage.
 bool FailureDetector::is_in_outage() const {
-  return quorum_news_.arrival_time > start_time_ &&
-         context_.get_time() - quorum_news_.arrival_time >= context_.get_settings().lease / 2;
+  return quorum_update_.arrival_time > start_time_ &&
+         context_.get_time() - quorum_update_.arrival_time >= context_.get_settings().lease / 2;
 }
 
 bool FailureDetector::has_recent_outage() const {

@@ -61,13 +61,13 @@ class FailureDetector {
   /// The first voter that this voter reaches and that reaches a majority; `none` if there is no such voter.
   [[nodiscard]] NodeId get_coordinator() const;
 
-  /// Whether no majority of the voters has been reachable for longer than the news of one takes to spread.
+  /// Whether no majority of the voters has been reachable for longer than a quorum report takes to spread.
   [[nodiscard]] bool is_quorum_overdue() const;
 
   /// Whether no majority of the voters has been reachable for the recovery timeout, or a majority is dead.
   [[nodiscard]] bool is_quorum_lost() const;
 
-  /// Whether no news of a voter majority has arrived for half a lease, until now or until at most half a
+  /// Whether no quorum update has arrived for half a lease, until now or until at most half a
   /// lease ago.
   [[nodiscard]] bool has_recent_outage() const;
 
@@ -88,7 +88,7 @@ class FailureDetector {
     bool lacks_quorum = false;
   };
 
-  struct QuorumNews {
+  struct QuorumUpdate {
     Time quorum_time;
     Time arrival_time;
   };
@@ -119,7 +119,7 @@ class FailureDetector {
   Time last_poll_time_;
   Time start_time_;
   Time last_quorum_time_;
-  QuorumNews quorum_news_;  ///< The latest that was substantially newer than the one before.
+  QuorumUpdate quorum_update_;  ///< The latest that was substantially newer than the one before.
   Time outage_end_time_ = never;
   NodeId last_node_id_;
   /// Until `admission_expiry_time_`, the members with ids above `last_earlier_id_` count as new.

@@ -4,8 +4,8 @@
 //   run-N/snapshot-K/manifest   written last
 //   run-N/marker-K              external clients were answered after the capture of snapshot K
 //   run-N/crash-NONCE           a task crashed that process
-//   run-N/memory-alert-NONCE    that process is about to exhaust its memory if locked, and else has died of
-//   it run-N/waiver                the markers and crashes of runs 1 to N no longer prevent a start
+//   run-N/memory-alert-NONCE    that process is about to exhaust its memory; if unlocked, it has died
+//   run-N/waiver                the markers and crashes of runs 1 to N no longer prevent a start
 #pragma once
 
 #include <filesystem>

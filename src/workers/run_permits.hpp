@@ -56,7 +56,6 @@ class RunPermits {
   void account_time(Time now, bool is_halted, std::uint32_t started_count);
   WorkStatistics take_statistics();
 
-  [[nodiscard]] std::uint32_t get_permit_count() const { return permit_count_; }
   [[nodiscard]] std::uint32_t get_free_count() const {
     return permit_count_ - std::min(permit_count_, running_count_);
   }
