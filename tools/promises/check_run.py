@@ -21,7 +21,7 @@ def main() -> None:
     parser.add_argument(
         "--excuse-silence",
         action="store_true",
-        help="weaken promise 5: do not count the time that is lost to paused or partitioned nodes",
+        help="weaken promise 5: do not count the time for which a node is paused or partitioned as granted",
     )
     options = parser.parse_args()
     record = read_run_record(options.directories)

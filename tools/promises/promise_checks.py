@@ -42,7 +42,7 @@ class Untested(str):
 class Settings:
     lease_s: float = 2.0
     clock_tolerance_s: float = 0.0
-    excuses_silence: bool = False  # Weakens promise 5: time that is lost to silent nodes is not counted.
+    excuses_silence: bool = False  # Weakens promise 5: the granted time of silent nodes is not counted.
 
 
 def compute_index_sums(task_count: int, modulus: int) -> list[int]:
@@ -226,19 +226,17 @@ def check_fencing(record: RunRecord, settings: Settings) -> Iterator[str]:
     yield message if fenced_count and rejected_count else Untested(message)
 
 
-def check_join_delays(record: RunRecord, settings: Settings, search_end_time: float) -> Iterator[str]:
+def check_join_delays(record: RunRecord, search_end_time: float) -> Iterator[str]:
     delays_s = []
     excused_count = 0
     disruptions = sorted(record.disruptions, key=lambda item: item.start_time)
     for node in record.processes:
         start_time = node.get_interval()[0]
-        # A join may need a silent node until its eviction, and a silent joiner cannot proceed at all.
+        # A joiner that is itself silenced cannot proceed.
         ready_time = start_time
         for item in disruptions:
-            is_excuse = settings.excuses_silence or item.process is node
-            if is_excuse and item.start_time < ready_time + WORK_LIMIT_S:
-                eviction_time = math.inf if item.process is node else item.start_time + 2 * settings.lease_s
-                ready_time = max(ready_time, min(item.end_time, eviction_time))
+            if item.process is node and item.start_time < ready_time + WORK_LIMIT_S:
+                ready_time = max(ready_time, item.end_time)
         busy_time = node.get_time("all_workers_busy") or math.inf
         end_time = min(busy_time, node.get_time("leave", "crash") or math.inf, search_end_time - DONE_LIMIT_S)
         if end_time > ready_time + WORK_LIMIT_S:
@@ -250,7 +248,7 @@ def check_join_delays(record: RunRecord, settings: Settings, search_end_time: fl
     if delays_s:
         yield (
             f"all workers busy after: median {statistics.median(delays_s):.3f} s, max {max(delays_s):.3f} s; "
-            f"{excused_count} of {len(record.processes)} nodes exceeded {WORK_LIMIT_S} s during a silence"
+            f"{excused_count} of {len(record.processes)} nodes exceeded {WORK_LIMIT_S} s while silenced"
         )
 
 
@@ -261,7 +259,7 @@ def check_elasticity(record: RunRecord, settings: Settings) -> Iterator[str]:
         return
     search = report["values"]["search"]
     search_end_time = search["last_task_unix_time_ns"] / 1e9
-    yield from check_join_delays(record, settings, search_end_time)
+    yield from check_join_delays(record, search_end_time)
     granted_s = 0.0
     for node in record.processes:
         start_time, end_time = node.get_interval()

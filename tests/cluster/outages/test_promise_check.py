@@ -157,7 +157,9 @@ def test_only_excuses_silence_weakens_promise_5(record):
     record.processes[2].node_events[1] = make_event("all_workers_busy", 13.5)
     join_message, efficiency_message = list_messages(checks.check_elasticity, record, checks.Violation)
     assert "busy after 2.500 s" in join_message and "84.0% of all granted time" in efficiency_message
-    assert list_messages(checks.check_elasticity, record, checks.Violation, excuses_silence=True) == []
+    assert list_messages(checks.check_elasticity, record, checks.Violation, excuses_silence=True) == [
+        join_message
+    ]
 
 
 @pytest.mark.parametrize("text", DEFECTS[checks.check_elasticity])
