@@ -120,6 +120,7 @@ maps and sets with a sequential recomputation after every round. All were equal,
 | Directed scenarios replace `RareInterleavings` (0651e16) | Stricter, since a pinned seed is another run after any change. I reverted five fixes in one build: the leaver's, the victim's, the checker's, the delayed confirmation and the voters' probes. Seven of the scenarios, at least one for each fix, then failed on all three seeds. |
 | Starvation among the random faults, and combined deltas in the model (fda93ed) | No check is looser. Every seed is now another run. |
 | `--excuse-silence` no longer excuses stalled claims (8531ae4) | Stricter: the denominator can only grow. The removed defect tested the bound of that excuse, and "efficiency 84" still fails the check. |
+| `--excuse-silence` no longer excuses a joiner for the silence of other nodes (828ae55) | Stricter, and its test now expects that violation. The check without the option is unchanged. |
 | The efficiency of `promise_search.cpp` with spare threads | Not inflated. With a temporary counter around the sleep, none of 650,000 tasks began while `--workers` others were sleeping (8 nodes of 3 workers, 12 pauses, 9 crashes). A task sleeps before its claim, so an extra permit covers no sleep. |
 | The thread limit counts the final task's thread (f020bdb) | As strict: the assertion on the thread count is the same. |
 | `wait_for_stable_members` reads one status; an input of 8 MB for 9 MB in `JoinerReceivesALargeInputOnce` (c2e834d) | The first is stricter. The second still fails on all three seeds without `AcceptanceNotice`. |
