@@ -51,7 +51,7 @@ struct Workload {
   bool uses_objects = false;  ///< See ModelObjects.
   /// Bytes added to each chunk and result delta. With any, encodings and outcomes also take several polls.
   std::size_t padding_size = 0;
-  SharedBytes problem_padding;  ///< Enlarges what each joiner receives.
+  SharedBytes problem_padding;         ///< Enlarges what each joiner receives.
   std::size_t input_padding_size = 0;  ///< Bytes added to the input of each later phase.
 
   [[nodiscard]] Bytes add_padding(const Bytes& bytes) const { return bytes + Bytes(padding_size, '\0'); }
