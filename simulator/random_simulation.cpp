@@ -12,6 +12,9 @@ constexpr std::size_t maximum_faulty_run_count = 3;
 
 /// One seed in this many has checkpoints that are staged in parts. Those seeds are slow.
 constexpr std::uint64_t padded_seed_period = 1000;
+/// These seeds have a problem that each joiner downloads in three pieces.
+constexpr std::uint64_t large_problem_seed_period = 23;
+constexpr std::size_t large_problem_size = 2'200'000;
 
 struct RandomPlan {
   ClusterSettings cluster;
@@ -127,6 +130,9 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   workload.uses_objects = seed % 4 == 0;
   workload.padding_size =
       options.has_large_results || seed % padded_seed_period == 0 ? piece_bytes * 3 / 2 : 0;
+  if (seed % large_problem_seed_period == 0) {
+    workload.problem_padding = SharedBytes(Bytes(large_problem_size, '\0'));
+  }
   JobDirectory directory(draw_disk_conditions(random));
   SimulationReport report;
   for (; report.failure.empty() &&

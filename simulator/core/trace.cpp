@@ -36,7 +36,7 @@ std::string get_name(MessageType type) {
       {MessageType::join_request,
        {"join_request", "join_refusal", "join_acceptance", "rejection", "view_request", "view_update", "ping",
         "pong", "report", "prepare", "promise", "accept", "accepted", "leave_command", "probe_request",
-        "probe_reply", "acceptance_notice"}},
+        "probe_reply", "acceptance_notice", "decision", "input_piece"}},
       {MessageType::sync_request,
        {"sync_request", "sync_reply", "append", "append_reply", "copy_piece", "copy_reply", "channel_data",
         "channel_reply"}},

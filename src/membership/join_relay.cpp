@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "membership/input_download.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -31,22 +33,28 @@ void JoinRelay::on_join_request(const Sender& sender, JoinRequest request) {
   if (auto cause = describe_mismatch(context_.get_job().fingerprints, request.fingerprints)) {
     messenger_.reply(sender, JoinRefusal{.nonce = request.process.nonce, .cause = std::move(*cause)});
   } else if (view.has_ended() || view.find_process(request.process.nonce) != nullptr) {
-    send_acceptance(sender.address);
+    send_acceptance(sender.address, request.received_sizes);
+  } else if (const auto piece = find_next_input_piece(context_.get_job(), view, request.received_sizes)) {
+    messenger_.reply(sender, *piece);
   } else {
     track_joins({request.process});
-    joins_.at(request.process.nonce).contact_source = sender.address;
+    PendingJoin& join = joins_.at(request.process.nonce);
+    join.contact_source = sender.address;
+    join.received_sizes = std::move(request.received_sizes);
     reporter_.relay_report({.joins = {std::move(request.process)}});
   }
 }
 
-void JoinRelay::send_acceptance(const Address& address) {
-  const View& view = context_.get_view();
-  const Duration transfer_time = get_transfer_allowance(context_.get_job().problem.size() +
+void JoinRelay::send_acceptance(const Address& address, const InputSizes& received_sizes) {
+  const JoinAcceptance acceptance =
+      make_join_acceptance(context_.get_job(), context_.get_view(), received_sizes);
+  const View& view = acceptance.view;
+  const Duration transfer_time = get_transfer_allowance(acceptance.job.problem.size() +
                                                         view.phase.input.size() + view.outcome.text.size());
   if (transfer_time >= min_announced_transfer_time) {
     messenger_.reply(Sender{.address = address}, AcceptanceNotice{.transfer_time = transfer_time});
   }
-  messenger_.reply(Sender{.address = address}, JoinAcceptance{.job = context_.get_job(), .view = view});
+  messenger_.reply(Sender{.address = address}, acceptance);
 }
 
 void JoinRelay::track_joins(const std::vector<ProcessInfo>& joins) {
@@ -71,7 +79,7 @@ void JoinRelay::on_view() {
     const auto join = joins_.extract(member.process.nonce);
     if (join && is_overdue(join.mapped()) && !join.mapped().contact_source.empty()) {
       context_.trace_branch("overdue_joiner_accepted");
-      send_acceptance(join.mapped().contact_source);
+      send_acceptance(join.mapped().contact_source, join.mapped().received_sizes);
     }
   }
 }

@@ -6,6 +6,7 @@ namespace lifeline::detail {
 namespace {
 
 constexpr Duration retry_interval = std::chrono::milliseconds(250);
+constexpr Duration max_piece_timeout = std::chrono::seconds(8);
 
 /// An acceptance with a large input can take longer than a lease, so a joiner that has waited this long
 /// answers pings.
@@ -20,6 +21,7 @@ Joiner::Joiner(Environment& environment, JoinRequest request, RunId run_id, Node
       run_id_(run_id),
       previous_id_(previous_id),
       random_(random_seed),
+      piece_timeout_(retry_interval),
       next_request_time_(first_request_time) {}
 
 void Joiner::set_contacts(std::vector<Address> contacts) {
@@ -36,18 +38,22 @@ Time Joiner::poll() {
   if (now >= next_request_time_) {
     current_contact_ = contacts_[request_count_++ % contacts_.size()];
     send_request(current_contact_);
-    next_request_time_ = now + retry_interval;
+    if (is_downloading_) {
+      piece_timeout_ = std::min(2 * piece_timeout_, max_piece_timeout);
+    }
+    next_request_time_ = now + (is_downloading_ ? piece_timeout_ : retry_interval);
   }
   return next_request_time_;
 }
 
 void Joiner::send_request(const Address& address) {
+  request_.received_sizes = download_.get_received_sizes();
   send_message(environment_, address, {.run_id = run_id_}, request_);
 }
 
 void Joiner::on_connection_lost(const Address& address) {
-  if (address == acceptance_source_) {
-    acceptance_source_.clear();
+  if (address == transfer_source_) {
+    transfer_source_.clear();
     next_neighbor_request_time_ = next_request_time_ = {};
   }
 }
@@ -75,9 +81,13 @@ void Joiner::on_message(const Address& source, BytesView message) {
     }
   } else if (header.type == MessageType::acceptance_notice) {
     if (const auto notice = try_decode<AcceptanceNotice>(body)) {
-      acceptance_source_ = source;
+      transfer_source_ = source;
       next_neighbor_request_time_ = next_request_time_ =
           environment_.get_time() + retry_interval + notice->transfer_time;
+    }
+  } else if (header.type == MessageType::input_piece) {
+    if (auto piece = try_decode<InputPiece>(body)) {
+      on_input_piece(source, std::move(*piece));
     }
   } else if (header.type == MessageType::join_refusal) {
     if (const auto refusal = try_decode<JoinRefusal>(body);
@@ -100,11 +110,22 @@ void Joiner::on_message(const Address& source, BytesView message) {
   }
 }
 
+void Joiner::on_input_piece(const Address& source, InputPiece piece) {
+  const bool is_last = piece.offset + piece.bytes.size() == piece.input_size;
+  if (download_.add_piece(std::move(piece))) {
+    is_downloading_ = !is_last;
+    transfer_source_ = source;
+    send_request(source);
+    next_request_time_ = environment_.get_time() + (is_last ? retry_interval : piece_timeout_);
+  }
+}
+
 void Joiner::on_join_acceptance(JoinAcceptance acceptance) {
   const View& view = acceptance.view;
   const Member* member = view.find_process(request_.process.nonce);
   if ((run_id_ == RunId::none || run_id_ == view.run_id) &&
       (view.has_ended() || (member != nullptr && member->id > previous_id_))) {
+    download_.restore_inputs(acceptance);
     acceptance_ = std::move(acceptance);
   }
 }

@@ -4,14 +4,16 @@
 #include <random>
 #include <vector>
 
+#include "membership/input_download.hpp"
 #include "membership/message_buffer.hpp"
 #include "membership/messages.hpp"
 #include "wire/environment.hpp"
 
 namespace lifeline::detail {
 
-/// The protocol of a process that is not a member yet. It asks a contact for admission. The first member that
-/// writes to it afterwards is one of its new neighbors, and is asked for the view.
+/// The protocol of a process that is not a member yet. It asks a contact for admission, and first gets any
+/// large input in reply. The first member that writes to it afterwards is one of its new neighbors, and is
+/// asked for the view.
 class Joiner {
  public:
   /// A fenced process passes the run and the id that it had, and accepts only a later id in that run.
@@ -19,6 +21,7 @@ class Joiner {
          std::uint64_t random_seed, Time first_request_time);
 
   void set_contacts(std::vector<Address> contacts);
+  InputDownload& get_download() { return download_; }
   void on_message(const Address& source, BytesView message);
   void on_connection_lost(const Address& address);
   void on_connection_refused(const Address& address);
@@ -38,6 +41,7 @@ class Joiner {
 
  private:
   void on_join_acceptance(JoinAcceptance acceptance);
+  void on_input_piece(const Address& source, InputPiece piece);
   void send_request(const Address& address);
 
   Environment& environment_;
@@ -47,7 +51,11 @@ class Joiner {
   std::mt19937_64 random_;
   std::vector<Address> contacts_;
   Address current_contact_;
-  Address acceptance_source_;  ///< It has announced a large acceptance.
+  Address transfer_source_;  ///< It has announced a large acceptance, or is sending a piece.
+  InputDownload download_;
+  /// Doubles at each expiry, so that repeated pieces do not fill a slow link.
+  Duration piece_timeout_;
+  bool is_downloading_ = false;
   std::size_t request_count_ = 0;
   std::size_t refused_connection_count_ = 0;
   Time next_request_time_;

@@ -46,7 +46,8 @@ void Membership::on_message(const Address& source, BytesView message) {
   const auto& [header, body] = *parts;
   const Sender sender{.id = header.sender, .epoch = header.epoch, .address = source};
   if (is_removed_ || header.type == MessageType::join_acceptance ||
-      header.type == MessageType::acceptance_notice || !check_identities(header, sender)) {
+      header.type == MessageType::acceptance_notice || header.type == MessageType::input_piece ||
+      !check_identities(header, sender)) {
     return;
   }
   if (header.type != MessageType::rejection) {

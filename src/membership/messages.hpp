@@ -14,11 +14,25 @@
 
 namespace lifeline::detail {
 
+/// A byte count for each large input, by a key that identifies the problem or the phase.
+using InputSizes = std::map<std::string, std::uint64_t>;
+
 struct JoinRequest {
   static constexpr MessageType type = MessageType::join_request;
   static constexpr Lane lane = Lane::control;
   Fingerprints fingerprints;
   ProcessInfo process;
+  InputSizes received_sizes;
+};
+
+/// Answers the JoinRequest of a process that lacks part of a large input.
+struct InputPiece {
+  static constexpr MessageType type = MessageType::input_piece;
+  static constexpr Lane lane = Lane::data;
+  std::string key;
+  std::uint64_t input_size = 0;
+  std::uint64_t offset = 0;
+  SharedBytes bytes;
 };
 
 struct JoinRefusal {
@@ -29,6 +43,7 @@ struct JoinRefusal {
 };
 
 /// Answers the JoinRequest of a process that `view` contains, or of any process once the run has ended.
+/// An input that the process has downloaded is empty.
 struct JoinAcceptance {
   static constexpr MessageType type = MessageType::join_acceptance;
   static constexpr Lane lane = Lane::data;
@@ -61,6 +76,7 @@ struct Rejection {
 struct ViewRequest {
   static constexpr MessageType type = MessageType::view_request;
   static constexpr Lane lane = Lane::control;
+  std::uint64_t lost_transfer_id = 0;  ///< The `previous_transfer_id` of an update that arrived after a gap.
 };
 
 /// Carries consecutive encoded deltas, or an encoded view.
@@ -70,6 +86,8 @@ struct ViewUpdate {
   Epoch first_epoch = 0;
   std::vector<SplicedBytes> deltas;
   SplicedBytes view;
+  std::uint64_t previous_transfer_id =
+      0;  ///< If not 0, the views before `first_epoch` were sent in a large update.
 };
 
 struct QuorumReport {

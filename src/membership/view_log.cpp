@@ -20,26 +20,56 @@ void ViewLog::install_decision(const SplicedBytes& delta, NodeId proposer) {
 }
 
 void ViewLog::push_views(NodeId recipient, Epoch epoch) {
-  messenger_.send(recipient, make_update(epoch));
+  if (const Member* member = context_.get_view().find_member(recipient)) {
+    send_update({.id = recipient, .epoch = epoch, .address = member->process.address});
+  }
 }
 
 void ViewLog::request_views(const Sender& sender) {
   if (context_.get_time() < next_request_time_) {
     return;
   }
-  // The backoff keeps a large update that is still in transit from being requested many times.
+  // The backoff keeps a large update that is still in transit from being requested from many members.
   const int backoff_factor = 1 << std::min(unanswered_request_count_++ / 4, 3U);
   next_request_time_ = context_.get_time() + context_.get_settings().get_retry_interval() * backoff_factor;
   messenger_.reply(sender, ViewRequest{});
 }
 
-void ViewLog::on_view_request(const Sender& sender, const ViewRequest& /*request*/) {
+void ViewLog::on_view_request(const Sender& sender, const ViewRequest& request) {
+  if (const auto entry = transfers_.find(sender.id);
+      entry != transfers_.end() && entry->second.id == request.lost_transfer_id) {
+    transfers_.erase(entry);
+  }
   if (sender.epoch < context_.get_view().epoch) {
-    messenger_.reply(sender, make_update(sender.epoch));
+    send_update(sender);
   }
 }
 
+void ViewLog::send_update(const Sender& recipient) {
+  const Time now = context_.get_time();
+  std::erase_if(transfers_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  const auto entry = transfers_.find(recipient.id);
+  const Transfer transfer = entry == transfers_.end() ? Transfer{} : entry->second;
+  ViewUpdate update = make_update(std::max(recipient.epoch, transfer.epoch));
+  update.previous_transfer_id = transfer.id;
+  std::size_t size = update.view.size();
+  for (const SplicedBytes& delta : update.deltas) {
+    size += delta.size();
+  }
+  if (size > max_delta_bytes) {
+    transfers_[recipient.id] = {
+        .id = ++last_transfer_id_,
+        .epoch = context_.get_view().epoch,
+        .expiry_time = now + context_.get_settings().lease + get_transfer_allowance(size)};
+  }
+  messenger_.reply(recipient, update);
+}
+
 void ViewLog::on_view_update(const Sender& sender, const ViewUpdate& update) {
+  // The data lane keeps the order of messages, so a gap means that the large update was lost.
+  if (update.previous_transfer_id != 0 && update.first_epoch > context_.get_view().epoch + 1) {
+    messenger_.reply(sender, ViewRequest{.lost_transfer_id = update.previous_transfer_id});
+  }
   install_update(update, sender.id);
 }
 

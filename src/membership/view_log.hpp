@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "membership/messages.hpp"
 #include "membership/messenger.hpp"
@@ -26,6 +27,16 @@ class ViewLog {
   void request_views(const Sender& sender);
 
  private:
+  /// A large update that may be in transit. Until it expires or is reported lost, its recipient gets only
+  /// later epochs.
+  struct Transfer {
+    std::uint64_t id = 0;
+    Epoch epoch = 0;
+    Time expiry_time{};
+  };
+
+  /// Sends the views that follow `recipient.epoch`.
+  void send_update(const Sender& recipient);
   void on_view_request(const Sender& sender, const ViewRequest& request);
   void on_view_update(const Sender& sender, const ViewUpdate& update);
   void install_update(const ViewUpdate& update, NodeId source);
@@ -38,6 +49,8 @@ class ViewLog {
   InstallHandler on_install_;
   std::deque<SplicedBytes> deltas_;  ///< The last one produced the current view.
   std::size_t delta_byte_count_ = 0;
+  std::map<NodeId, Transfer> transfers_;
+  std::uint64_t last_transfer_id_ = 0;
   Time next_request_time_{};
   unsigned unanswered_request_count_ = 0;
 };

@@ -28,6 +28,9 @@ void Node::Lifecycle::start_joiner(std::vector<Address> contacts, Duration delay
   const RunId run_id = last_view_ ? last_view_->run_id : RunId::none;
   joiner_ = std::make_unique<Joiner>(environment_, request, run_id, last_id_, random_(), get_time() + delay);
   joiner_->set_contacts(std::move(contacts));
+  if (job_ && last_view_) {
+    joiner_->get_download().add_inputs(*job_, *last_view_);
+  }
   join_deadline_ = get_time() + delay + options_.join_timeout;
 }
 

@@ -26,6 +26,7 @@ enum class MessageType : std::uint8_t {
   probe_reply,
   acceptance_notice,
   decision,
+  input_piece,
   // replication
   sync_request = 32,
   sync_reply,

@@ -194,7 +194,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     if (!encoded_problem_) {
       Decoder decoder(problem);
       solution_path_ = emits_solutions ? decoder.read<std::string>() : "";
-      encoded_problem_ = decoder.get_remainder();
+      encoded_problem_ = SharedBytes::retain_range(decoder.get_remainder());
     }
   }
 
@@ -268,7 +268,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   const Searches& get_searches() const {
     const std::scoped_lock lock(search_mutex_);
     if (!searches_) {
-      auto problem = decode<Problem>(encoded_problem_.value());
+      auto problem = decode<Problem>(encoded_problem_.value().get_view());
       if constexpr (HasMakeSearch<Problem>) {
         searches_.emplace(make_searches(problem_.emplace(std::move(problem))));
       } else {
@@ -290,7 +290,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     return std::static_pointer_cast<const RoundOf<Search>>(round_);
   }
 
-  std::optional<Bytes> encoded_problem_;
+  std::optional<SharedBytes> encoded_problem_;
   std::string solution_path_;
   mutable std::mutex search_mutex_;
   mutable std::optional<Problem> problem_;  ///< The search may point into it.

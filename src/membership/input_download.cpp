@@ -1,0 +1,87 @@
+#include "membership/input_download.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace lifeline::detail {
+namespace {
+
+/// An input of at most this size is sent with the acceptance.
+constexpr std::size_t input_piece_size = std::size_t{1} << 20U;
+
+/// A joiner that has begun this many inputs receives a further one with its acceptance. Otherwise phases that
+/// are shorter than the download would never let it join.
+constexpr std::size_t max_downloaded_input_count = 4;
+
+/// Returns the key and the address of the problem, and of the phase's input.
+auto list_inputs(auto& job, auto& view) {
+  return std::array{std::pair(fmt::format("problem {}", job.fingerprints.problem), &job.problem),
+                    std::pair(fmt::format("phase {} of run {}", view.phase.index, to_number(view.run_id)),
+                              &view.phase.input)};
+}
+
+std::uint64_t get_received_size(const InputSizes& received_sizes, const std::string& key) {
+  const auto entry = received_sizes.find(key);
+  return entry == received_sizes.end() ? 0 : entry->second;
+}
+
+}  // namespace
+
+std::optional<InputPiece> find_next_input_piece(const JobDefinition& job, const View& view,
+                                                const InputSizes& received_sizes) {
+  for (const auto& [key, input] : list_inputs(job, view)) {
+    const std::uint64_t offset = get_received_size(received_sizes, key);
+    if (input->size() > input_piece_size && offset < input->size() &&
+        (offset > 0 || received_sizes.size() < max_downloaded_input_count)) {
+      return InputPiece{
+          .key = key,
+          .input_size = input->size(),
+          .offset = offset,
+          .bytes = SharedBytes::retain_range(input->get_view().substr(offset, input_piece_size))};
+    }
+  }
+  return std::nullopt;
+}
+
+JoinAcceptance make_join_acceptance(const JobDefinition& job, const View& view,
+                                    const InputSizes& received_sizes) {
+  JoinAcceptance acceptance{.job = job, .view = view};
+  for (const auto& [key, input] : list_inputs(acceptance.job, acceptance.view)) {
+    if (get_received_size(received_sizes, key) == input->size()) {
+      *input = {};
+    }
+  }
+  return acceptance;
+}
+
+void InputDownload::add_inputs(const JobDefinition& job, const View& view) {
+  for (const auto& [key, input] : list_inputs(job, view)) {
+    if (input->size() > input_piece_size) {
+      add_piece({.key = key, .input_size = input->size(), .bytes = *input});
+    }
+  }
+}
+
+bool InputDownload::add_piece(InputPiece piece) {
+  if (piece.offset != get_received_size(received_sizes_, piece.key)) {
+    return false;
+  }
+  received_sizes_[piece.key] += piece.bytes.size();
+  std::vector<SharedBytes>& pieces = pieces_[piece.key];
+  pieces.push_back(std::move(piece.bytes));
+  if (received_sizes_[piece.key] == piece.input_size && pieces.size() > 1) {
+    pieces = {SharedBytes(concatenate_bytes(std::exchange(pieces, {})))};
+  }
+  return true;
+}
+
+void InputDownload::restore_inputs(JoinAcceptance& acceptance) {
+  for (const auto& [key, input] : list_inputs(acceptance.job, acceptance.view)) {
+    if (const auto entry = pieces_.find(key); entry != pieces_.end() && input->empty()) {
+      *input = entry->second.front();
+    }
+  }
+}
+
+}  // namespace lifeline::detail

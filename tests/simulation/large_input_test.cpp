@@ -1,0 +1,156 @@
+// A process that is receiving a large problem or a large input of a phase must not delay the members.
+#include "membership/messages.hpp"
+#include "scenario.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+constexpr std::size_t input_size = 8'000'000;
+
+class LargeInput : public Scenario {
+ protected:
+  void enlarge_problem() { get_settings().workload.problem_padding = SharedBytes(Bytes(input_size, '\0')); }
+
+  /// Passes the data for processes that are not members through one slow link, and counts it.
+  void limit_bandwidth(double bytes_per_second) {
+    get_cluster().get_network().add_interceptor([this, bytes_per_second](Packet& packet) {
+      if (packet.lane == Lane::data && read_header(packet).recipient == NodeId::none) {
+        const Time now = get_cluster().get_time();
+        const std::chrono::duration<double> transfer_time(static_cast<double>(packet.message.size()) /
+                                                          bytes_per_second);
+        link_free_time_ =
+            std::max(link_free_time_, now) + std::chrono::duration_cast<Duration>(transfer_time);
+        packet.extra_delay = link_free_time_ - now;
+        sent_byte_count_ += packet.message.size();
+      }
+    });
+  }
+
+  void expect_view_soon_after_admission(const Process& joiner) {
+    wait_until([&] { return get_view().find_process(joiner.get_nonce()) != nullptr; });
+    wait_until([&] { return joiner.get_id() != NodeId::none; }, 100ms);
+  }
+
+  [[nodiscard]] std::size_t get_sent_byte_count() const { return sent_byte_count_; }
+
+ private:
+  Time link_free_time_{};
+  std::size_t sent_byte_count_ = 0;
+};
+
+TEST_P(LargeInput, AdmissionFollowsTheDownloadOfTheProblem) {
+  enlarge_problem();
+  start_run(5, 8s);
+  limit_bandwidth(5e6);
+  expect_view_soon_after_admission(get_cluster().start_process());
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_LT(get_sent_byte_count(), input_size * 11 / 10);
+}
+
+TEST_P(LargeInput, AdmissionFollowsTheDownloadOfThePhaseInput) {
+  get_settings().workload = {
+      .phase_task_counts = {10, 20'000}, .task_duration = 10ms, .input_padding_size = input_size};
+  start_nodes(5);
+  ASSERT_EQ(get_view().phase.index, 1);
+  limit_bandwidth(5e6);
+  expect_view_soon_after_admission(get_cluster().start_process());
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LargeInput, JobEndsDuringADownload) {
+  enlarge_problem();
+  start_run(5, 2s);
+  limit_bandwidth(0.5e6);
+  get_cluster().start_process();
+  wait_until([this] { return get_view().has_ended(); }, 2s);
+}
+
+TEST_P(LargeInput, RepeatedPiecesDoNotFillASlowLink) {
+  enlarge_problem();
+  start_run(1, 60s);
+  limit_bandwidth(1e6);
+  // The slow link is a fault, during which the liveness checker does not require an admission.
+  block_packets([](const Packet& /*packet*/) { return false; }, 20s);
+  const Process& joiner = get_cluster().start_process();
+  wait_until([&] { return joiner.get_id() != NodeId::none; }, 20s);
+}
+
+TEST_P(LargeInput, DownloadContinuesFromAnotherMemberAfterACrash) {
+  enlarge_problem();
+  start_run(5, 12s);
+  limit_bandwidth(10e6);
+  const Process& joiner = get_cluster().start_process();
+  const Packet piece = wait_for_packet([this](const Packet& packet) {
+    return packet.get_type() == MessageType::input_piece && get_sent_byte_count() > input_size / 2;
+  });
+  get_faults().crash_processes({&get_cluster().get_process(read_header(piece).sender)}, CloseMode::silent);
+  wait_until([&] { return joiner.get_id() != NodeId::none; }, 3s);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_LT(get_sent_byte_count(), input_size * 3 / 2);
+}
+
+TEST_P(LargeInput, EvictedNodeKeepsTheProblem) {
+  enlarge_problem();
+  start_run(6, 12s);
+  limit_bandwidth(10e6);
+  Process& evicted = *get_non_voters().front();
+  const NodeId id = evicted.get_id();
+  get_faults().isolate_processes({&evicted}, 4s);
+  wait_until([&] { return evicted.get_id() > id; });
+  EXPECT_LT(get_sent_byte_count(), input_size / 10);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+// The acceptance then carries an input, and takes longer than a lease.
+TEST_P(LargeInput, PhasesThatAreShorterThanADownloadDoNotPreventAJoin) {
+  get_settings().job.lease = 500ms;
+  get_settings().workload = {.phase_task_counts = std::vector<std::uint64_t>(16, 1),
+                             .task_duration = 300ms,
+                             .input_padding_size = input_size};
+  get_settings().network.bytes_per_second = 10e6;
+  start_nodes(1);
+  std::size_t acceptance_count = 0;
+  get_cluster().get_network().add_interceptor([&acceptance_count](const Packet& packet) {
+    acceptance_count += packet.get_type() == MessageType::join_acceptance ? 1 : 0;
+  });
+  const Process& joiner = get_cluster().start_process();
+  wait_until([&] { return get_view().find_process(joiner.get_nonce()) != nullptr; });
+  const Time admission_time = get_cluster().get_time();
+  wait_until([&] { return joiner.get_id() != NodeId::none; });
+  EXPECT_GT(get_cluster().get_time() - admission_time, get_settings().job.lease);
+  EXPECT_EQ(acceptance_count, 1);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(joiner.get_history().fencing_count, 0);
+}
+
+TEST_P(LargeInput, MemberReceivesTheInputOfAPhaseOnce) {
+  get_settings().workload = {
+      .phase_task_counts = {8, 400}, .task_duration = 1s, .input_padding_size = input_size};
+  get_settings().network.bytes_per_second = 10e6;
+  start_nodes(2);
+  std::size_t copy_count = 0;
+  get_cluster().get_network().add_interceptor(
+      [&copy_count](const Packet& packet) { copy_count += packet.message.size() > input_size ? 1 : 0; });
+  wait_until([this] { return get_view().phase.index == 1; });
+  get_cluster().run_for(3s);
+  EXPECT_EQ(copy_count, 1);
+}
+
+TEST_P(LargeInput, LostInputOfAPhaseIsSentAgainAtOnce) {
+  get_settings().workload = {
+      .phase_task_counts = {8, 40}, .task_duration = 1s, .input_padding_size = input_size};
+  start_nodes(2);
+  std::size_t copy_count = 0;
+  get_cluster().get_network().add_interceptor([&copy_count](Packet& packet) {
+    packet.is_dropped = packet.message.size() > input_size && copy_count++ == 0;
+  });
+  wait_until([&] { return copy_count == 1; });
+  wait_until([&] { return copy_count == 2; }, 500ms);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(copy_count, 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeInput, get_scenario_seeds());
+
+}  // namespace
+}  // namespace lifeline::detail::simulator
