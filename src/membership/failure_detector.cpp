@@ -261,7 +261,7 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
     peer.next_ping_time = now - now % interval + interval;
   }
   schedule_check(peer.next_ping_time);
-  const bool is_first_contact = !peer.has_answered && !peer.is_dead;
+  const bool is_first_contact = has_first_contact_allowance_ && !peer.has_answered && !peer.is_dead;
   const Duration silence =
       get_silence(node) - (is_first_contact ? get_first_contact_allowance() : Duration{});
   if (silence >= settings.lease / 2) {

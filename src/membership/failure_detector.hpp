@@ -75,6 +75,9 @@ class FailureDetector {
   [[nodiscard]] std::vector<NodeId> get_watched_nodes() const;
   [[nodiscard]] const std::vector<Suspicion>& get_suspicions() const { return suspicions_; }
 
+  /// For a process that was evicted because of a broken link, which is the likely cause of a new silence.
+  void disable_first_contact_allowance() { has_first_contact_allowance_ = false; }
+
  private:
   struct Peer {
     bool is_neighbor = false;
@@ -117,6 +120,7 @@ class FailureDetector {
   std::vector<Suspicion> suspicions_;
   Time next_check_time_;
   Time last_poll_time_;
+  bool has_first_contact_allowance_ = true;
   Time start_time_;
   Time last_quorum_time_;
   QuorumUpdate quorum_update_;  ///< The latest that was substantially newer than the one before.

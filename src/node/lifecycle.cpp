@@ -73,6 +73,9 @@ void Node::Lifecycle::start_member(ViewPointer view) {
   }
   member_ = std::make_unique<MemberStack>(dependencies_, *job_, replicas_, last_id_, std::move(last_view_),
                                           random_());
+  if (suspects_broken_link_) {
+    member_->get_membership().get_detector().disable_first_contact_allowance();
+  }
   environment_.log_event("joined", {});
   if (leave_start_time_ != never) {
     member_->begin_leave();
@@ -211,6 +214,7 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
       std::views::transform([](const Member& other) -> const Address& { return other.process.address; });
   std::ranges::sample(addresses, std::back_inserter(contacts), rejoin_contact_count, random_);
 
+  suspects_broken_link_ = !member.get_membership().get_detector().has_recent_outage();
   const Duration delay = choose_rejoin_delay(member);
   earlier_rejected_message_count_ += member.get_status().rejected_message_count;
   member_.reset();

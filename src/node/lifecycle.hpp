@@ -50,6 +50,7 @@ class Node::Lifecycle {
   Time linger_deadline_ = never;
   Time last_fence_time_ = never;
   Duration rejoin_delay_{};
+  bool suspects_broken_link_ = false;  ///< The latest eviction happened without an outage.
   std::uint64_t earlier_rejected_message_count_ = 0;
 };
 

@@ -210,6 +210,21 @@ TEST_P(FailureDetection, EvictedNodeFindsTheRunAfterAllMembersThatItKnowsAreGone
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+// The stall until the eviction delays the end of the job, which must follow the last task within 5 s.
+TEST_P(FailureDetection, NodeThatReturnsWithABrokenLinkGetsNoSecondLease) {
+  get_settings().workload.task_duration = 50ms;
+  start_run(72, 40s);
+  Process& endpoint = *get_non_voters().back();
+  const NodeId first_id = endpoint.get_id();
+  Process& peer = get_cluster().get_process(get_config(get_task_shard(endpoint)).replicas.back());
+  get_faults().break_link(endpoint, peer, 20s);
+  wait_until([&] { return endpoint.get_id() > first_id; });
+  const NodeId second_id = endpoint.get_id();
+  const Time join_time = get_cluster().get_time();
+  wait_until([&] { return get_view().find_member(second_id) == nullptr; });
+  EXPECT_LT(get_cluster().get_time() - join_time, 2 * get_lease());
+}
+
 TEST_P(FailureDetection, JoinerDoesNotAnswerForTheCrashedMemberAtItsAddress) {
   start_run(5, 12s);
   Process& crashed = *get_cluster().get_live_processes().back();
