@@ -150,3 +150,89 @@ So nothing leaks, and no connection is kept without traffic. Every task may clai
 and an owner is dialed by every member. The step fits a node that is given its first object shard; the records lack the shards' owners, so that
 part is an inference. With more nodes than object shards the step grows with the cluster, and the check can fail there on a healthy system.
 Neither the system nor the limit was changed. Routing requests through the tree would flatten the count, and add hops to each read.
+
+## The third check
+
+Made from the documents and the diffs since 67d6a90, without having written the system. It found no wrong result, lost task or stale read,
+and three faults in liveness. All records used 8 CPUs of a shared host, in two or three concurrent jobs, and seeds that had not been used.
+
+### Faults in the system
+
+1. **A joiner with a large input stalled the job (8f1e2d8).** It was a member while the input was in transit, so waves and handovers waited for it.
+   Below 10 MB/s it also requested a second copy, behind which its replication waited. It now downloads the problem and the round in pieces of
+   1 MiB before its admission, and an evicted process keeps what it has. The timeout of a piece doubles, since a fixed one filled a link of
+   1 MB/s with repeats. Rounds that are shorter than their download would prevent a join, so the fifth input comes with the acceptance.
+
+   | 100 MB at 50 Mbit/s (`tc tbf`), 6 nodes | 828ae55 | 8f1e2d8 |
+   |---|---|---|
+   | Last task to the end of the round, with one crash | **20.3 s** | 0.005 s |
+   | Two leaves during the transfer | **Both exit 1 after 10 s** | Both exit 0 within 0.14 s |
+   | Longest wait of a client, with those leaves | **19.3 s** | 0.016 s |
+   | Start to all workers busy; the link needs 16 s | 26.7 s | 16.8 s |
+
+   A job that ends during the download, and a joiner that is told to leave during it, are not delayed. With the fix alone, 300 MB got three healthy
+   joiners evicted: the network thread copied the problem for over a lease, on a loaded host. It now shares the buffer, and the repeated record had no eviction.
+2. **A member received a large round about six times (8f1e2d8, simulated).** Each request for the view queued another copy: 4.8 s for 8 MB at 10 MB/s.
+   Suppressing repeats for a lease was not enough, because a transfer that outlasts the lease delays the next one further. Clearing the suppression
+   at a lost connection misses timeouts, which the transport does not report. So the sender answers with a small update on the same lane, and a gap
+   before that update shows the loss.
+3. **At 72 nodes, each return of a node with a broken link lasted 4.6 to 6.6 s until its eviction (a8ba32b).** No record exceeded the 5 s of promise 2
+   (the maximum was 3.84 s), but a last task at the start of such a stall would. The cause was the second lease for a first contact. A process that
+   was evicted without an outage now grants none: 2.6 and 3.8 s in the two returns that ended in an eviction. A link that is already broken when two other
+   nodes first use it still takes about 4.7 s from 64 nodes on.
+
+Each has scenarios that fail on all three seeds without the fix, except the copy of the problem. Every 23rd random seed now has a problem of 2.2 MB.
+
+### Records of `tools/promises`
+
+Promises 1 to 3 held in each row, and promise 4 in each but the one with broken links only, which does not test it. No joiner exceeded 2 s unless it was silenced itself.
+
+| Commit | Nodes, settings, seed | Starts, leaves, kills, pauses, partitioned | Silent | Efficiency | Failed |
+|---|---|---|---|---|---|
+| 828ae55 | 6, 91001 | 25, 12, 7, 6, 18 | 64% | 88.3% | |
+| 828ae55 | 8, broken links only, 91002 | 31, 22, 0, 0, 40 | 66% | 92.8% | |
+| 828ae55 | 8, pauses only, 91003 | 23, 14, 0, 33, 0 | 63% | **84.1%** | Promise 5 |
+| 828ae55 | 8, `--mean-gap-s 10`, 20,000 map entries, 91004 | 20, 6, 3, 5, 7 | 26% | 93.0% | |
+| 828ae55 | 40, 50,000 map entries, 91005 | 72, 24, 6, 7, 15 | 60% | 94.2% | |
+| 828ae55 | 72, 91006 | 106, 26, 6, 7, 13 | 60% | 93.7% | Descriptors, +21 |
+| 8f1e2d8 | 8, 91011 | 44, 29, 11, 10, 17 | 54% | 87.7% | |
+| 8f1e2d8 | 40, 200,000 map entries, 91012 | 62, 18, 7, 5, 10 | 56% | 94.7% | |
+| 8f1e2d8 | 72, 91013 | 92, 12, 6, 8, 14 | 52% | 92.2% | Descriptors, +24 |
+| a8ba32b | 8, 91022 | 41, 22, 10, 10, 23 | 55% | 85.7% | |
+| a8ba32b | 72, broken links, inbound loss, pauses and crashes, 91021 | 102, 29, 4, 5, 20 | 59% | 96.0% | Descriptors, +27 |
+
+In the row that fails promise 5, the paused nodes themselves hold 11% of the granted time; the others reached 94.7%. The growth of descriptors matches
+the step of the previous section, and was not traced again.
+
+The checker has three limits. It reads ids and epochs as those of one run, so its promise 4 reports false violations after a restart. It does not require
+an eviction for a broken link. And only every 256th of its tasks blocks, so its efficiency says little about the searches below.
+
+### Other programs
+
+A closure of a random graph made every task claim a vertex, and then use `find`, `get_or_insert`, futures, record updates and accumulators. It held a mutex, `thread_local`
+scratch and a reference to its result across operations, and wrote a solution file. An ordered branch-and-bound read its bound linearizably in every task.
+Each ran on 8 nodes under the recorder's faults, with tasks of 1 ms. Every result and solution file equaled that of `sequential`, in one run.
+
+| Commit | Program | Tasks | Leaves, kills, pauses, partitioned | Granted time spent waiting for objects |
+|---|---|---|---|---|
+| 828ae55 | Closure | 846,664 | 51, 14, 16, 31 | 52% |
+| 828ae55 | Closure as a `Bag` | 846,664 | 25, 14, 15, 29 | 51% |
+| 828ae55 | Closure, one worker, crashes and pauses only | 564,442 | 25, 44, 22, 0 | 28% |
+| 828ae55 | Branch-and-bound | 1,557,821; 1.03 times `sequential` | 31, 10, 9, 22 | 23% |
+| 8f1e2d8 | Closure | 564,442 | 16, 7, 7, 18 | 47% |
+| a8ba32b | Closure | 423,256 | 14, 6, 6, 11 | 43% |
+
+So such searches are far below 85% under dense faults; no static run was made for comparison. The closures exceeded the checker's limit of memory growth while their tables
+filled, with peaks of 48 to 63 MiB. The `Bag` reached 115 MiB and then stayed near 108; that difference was not traced.
+
+| Scenario | Commits | Outcome |
+|---|---|---|
+| A node is silenced at a join. After 1.0 to 1.8 s it crashes together with a backup neighbor, before or just after the repair. | All three | 69 times; exact, with no restart. |
+| The same, but two of its neighbors crash | 828ae55, 8f1e2d8 | 41 times; exact, with **one restart**. That is a third fault, as docs/guarantees.md states. |
+| One permanently broken link, 6 to 72 nodes | All three | 31 jobs; done at most 3.84 s after the last task, and 2.76 s on a8ba32b. |
+| The coordinator and another node crash at the end of a search with a map of 2 × 10^6 keys | 8f1e2d8 | 3 jobs; exact, and each round ended within 1.7 s. |
+| A stripped copy; a copy with one changed byte; another problem | 8f1e2d8 | Admitted; refused; refused. |
+| `benchmarks/run.py recovery/crash`, maximum of three crashes, median and range of three runs | 8f1e2d8, a8ba32b | Silent: 2.27 s on both (2.17 to 2.32), against a goal of 2.5. With resets: 5 and 6 ms. |
+
+The event log does not show demotions, so only the restart proves that the first two scenarios reached one. A large input breaks the 2 s of promise 5 on any link: six nodes
+that start together with 100 MB were busy after 1.8 to 2.8 s, of which the founder needed 0.8 s. Memory alerts were checked only by `test_memory.py`.
