@@ -76,14 +76,14 @@ void ContactProber::on_reply(const Address& source, const std::optional<RunSumma
                                                      parse_address(own_address_).value_or(HostAndPort{}).host;
   if (is_reachable_ || is_same_host || !summary->result_parts.empty() || summary->run_end) {
     on_member_(source);
-  } else if (!std::exchange(is_probing_, true)) {
+  } else if (probing_members_.insert(source).second) {
     transport_->probe_advertised_address(
         source, probe_timeout, [this, source](ProbeResult result) { on_probe_result(source, result); });
   }
 }
 
 void ContactProber::on_probe_result(const Address& member, ProbeResult result) {
-  is_probing_ = false;
+  probing_members_.erase(member);
   if (result == ProbeResult::reachable) {
     is_reachable_ = true;
     on_member_(member);

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <random>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -65,7 +66,7 @@ class ContactProber {
   Backoff backoff_;
   Time next_request_time_{};
   std::optional<Time> last_answer_time_;
-  bool is_probing_ = false;
+  std::set<Address> probing_members_;  ///< Several at once, since one may have fallen silent after its reply.
   bool is_reachable_ = false;
   unsigned failed_probe_count_ = 0;
   std::string last_failure_;

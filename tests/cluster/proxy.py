@@ -48,6 +48,7 @@ class ProxyNetwork:
 
     def __init__(self, cluster: Cluster) -> None:
         self.stalled_links: set[Link] = set()  # The broken links on which a node has sent data.
+        self.ignores_next_connection = False  # The proxy accepts it, and then forwards nothing.
         self._cluster = cluster
         self._broken_links: set[Link] = set()
         self._nodes_by_port: dict[int, Process] = {}
@@ -99,6 +100,9 @@ class ProxyNetwork:
     async def _serve_connection(self, reader: StreamReader, writer: StreamWriter) -> None:
         self._connection_tasks.add(asyncio.current_task())
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
+            if self.ignores_next_connection:
+                self.ignores_next_connection = False
+                await asyncio.Event().wait()
             _, port = proxy_address = writer.get_extra_info("sockname")
             inode = find_socket_inode(writer.get_extra_info("peername"), proxy_address)
             client = next((node for node in self._cluster.nodes if has_socket(node, inode)), None)

@@ -1,5 +1,6 @@
 """Nodes that cannot join exit with a named error, and the job continues."""
 
+import contextlib
 import re
 import shutil
 import socket
@@ -8,6 +9,7 @@ import time
 import pytest
 
 from processes import BIN_DIRECTORY
+from proxy import ProxyNetwork
 
 
 def get_join_arguments(cluster, member, method):
@@ -56,6 +58,18 @@ def test_unreachable_joiner_exits_with_an_error_that_names_its_address(cluster, 
     cluster.wait_for_progress(nodes)
     search.finish_job(failed_nodes=[joiner])
     assert cluster.list_evicted_nodes() == []
+
+
+def test_joiner_does_not_wait_for_a_member_that_is_silent_after_its_reply(cluster, search):
+    nodes = search.start_job(3)
+    with contextlib.closing(ProxyNetwork(cluster)) as network:
+        network.ignores_next_connection = True  # It is the first member's probe of the advertised address.
+        joiner = network.start_node()
+        busy_time_ns = joiner.wait_for_event("all_workers_busy")["unix_time_ns"]
+        assert not network.ignores_next_connection
+        assert busy_time_ns - joiner.wait_for_event("started")["unix_time_ns"] < 2e9
+        cluster.wait_for_progress([*nodes, joiner])
+        search.finish_job()
 
 
 def test_node_that_sees_no_lock_joins_after_a_refresh_of_the_contacts(cluster, search):
