@@ -77,3 +77,14 @@ To search for more like the first, a temporary change demoted a random healthy n
 1,205 failed, and the 1,000 that were printed broke no safety check. 987 only moved replicas for too long, as the change must cause. In 13 a shard
 was lost or stayed unavailable; in the three that I read, a remaining replica had crashed. That is the price of a wrong demotion, and
 docs/guarantees.md now states it.
+
+## Faults that the soak found
+
+Of 1,332 joiners on real processes, 9 still took over 2 s. For each, two nodes had fallen silent within 30 ms of its start.
+
+| Joiners | Cause | Fix |
+|---|---|---|
+| 7, admitted after 2.2 to 5.1 s | Before it asks for admission, a process has one member connect back to it, and waited for that probe for up to 5 s. The simulator does not model this step. The cause is inferred from the times; a test with a withheld probe took 2.55 s. | Each member that replies is asked, also while a probe is pending. |
+| 2, admitted at once and busy after 2.1 and 2.3 s | Probably a spare shard with both silent nodes, at the bound of the shard count. A replacement had to share no replica with it, and among eight nodes there may be none. One of 1,500 simulated runs at that bound did the same. | Once the silent replicas are known, any spare shard that they do not block will do. None of the 1,500 fails. |
+
+The soak has not been repeated with these two fixes.

@@ -133,9 +133,12 @@ void replace_blocked_shards(View& next, const std::set<ShardId>& blocked_shards,
       continue;
     }
     const ShardConfig blocked = *next.find_shard(member.task_shard);
+    // Unless the silent replicas are known, any of them may be the cause.
+    const bool is_cause_known = must_keep_silent_replica(blocked, silent_nodes);
     const auto spare = std::ranges::find_if(next.shards, [&](const ShardConfig& shard) {
       return is_available_spare(shard) && !must_keep_silent_replica(shard, silent_nodes) &&
-             std::ranges::none_of(blocked.replicas, [&](NodeId id) { return shard.has_replica(id); });
+             (is_cause_known ||
+              std::ranges::none_of(blocked.replicas, [&](NodeId id) { return shard.has_replica(id); }));
     });
     const bool can_add_shard =
         std::ranges::count(next.shards, ShardKind::tasks, &ShardConfig::kind) < 2 * std::ssize(next.members);

@@ -9,9 +9,9 @@ namespace {
 class SilentJoin : public Scenario {
  protected:
   /// The seed chooses the spare shards, the silent nodes, the kind and time of their fault, and the joiners.
-  void check_joins(std::uint32_t node_count, std::size_t silent_count) {
+  void check_joins(std::uint32_t node_count, std::size_t silent_count, std::uint32_t min_spare_count = 0) {
     Random random(GetParam());
-    const auto spare_count = static_cast<std::uint32_t>(random.draw_integer(0, 3));
+    const auto spare_count = min_spare_count + static_cast<std::uint32_t>(random.draw_integer(0, 3));
     start_run(node_count + spare_count, 30s);
     get_faults().reclaim_processes(random.draw_sample(get_cluster().get_live_processes(), spare_count));
     get_cluster().run_for(random.draw_duration(1s, 4s));
@@ -47,6 +47,10 @@ TEST_P(SilentJoin, OneOfFourNodes) {
 TEST_P(SilentJoin, TwoOfEightNodes) {
   check_joins(8, 2);
 }
+TEST_P(SilentJoin, TwoOfEightNodesAtTheBoundOfTheShardCount) {
+  check_joins(8, 2, 18);
+}
+
 TEST_P(SilentJoin, TwoOfFortyNodes) {
   check_joins(40, 2);
 }

@@ -187,5 +187,23 @@ TEST(Planner, JoinerDoesNotAlternateBetweenBlockedSpareShards) {
   EXPECT_EQ(cluster.get_view().members.back().task_shard, shard);
 }
 
+TEST(Planner, JoinerGetsASpareShardThatSharesAnAnsweringReplicaWithItsBlockedOne) {
+  PlannedCluster cluster;
+  cluster.join_nodes(39);
+  cluster.settle_view();
+  ViewRequests leaves;
+  for (const Member& member : std::views::drop(cluster.get_view().members, 5)) {
+    leaves.leaves.insert(member.id);
+  }
+  cluster.apply_requests(leaves);
+  cluster.settle_view();
+
+  // Any two sets of three among five nodes overlap, and the bound on the shard count allows no new shard.
+  cluster.join_nodes(1);
+  const ShardConfig blocked = *cluster.get_view().find_shard(cluster.get_view().members.back().task_shard);
+  cluster.apply_requests({.silent_nodes = {blocked.replicas[1], blocked.replicas[2]}});
+  EXPECT_NE(cluster.get_view().members.back().task_shard, blocked.id);
+}
+
 }  // namespace
 }  // namespace lifeline::detail
