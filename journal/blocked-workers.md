@@ -6,7 +6,7 @@ fault rate, since nearly every worker met a claim that waited 2.2 s for an evict
 
 All figures come from a 32-vCPU KVM guest, on 8 vCPUs that nothing else used while builds ran on others. Its kernel has no `netem`. So the
 delay came from a relay on a TUN device in a private network namespace, which returned each packet after a fixed time. A delay of 1 ms
-each way gave waits of 2.2 ms per read, and 2 ms gave 4.4 ms, like the machines. The tables use 2 ms. None of this was repeated on real machines.
+each way gave waits of 2.2 ms per read, and 2 ms gave 4.4 ms, like the machines. The tables use 2 ms. Real machines are in the last section.
 
 ## Design
 
@@ -98,3 +98,10 @@ The ranges overlap, except for the gain as 2 × 4 and the two runs of N-Queens, 
 - The test of the thread limit once found 31 of 32 tasks blocked. The other thread ran the harness's final task, which the test now counts.
 
 If permits are never released, `OneWorkerContinuesAndCountsAsOne` and `test_node_with_blocked_tasks_departs` time out.
+
+## On real machines
+
+Three runs of high churn with 12 initial nodes on four-core machines gave 88.4%, 88.6% and 88.2%. Before, 16 initial nodes gave 79.3% to 80.0%.
+Waiting for objects is now 0.3% of the granted time, and preemption 10.2% to 10.5%. A node makes about 130 reads per second, so each costs about 3 ms of CPU
+time: twelve packet ends at the tunnel's 250 µs. That is arithmetic, not a profile. Fewer packets would need reads that wait to be batched, or a
+chain through the backups, and either lengthens every read on a fast network. Neither was built. The one-core machines, at 76% to 79% before, were not measured again.

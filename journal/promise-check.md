@@ -236,3 +236,15 @@ filled, with peaks of 48 to 63 MiB. The `Bag` reached 115 MiB and then stayed ne
 
 The event log does not show demotions, so only the restart proves that the first two scenarios reached one. A large input breaks the 2 s of promise 5 on any link: six nodes
 that start together with 100 MB were busy after 1.8 to 2.8 s, of which the founder needed 0.8 s. Memory alerts were checked only by `test_memory.py`.
+
+## The third soak, and 32 machines
+
+67 minutes on 828ae55, with the first soak's settings and `--duration-s 4500`: 126 million tasks, 1,793,655 client operations and 897 evictions, none of them
+false. Promises 1, 2 and 4 and the resources passed. Efficiency was 89.0% of all granted time, with some node silent for 57% of it. Two checks failed:
+
+- **Promise 3, for a wait of 52.7 s** by all three clients, two seconds into the run. No value was stale or lost. The host was evidently suspended: the
+  recorder's own samples have the same gap, and no node logged a stall above 6.1 s on its monotonic clock. No other operation waited over 5 s.
+- **Promise 5, for nine joiners.** silent-joins.md has the causes and the fixes.
+
+`plan.toml` on 32 machines at a8ba32b, with two machines cut off for 8 s, passed all five promises: 82 starts, 30 leaves, 6 kills, 6 pauses, 38,986 client
+operations, 97.0% efficiency, and joiners within 0.45 s. The clock tolerance was 100 ms. Resources are not sampled there.
