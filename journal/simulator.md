@@ -163,3 +163,8 @@ Confirmed: a joiner answered no ping until its first view had arrived, with the 
 got it evicted. It also asked again every 250 ms, and each request queued another copy. Now it answers pings with its nonce, which ends its
 silence but does not make it eligible as a voter, and a notice on the control lane holds back its requests for the transfer time. Both were
 tested in the simulator only.
+
+## An open seed
+
+At a8ba32b, one of 530,000 fresh seeds failed. In seed 7030869 the run ended as lost within the fault budget: every replica of shard 0 had crashed.
+It has not been traced. A wrong demotion (silent-joins.md) is the first suspect.
