@@ -9,9 +9,7 @@ FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
       messenger_(messenger),
       next_check_time_(context.get_time()),
       last_poll_time_(context.get_time()),
-      start_time_(context.get_time()),
-      last_quorum_time_(context.get_time()),
-      quorum_update_{context.get_time(), context.get_time()},
+      quorum_tracker_(context),
       last_node_id_(context.get_view().last_node_id) {
   messenger.register_handler(this, &FailureDetector::on_ping);
   messenger.register_handler(this, &FailureDetector::on_pong);
@@ -63,20 +61,6 @@ Duration FailureDetector::get_ping_interval(const Peer& peer) const {
   const JobSettings& settings = context_.get_settings();
   return peer.frequent_end_time > context_.get_time() ? settings.get_heartbeat_interval()
                                                       : settings.lease / 2;
-}
-
-void FailureDetector::record_quorum(Time quorum_time) {
-  last_quorum_time_ = std::max(last_quorum_time_, quorum_time);
-  const JobSettings& settings = context_.get_settings();
-  // Neighbors that are cut off together advance each other's value by the network delay, which is no update.
-  if (quorum_time - quorum_update_.quorum_time < settings.get_retry_interval()) {
-    return;
-  }
-  const Time now = context_.get_time();
-  if (is_in_outage()) {
-    outage_end_time_ = now;
-  }
-  quorum_update_ = {.quorum_time = quorum_time, .arrival_time = now};
 }
 
 void FailureDetector::record_answer(Peer& peer) {
@@ -168,7 +152,7 @@ void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
   }
   // This overestimates the time by the network delay. Confirmations go to higher ids only, so no cycle
   // repeats it.
-  record_quorum(context_.get_time() - ping.confirmation->age);
+  quorum_tracker_.record_quorum(context_.get_time() - ping.confirmation->age);
   Peer& peer = entry->second;
   record_answer(peer);
   peer.lacks_quorum = ping.confirmation->lacks_quorum;
@@ -179,7 +163,7 @@ void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
 
 void FailureDetector::on_pong(const Sender& sender, const Pong& pong) {
   // Counting from the ping's send time keeps a cycle of pongs from renewing its own evidence.
-  record_quorum(pong.ping_send_time - pong.quorum.age);
+  quorum_tracker_.record_quorum(pong.ping_send_time - pong.quorum.age);
   if (const auto entry = peers_.find(sender.id); entry != peers_.end()) {
     record_answer(entry->second);
     entry->second.lacks_quorum = pong.quorum.lacks_quorum;
@@ -193,8 +177,8 @@ void FailureDetector::poll() {
   }
   const Time now = context_.get_time();
   if (has_quorum()) {
-    record_quorum(now);
-  } else if (!suspicions_.empty() && now - last_quorum_time_ >= get_voter_probe_age()) {
+    quorum_tracker_.record_quorum(now);
+  } else if (!suspicions_.empty() && quorum_tracker_.is_overdue()) {
     // The other nodes wait for their neighbors' reports, since pings from all would overload slow voters.
     for (const NodeId voter : context_.get_view().voters) {
       watch_node(voter);
@@ -236,7 +220,7 @@ void FailureDetector::discount_own_stall() {
   }
   context_.trace_branch("own_stall_discounted");
   context_.get_environment().log_event("stalled", fmt::format("for up to {:.3f} s", to_seconds(poll_gap)));
-  last_quorum_time_ = std::min(now, last_quorum_time_ + poll_gap);
+  quorum_tracker_.discount_stall(poll_gap);
   for (auto& [node, peer] : peers_) {
     peer.first_unanswered_time = never;
   }
@@ -342,44 +326,21 @@ QuorumReport FailureDetector::make_quorum_report() const {
   if (has_quorum()) {
     return {};
   }
-  return {.age = context_.get_time() - last_quorum_time_,
+  return {.age = quorum_tracker_.get_quorum_age(),
           .lacks_quorum = context_.get_view().is_voter(context_.get_self())};
 }
 
-/// The quorum age from which a node asks the voters directly. It exceeds the time in which heartbeats cross
-/// the tree.
-Duration FailureDetector::get_voter_probe_age() const {
-  const JobSettings& settings = context_.get_settings();
-  return settings.lease +
-         settings.get_heartbeat_interval() * 2 * std::bit_width(context_.get_view().members.size());
-}
-
 bool FailureDetector::is_quorum_overdue() const {
-  return context_.get_time() - last_quorum_time_ >= get_voter_probe_age() && !has_quorum();
+  return quorum_tracker_.is_overdue() && !has_quorum();
 }
 
 bool FailureDetector::is_quorum_lost() const {
-  const Duration age = context_.get_time() - last_quorum_time_;
   if (!is_quorum_overdue()) {
     return false;
   }
   const std::vector<NodeId>& voters = context_.get_view().voters;
   const auto dead_count = std::ranges::count_if(voters, [this](NodeId id) { return is_dead(id); });
-  const JobSettings& settings = context_.get_settings();
-  return dead_count * 2 >= std::ssize(voters) ||
-         age >= std::max(settings.recovery_timeout, get_voter_probe_age() + settings.lease);
-}
-
-/// A node that has had no quorum update since its admission was admitted in spite of its fault, as behind
-/// broken links to all its neighbors. That is no outage.
-bool FailureDetector::is_in_outage() const {
-  return quorum_update_.arrival_time > start_time_ &&
-         context_.get_time() - quorum_update_.arrival_time >= context_.get_settings().lease / 2;
-}
-
-bool FailureDetector::has_recent_outage() const {
-  return is_in_outage() || (outage_end_time_ != never &&
-                            context_.get_time() - outage_end_time_ < context_.get_settings().lease / 2);
+  return dead_count * 2 >= std::ssize(voters) || quorum_tracker_.is_expired();
 }
 
 bool FailureDetector::have_neighbors_reached(Epoch epoch) const {

@@ -6,6 +6,7 @@
 
 #include "membership/messages.hpp"
 #include "membership/messenger.hpp"
+#include "membership/quorum_tracker.hpp"
 
 namespace lifeline::detail {
 
@@ -67,10 +68,7 @@ class FailureDetector {
   /// Whether no majority of the voters has been reachable for the recovery timeout, or a majority is dead.
   [[nodiscard]] bool is_quorum_lost() const;
 
-  /// Whether no quorum update has arrived for half a lease, until now or until at most half a
-  /// lease ago.
-  [[nodiscard]] bool has_recent_outage() const;
-
+  [[nodiscard]] bool has_recent_outage() const { return quorum_tracker_.has_recent_outage(); }
   [[nodiscard]] bool have_neighbors_reached(Epoch epoch) const;
   [[nodiscard]] std::vector<NodeId> get_watched_nodes() const;
   [[nodiscard]] const std::vector<Suspicion>& get_suspicions() const { return suspicions_; }
@@ -91,15 +89,8 @@ class FailureDetector {
     bool lacks_quorum = false;
   };
 
-  struct QuorumUpdate {
-    Time quorum_time;
-    Time arrival_time;
-  };
-
   void on_ping(const Sender& sender, const Ping& ping);
   void on_pong(const Sender& sender, const Pong& pong);
-  void record_quorum(Time quorum_time);
-  [[nodiscard]] bool is_in_outage() const;
   void record_answer(Peer& peer);
   [[nodiscard]] Duration get_ping_interval(const Peer& peer) const;
   void increase_frequency(Peer& peer, Time end_time);
@@ -112,7 +103,6 @@ class FailureDetector {
   [[nodiscard]] bool has_quorum() const;
   [[nodiscard]] QuorumReport make_quorum_report() const;
   [[nodiscard]] Duration get_first_contact_allowance() const;
-  [[nodiscard]] Duration get_voter_probe_age() const;
 
   MemberContext& context_;
   Messenger& messenger_;
@@ -121,10 +111,7 @@ class FailureDetector {
   Time next_check_time_;
   Time last_poll_time_;
   bool has_first_contact_allowance_ = true;
-  Time start_time_;
-  Time last_quorum_time_;
-  QuorumUpdate quorum_update_;  ///< The latest that was substantially newer than the one before.
-  Time outage_end_time_ = never;
+  QuorumTracker quorum_tracker_;
   NodeId last_node_id_;
   /// Until `admission_expiry_time_`, the members with ids above `last_earlier_id_` count as new.
   NodeId last_earlier_id_ = NodeId::none;

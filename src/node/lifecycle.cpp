@@ -201,8 +201,9 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
     finish_run(ExitReason::left, {});
     return;
   }
+  FailureDetector& detector = member.get_membership().get_detector();
   // A process that resumes reads its removal before its next poll. The log should still show the stall.
-  member.get_membership().get_detector().discount_own_stall();
+  detector.discount_own_stall();
   environment_.log_event("fenced", {});
   last_view_ = member.get_context().get_view_pointer();
   std::vector<Address> contacts;
@@ -214,7 +215,7 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
       std::views::transform([](const Member& other) -> const Address& { return other.process.address; });
   std::ranges::sample(addresses, std::back_inserter(contacts), rejoin_contact_count, random_);
 
-  suspects_broken_link_ = !member.get_membership().get_detector().has_recent_outage();
+  suspects_broken_link_ = !detector.has_recent_outage();
   const Duration delay = choose_rejoin_delay(member);
   earlier_rejected_message_count_ += member.get_status().rejected_message_count;
   member_.reset();
@@ -222,9 +223,8 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
 }
 
 Duration Node::Lifecycle::choose_rejoin_delay(MemberStack& member) {
-  const FailureDetector& detector = member.get_membership().get_detector();
   // This node was paused or cut off from the majority, and no join succeeds before that has ended.
-  if (detector.has_recent_outage()) {
+  if (!suspects_broken_link_) {
     environment_.trace_branch("rejoin_after_outage");
     return {};
   }
@@ -234,7 +234,8 @@ Duration Node::Lifecycle::choose_rejoin_delay(MemberStack& member) {
   rejoin_delay_ = is_repeated ? std::clamp(rejoin_delay_ * 2, lease / 2, lease * 4) : Duration{};
   // A node that cannot reach a peer stalls the job again when it returns, so the job first gets time to
   // finish.
-  if (std::ranges::any_of(detector.get_suspicions(), &Suspicion::is_accusation)) {
+  if (std::ranges::any_of(member.get_membership().get_detector().get_suspicions(),
+                          &Suspicion::is_accusation)) {
     rejoin_delay_ = std::max(rejoin_delay_, lease / 2);
   }
   last_fence_time_ = get_time();
