@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <array>
+#include <algorithm>
 
 namespace lifeline::detail {
 namespace {
@@ -14,11 +14,18 @@ constexpr std::size_t input_piece_size = std::size_t{1} << 20U;
 /// are shorter than the download would never let it join.
 constexpr std::size_t max_downloaded_input_count = 4;
 
-/// Returns the key and the address of the problem, and of the phase's input.
+/// Returns the key and the address of the problem, and of the inputs of the current phase and of the phase
+/// of a running snapshot. The last two keys may be equal.
 auto list_inputs(auto& job, auto& view) {
-  return std::array{std::pair(fmt::format("problem {}", job.fingerprints.problem), &job.problem),
-                    std::pair(fmt::format("phase {} of run {}", view.phase.index, to_number(view.run_id)),
-                              &view.phase.input)};
+  const auto describe_phase = [&view](auto& phase) {
+    return std::pair(fmt::format("phase {} of run {}", phase.index, to_number(view.run_id)), &phase.input);
+  };
+  std::vector inputs{std::pair(fmt::format("problem {}", job.fingerprints.problem), &job.problem),
+                     describe_phase(view.phase)};
+  if (view.recovery.has_running_snapshot()) {
+    inputs.push_back(describe_phase(view.snapshot_origin.phase));
+  }
+  return inputs;
 }
 
 std::uint64_t get_received_size(const InputSizes& received_sizes, const std::string& key) {
@@ -53,6 +60,14 @@ JoinAcceptance make_join_acceptance(const JobDefinition& job, const View& view,
     }
   }
   return acceptance;
+}
+
+std::size_t count_input_bytes(const JoinAcceptance& acceptance) {
+  std::size_t byte_count = 0;
+  for (const auto& [key, input] : list_inputs(acceptance.job, acceptance.view)) {
+    byte_count += input->size();
+  }
+  return byte_count;
 }
 
 void InputDownload::add_inputs(const JobDefinition& job, const View& view) {

@@ -19,6 +19,8 @@ std::optional<InputPiece> find_next_input_piece(const JobDefinition& job, const 
 JoinAcceptance make_join_acceptance(const JobDefinition& job, const View& view,
                                     const InputSizes& received_sizes);
 
+std::size_t count_input_bytes(const JoinAcceptance& acceptance);
+
 /// The large inputs that a joiner has received.
 class InputDownload {
  public:

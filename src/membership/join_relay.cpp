@@ -48,9 +48,8 @@ void JoinRelay::on_join_request(const Sender& sender, JoinRequest request) {
 void JoinRelay::send_acceptance(const Address& address, const InputSizes& received_sizes) {
   const JoinAcceptance acceptance =
       make_join_acceptance(context_.get_job(), context_.get_view(), received_sizes);
-  const View& view = acceptance.view;
-  const Duration transfer_time = get_transfer_allowance(acceptance.job.problem.size() +
-                                                        view.phase.input.size() + view.outcome.text.size());
+  const Duration transfer_time =
+      get_transfer_allowance(count_input_bytes(acceptance) + acceptance.view.outcome.text.size());
   if (transfer_time >= min_announced_transfer_time) {
     messenger_.reply(Sender{.address = address}, AcceptanceNotice{.transfer_time = transfer_time});
   }

@@ -34,6 +34,8 @@ struct RecoveryState {
   /// The processes that a task has crashed.
   std::set<ProcessNonce> crashed_processes;
 
+  [[nodiscard]] bool has_running_snapshot() const { return started_snapshot > settled_snapshot; }
+
   void merge(const RecoveryState& other) {
     started_snapshot = std::max(started_snapshot, other.started_snapshot);
     settled_snapshot = std::max(settled_snapshot, other.settled_snapshot);

@@ -106,6 +106,9 @@ View apply_delta(const View& view, const ViewDelta& delta) {
                             .phase = next.phase,
                             .is_final = next.recovery.suspension.has_value()};
   }
+  if (!next.recovery.has_running_snapshot()) {
+    next.snapshot_origin.phase.input = {};
+  }
   return next;
 }
 

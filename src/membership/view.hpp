@@ -87,7 +87,7 @@ struct RunOutcome {
 struct SnapshotOrigin {
   Epoch epoch = 0;
   std::uint32_t shard_count = 0;
-  Phase phase;
+  Phase phase;  ///< For the manifest. Its input, which may be large, is empty once the snapshot is settled.
   bool is_final = false;  ///< The run was suspending, so no client is answered after this snapshot.
 };
 

@@ -65,8 +65,7 @@ void SnapshotService::poll(RecoveryState& report) {
   saver_.poll();
   marker_.poll(report);
   if (coordinator_.is_active()) {
-    const RecoveryState& recovery = context_.get_view().recovery;
-    if (recovery.started_snapshot > recovery.settled_snapshot) {
+    if (context_.get_view().recovery.has_running_snapshot()) {
       poll_running_snapshot();
     } else {
       poll_schedule();
