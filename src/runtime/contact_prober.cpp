@@ -76,22 +76,22 @@ void ContactProber::on_reply(const Address& source, const std::optional<RunSumma
                                                      parse_address(own_address_).value_or(HostAndPort{}).host;
   if (is_reachable_ || is_same_host || !summary->result_parts.empty() || summary->run_end) {
     on_member_(source);
-  } else if (probing_members_.insert(source).second) {
+  } else if (probing_members_.emplace(source, failed_probe_count_).second) {
     transport_->probe_advertised_address(
         source, probe_timeout, [this, source](ProbeResult result) { on_probe_result(source, result); });
   }
 }
 
 void ContactProber::on_probe_result(const Address& member, ProbeResult result) {
-  probing_members_.erase(member);
+  const bool follows_last_failure = probing_members_.extract(member).mapped() == failed_probe_count_;
   if (result == ProbeResult::reachable) {
     is_reachable_ = true;
     on_member_(member);
-  } else if (result == ProbeResult::unreachable) {
+  } else if (result == ProbeResult::unreachable && !is_reachable_) {
     last_failure_ = fmt::format(
         "the member at {} cannot connect to this node's advertised address {}; set --advertise or --listen",
         member, own_address_);
-    if (++failed_probe_count_ == max_failed_probe_count) {
+    if (follows_last_failure && ++failed_probe_count_ == max_failed_probe_count) {
       reachability_error_ = last_failure_;
     }
   }

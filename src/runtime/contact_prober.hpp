@@ -4,7 +4,6 @@
 #include <map>
 #include <optional>
 #include <random>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -66,9 +65,11 @@ class ContactProber {
   Backoff backoff_;
   Time next_request_time_{};
   std::optional<Time> last_answer_time_;
-  std::set<Address> probing_members_;  ///< Several at once, since one may have fallen silent after its reply.
+  /// Several members probe at once, since one may have fallen silent after its reply. The value is
+  /// `failed_probe_count_` at the start of the probe.
+  std::map<Address, unsigned> probing_members_;
   bool is_reachable_ = false;
-  unsigned failed_probe_count_ = 0;
+  unsigned failed_probe_count_ = 0;  ///< Concurrent probes count once, since one outage fails all of them.
   std::string last_failure_;
   std::optional<std::string> reachability_error_;
 };

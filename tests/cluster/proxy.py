@@ -49,6 +49,7 @@ class ProxyNetwork:
     def __init__(self, cluster: Cluster) -> None:
         self.stalled_links: set[Link] = set()  # The broken links on which a node has sent data.
         self.ignores_next_connection = False  # The proxy accepts it, and then forwards nothing.
+        self.ignores_all_connections = False
         self._cluster = cluster
         self._broken_links: set[Link] = set()
         self._nodes_by_port: dict[int, Process] = {}
@@ -100,7 +101,7 @@ class ProxyNetwork:
     async def _serve_connection(self, reader: StreamReader, writer: StreamWriter) -> None:
         self._connection_tasks.add(asyncio.current_task())
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-            if self.ignores_next_connection:
+            if self.ignores_next_connection or self.ignores_all_connections:
                 self.ignores_next_connection = False
                 await asyncio.Event().wait()
             _, port = proxy_address = writer.get_extra_info("sockname")

@@ -72,6 +72,19 @@ def test_joiner_does_not_wait_for_a_member_that_is_silent_after_its_reply(cluste
         search.finish_job()
 
 
+def test_joiner_survives_an_inbound_outage_that_fails_several_concurrent_probes(cluster, search):
+    nodes = search.start_job(5)
+    with contextlib.closing(ProxyNetwork(cluster)) as network:
+        network.ignores_all_connections = True
+        joiner = network.start_node()
+        joiner.wait_for_event("listening")
+        time.sleep(4)
+        network.ignores_all_connections = False
+        joiner.wait_for_event("joined")
+        cluster.wait_for_progress([*nodes, joiner])
+        search.finish_job()
+
+
 def test_node_that_sees_no_lock_joins_after_a_refresh_of_the_contacts(cluster, search):
     """A new nonce file stands for a file system whose locks are local to each machine."""
     nodes = search.start_job(1)
