@@ -245,9 +245,9 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
     peer.next_ping_time = now - now % interval + interval;
   }
   schedule_check(peer.next_ping_time);
-  const bool is_first_contact = has_first_contact_allowance_ && !peer.has_answered && !peer.is_dead;
-  const Duration silence =
-      get_silence(node) - (is_first_contact ? get_first_contact_allowance() : Duration{});
+  const bool has_allowance =
+      !peer.has_answered && !peer.is_dead && peer.first_unanswered_time >= allowance_start_time_;
+  const Duration silence = get_silence(node) - (has_allowance ? get_first_contact_allowance() : Duration{});
   if (silence >= settings.lease / 2) {
     suspicions_.push_back(
         {.observer = context_.get_self(), .suspect = node, .is_accusation = silence >= settings.lease});
@@ -265,6 +265,11 @@ Duration FailureDetector::get_first_contact_allowance() const {
   constexpr std::ptrdiff_t large_member_count = 64;
   const std::ptrdiff_t member_count = std::ssize(context_.get_view().members);
   return context_.get_settings().lease * std::min(member_count, large_member_count) / large_member_count;
+}
+
+// A joiner gets new neighbors until it is established, which takes up to three leases.
+void FailureDetector::disable_first_contact_allowance() {
+  allowance_start_time_ = context_.get_time() + context_.get_settings().lease * 4;
 }
 
 Duration FailureDetector::get_silence(NodeId node) const {

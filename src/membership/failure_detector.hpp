@@ -74,7 +74,8 @@ class FailureDetector {
   [[nodiscard]] const std::vector<Suspicion>& get_suspicions() const { return suspicions_; }
 
   /// For a process that was evicted because of a broken link, which is the likely cause of a new silence.
-  void disable_first_contact_allowance() { has_first_contact_allowance_ = false; }
+  /// It applies to the peers that are first pinged in the next four leases.
+  void disable_first_contact_allowance();
 
  private:
   struct Peer {
@@ -110,7 +111,7 @@ class FailureDetector {
   std::vector<Suspicion> suspicions_;
   Time next_check_time_;
   Time last_poll_time_;
-  bool has_first_contact_allowance_ = true;
+  Time allowance_start_time_{};  ///< A first contact that began earlier gets no allowance.
   QuorumTracker quorum_tracker_;
   NodeId last_node_id_;
   /// Until `admission_expiry_time_`, the members with ids above `last_earlier_id_` count as new.

@@ -225,6 +225,30 @@ TEST_P(FailureDetection, NodeThatReturnsWithABrokenLinkGetsNoSecondLease) {
   EXPECT_LT(get_cluster().get_time() - join_time, 2 * get_lease());
 }
 
+TEST_P(FailureDetection, NodeWhoseLinkHasRecoveredToleratesASlowFirstContact) {
+  get_settings().workload.task_duration = 50ms;
+  start_run(72, 60s);
+  Process& endpoint = *get_non_voters().back();
+  const NodeId first_id = endpoint.get_id();
+  Process& peer = get_cluster().get_process(get_config(get_task_shard(endpoint)).replicas.back());
+  get_faults().break_link(endpoint, peer, 5s);
+  wait_until([&] { return endpoint.get_id() > first_id; });
+  get_cluster().run_for(10 * get_lease());
+
+  std::set<EndpointIndex> joiners;
+  while (joiners.size() < 72) {
+    joiners.insert(get_cluster().start_process().get_endpoint());
+  }
+  block_packets(
+      [&](const Packet& packet) {
+        return packet.source == endpoint.get_endpoint() && joiners.contains(packet.destination);
+      },
+      get_lease() * 7 / 4, true);
+  const std::uint32_t fencing_count = count_fencings();
+  get_cluster().run_for(3 * get_lease());
+  EXPECT_EQ(count_fencings(), fencing_count);
+}
+
 TEST_P(FailureDetection, JoinerDoesNotAnswerForTheCrashedMemberAtItsAddress) {
   start_run(5, 12s);
   Process& crashed = *get_cluster().get_live_processes().back();
