@@ -12,7 +12,7 @@ constexpr std::size_t maximum_faulty_run_count = 3;
 
 /// One seed in this many has checkpoints that are staged in parts. Those seeds are slow.
 constexpr std::uint64_t padded_seed_period = 1000;
-/// These seeds have a problem that each joiner downloads in three pieces.
+/// These seeds have a problem that each joiner downloads in pieces.
 constexpr std::uint64_t large_problem_seed_period = 23;
 constexpr std::size_t large_problem_size = 2'200'000;
 

@@ -8,7 +8,10 @@ namespace lifeline::detail {
 namespace {
 
 /// An input of at most this size is sent with the acceptance.
-constexpr std::size_t input_piece_size = std::size_t{1} << 20U;
+constexpr std::size_t max_piece_size = std::size_t{1} << 20U;
+
+/// Pieces double from this size, so that the joiner has measured the link before a large one can time out.
+constexpr std::size_t min_piece_size = std::size_t{16} << 10U;
 
 /// A joiner that has begun this many inputs receives a further one with its acceptance. Otherwise phases that
 /// are shorter than the download would never let it join.
@@ -39,13 +42,13 @@ std::optional<InputPiece> find_next_input_piece(const JobDefinition& job, const 
                                                 const InputSizes& received_sizes) {
   for (const auto& [key, input] : list_inputs(job, view)) {
     const std::uint64_t offset = get_received_size(received_sizes, key);
-    if (input->size() > input_piece_size && offset < input->size() &&
+    if (input->size() > max_piece_size && offset < input->size() &&
         (offset > 0 || received_sizes.size() < max_downloaded_input_count)) {
-      return InputPiece{
-          .key = key,
-          .input_size = input->size(),
-          .offset = offset,
-          .bytes = SharedBytes::retain_range(input->get_view().substr(offset, input_piece_size))};
+      const auto piece_size = std::clamp<std::size_t>(offset, min_piece_size, max_piece_size);
+      return InputPiece{.key = key,
+                        .input_size = input->size(),
+                        .offset = offset,
+                        .bytes = SharedBytes::retain_range(input->get_view().substr(offset, piece_size))};
     }
   }
   return std::nullopt;
@@ -72,7 +75,7 @@ std::size_t count_input_bytes(const JoinAcceptance& acceptance) {
 
 void InputDownload::add_inputs(const JobDefinition& job, const View& view) {
   for (const auto& [key, input] : list_inputs(job, view)) {
-    if (input->size() > input_piece_size) {
+    if (input->size() > max_piece_size) {
       add_piece({.key = key, .input_size = input->size(), .bytes = *input});
     }
   }

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration retry_interval = std::chrono::milliseconds(250);
 constexpr Duration max_piece_timeout = std::chrono::seconds(8);
+/// A piece may be twice as large as the previous one, and the bandwidth may halve.
+constexpr int piece_timeout_factor = 4;
 
 /// An acceptance with a large input can take longer than a lease, so a joiner that has waited this long
 /// answers pings.
@@ -47,6 +49,9 @@ Time Joiner::poll() {
 }
 
 void Joiner::send_request(const Address& address) {
+  if (!is_downloading_) {
+    piece_request_time_ = environment_.get_time();
+  }
   request_.received_sizes = download_.get_received_sizes();
   send_message(environment_, address, {.run_id = run_id_}, request_);
 }
@@ -113,10 +118,13 @@ void Joiner::on_message(const Address& source, BytesView message) {
 void Joiner::on_input_piece(const Address& source, InputPiece piece) {
   const bool is_last = piece.offset + piece.bytes.size() == piece.input_size;
   if (download_.add_piece(std::move(piece))) {
+    const Time now = environment_.get_time();
+    const Duration piece_duration = now - std::exchange(piece_request_time_, now);
+    piece_timeout_ = std::clamp(piece_duration * piece_timeout_factor, retry_interval, max_piece_timeout);
     is_downloading_ = !is_last;
     transfer_source_ = source;
     send_request(source);
-    next_request_time_ = environment_.get_time() + (is_last ? retry_interval : piece_timeout_);
+    next_request_time_ = now + (is_last ? retry_interval : piece_timeout_);
   }
 }
 

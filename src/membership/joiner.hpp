@@ -53,8 +53,10 @@ class Joiner {
   Address current_contact_;
   Address transfer_source_;  ///< It has announced a large acceptance, or is sending a piece.
   InputDownload download_;
-  /// Doubles at each expiry, so that repeated pieces do not fill a slow link.
+  /// Follows the previous piece's duration and doubles at each expiry, so that repeats do not fill a slow
+  /// link.
   Duration piece_timeout_;
+  Time piece_request_time_{};
   bool is_downloading_ = false;
   std::size_t request_count_ = 0;
   std::size_t refused_connection_count_ = 0;

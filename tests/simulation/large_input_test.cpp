@@ -11,6 +11,29 @@ class LargeInput : public Scenario {
  protected:
   void enlarge_problem() { get_settings().workload.problem_padding = SharedBytes(Bytes(input_size, '\0')); }
 
+  /// Starts a run whose current phase has a large input.
+  void start_large_phase() {
+    get_settings().workload = {
+        .phase_task_counts = {10, 20'000}, .task_duration = 10ms, .input_padding_size = input_size};
+    start_nodes(5);
+    ASSERT_EQ(get_view().phase.index, 1);
+  }
+
+  void start_snapshot() {
+    const SnapshotId previous_id = get_view().recovery.started_snapshot;
+    get_coordinator().apply_input([](Node& node) { node.request_snapshot(); });
+    wait_until([&] { return get_view().recovery.started_snapshot > previous_id; });
+  }
+
+  void wait_for_saved_snapshot() {
+    wait_until([this] { return get_view().recovery.saved_snapshot == get_view().recovery.started_snapshot; });
+  }
+
+  /// Declares a fault, during which the liveness checker does not require an admission.
+  void allow_slow_joins(Duration duration) {
+    block_packets([](const Packet& /*packet*/) { return false; }, duration);
+  }
+
   /// Passes the data for processes that are not members through one slow link, and counts it.
   void limit_bandwidth(double bytes_per_second) {
     get_cluster().get_network().add_interceptor([this, bytes_per_second](Packet& packet) {
@@ -31,6 +54,13 @@ class LargeInput : public Scenario {
     wait_until([&] { return joiner.get_id() != NodeId::none; }, 100ms);
   }
 
+  Packet wait_for_piece(std::uint64_t min_offset) {
+    return wait_for_packet([min_offset](const Packet& packet) {
+      const std::optional<InputPiece> piece = read_message<InputPiece>(packet);
+      return piece && piece->offset >= min_offset;
+    });
+  }
+
   [[nodiscard]] std::size_t get_sent_byte_count() const { return sent_byte_count_; }
 
  private:
@@ -48,13 +78,63 @@ TEST_P(LargeInput, AdmissionFollowsTheDownloadOfTheProblem) {
 }
 
 TEST_P(LargeInput, AdmissionFollowsTheDownloadOfThePhaseInput) {
-  get_settings().workload = {
-      .phase_task_counts = {10, 20'000}, .task_duration = 10ms, .input_padding_size = input_size};
-  start_nodes(5);
-  ASSERT_EQ(get_view().phase.index, 1);
+  start_large_phase();
   limit_bandwidth(5e6);
   expect_view_soon_after_admission(get_cluster().start_process());
   EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LargeInput, SavedSnapshotAddsNoInputToTheAcceptance) {
+  start_large_phase();
+  start_snapshot();
+  wait_for_saved_snapshot();
+  limit_bandwidth(5e6);
+  expect_view_soon_after_admission(get_cluster().start_process());
+  EXPECT_TRUE(get_view().snapshot_origin.phase.input.empty());
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_LT(get_sent_byte_count(), input_size * 11 / 10);
+}
+
+// The joiner may become the coordinator, which writes the input to the manifest.
+TEST_P(LargeInput, JoinerDownloadsTheInputOfARunningSnapshot) {
+  start_large_phase();
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::snapshot_wave_reply; },
+                5s);
+  start_snapshot();
+  limit_bandwidth(5e6);
+  Process& joiner = get_cluster().start_process();
+  expect_view_soon_after_admission(joiner);
+  joiner.apply_input([this](Node& node) {
+    EXPECT_TRUE(node.get_view()->snapshot_origin.phase.input == get_view().phase.input);
+  });
+  EXPECT_LT(get_sent_byte_count(), input_size * 11 / 10);
+  wait_for_saved_snapshot();
+  EXPECT_TRUE(get_directory().read_latest_snapshot().phase.input == get_view().phase.input);
+}
+
+TEST_P(LargeInput, ManyJoinersReceiveFewRepeatedPieces) {
+  constexpr std::size_t joiner_count = 24;
+  enlarge_problem();
+  start_run(1, 600s);
+  limit_bandwidth(10e6);
+  allow_slow_joins(60s);
+  for (std::size_t count = 0; count < joiner_count; ++count) {
+    get_cluster().start_process();
+  }
+  wait_until([this] { return get_view().members.size() > joiner_count; }, 59s);
+  EXPECT_LT(get_sent_byte_count(), joiner_count * input_size * 3 / 2);
+}
+
+TEST_P(LargeInput, PieceTimeoutShrinksAfterAnOutage) {
+  enlarge_problem();
+  start_run(5, 30s);
+  limit_bandwidth(10e6);
+  Process& joiner = get_cluster().start_process();
+  wait_for_piece(input_size / 4);
+  get_faults().isolate_processes({&joiner}, 5s);
+  const Packet piece = wait_for_piece(input_size * 3 / 4);
+  get_faults().crash_processes({&get_cluster().get_process(read_header(piece).sender)}, CloseMode::silent);
+  wait_until([&] { return joiner.get_id() != NodeId::none; }, 3s);
 }
 
 TEST_P(LargeInput, JobEndsDuringADownload) {
@@ -69,8 +149,7 @@ TEST_P(LargeInput, RepeatedPiecesDoNotFillASlowLink) {
   enlarge_problem();
   start_run(1, 60s);
   limit_bandwidth(1e6);
-  // The slow link is a fault, during which the liveness checker does not require an admission.
-  block_packets([](const Packet& /*packet*/) { return false; }, 20s);
+  allow_slow_joins(20s);
   const Process& joiner = get_cluster().start_process();
   wait_until([&] { return joiner.get_id() != NodeId::none; }, 20s);
 }
