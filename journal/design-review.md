@@ -92,3 +92,39 @@ only the set-up of two tests. `os` is now below `workers`, and no file includes 
 | `json_members.cpp` scans JSON by hand | It exists for speed (large-results.md), and calls the library for escapes and UTF-8. |
 | `WorkerCoordinator` has three source files | They share one mutex and its invariants. The arithmetic of the permits is separate, in `RunPermits`. |
 | A worker index now identifies a thread, and there can be more of them than workers | The class comment says so. A new name would touch every line of the ledger. |
+
+## Fourth review
+
+It checked the commits 8f1e2d8, a8ba32b, 85ee073 and f43a38b for faults, and read most changes to `src`, `include` and `simulator` since
+5bbc27c; the flat tables and a part of `workers` were only searched for repeated lines and unused names. It found no dead code, and no include of
+a higher layer.
+
+### Faults
+
+Each has a test that failed before its fix: the last on real processes, the others on all three simulator seeds. None lost a task or data.
+
+| Commit | Fault | Fix |
+|---|---|---|
+| 8f1e2d8 | After a snapshot, `View::snapshot_origin` held a round's input a second time, and the download did not know that copy. The joiner received it as a member, which is the stall that the commit was meant to end: 16 MB for an input of 8 MB. | The view drops the copy when the snapshot is settled. Until then the download covers it. |
+| 8f1e2d8 | The first piece of 1 MiB was requested every 250 ms without a backoff. 24 joiners on one link of 10 MB/s received 490 MB instead of 192 MB, in 49 s. One joiner at 1 MB/s received 17.4 MB instead of 8 MB. | Pieces double from 16 KiB, at the price of six more round trips: 192 MB in 19 s, and 8.0 MB. |
+| 8f1e2d8 | The piece timeout never shrank. After an outage of 5 s, a silent source cost seconds instead of 250 ms. | It is four times the previous piece's duration. |
+| a8ba32b | A node that had once been evicted for a broken link granted no second lease for the rest of its membership. A first contact of 3.5 s, long after the repair, caused an eviction. | It withholds the second lease only from contacts that begin within four leases of its return. |
+| 85ee073 | Three concurrent probes failed from one outage and counted as three attempts. A joiner with an inbound outage of 4 s exited with an error. | Concurrent failures count once. Failures after a success do not count; no test covers that case. |
+
+Reading found no fault in f43a38b, in the transfers of `ViewLog`, or in the lifetime of the probe callbacks.
+
+### Design
+
+The message traces of simulator seeds 1 to 200 (1.8 million lines) are identical before and after these changes.
+
+| Finding | Change |
+|---|---|
+| `FailureDetector` also tracked the quorum age and outages. | `QuorumTracker`. `get_voter_probe_age` is `get_overdue_age`. |
+| `Lifecycle` asked twice whether an eviction followed an outage. | It reads `suspects_broken_link_`. |
+
+| Left as it is | Reason |
+|---|---|
+| A joiner with `--seed` that is still downloading when the job ends may miss the end, and exit at its join timeout (from reading) | No member waits for a process that is not admitted. A joiner that starts after the end does the same. |
+| A round that starts between a download and the acceptance is sent with the acceptance | The window is one view change. |
+| The join timeout includes the download | It is documented, and an option. |
+| `WorkerPoolOptions::get_resident_bytes`, although `workers` may use `os` | A test injects it. |
