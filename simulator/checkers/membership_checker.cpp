@@ -18,6 +18,7 @@ void MembershipChecker::on_view(const View& view) {
   for (const ShardConfig& shard : view.shards) {
     if (shard.version == view.epoch || view.members.size() != previous_view_.members.size()) {
       check_shard(view, shard);
+      check_redundancy(view, shard);
     }
   }
   check_evictions(view);
@@ -39,6 +40,20 @@ void MembershipChecker::check_shard(const View& view, const ShardConfig& shard) 
                    "view structure", "n{} is no member of view {}, or holds shard {} twice",
                    to_number(holder), view.epoch, to_number(shard.id));
   }
+}
+
+void MembershipChecker::check_redundancy(const View& view, const ShardConfig& shard) const {
+  const ShardConfig* previous = previous_view_.find_shard(shard.id);
+  if (previous == nullptr || shard.replicas.size() >= cluster_->get_settings().job.replica_count) {
+    return;
+  }
+  const auto staying_count = std::ranges::count_if(previous->replicas, [&](NodeId id) {
+    const Member* member = view.find_member(id);
+    return member != nullptr && !member->is_leaving;
+  });
+  check_property(std::ssize(shard.replicas) >= staying_count, "redundancy",
+                 "view {} reduces shard {} to {} replicas, although {} of the previous ones stay", view.epoch,
+                 to_number(shard.id), shard.replicas.size(), staying_count);
 }
 
 void MembershipChecker::check_evictions(const View& view) {

@@ -15,6 +15,7 @@ class MembershipChecker final : public Observer {
 
  private:
   static void check_shard(const View& view, const ShardConfig& shard);
+  void check_redundancy(const View& view, const ShardConfig& shard) const;
   void check_evictions(const View& view);
   void check_outcome(const View& view) const;
 

@@ -52,7 +52,6 @@ void Coordinator::on_view() {
     const ShardConfig* shard = view.find_shard(promotion.shard);
     return shard == nullptr || shard->version != promotion.version;
   });
-  requests_.blocked_shards.clear();
   next_phase_.reset();
   has_undecided_value_ = false;
   recovery_.merge(view.recovery);
@@ -103,8 +102,6 @@ void Coordinator::on_report(Report report) {
   }
   for (const Suspicion& suspicion : report.suspicions) {
     eviction_policy_.record_suspicion(suspicion);
-    probe_deadlines_.try_emplace(suspicion.suspect,
-                                 context_.get_time() + context_.get_settings().get_retry_interval() * 5 / 4);
   }
   if (report.undecided_epoch > context_.get_view().epoch) {
     needs_plan_ = has_undecided_value_ = true;
@@ -200,7 +197,6 @@ void Coordinator::step_down() {
     messenger_.send(detector_.get_coordinator(), report);
   }
   unavailable_since_.clear();
-  probe_deadlines_.clear();
   outcome_.reset();
   needs_plan_ = true;
 }
@@ -231,15 +227,8 @@ void Coordinator::check_unavailable_shards() {
 void Coordinator::update_silent_nodes() {
   const bool has_recent_joiner =
       !requests_.joins.empty() || context_.get_view().last_node_id > requests_.last_established_id;
-  std::set<NodeId> silent_nodes;
-  std::erase_if(probe_deadlines_, [&](const auto& entry) {
-    const auto& [suspect, deadline] = entry;
-    const bool is_silent = detector_.get_silence(suspect) >= context_.get_settings().get_retry_interval();
-    if (is_silent && has_recent_joiner) {
-      silent_nodes.insert(suspect);
-    }
-    return !is_silent && context_.is_due(deadline);
-  });
+  std::set<NodeId> silent_nodes =
+      has_recent_joiner ? eviction_policy_.find_silent_suspects() : std::set<NodeId>();
   needs_plan_ |= requests_.silent_nodes != silent_nodes;
   requests_.silent_nodes = std::move(silent_nodes);
 }
@@ -283,6 +272,7 @@ void Coordinator::propose_next_view() {
   if (!outcome_) {
     requests_.voters = select_voters();
     delta = planner_.plan_delta(view, requests_);
+    requests_.blocked_shards.clear();
     delta.phase = next_phase_;
     if (recovery_ != view.recovery) {
       delta.recovery = recovery_;
@@ -290,6 +280,9 @@ void Coordinator::propose_next_view() {
   }
   needs_plan_ = false;
   if (!is_empty(delta, view)) {
+    // Members report to the first voter, and would need a heartbeat to notice each silent one. The order
+    // alone causes no view, because two coordinators behind a broken link would alternate it.
+    std::ranges::stable_partition(delta.voters, [this](NodeId id) { return id == context_.get_self(); });
     consensus_.propose_delta(encode_spliced(delta));
   } else if (!consensus_.get_accepted_delta().empty()) {
     // An earlier coordinator may have decided this value without telling anyone.

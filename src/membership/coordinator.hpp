@@ -63,7 +63,6 @@ class Coordinator {
   RecoveryState recovery_;  ///< The current view's, merged with the reports.
   std::vector<NodeId> voter_candidates_;
   std::map<ShardId, Time> unavailable_since_;
-  std::map<NodeId, Time> probe_deadlines_;  ///< A suspect that answers by then is forgotten.
   bool was_active_ = false;
   bool needs_plan_ = true;
   bool has_undecided_value_ = false;  ///< Another voter holds one, so even an empty delta is proposed.

@@ -1,6 +1,5 @@
 #include "membership/eviction_policy.hpp"
 
-#include <set>
 #include <tuple>
 
 namespace lifeline::detail {
@@ -35,13 +34,28 @@ void EvictionPolicy::poll() {
   }
 }
 
+bool EvictionPolicy::has_missed_probe(NodeId suspect) const {
+  return detector_.get_silence(suspect) >= context_.get_settings().get_retry_interval();
+}
+
+std::set<NodeId> EvictionPolicy::find_silent_suspects() const {
+  std::set<NodeId> silent_suspects;
+  for (const NodeId suspect : std::views::keys(suspicion_times_)) {
+    // Two coordinators behind a broken link would otherwise move replicas away from each other in a loop.
+    if (has_missed_probe(suspect) &&
+        prober_.find_answer_time(suspect) < context_.get_time() - context_.get_settings().lease / 4) {
+      silent_suspects.insert(suspect);
+    }
+  }
+  return silent_suspects;
+}
+
 /// Asks the voters about the suspects that do not answer this node, and each accuser about those of its
 /// suspects that answer anyone.
 void EvictionPolicy::request_probes() {
   std::map<NodeId, std::vector<NodeId>> suspects_by_witness;
   for (const NodeId suspect : std::views::keys(suspicion_times_)) {
-    if (detector_.get_silence(suspect) >= context_.get_settings().get_retry_interval() &&
-        !detector_.is_dead(suspect)) {
+    if (has_missed_probe(suspect) && !detector_.is_dead(suspect)) {
       for (const NodeId voter : context_.get_view().voters) {
         if (voter != context_.get_self() && voter != suspect) {
           suspects_by_witness[voter].push_back(suspect);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "membership/failure_detector.hpp"
@@ -24,6 +25,10 @@ class EvictionPolicy {
 
   std::vector<Eviction> find_evictions();
 
+  /// Returns the suspects that do not answer this node, and are not known to answer a voter. An outage of
+  /// this node can put a healthy one among them.
+  [[nodiscard]] std::set<NodeId> find_silent_suspects() const;
+
  private:
   using Link = std::pair<NodeId, NodeId>;  ///< Observer and suspect.
 
@@ -36,6 +41,7 @@ class EvictionPolicy {
     std::uint32_t confirmation_count = 0;
   };
 
+  [[nodiscard]] bool has_missed_probe(NodeId suspect) const;
   void request_probes();
   void on_probe_reply(NodeId observer, const ProbeReply& reply);
   void remove_obsolete_entries();

@@ -124,6 +124,9 @@ struct Promotion {
   ShardId shard = ShardId::none;
   Epoch version = 0;
   NodeId learner = NodeId::none;
+  /// The holders that lack entries from before the learner's copy. The view that promotes it must remove
+  /// them.
+  std::vector<NodeId> lagging_holders;
 
   friend auto operator<=>(const Promotion&, const Promotion&) = default;
 };

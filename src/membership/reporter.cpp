@@ -31,6 +31,9 @@ void Reporter::submit_own_report(Report report) {
       return;
     }
     ++retry_count_;
+  } else {
+    // Suspicions are repeated although they arrive, so a new request must not count as their retry.
+    retry_count_ += retry_count_ % 2;
   }
   last_recipient_ = choose_recipient();
   relay_report(report);

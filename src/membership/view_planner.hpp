@@ -24,7 +24,7 @@ struct ViewRequests {
   std::set<Promotion> promotions;
   std::set<ShardId> blocked_shards;
   /// Suspects that do not answer the coordinator either. Empty unless a recent joiner may be waiting for
-  /// them.
+  /// them. They can be healthy, so no replica set may shrink because of them.
   std::set<NodeId> silent_nodes;
   bool needs_object_pool = false;
   std::set<NodeId> object_homes;

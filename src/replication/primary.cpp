@@ -184,18 +184,18 @@ void Primary::update_commit_index() {
 
 void Primary::poll(std::size_t copy_window_piece_count) {
   if (!is_serving_) {
+    // The log can only grow by the missing replies, so a learner can replace a silent backup meanwhile.
     request_logs();
-    return;
   }
-  if (context_.is_due(release_time_)) {
+  if (!is_serving_ || context_.is_due(release_time_)) {
     released_index_ = replica_.get_last_index();
     release_time_ = never;
   }
   for (auto& [node, follower] : followers_) {
-    if (follower.is_counted) {
-      send_entries(node, follower);
-    } else {
+    if (!follower.is_counted) {
       poll_learner(node, follower, copy_window_piece_count);
+    } else if (follower.is_started) {
+      send_entries(node, follower);
     }
   }
 }
@@ -230,6 +230,7 @@ void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_wind
   if (learner.window.get_sent() >= released_index_) {
     context_.trace_branch("learner_counted");
     learner.is_counted = true;
+    learner.lag_deadline = context_.get_time() + context_.get_settings().get_retry_interval() / 4;
   }
 }
 
@@ -252,14 +253,26 @@ void Primary::send_append(NodeId node, Follower& follower, std::vector<LogEntry>
                                .entries = std::move(entries)});
 }
 
+// R6: a learner has no entry before its copy, so it can replace this primary only if no replica lacks one.
 void Primary::add_promotions(std::vector<Promotion>& promotions) const {
-  const LogIndex commit_index = replica_.get_commit_index();
   for (const Learner& learner : config_.learners) {
-    // The learner has no entry before its copy, so it can replace this primary only when no backup lacks one.
     const Follower& follower = followers_.at(learner.node);
-    if (follower.is_counted && follower.window.get_acknowledged() >= commit_index &&
-        commit_index >= follower.copy_index) {
-      promotions.push_back({.shard = config_.id, .version = config_.version, .learner = learner.node});
+    if (!follower.is_counted) {
+      continue;
+    }
+    Promotion promotion{.shard = config_.id, .version = config_.version, .learner = learner.node};
+    LogIndex required_index = replica_.get_commit_index();
+    for (const auto& [node, holder] : followers_) {
+      if (holder.is_counted) {
+        required_index = std::max(required_index, holder.copy_index);
+        if (!holder.is_started || holder.window.get_acknowledged() < follower.copy_index) {
+          promotion.lagging_holders.push_back(node);
+        }
+      }
+    }
+    if (follower.window.get_acknowledged() >= required_index &&
+        (promotion.lagging_holders.empty() || context_.is_due(follower.lag_deadline))) {
+      promotions.push_back(std::move(promotion));
     }
   }
 }

@@ -70,6 +70,7 @@ class Primary {
     bool is_started = false;
     bool is_counted = false;
     LogIndex copy_index = 0;
+    Time lag_deadline = never;  ///< From then on, a counted learner's promotion names the lagging holders.
     /// For a learner that is not yet counted: the bytes that may still commit without it. It earns half of
     /// what it acknowledges, so it catches up at any write rate, and the log retained for it is bounded.
     std::int64_t commit_credit = 0;

@@ -19,18 +19,37 @@ ShardConfig& add_shard(View& view, ShardKind kind) {
   return view.shards.back();
 }
 
-// R6: a promotion holds only for the configuration in which the primary requested it.
-void apply_promotions(View& next, const ViewRequests& requests) {
+/// R6: a promotion holds only for the configuration in which the primary requested it. R4: the lagging
+/// holders that it removes must be silent, and the replica set must not shrink below `replica_count`.
+void apply_promotions(View& next, const ViewRequests& requests, std::size_t replica_count) {
+  const auto is_silent = [&](NodeId id) { return requests.silent_nodes.contains(id); };
+  struct Change {
+    std::set<NodeId> promoted_nodes;
+    std::set<NodeId> removed_nodes;
+  };
+  std::map<ShardId, Change> changes;
   for (const Promotion& promotion : requests.promotions) {
-    const ShardConfig* current = next.find_shard(promotion.shard);
-    if (current != nullptr && current->version == promotion.version &&
-        current->find_learner(promotion.learner) != nullptr &&
-        // A node that is silent only to the coordinator would be demoted and promoted in a loop.
-        !(current->kind == ShardKind::tasks && requests.silent_nodes.contains(promotion.learner))) {
-      ShardConfig& shard = next.shards[to_number(promotion.shard)];
+    const ShardConfig* shard = next.find_shard(promotion.shard);
+    if (shard != nullptr && shard->version == promotion.version &&
+        shard->find_learner(promotion.learner) != nullptr &&
+        (promotion.lagging_holders.empty() ||
+         (std::ranges::all_of(promotion.lagging_holders, is_silent) &&
+          std::ranges::count(requests.evictions, promotion.learner, &Eviction::node) == 0))) {
+      Change& change = changes[promotion.shard];
+      change.promoted_nodes.insert(promotion.learner);
+      change.removed_nodes.insert(promotion.lagging_holders.begin(), promotion.lagging_holders.end());
+    }
+  }
+  for (const auto& entry : changes) {
+    const Change& change = entry.second;
+    ShardConfig& shard = next.shards[to_number(entry.first)];
+    std::vector<NodeId> replicas = shard.replicas;
+    replicas.insert(replicas.end(), change.promoted_nodes.begin(), change.promoted_nodes.end());
+    std::erase_if(replicas, [&](NodeId id) { return change.removed_nodes.contains(id); });
+    if (replicas.size() >= std::min(replica_count, shard.replicas.size())) {
+      shard.replicas = std::move(replicas);
       std::erase_if(shard.learners,
-                    [&](const Learner& learner) { return learner.node == promotion.learner; });
-      shard.replicas.push_back(promotion.learner);
+                    [&](const Learner& learner) { return change.promoted_nodes.contains(learner.node); });
     }
   }
 }
@@ -97,48 +116,27 @@ bool is_available_spare(const ShardConfig& shard) {
   return shard.kind == ShardKind::tasks && shard.owner == NodeId::none && !shard.replicas.empty();
 }
 
-/// Whether `shard` has a silent replica, and too few others to demote it (R4).
-bool must_keep_silent_replica(const ShardConfig& shard, const std::set<NodeId>& silent_nodes) {
-  const auto answering_count =
-      std::ranges::count_if(shard.replicas, [&](NodeId id) { return !silent_nodes.contains(id); });
-  return answering_count < 2 && answering_count < std::ssize(shard.replicas);
-}
-
-/// A victim commits a transfer on all of its replicas, and a joiner takes over a spare shard from all of
-/// them. So a silent one becomes a learner, which commits do not wait for, if two replicas remain (R4).
-/// Returns the shards that a joiner cannot take over even so.
-std::set<ShardId> demote_silent_replicas(View& next, const std::set<NodeId>& silent_nodes) {
-  const auto is_silent = [&](NodeId id) { return silent_nodes.contains(id); };
-  std::set<ShardId> blocked_shards;
-  for (ShardConfig& shard : next.shards) {
-    if (shard.kind != ShardKind::tasks || shard.owner == NodeId::none || is_silent(shard.owner)) {
-      continue;
-    }
-    if (!must_keep_silent_replica(shard, silent_nodes)) {
-      std::erase_if(shard.replicas, is_silent);
-    } else if (shard.get_primary() != shard.owner) {
-      blocked_shards.insert(shard.id);
-    }
-  }
-  return blocked_shards;
-}
-
 /// A joiner cannot take over a spare shard while one of its replicas is silent. It gets a new one instead, as
 /// long as that keeps the shard count proportional to the node count, or else a spare one with other
 /// replicas.
-void replace_blocked_shards(View& next, const std::set<ShardId>& blocked_shards,
-                            const std::set<NodeId>& silent_nodes) {
+void replace_blocked_shards(View& next, const View& view, const ViewRequests& requests) {
+  const auto is_silent = [&](NodeId id) { return requests.silent_nodes.contains(id); };
   for (Member& member : next.members) {
-    if (!blocked_shards.contains(member.task_shard) || next.find_shard(member.task_shard)->is_first_term) {
+    const ShardConfig* previous = view.find_shard(member.task_shard);
+    const ShardConfig* current = next.find_shard(member.task_shard);
+    // A promotion or an eviction in this view may have removed the cause.
+    if (previous == nullptr || current->replicas != previous->replicas || current->is_first_term ||
+        is_silent(member.id) ||
+        !(requests.blocked_shards.contains(current->id) || is_silent(current->get_primary()))) {
       continue;
     }
-    const ShardConfig blocked = *next.find_shard(member.task_shard);
+    const ShardConfig blocked = *current;
     // Unless the silent replicas are known, any of them may be the cause.
-    const bool is_cause_known = must_keep_silent_replica(blocked, silent_nodes);
+    const bool is_cause_known = std::ranges::any_of(blocked.replicas, is_silent);
     const auto spare = std::ranges::find_if(next.shards, [&](const ShardConfig& shard) {
-      return is_available_spare(shard) && !must_keep_silent_replica(shard, silent_nodes) &&
-             (is_cause_known ||
-              std::ranges::none_of(blocked.replicas, [&](NodeId id) { return shard.has_replica(id); }));
+      return is_available_spare(shard) && std::ranges::none_of(shard.replicas, [&](NodeId id) {
+               return is_silent(id) || (!is_cause_known && blocked.has_replica(id));
+             });
     });
     const bool can_add_shard =
         std::ranges::count(next.shards, ShardKind::tasks, &ShardConfig::kind) < 2 * std::ssize(next.members);
@@ -256,16 +254,14 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   View next = view;
   ++next.epoch;
   next.voters = requests.voters;
-  apply_promotions(next, requests);
+  apply_promotions(next, requests, replica_count_);
   apply_evictions(next, requests.evictions);
   apply_leaves(next, requests.leaves);
   apply_joins(next, view, requests.joins);
   assign_task_shards(next);
-  std::set<ShardId> blocked_shards = demote_silent_replicas(next, requests.silent_nodes);
-  blocked_shards.insert(requests.blocked_shards.begin(), requests.blocked_shards.end());
-  replace_blocked_shards(next, blocked_shards, requests.silent_nodes);
+  replace_blocked_shards(next, view, requests);
   assign_object_shards(next, requests, object_shard_count_);
-  place_replicas(next, replica_count_, view.shards.size(), requests.last_established_id);
+  place_replicas(next, replica_count_, view.shards.size(), requests);
   remove_finished_leavers(next, view);
   return compute_delta(view, next);
 }

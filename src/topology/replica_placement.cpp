@@ -1,6 +1,7 @@
 #include "topology/replica_placement.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <tuple>
 #include <unordered_map>
@@ -95,6 +96,36 @@ class TargetSelector {
     }
   }
 
+  /// Replaces each silent member of `target`. The replacement may share a domain, since a whole rack can be
+  /// silent, unless that puts the set into a single rack.
+  void replace_silent_members(const ShardConfig& shard, Selection& target,
+                              const std::set<NodeId>& silent_nodes) {
+    // The current holders come last, or one silent node could be exchanged for another in every view.
+    for (const Candidate*& member : target | std::views::reverse) {
+      if (!silent_nodes.contains(member->id)) {
+        continue;
+      }
+      Selection others = target;
+      std::erase(others, member);
+      const auto is_eligible = [&](const Candidate& candidate) {
+        return !silent_nodes.contains(candidate.id) && !contains(others, &candidate) &&
+               (FailureDomains::count_conflicts(candidate, others).front() < others.size() ||
+                domains_.is_well_spread(candidate, others));
+      };
+      const Candidate* replacement = find_least_loaded([&](const Candidate& candidate) {
+        return (shard.has_replica(candidate.id) || shard.find_learner(candidate.id) != nullptr) &&
+               is_eligible(candidate);
+      });
+      if (replacement == nullptr) {
+        replacement = find_least_loaded(is_eligible);
+      }
+      if (replacement != nullptr) {
+        change_load(std::exchange(member, replacement), -1);
+        change_load(replacement, 1);
+      }
+    }
+  }
+
   void add_established_member(Selection& target, NodeId last_established_id) {
     const std::vector<Candidate>& candidates = domains_.get_candidates();
     const auto established_count =
@@ -146,13 +177,18 @@ class TargetSelector {
     return nullptr;
   }
 
-  [[nodiscard]] const Candidate* find_least_loaded(const Selection& target, NodeId last_id) const {
+  [[nodiscard]] const Candidate* find_least_loaded(const auto& is_eligible) const {
     for (const auto& [load, tie_breaker, candidate] : by_load_) {
-      if (candidate->id <= last_id && can_add(*candidate, target)) {
+      if (is_eligible(*candidate)) {
         return candidate;
       }
     }
     return nullptr;
+  }
+
+  [[nodiscard]] const Candidate* find_least_loaded(const Selection& target, NodeId last_id) const {
+    return find_least_loaded(
+        [&](const Candidate& candidate) { return candidate.id <= last_id && can_add(candidate, target); });
   }
 
   const View& view_;
@@ -193,7 +229,7 @@ void approach_target(ShardConfig& shard, const Selection& target, const FailureD
 }  // namespace
 
 void place_replicas(View& view, std::uint32_t replica_count, std::size_t first_new_shard,
-                    NodeId last_established_id) {
+                    const ViewRequests& requests) {
   const FailureDomains domains(view.members);
   if (domains.get_candidates().empty()) {
     return;
@@ -205,17 +241,26 @@ void place_replicas(View& view, std::uint32_t replica_count, std::size_t first_n
     const bool is_unavailable = shard.replicas.empty() && to_number(shard.id) < first_new_shard;
     targets.push_back(is_unavailable ? Selection() : selector.retain_holders(shard));
   }
+  const auto avoid_silent_nodes = [&](const ShardConfig& shard, Selection& target) {
+    const std::set<NodeId>& silent_nodes = requests.silent_nodes;
+    if (shard.kind == ShardKind::tasks && !silent_nodes.contains(shard.owner) &&
+        !silent_nodes.contains(shard.get_primary())) {
+      selector.replace_silent_members(shard, target, silent_nodes);
+    }
+  };
   for (ShardConfig& shard : view.shards) {
     Selection& target = targets[to_number(shard.id)];
     if (to_number(shard.id) >= first_new_shard) {
-      selector.add_established_member(target, last_established_id);
+      selector.add_established_member(target, requests.last_established_id);
       selector.complete_target(shard, target);
+      avoid_silent_nodes(shard, target);
       for (const Candidate* candidate : target) {
         shard.replicas.push_back(candidate->id);
       }
     } else if (!shard.replicas.empty()) {
       selector.shed_load(shard, target);
       selector.complete_target(shard, target);
+      avoid_silent_nodes(shard, target);
       approach_target(shard, target, domains, view.epoch);
     }
   }

@@ -2,18 +2,20 @@
 
 #include <cstdint>
 
-#include "membership/view.hpp"
+#include "membership/view_planner.hpp"
 
 namespace lifeline::detail {
 
 /// Moves every available shard of `view` one step toward its target set: `replica_count` staying members that
 /// include the owner, in distinct failure domains. A set keeps its members unless one leaves, shares a domain
 /// needlessly or holds far more replicas than the mean. Missing members become learners, and surplus replicas
-/// are dropped once no learner remains.
+/// are dropped once no learner remains. A task shard also replaces `requests.silent_nodes`, because a victim
+/// commits each transfer on all of its replicas.
 ///
 /// A shard from index `first_new_shard` on is empty, so its whole target set is in sync at once. That set
-/// includes a member up to `last_established_id`, so that a batch of faulty joiners cannot lose a shard.
+/// includes a member up to `requests.last_established_id`, so that a batch of faulty joiners cannot lose a
+/// shard.
 void place_replicas(View& view, std::uint32_t replica_count, std::size_t first_new_shard,
-                    NodeId last_established_id);
+                    const ViewRequests& requests);
 
 }  // namespace lifeline::detail

@@ -57,53 +57,74 @@ TEST_P(SilentJoin, TwoOfFortyNodes) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SilentJoin, testing::Range<std::uint64_t>(1, 61));
 
-using Demotion = Scenario;
+class SilentReplica : public Scenario {
+ protected:
+  void check_view_count_behind_broken_link(std::size_t voter_index) {
+    start_run(4);
+    const Epoch epoch = get_view().epoch;
+    Process& suspect = get_cluster().get_process(get_view().voters.at(voter_index));
+    get_faults().break_link(get_coordinator(), suspect, 1900ms);
+    get_cluster().run_for(1800ms);
+    EXPECT_GT(get_view().epoch, epoch);
+    get_cluster().run_for(1s);
+    EXPECT_LT(get_view().epoch, epoch + 10);
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+  }
+};
 
-TEST_P(Demotion, BrokenLinkToTheCoordinatorCausesFewViews) {
-  start_run(4);
-  const Epoch epoch = get_view().epoch;
-  Process& suspect = get_cluster().get_process(get_view().voters.back());
-  get_faults().break_link(get_coordinator(), suspect, 1900ms);
-  get_cluster().run_for(1800ms);
-  EXPECT_GT(get_view().epoch, epoch);
-  get_cluster().run_for(1s);
-  EXPECT_LT(get_view().epoch, epoch + 10);
+TEST_P(SilentReplica, BrokenLinkToTheCoordinatorCausesFewViews) {
+  check_view_count_behind_broken_link(2);
+}
+
+TEST_P(SilentReplica, BrokenLinkBetweenTwoCoordinatorsCausesFewViews) {
+  check_view_count_behind_broken_link(1);
+}
+
+TEST_P(SilentReplica, ShardSurvivesTwoCrashesDuringAShortPause) {
+  start_run(7);
+  const ShardId shard = get_task_shard(get_coordinator());
+  const ProcessList replicas = get_processes(get_config(shard).replicas);
+  get_faults().pause_processes({replicas[2]}, 1800ms);
+  wait_until([&] { return !get_config(shard).has_replica(replicas[2]->get_id()); }, 1800ms);
+  get_faults().crash_processes({replicas[0], replicas[1]}, CloseMode::reset);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(Demotion, DelayedSyncReplyDoesNotReplaceTheCopy) {
-  start_run(3);
+TEST_P(SilentReplica, IsReplacedDuringATakeoverAndItsDelayedSyncReplyIsIgnored) {
+  start_run(4);
   Process& leaver = get_cluster().get_process(get_view().voters.back());
   const ShardId shard = get_task_shard(leaver);
   get_faults().announce_leaves({&leaver});
   get_cluster().run_for(1s);
 
-  // The joiner keeps the spare shard, but cannot complete its takeover.
+  // The joiner keeps the spare shard, but one reply is missing for its takeover.
   Process& joiner = get_cluster().start_process();
-  const auto is_blocking = std::make_shared<bool>(true);
-  const auto sync_replies = std::make_shared<std::map<NodeId, Packet>>();
-  get_cluster().get_network().add_interceptor([=, endpoint = joiner.get_endpoint()](Packet& packet) {
-    if (*is_blocking && packet.destination == endpoint && packet.get_type() == MessageType::sync_reply) {
-      sync_replies->emplace(read_header(packet).sender, packet);
-      packet.is_dropped = true;
-    }
-    const std::optional<Report> report = read_message<Report>(packet);
-    packet.is_dropped |= *is_blocking && report && !report->blocked_shards.empty();
-  });
-  wait_until([&] { return sync_replies->size() >= 2 && get_config(shard).replicas.size() == 3; });
-  const std::vector<NodeId> replicas = get_config(shard).replicas;
-  const NodeId backup = replicas[1] == get_coordinator().get_id() ? replicas[2] : replicas[1];
-  get_faults().break_link(get_coordinator(), get_cluster().get_process(backup), 1900ms);
-  wait_until([&] { return !joiner.get_node().get_view()->find_shard(shard)->has_replica(backup); });
-  ASSERT_NE(get_config(shard).find_learner(backup), nullptr);
+  const auto sync_replies = std::make_shared<std::vector<Packet>>();
+  get_cluster().get_network().add_interceptor(
+      [=, endpoint = joiner.get_endpoint(), coordinator = get_coordinator().get_endpoint()](Packet& packet) {
+        if (packet.destination == endpoint && packet.get_type() == MessageType::sync_reply &&
+            (sync_replies->empty() ? packet.source != coordinator
+                                   : packet.source == sync_replies->front().source)) {
+          sync_replies->push_back(packet);
+          packet.is_dropped = true;
+        }
+        if (std::optional<Report> report = read_message<Report>(packet)) {
+          report->blocked_shards.clear();
+          packet.message = encode(read_header(packet), *report);
+        }
+      });
+  wait_until([&] { return !sync_replies->empty(); });
+  const NodeId backup = read_header(sync_replies->front()).sender;
+  get_faults().pause_processes(get_processes({backup}), 1900ms);
+  wait_until([&] { return joiner.get_history().all_workers_busy_time != never; }, 1800ms);
+  EXPECT_EQ(get_task_shard(joiner), shard);
+  EXPECT_FALSE(get_config(shard).has_replica(backup));
 
-  joiner.on_packet(sync_replies->at(backup));
-  *is_blocking = false;
-  wait_until([&] { return get_config(shard).has_replica(backup); });
+  joiner.on_packet(sync_replies->front());
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Demotion, get_scenario_seeds());
+INSTANTIATE_TEST_SUITE_P(Seeds, SilentReplica, get_scenario_seeds());
 
 using RepeatedJoin = Scenario;
 

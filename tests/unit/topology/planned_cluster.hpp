@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <ranges>
 #include <string>
 
 #include "topology/planner.hpp"
@@ -34,6 +35,18 @@ class PlannedCluster {
     apply_requests(requests);
   }
 
+  /// Grows to `peak_count` nodes, and then lets all but the oldest `final_count` leave.
+  void resize_through_peak(std::size_t peak_count, std::ptrdiff_t final_count) {
+    join_nodes(peak_count - view_.members.size());
+    settle_view();
+    ViewRequests requests;
+    for (const Member& member : std::views::drop(view_.members, final_count)) {
+      requests.leaves.insert(member.id);
+    }
+    apply_requests(requests);
+    settle_view();
+  }
+
   /// Returns whether the view changed.
   bool apply_requests(ViewRequests requests) {
     requests.voters = planner_.choose_voters(view_, [&](NodeId id) {
@@ -49,10 +62,10 @@ class PlannedCluster {
   }
 
   /// Promotes every learner until the view is stable. Returns the number of views that this took, at most 50.
-  int settle_view() {
+  int settle_view(const std::set<NodeId>& silent_nodes = {}) {
     int view_count = 0;
     for (; view_count < 50; ++view_count) {
-      ViewRequests requests;
+      ViewRequests requests{.silent_nodes = silent_nodes};
       for (const ShardConfig& shard : view_.shards) {
         for (const Learner& learner : shard.learners) {
           requests.promotions.insert({.shard = shard.id, .version = shard.version, .learner = learner.node});

@@ -82,14 +82,7 @@ TEST(Planner, SpreadsReplicasAndVotersWhenRacksArriveOneByOne) {
 
 TEST(Planner, BalancesReplicasAfterShrinkingToOneNodeAndGrowing) {
   PlannedCluster cluster;
-  cluster.join_nodes(199);
-  cluster.settle_view();
-  ViewRequests requests;
-  for (const Member& member : std::views::drop(cluster.get_view().members, 1)) {
-    requests.leaves.insert(member.id);
-  }
-  cluster.apply_requests(requests);
-  cluster.settle_view();
+  cluster.resize_through_peak(200, 1);
   ASSERT_EQ(cluster.get_view().members.size(), 1U);
   cluster.join_nodes(199);
   cluster.settle_view();
@@ -142,38 +135,80 @@ TEST(Planner, OnlyALiveProcessOfTheLastInSyncSetRevivesAShard) {
   EXPECT_EQ(cluster.get_view().shards[0].replicas, std::vector{cluster.get_view().last_node_id});
 }
 
-TEST(Planner, DemotesSilentBackupsOnlyWhileTwoReplicasRemain) {
-  PlannedCluster cluster;
-  cluster.join_nodes(7);
-  cluster.settle_view();
-  const View previous = cluster.get_view();
-  const std::vector<NodeId>& replicas = previous.shards.back().replicas;
-  const std::set<NodeId> silent_nodes{replicas[1], replicas[2]};
-  cluster.apply_requests({.silent_nodes = silent_nodes});
-
-  std::size_t demoted_count = 0;
-  for (const ShardConfig& shard : previous.shards) {
-    std::vector<NodeId> expected = shard.replicas;
-    std::erase_if(expected, [&](NodeId id) { return silent_nodes.contains(id); });
-    const bool is_demoted = expected.size() == 2 && !silent_nodes.contains(shard.owner);
-    demoted_count += is_demoted ? 1 : 0;
-    EXPECT_EQ(cluster.get_view().find_shard(shard.id)->replicas, is_demoted ? expected : shard.replicas);
+class SilentBackups : public testing::Test {
+ protected:
+  SilentBackups() {
+    cluster_.join_nodes(7);
+    cluster_.settle_view();
+    initial_replicas_ = get_shard().replicas;
+    apply_requests({});
   }
-  EXPECT_GT(demoted_count, 0U);
-  cluster.settle_view();
-  expect_complete_placement(cluster.get_view());
+
+  [[nodiscard]] const ShardConfig& get_shard() const { return cluster_.get_view().shards.back(); }
+  [[nodiscard]] const std::vector<NodeId>& get_initial_replicas() const { return initial_replicas_; }
+
+  [[nodiscard]] Promotion make_promotion(std::size_t learner_index) const {
+    return {.shard = get_shard().id,
+            .version = get_shard().version,
+            .learner = get_shard().learners.at(learner_index).node,
+            .lagging_holders = {initial_replicas_[1], initial_replicas_[2]}};
+  }
+
+  void apply_requests(ViewRequests requests, std::ptrdiff_t silent_count = 2) {
+    requests.silent_nodes = {initial_replicas_.end() - silent_count, initial_replicas_.end()};
+    cluster_.apply_requests(std::move(requests));
+  }
+
+ private:
+  PlannedCluster cluster_;
+  std::vector<NodeId> initial_replicas_;
+};
+
+TEST_F(SilentBackups, AreRemovedOnlyWithAsManyPromotions) {
+  const Promotion first = make_promotion(0);
+  const Promotion second = make_promotion(1);
+  apply_requests({.promotions = {first}});
+  EXPECT_EQ(get_shard().replicas, get_initial_replicas());
+  apply_requests({.promotions = {first, second}});
+  EXPECT_EQ(get_shard().replicas, (std::vector{get_shard().owner, first.learner, second.learner}));
+}
+
+TEST_F(SilentBackups, StayIfOneAnswersAgain) {
+  apply_requests({.promotions = {make_promotion(0), make_promotion(1)}}, 1);
+  EXPECT_EQ(get_shard().replicas, get_initial_replicas());
+}
+
+TEST_F(SilentBackups, StayIfTheSameViewEvictsAReplacement) {
+  apply_requests({.evictions = {{.node = make_promotion(0).learner}},
+                  .promotions = {make_promotion(0), make_promotion(1)}});
+  EXPECT_EQ(get_shard().replicas, get_initial_replicas());
+}
+
+TEST(Planner, ReplacesSilentRacksWhileEachSetSpansTwo) {
+  for (const std::uint32_t silent_rack_count : {1, 2}) {
+    PlannedCluster cluster([](std::uint32_t number) { return "rack" + std::to_string(number % 3); });
+    cluster.join_nodes(11);
+    cluster.settle_view();
+    std::set<NodeId> silent_nodes;
+    for (const Member& member : cluster.get_view().members) {
+      if (to_number(member.id) % 3 < silent_rack_count) {
+        silent_nodes.insert(member.id);
+      }
+    }
+    EXPECT_LT(cluster.settle_view(silent_nodes), 5);
+    for (const ShardConfig& shard : cluster.get_view().shards) {
+      if (!silent_nodes.contains(shard.owner)) {
+        EXPECT_EQ(count_racks(cluster.get_view(), shard.replicas), 2U);
+        EXPECT_EQ(std::ranges::count_if(shard.replicas, [&](NodeId id) { return silent_nodes.contains(id); }),
+                  silent_rack_count - 1);
+      }
+    }
+  }
 }
 
 TEST(Planner, JoinerDoesNotAlternateBetweenBlockedSpareShards) {
   PlannedCluster cluster;
-  cluster.join_nodes(39);
-  cluster.settle_view();
-  ViewRequests leaves;
-  for (const Member& member : std::views::drop(cluster.get_view().members, 12)) {
-    leaves.leaves.insert(member.id);
-  }
-  cluster.apply_requests(leaves);
-  cluster.settle_view();
+  cluster.resize_through_peak(40, 12);
 
   // Every replica is silent, and the bound on the shard count allows no new shard.
   ViewRequests silence;
@@ -189,19 +224,12 @@ TEST(Planner, JoinerDoesNotAlternateBetweenBlockedSpareShards) {
 
 TEST(Planner, JoinerGetsASpareShardThatSharesAnAnsweringReplicaWithItsBlockedOne) {
   PlannedCluster cluster;
-  cluster.join_nodes(39);
-  cluster.settle_view();
-  ViewRequests leaves;
-  for (const Member& member : std::views::drop(cluster.get_view().members, 5)) {
-    leaves.leaves.insert(member.id);
-  }
-  cluster.apply_requests(leaves);
-  cluster.settle_view();
+  cluster.resize_through_peak(40, 5);
 
   // Any two sets of three among five nodes overlap, and the bound on the shard count allows no new shard.
   cluster.join_nodes(1);
   const ShardConfig blocked = *cluster.get_view().find_shard(cluster.get_view().members.back().task_shard);
-  cluster.apply_requests({.silent_nodes = {blocked.replicas[1], blocked.replicas[2]}});
+  cluster.apply_requests({.silent_nodes = {blocked.get_primary()}});
   EXPECT_NE(cluster.get_view().members.back().task_shard, blocked.id);
 }
 
