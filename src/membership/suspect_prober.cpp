@@ -1,6 +1,11 @@
 #include "membership/suspect_prober.hpp"
 
 namespace lifeline::detail {
+namespace {
+
+constexpr std::uint32_t max_unanswered_round_count = 2;
+
+}  // namespace
 
 SuspectProber::SuspectProber(MemberContext& context, Messenger& messenger, FailureDetector& detector,
                              ReplyHandler on_reply)
@@ -10,6 +15,9 @@ SuspectProber::SuspectProber(MemberContext& context, Messenger& messenger, Failu
 }
 
 void SuspectProber::request_probes(const std::map<NodeId, std::vector<NodeId>>& suspects_by_witness) {
+  for (Witness& witness : std::views::values(witnesses_)) {
+    ++witness.unanswered_round_count;
+  }
   std::erase_if(witnesses_, [this](const auto& entry) { return !is_replying(entry.first); });
   for (const auto& [witness, suspects] : suspects_by_witness) {
     messenger_.send(witness, ProbeRequest{.send_time = context_.get_time(), .suspects = suspects});
@@ -33,6 +41,7 @@ void SuspectProber::on_probe_reply(const Sender& sender, ProbeReply reply) {
   }
   Witness& witness = witnesses_[sender.id];
   witness.last_reply_time = now;
+  witness.unanswered_round_count = 0;
   if (reply.request_time > witness.reply.request_time) {
     witness.reply = std::move(reply);
     on_reply_(sender.id, witness.reply);
@@ -41,8 +50,8 @@ void SuspectProber::on_probe_reply(const Sender& sender, ProbeReply reply) {
 
 bool SuspectProber::is_replying(NodeId witness) const {
   const auto entry = witnesses_.find(witness);
-  return entry != witnesses_.end() && context_.get_time() - entry->second.last_reply_time <
-                                          context_.get_settings().get_heartbeat_interval();
+  return entry != witnesses_.end() && entry->second.unanswered_round_count <= max_unanswered_round_count &&
+         context_.get_time() - entry->second.last_reply_time < context_.get_settings().get_takeover_timeout();
 }
 
 bool SuspectProber::is_silent_to_majority(NodeId suspect) const {

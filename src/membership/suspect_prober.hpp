@@ -29,13 +29,15 @@ class SuspectProber {
   /// When `suspect` last answered this node or a witness; nothing if it is responsive to none of them.
   [[nodiscard]] std::optional<Time> find_answer_time(NodeId suspect) const;
 
-  /// Whether `witness` has replied within the last heartbeat interval.
+  /// Whether `witness` has replied recently. Requests are counted, so that a short stall of this node is no
+  /// outage.
   [[nodiscard]] bool is_replying(NodeId witness) const;
 
  private:
   struct Witness {
-    Time contact_start_time{};  ///< Since then, its replies have been less than a heartbeat interval apart.
+    Time contact_start_time{};  ///< Since then, it has been replying.
     Time last_reply_time{};
+    std::uint32_t unanswered_round_count = 0;  ///< Calls of request_probes() since its last reply.
     ProbeReply reply;
   };
 
