@@ -92,3 +92,21 @@ price, not measured: every voter dials every silent suspect.
 
 A broken link now needs three replies in which the accuser repeats the accusation, each after a new answer of the suspect to someone else.
 That closes the same gap by reasoning; no seed or scenario showed it.
+
+## A coordinator with short stalls
+
+In seed 4458, two crashed voters stayed in the view until two more had crashed. The coordinator stalled repeatedly, too briefly for a takeover.
+Each stall above a heartbeat looked like a gap in its witnesses' replies, so their votes never counted. A gap is now measured in unanswered requests, and
+in time only beyond the takeover timeout.
+
+Seconds from a silent crash to the eviction, with 9 nodes and a coordinator that is starved for 14 s (**simulated**, 300 runs each; p50, p99, max):
+
+| Stalls of up to | Before | After |
+|---|---|---|
+| 0.7 s | 8.39, 14.63, 14.63 | 2.30, 3.31, 3.44 |
+| 1.0 s | 3.91, 14.38, 14.63 | 2.57, 5.79, 7.10 |
+| 1.6 s | 2.15, 5.36, 8.69 | 2.15, 4.95, 5.36 |
+
+A view at each takeover, to keep the predecessor from resuming, changed none of these figures and was dropped. The remaining delay comes from stalls of
+0.75 to 1.08 s: the coordinator discards its observations, while its successor has not yet seen a ping go unanswered for 0.75 s. Handing over after
+one's own stall would close that. I did not build it, because on a large cluster the role itself causes the stalls, and I could not measure there.

@@ -164,7 +164,7 @@ got it evicted. It also asked again every 250 ms, and each request queued anothe
 silence but does not make it eligible as a voter, and a notice on the control lane holds back its requests for the transfer time. Both were
 tested in the simulator only.
 
-## An open seed
+## Two seeds after the demotion
 
-At a8ba32b, one of 530,000 fresh seeds failed. In seed 7030869 the run ended as lost within the fault budget: every replica of shard 0 had crashed.
-It has not been traced. A wrong demotion (silent-joins.md) is the first suspect.
+At a8ba32b, one of 530,000 fresh seeds failed: 7030869 lost a shard within the fault budget, after a wrong demotion (silent-joins.md). With that fixed,
+seed 4458 drew other faults than before, and showed a coordinator that could not evict (failure-detection.md).

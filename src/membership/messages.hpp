@@ -124,8 +124,8 @@ struct Promotion {
   ShardId shard = ShardId::none;
   Epoch version = 0;
   NodeId learner = NodeId::none;
-  /// The holders that lack entries from before the learner's copy. The view that promotes it must remove
-  /// them.
+  /// The backups and counted learners that may lack entries from before the copy. None of them may be a
+  /// replica in the view that promotes `learner`.
   std::vector<NodeId> lagging_holders;
 
   friend auto operator<=>(const Promotion&, const Promotion&) = default;

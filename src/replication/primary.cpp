@@ -264,6 +264,7 @@ void Primary::add_promotions(std::vector<Promotion>& promotions) const {
     LogIndex required_index = replica_.get_commit_index();
     for (const auto& [node, holder] : followers_) {
       if (holder.is_counted) {
+        // That holder may be promoted first, by a request that did not name this learner.
         required_index = std::max(required_index, holder.copy_index);
         if (!holder.is_started || holder.window.get_acknowledged() < follower.copy_index) {
           promotion.lagging_holders.push_back(node);
