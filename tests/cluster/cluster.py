@@ -1,13 +1,16 @@
 """A job on real node processes of this machine."""
 
+import contextlib
 import json
 import signal
 import subprocess
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
+from diagnostics import format_job, format_process
 from processes import BIN_DIRECTORY, DEFAULT_TIMEOUT_S, Document, Process, wait_until
 
+DIAGNOSTIC_STATUS_TIMEOUT_S = 5.0
 DONE_LATENCY_LIMIT_S = 5.0
 NOTICE_S = 10.0
 SANITIZER_REPORT_MARKERS = ("Sanitizer:", "runtime error:")
@@ -34,6 +37,9 @@ class Cluster:
     def _get_log_prefix(self, program: str) -> Path:
         return self.directory / f"{len(self.processes):03}-{Path(program).name}"
 
+    def _get_event_log_option(self, program: str) -> list[object]:
+        return ["--event-log", self._get_log_prefix(program).with_suffix(".events")]
+
     def start_process(self, program: str, *arguments: object) -> Process:
         """Start `program`, which is a name in LIFELINE_BIN_DIR or an absolute path."""
         command = [*self.command_prefix, BIN_DIRECTORY / program, *arguments]
@@ -49,11 +55,15 @@ class Cluster:
     def run_tool(self, command: str, *arguments: object) -> Process:
         return self.run_process("lifeline", command, "--job-dir", self.job_directory, *arguments)
 
+    def start_launcher(self, *arguments: object) -> Process:
+        """Start `APP run` on the job directory, with one event log for all of its nodes."""
+        options = ["--job-dir", self.job_directory, *self._get_event_log_option(self.program)]
+        return self.start_process(self.program, "run", *options, *arguments)
+
     def start_node(self, *arguments: object, worker_count: int = 2, program: str | None = None) -> Process:
         """Start `APP node` with an event log. It uses the job directory unless `arguments` has --job-dir."""
         program = program or self.program
-        options: list[object] = ["--workers", worker_count]
-        options += ["--event-log", self._get_log_prefix(program).with_suffix(".events")]
+        options = ["--workers", worker_count, *self._get_event_log_option(program)]
         if "--listen" not in arguments and self.listen_address:
             options += ["--listen", self.listen_address]
         if "--job-dir" not in arguments:
@@ -70,11 +80,11 @@ class Cluster:
         self.wait_for_tasks(nodes)
         return nodes
 
-    def get_status(self) -> Document | None:
+    def get_status(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> Document | None:
         """Return the output of `lifeline status --json`, or None if the command fails."""
         command = [str(BIN_DIRECTORY / "lifeline"), "status", "--json", "--job-dir", str(self.job_directory)]
         command = self.command_prefix + command
-        completed = subprocess.run(command, capture_output=True, text=True, timeout=DEFAULT_TIMEOUT_S)
+        completed = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
         assert completed.returncode in (0, 1, 2, 75), f"status exited with {completed}"
         if completed.returncode != 0:
             return None
@@ -234,10 +244,9 @@ class Cluster:
             process.kill_session()
 
     def format_diagnostics(self) -> str:
-        lines = [f"logs: {self.directory}", f"last status: {json.dumps(self.last_status)[:4000]}"]
-        for process in self.processes[:24]:
-            names = [event["event"] for event in process.read_events()]
-            events = " ".join(name for name in names if name != "view_changed")
-            lines.append(f"{process}: exit code {process.get_exit_code()}; events: {events}")
-            lines.extend(f"    {line}" for line in process.read_stderr().splitlines()[-8:])
-        return "\n".join(lines)
+        lines = [line for process in self.processes[:24] for line in format_process(process)]
+        if self.last_status is None:
+            with contextlib.suppress(AssertionError, OSError, subprocess.SubprocessError):
+                self.get_status(DIAGNOSTIC_STATUS_TIMEOUT_S)
+        lines += format_job(self.job_directory, self.last_status)
+        return "\n".join([f"logs: {self.directory}", *lines])

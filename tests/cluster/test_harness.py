@@ -57,3 +57,13 @@ def test_sanitizer_report_is_detected(cluster):
     with pytest.raises(AssertionError, match="data race"):
         cluster.assert_no_sanitizer_report()
     process.stderr_path.write_text("")
+
+
+def test_diagnostics_describe_the_nodes_of_a_launcher(cluster):
+    launcher = cluster.start_launcher("--nodes", 2, "--workers", 1, *T1.get_timed_arguments(600, 2))
+    pid = launcher.wait_for_event("joined", 2)["pid"]
+    report = cluster.format_diagnostics()
+    for expected_text in (f"pid {pid}: start instance=", f"pid {pid}: joined node_id=", f"pid {pid}: CPU "):
+        assert expected_text in report
+    assert " run-1 " in report and '"state": "running"' in report
+    cluster.kill_processes()
