@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstring>
 #include <future>
+#include <ranges>
 #include <thread>
 #include <utility>
 
@@ -29,6 +30,7 @@ using namespace std::chrono_literals;
 /// From the end of the job to the kill of the nodes that have not exited.
 constexpr Duration exit_timeout = 2s;
 constexpr Duration role_query_timeout = 5s;
+constexpr Duration result_poll_interval = 250ms;
 constexpr Duration readiness_poll_interval = 2ms;
 constexpr std::size_t seed_count = 6;
 constexpr std::uint32_t initial_seed_fan_out = 10;
@@ -78,7 +80,8 @@ class Launcher {
       if ((children_.get_children().empty() && !awaits_nodes) || get_monotonic_time() >= kill_time_) {
         return !has_failed_node_;
       }
-      wait_for_notification(std::min(get_next_action_time(), kill_time_));
+      const Time poll_time = must_poll_result() ? get_monotonic_time() + result_poll_interval : never;
+      wait_for_notification(std::min({get_next_action_time(), kill_time_, poll_time}));
     }
   }
 
@@ -89,6 +92,17 @@ class Launcher {
   [[nodiscard]] Time get_next_action_time() const {
     return is_schedule_active_ && expander_.get_next_time() != never ? start_time_ + expander_.get_next_time()
                                                                      : never;
+  }
+
+  /// Other processes can end the job, and without a running node no exit reports that.
+  [[nodiscard]] bool must_poll_result() const {
+    return std::ranges::includes(paused_numbers_, std::views::keys(children_.get_children()));
+  }
+
+  /// True if the job should continue only when the user resumes it.
+  [[nodiscard]] bool is_job_suspended() const {
+    const std::optional<RunEnd> end = directory_.read_state().run_end;
+    return end && (end->kind == RunEndKind::suspended || end->kind == RunEndKind::blocked);
   }
 
   [[nodiscard]] bool is_ready_for_action() const {
@@ -127,7 +141,7 @@ class Launcher {
 
   void handle_exits() {
     const std::vector<ChildExit> exits = children_.reap_children();
-    if (exits.empty() || result_) {
+    if (result_ || (exits.empty() && !must_poll_result())) {
       return;
     }
     result_ = directory_.read_result();
@@ -138,6 +152,7 @@ class Launcher {
     for (const auto& [child, wait_status] : exits) {
       const bool has_exited = WIFEXITED(wait_status);
       const auto exit_code = static_cast<ExitCode>(WEXITSTATUS(wait_status));
+      has_suspended_node_ |= has_exited && exit_code == ExitCode::suspended;
       if (has_exited ? exit_code == ExitCode::success || exit_code == ExitCode::suspended : child.is_killed) {
         continue;
       }
@@ -152,8 +167,9 @@ class Launcher {
       print_diagnostic(failure);
       has_failed_node_ = true;
     }
-    // Further nodes would most probably fail in the same way.
-    if (has_failed_node_ && children_.get_children().empty() && !settings_.machine) {
+    // Further nodes would most probably fail in the same way, or would undo the suspension.
+    if (children_.get_children().empty() && !settings_.machine &&
+        (has_failed_node_ || (has_suspended_node_ && is_job_suspended()))) {
       stop_schedule({});
     }
   }
@@ -176,7 +192,13 @@ class Launcher {
   }
 
   void apply_next_actions() {
-    const auto resolve_role = [this](Selection role) { return find_instances_with_role(role); };
+    const auto resolve_role = [this](Selection role) {
+      // The query can take seconds. It postpones the schedule, so that pauses and notices keep their length.
+      const Time query_start_time = get_monotonic_time();
+      std::vector<std::uint32_t> numbers = find_instances_with_role(role);
+      start_time_ += get_monotonic_time() - query_start_time;
+      return numbers;
+    };
     for (const ScheduledAction& action : expander_.expand_next(resolve_role)) {
       if (!settings_.machine || settings_.machine->has_slot(action.instance.slot)) {
         apply_action(action);
@@ -329,6 +351,7 @@ class Launcher {
   bool is_schedule_active_ = true;
   bool has_started_ = false;
   bool has_failed_node_ = false;
+  bool has_suspended_node_ = false;
   bool has_forwarded_interrupt_ = false;
   bool has_forwarded_leave_ = false;
   std::promise<std::optional<JobEnd>> remote_end_promise_;

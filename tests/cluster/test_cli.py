@@ -27,9 +27,8 @@ def write_file(cluster, name, text):
 
 
 def start_launcher(cluster, node_count, *arguments, schedule=""):
-    options = ["--nodes", node_count, "--workers", 2, "--job-dir", cluster.job_directory]
-    options += ["--schedule", write_file(cluster, "schedule", schedule)]
-    return cluster.start_process(cluster.program, "run", "--json", *options, *arguments)
+    options = ["--nodes", node_count, "--workers", 2, "--schedule", write_file(cluster, "schedule", schedule)]
+    return cluster.start_launcher("--json", *options, *arguments)
 
 
 def wait_for_node_count(cluster, node_count):
@@ -136,6 +135,34 @@ def test_launcher_applies_and_records_the_schedule(cluster):
     assert [len(events[name]) for name in names] == [6, 1, 1, 1, 1, 6]
     exit_codes = {event["instance"]: event.get("exit_code") for event in events["exit"]}
     assert exit_codes == {**dict.fromkeys(range(6), 0), events["crash"][0]["instance"]: None}
+
+
+def test_slow_role_query_does_not_shorten_a_later_pause(cluster):
+    """The query waits for 1 s or more, because a paused member does not answer."""
+    schedule = "1s pause oldest for=1h\n1.1s crash coordinator\n1.2s pause newest for=0.8s\n"
+    start_launcher(cluster, 5, "--lease-ms", 600_000, *LONG_JOB, schedule=schedule)
+    [resume] = wait_until(lambda: read_process_log(cluster.job_directory, "resume"), "the end of the pause")
+    pause = read_process_log(cluster.job_directory, "pause")[-1]
+    assert (resume["unix_time_ns"] - pause["unix_time_ns"]) / 1e9 > 0.2
+    cluster.kill_processes()
+
+
+def test_launcher_does_not_wait_for_a_later_join_after_a_suspension(cluster):
+    launcher = start_launcher(cluster, 2, *LONG_JOB, schedule="1h join 1\n")
+    os.kill(wait_for_node_count(cluster, 2)["nodes"][0]["pid"], signal.SIGINT)
+    launcher.assert_exit_code(75)
+    assert "the job is suspended" in launcher.read_stderr()
+
+
+@pytest.mark.parametrize("action, option", [("crash", ""), ("pause", "for=1h")])
+def test_launcher_without_a_running_node_reports_the_result_of_another_node(cluster, search, action, option):
+    search.task_count = 100
+    schedule = f"0.5s {action} all {option}\n1h join 1\n"
+    launcher = start_launcher(cluster, 1, *search.get_arguments(), schedule=schedule)
+    wait_until(lambda: read_process_log(cluster.job_directory, action), f"the {action} of the node")
+    search.release_final_task()
+    cluster.start_node("--recovery-timeout-s", 1).assert_exit_code(0)
+    assert_exact_output(launcher, search)
 
 
 def test_launcher_pins_nodes_to_distinct_cpus(cluster):
