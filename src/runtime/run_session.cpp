@@ -377,9 +377,13 @@ Time RunSession::poll_signals(Time now) {
 }
 
 Time RunSession::poll_joining(Time now) {
-  // Contacts with another token may be stale. They are not if someone has refreshed them.
+  if (prober_.is_token_rejected()) {
+    first_token_rejection_time_ = std::min(first_token_rejection_time_, now);
+  }
+  // Another job may have taken the ports of crashed contacts. Only a later refresh shows that they are alive.
   const bool is_token_rejected =
-      prober_.is_token_rejected() && (!directory_agent_ || liveness_.has_seen_refresh());
+      prober_.is_token_rejected() &&
+      (!directory_agent_ || liveness_.was_refreshed_after(first_token_rejection_time_));
   const Time deadline = last_node_id_ != NodeId::none ? never : options_.join_deadline;
   const bool has_been_reachable = last_node_id_ != NodeId::none || options_.previous_address;
   if (!directory_agent_ && last_node_id_ != NodeId::none &&

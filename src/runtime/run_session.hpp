@@ -109,6 +109,7 @@ class RunSession final : private Environment {
   ContactProber prober_;
   std::optional<DirectoryAgent> directory_agent_;
   RunLiveness liveness_;
+  Time first_token_rejection_time_ = never;
   std::optional<RunLock> run_lock_;      ///< Present with `directory_agent_`.
   std::optional<Address> found_member_;  ///< Has answered, and is not yet asked for admission.
   NodeId last_node_id_ = NodeId::none;

@@ -5,12 +5,12 @@
 namespace lifeline::detail {
 
 void RunLiveness::observe_contacts(const std::optional<RunContacts>& contacts, Time read_time, Time now) {
-  last_read_time_ = read_time;
   if (!change_time_ || contacts != contacts_) {
-    has_seen_refresh_ = change_time_.has_value();
+    min_refresh_time_ = change_time_ ? std::optional(last_read_time_) : std::nullopt;
     change_time_ = now;
     contacts_ = contacts;
   }
+  last_read_time_ = read_time;
 }
 
 bool RunLiveness::is_dead(bool are_all_contacts_absent, std::optional<Time> last_answer_time,

@@ -22,13 +22,14 @@ class RunLiveness {
   /// True if the file has stayed the same for longer than a live run would leave it.
   [[nodiscard]] bool is_contact_file_stale() const { return is_dead(true, std::nullopt, {}); }
 
-  [[nodiscard]] bool has_seen_refresh() const { return has_seen_refresh_; }
+  [[nodiscard]] bool has_seen_refresh() const { return min_refresh_time_.has_value(); }
+  [[nodiscard]] bool was_refreshed_after(Time time) const { return min_refresh_time_ >= time; }
 
  private:
   std::optional<RunContacts> contacts_;
   std::optional<Time> change_time_;
   Time last_read_time_{};
-  bool has_seen_refresh_ = false;
+  std::optional<Time> min_refresh_time_;  ///< The time of the last read that preceded the latest refresh.
 };
 
 }  // namespace lifeline::detail

@@ -3,6 +3,7 @@
 import json
 import signal
 import stat
+import time
 
 import pytest
 from processes import wait_until
@@ -153,6 +154,33 @@ def test_restart_at_the_same_port_recovers(cluster):
     kill_job(cluster, [node])
     address = node.wait_for_event("listening")["detail"]
     assert_resumed_result(cluster, [cluster.start_node("--listen", address)])
+
+
+def test_joiner_restarts_a_run_whose_port_another_job_takes(cluster):
+    [founder] = cluster.start_busy_nodes(1, *LONG_JOB)
+    cluster.signal_nodes([founder], signal.SIGSTOP)
+    joiner = cluster.start_node()
+    joiner.wait_for_event("listening")
+    # The joiner observes refreshes, as from a founder that crashes before the admission.
+    contacts_path = cluster.job_directory / "run-1/contacts.json"
+    contacts = json.loads(contacts_path.read_text())
+    for _ in range(10):
+        contacts_path.write_text(json.dumps({**contacts, "refresh_unix_time_ns": time.time_ns()}))
+        time.sleep(0.1)
+    kill_job(cluster, [founder])
+    cluster.start_node("--job-dir", "other-job", "--listen", founder.get_address(), *LONG_JOB)
+    assert joiner.wait_for_event("founded")["detail"] == "run 2"
+    cluster.kill_processes()
+
+
+def test_joiner_with_a_wrong_token_is_refused_and_founds_no_run(cluster):
+    cluster.start_busy_nodes(1, *LONG_JOB)
+    (cluster.directory / "token").write_text("wrong token")
+    joiner = cluster.start_node("--token-file", "token")
+    joiner.assert_exit_code(1, timeout_s=15)
+    assert "token differs" in joiner.read_stderr()
+    assert list_runs(cluster) == ["run-1"]
+    cluster.kill_processes()
 
 
 def test_running_job_repairs_its_contact_file(cluster):
