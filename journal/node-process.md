@@ -64,3 +64,42 @@ The first version gave up after 1 s without any answer. At 600 nodes on the over
 The probable cause is that the client's handshakes advance together, so none completes early. The timeout now grows by 10 ms
 for each missing answer. That run was not repeated; with 600 nodes of which one had a worker, `status` took 0.7 to 0.8 s
 and all answered.
+
+## A launcher that did not exit within 60 s
+
+`test_launcher_applies_and_records_the_schedule` timed out once in CI, with an empty standard error and no logs.
+
+The first guess was a hang. About 3,000 runs of the schedule found none: up to 250 at once on 12 CPUs, most with a
+compressed schedule, some with random delays in `rename`, `link`, `mkdir`, `fsync` and `epoll_wait`. One run exceeded 60 s,
+after a restart and with disk delays of up to 3 s. The second guess, a stalled disk, did not fit the CI output, in which
+about 100 other tests passed during that minute.
+
+What reproduces the same output is CPU starvation. The tasks of `--task-duration-us` consume CPU time, 60 s in all, so the test
+fails if the job gets less than one CPU. The harness starts each process in a session of its own, and with autogroups Linux
+divides CPU time among sessions. All nodes of a launcher thus had the weight of one node of another test. In a failed run,
+each node had about 13 s of CPU time and 115 s in the run queue, and 48,503 of 63,914 tasks were committed.
+
+Seconds that the test took on 12 CPUs beside the sanitizer suites, each with 4 pytest workers. Alone it takes 7.5 s. The
+release build repeated the test, and its worst time is shown. The first row is from two sittings, the others from one.
+
+| | Release | ASan | TSan |
+|---|---|---|---|
+| Before | 44, 41 | Timeout twice | Timeout twice |
+| Process groups in place of sessions | 34 | 38 | 35 |
+| The launcher's session weighted by its node count | 30 | 31 | 30 |
+| One sanitizer suite at a time | 27 | | 27 |
+| The last two together (chosen) | 17 | | 19 |
+
+Process groups were rejected because they change the scheduling of every test, and because the kernel sends SIGHUP to an
+orphaned group with a stopped member, which would hide a launcher that leaves its nodes behind. The test is unchanged.
+
+**That starvation caused the CI failure is inferred.** CI has 32 CPUs, and the 15 to 25 busy sessions measured here would
+leave the job more than one of them. It needs further load, such as the sanitizers' `ctest` or the test of 200 nodes, and that
+was not measured. The report of a failed test now has the run-queue time of each process, which would settle the next case.
+
+The search found three faults. None is known to have occurred in CI.
+
+- With a later `join` in its schedule, the launcher waited silently for it after the job was suspended, or was finished by
+  another node. This also gives the CI output, but needs a SIGINT or a node that the test does not have.
+- A slow query for the coordinator made the following steps coincide, so a pause lasted less than 10 ms.
+- A joiner exited with "its token differs" when another job had taken the port of its crashed contact.

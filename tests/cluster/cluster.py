@@ -43,8 +43,14 @@ class Cluster:
     def start_process(self, program: str, *arguments: object) -> Process:
         """Start `program`, which is a name in LIFELINE_BIN_DIR or an absolute path."""
         command = [*self.command_prefix, BIN_DIRECTORY / program, *arguments]
-        self.processes.append(Process(command, self._get_log_prefix(program)))
-        return self.processes[-1]
+        process = Process(command, self._get_log_prefix(program))
+        self.processes.append(process)
+        # With autogroups, Linux divides CPU time among sessions, so all nodes of a launcher together would
+        # get the share of one node of a concurrent test. See journal/node-process.md.
+        node_count = process.get_launcher_option("--nodes") or ""
+        if node_count.isdigit() and int(node_count) > 1:
+            process.set_session_cpu_weight(int(node_count))
+        return process
 
     def run_process(self, program: str, *arguments: object, timeout_s: float = DEFAULT_TIMEOUT_S) -> Process:
         """Like start_process, but return after the exit."""

@@ -46,10 +46,9 @@ def format_timeline(events: list[Document], start_unix_time_ns: int) -> list[str
 
 def read_process_log(process: Process) -> list[Document]:
     """Return the process log of a launcher with --job-dir, and no events for any other process."""
-    if "run" not in process.command or "--job-dir" not in process.command[:-1]:
+    if (job_directory := process.get_launcher_option("--job-dir")) is None:
         return []
-    job_directory = process.stdout_path.parent / process.command[process.command.index("--job-dir") + 1]
-    return read_events(job_directory / "processes.jsonl")
+    return read_events(process.stdout_path.parent / job_directory / "processes.jsonl")
 
 
 def format_process(process: Process) -> list[str]:

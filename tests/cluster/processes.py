@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import signal
 import subprocess
@@ -14,6 +15,7 @@ REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = Path(os.environ.get("LIFELINE_BIN_DIR", REPOSITORY_DIRECTORY / "build/release/bin")).resolve()
 DEFAULT_TIMEOUT_S = 60.0
 POLL_INTERVAL_S = 0.02
+CPU_WEIGHT_RATIO_PER_NICE_LEVEL = 1.25
 
 Document = dict[str, Any]
 Value = TypeVar("Value")
@@ -62,6 +64,17 @@ class Process:
 
     def __repr__(self) -> str:
         return f"{self.name} (pid {self.pid})"
+
+    def get_launcher_option(self, name: str) -> str | None:
+        """Return None unless the process is `APP run` and has the option `name`."""
+        has_option = "run" in self.command and name in self.command[:-1]
+        return self.command[self.command.index(name) + 1] if has_option else None
+
+    def set_session_cpu_weight(self, session_count: int) -> None:
+        """Give the session the CPU weight of `session_count` sessions. Needs autogroups and CAP_SYS_NICE."""
+        nice_value = max(-20, -round(math.log(session_count, CPU_WEIGHT_RATIO_PER_NICE_LEVEL)))
+        with contextlib.suppress(OSError):
+            Path(f"/proc/{self.pid}/autogroup").write_text(str(nice_value))
 
     def get_exit_code(self) -> int | None:
         """Return None while the process runs, and the negated signal number if a signal ended it."""

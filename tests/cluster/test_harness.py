@@ -1,7 +1,9 @@
 """Shows that the checks of the harness can fail."""
 
 import json
+import os
 import time
+from pathlib import Path
 
 import pytest
 
@@ -66,4 +68,13 @@ def test_diagnostics_describe_the_nodes_of_a_launcher(cluster):
     for expected_text in (f"pid {pid}: start instance=", f"pid {pid}: joined node_id=", f"pid {pid}: CPU "):
         assert expected_text in report
     assert " run-1 " in report and '"state": "running"' in report
+    cluster.kill_processes()
+
+
+def test_launcher_has_the_cpu_weight_of_its_node_count(cluster):
+    can_raise_priority = cluster.run_process("/usr/bin/nice", "-n", -40, "true").read_stderr() == ""
+    if not can_raise_priority or not os.path.exists("/proc/self/autogroup"):
+        pytest.skip("needs autogroups and CAP_SYS_NICE")
+    launcher = cluster.start_launcher("--nodes", 4, "--workers", 1, *T1.get_timed_arguments(600, 4))
+    assert Path(f"/proc/{launcher.pid}/autogroup").read_text().endswith(" nice -6\n")
     cluster.kill_processes()
