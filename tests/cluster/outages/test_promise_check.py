@@ -189,4 +189,5 @@ def test_seeded_run_keeps_every_promise(cluster):
     assert (directory / "partitions.jsonl").exists() == is_network_supported()
     command = [sys.executable, TOOL_DIRECTORY / "check_run.py", "--excuse-silence", directory]
     checker = subprocess.run(command, capture_output=True, text=True)
-    assert checker.returncode == 0 and "6 of 6 checks passed" in checker.stdout, checker
+    output = checker.stdout + checker.stderr
+    assert checker.returncode == 0 and "6 of 6 checks passed" in checker.stdout, output
