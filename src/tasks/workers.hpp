@@ -25,7 +25,7 @@ inline constexpr std::size_t max_solution_backlog_size = std::size_t{2} << 20U;
 /// Unique in a job. A chunk keeps its id when it moves between shards.
 struct ChunkId {
   std::uint64_t origin = 0;
-  std::uint64_t sequence = 0;
+  std::uint64_t sequence = 0;  ///< A Lamport clock: above those of all chunks that the origin had before.
 
   friend auto operator<=>(const ChunkId&, const ChunkId&) = default;
 };

@@ -10,11 +10,29 @@ namespace {
 
 /// A transfer stops growing at this size, so that it delays no heartbeat.
 constexpr std::size_t max_withdrawal_size = std::size_t{1} << 20U;
+/// This many received chunks become a backlog.
+constexpr std::size_t min_backlog_chunk_count = 256;
+
+/// The origin makes the order total, so that it is the same with every standard library.
+std::pair<std::uint64_t, std::uint64_t> get_creation_order(const Chunk& chunk) {
+  return {chunk.id.sequence, chunk.id.origin};
+}
+
+Chunk remove_back(std::deque<Chunk>& queue) {
+  Chunk chunk = std::move(queue.back());
+  queue.pop_back();
+  return chunk;
+}
 
 Chunk remove_front(std::deque<Chunk>& queue) {
   Chunk chunk = std::move(queue.front());
   queue.pop_front();
   return chunk;
+}
+
+Chunk remove_newest(std::deque<Chunk>& heap) {
+  std::ranges::pop_heap(heap, {}, get_creation_order);
+  return remove_back(heap);
 }
 
 }  // namespace
@@ -31,7 +49,14 @@ void ChunkLedger::reset(std::uint64_t chunk_origin) {
 
 void ChunkLedger::add_chunks(std::vector<Chunk> chunks) {
   for (Chunk& chunk : chunks) {
+    next_id_.sequence = std::max(next_id_.sequence, chunk.id.sequence);
     make_available(std::move(chunk), received_chunks_);
+  }
+  if (!backlog_.empty() || received_chunks_.size() >= min_backlog_chunk_count) {
+    while (!received_chunks_.empty()) {
+      backlog_.push_back(remove_front(received_chunks_));
+      std::ranges::push_heap(backlog_, {}, get_creation_order);
+    }
   }
 }
 
@@ -42,22 +67,27 @@ const Chunk& ChunkLedger::take_chunk(std::uint32_t worker_index) {
   if (!prioritized_chunks_.empty() || worker.released_chunks.empty()) {
     return worker.held_chunk.emplace(remove_for_thief());
   }
-  const Chunk& chunk = worker.held_chunk.emplace(std::move(worker.released_chunks.back()));
-  worker.released_chunks.pop_back();
   --available_count_;
-  return chunk;
+  return worker.held_chunk.emplace(remove_back(worker.released_chunks));
 }
 
 std::vector<SharedBytes> ChunkLedger::absorb_chunks(std::uint32_t worker_index) {
   WorkerRecord& worker = workers_[worker_index];
   std::vector<SharedBytes> chunks;
   std::size_t size = 0;
+  const auto absorb_chunk = [&](Chunk chunk) {
+    --available_count_;
+    size += chunk.bytes.size() + sizeof(Chunk);
+    worker.absorbed_ids.push_back(chunk.id);
+    chunks.push_back(std::move(chunk.bytes));
+  };
+  while (!backlog_.empty() && size < max_withdrawal_size) {
+    absorb_chunk(remove_newest(backlog_));
+  }
+  std::ranges::reverse(chunks);
   for (std::deque<Chunk>* queue : {&received_chunks_, &worker.released_chunks}) {
-    for (; !queue->empty() && size < max_withdrawal_size; --available_count_) {
-      Chunk chunk = remove_front(*queue);
-      size += chunk.bytes.size() + sizeof(Chunk);
-      worker.absorbed_ids.push_back(chunk.id);
-      chunks.push_back(std::move(chunk.bytes));
+    while (!queue->empty() && size < max_withdrawal_size) {
+      absorb_chunk(remove_front(*queue));
     }
   }
   return chunks;
@@ -183,6 +213,9 @@ Chunk ChunkLedger::remove_for_thief() {
   --available_count_;
   if (!prioritized_chunks_.empty()) {
     return std::move(prioritized_chunks_.extract(prioritized_chunks_.begin()).mapped());
+  }
+  if (!backlog_.empty()) {
+    return remove_newest(backlog_);
   }
   if (!received_chunks_.empty()) {
     return remove_front(received_chunks_);

@@ -34,6 +34,10 @@ struct Publication {
 /// Chunks with a nonzero priority are taken first, lowest value first. Of the others, a worker takes the one
 /// that it released last, which continues its depth-first order; anyone else takes the oldest, which is
 /// normally the largest.
+///
+/// The exception is a backlog: a large number of received chunks, such as those of a departed node's threads.
+/// Its newest chunk is taken first, which continues a depth-first path of those threads. The oldest would
+/// start another path, and the pending chunks would grow with every departure (journal/memory.md).
 class ChunkLedger {
  public:
   explicit ChunkLedger(std::uint32_t worker_count);
@@ -91,7 +95,8 @@ class ChunkLedger {
   Chunk remove_for_thief();
 
   std::vector<WorkerRecord> workers_;
-  std::deque<Chunk> received_chunks_;
+  std::deque<Chunk> received_chunks_;  ///< Empty while there is a backlog.
+  std::deque<Chunk> backlog_;          ///< A max-heap by the sequence of the id.
   std::multimap<std::uint64_t, Chunk> prioritized_chunks_;
   bool is_ordered_ = false;  ///< Whether `prioritized_chunks_` has ever held a chunk.
   std::size_t next_victim_index_ = 0;

@@ -2,6 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+#include <ranges>
+
+#include "lifeline/detail/codec.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -44,6 +49,133 @@ TEST(ChunkLedger, OwnerTakesTheNewestChunkAndThiefTheOldest) {
   ledger.publish(0, {.released_chunks = {make_chunk("old"), make_chunk("middle"), make_chunk("new")}});
   EXPECT_EQ(ledger.take_chunk(0).bytes.get_view(), "new");
   EXPECT_EQ(ledger.take_chunk(1).bytes.get_view(), "old");
+}
+
+/// The sequences are 0 to 999 in a mixed order, and each chunk contains its sequence as text.
+ChunkLedger make_ledger_with_backlog() {
+  std::vector<Chunk> chunks;
+  for (std::uint64_t index = 0; index < 1000; ++index) {
+    const std::uint64_t sequence = index * 7 % 1000;
+    chunks.push_back(
+        {.id = {.origin = index % 3, .sequence = sequence}, .bytes = SharedBytes(std::to_string(sequence))});
+  }
+  ChunkLedger ledger(2);
+  ledger.reset(7);
+  ledger.add_chunks(chunks);
+  return ledger;
+}
+
+TEST(ChunkLedger, BacklogIsAbsorbedInCreationOrder) {
+  ChunkLedger ledger = make_ledger_with_backlog();
+  ledger.take_chunk(0);
+  const std::vector<SharedBytes> chunks = ledger.absorb_chunks(0);
+  ASSERT_THAT(chunks, SizeIs(999));
+  EXPECT_EQ(chunks.front().get_view(), "0");
+  EXPECT_EQ(chunks.back().get_view(), "998");
+  EXPECT_EQ(ledger.get_available_count(), 0);
+  ledger.publish(0, {});
+  EXPECT_THAT(ledger.collect_progress().removed_chunks, SizeIs(1000));
+}
+
+TEST(ChunkLedger, NewestChunkOfABacklogIsTakenFirst) {
+  ChunkLedger ledger = make_ledger_with_backlog();
+  EXPECT_EQ(ledger.take_chunk(0).id.sequence, 999);
+  ledger.add_chunks({{.id = {.origin = 4, .sequence = 2000}}});
+  EXPECT_EQ(ledger.take_chunk(1).id.sequence, 2000);
+  const std::vector<ChunkId> ids = ledger.withdraw_chunks(2, 2);
+  ASSERT_THAT(ids, SizeIs(500));
+  EXPECT_EQ(ids.back().sequence, 499);
+  ledger.publish(0, {.released_chunks = {make_chunk("child")}});
+  EXPECT_EQ(ledger.take_chunk(0).id.sequence, 2001);
+}
+
+/// A node that searches a binary tree whose tasks all block, so that each thread parks after one task. A
+/// chunk holds the height of one subtree.
+class BlockingNode {
+ public:
+  static constexpr std::uint32_t worker_count = 3;
+  static constexpr std::uint32_t thread_count = 48;
+
+  explicit BlockingNode(std::uint64_t chunk_origin) { ledger_.reset(chunk_origin); }
+
+  void add_chunks(const std::vector<Chunk>& chunks) {
+    store_chunks(chunks);
+    ledger_.add_chunks(chunks);
+  }
+
+  void run_one_task_per_thread() {
+    const std::uint32_t task_count = std::min(thread_count, ledger_.get_available_count());
+    std::vector<int> heights(task_count);
+    for (std::uint32_t index = 0; index < task_count; ++index) {
+      heights[index] = decode<int>(ledger_.take_chunk(index).bytes.get_view());
+    }
+    for (std::uint32_t index = 0; index < task_count; ++index) {
+      const std::vector<Chunk> children(heights[index] > 0 ? 2 : 0, make_chunk(encode(heights[index] - 1)));
+      ledger_.publish(index, {.released_chunks = children});
+    }
+    const Progress progress = ledger_.collect_progress();
+    for (const ChunkId id : progress.removed_chunks) {
+      shard_.erase(id);
+    }
+    store_chunks(progress.added_chunks);
+  }
+
+  std::vector<Chunk> withdraw_chunks() {
+    std::vector<Chunk> chunks;
+    // The threads hold no chunk between two steps, so they are counted as waiting.
+    for (const ChunkId id : ledger_.withdraw_chunks(worker_count, worker_count + thread_count)) {
+      chunks.push_back(std::move(shard_.extract(id).mapped()));
+    }
+    return chunks;
+  }
+
+  [[nodiscard]] std::vector<Chunk> get_chunks() const {
+    const auto chunks = std::views::values(shard_);
+    return {chunks.begin(), chunks.end()};
+  }
+
+  [[nodiscard]] std::size_t get_chunk_count() const { return shard_.size(); }
+
+ private:
+  void store_chunks(const std::vector<Chunk>& chunks) {
+    for (const Chunk& chunk : chunks) {
+      shard_.emplace(chunk.id, chunk);
+    }
+  }
+
+  ChunkLedger ledger_{thread_count};
+  std::map<ChunkId, Chunk> shard_;
+};
+
+TEST(ChunkLedger, PendingChunksStayBoundedWhileNodesAreReplaced) {
+  constexpr int tree_height = 27;
+  constexpr std::size_t node_count = 8;
+  constexpr int steps_per_replacement = 8;
+  std::mt19937_64 generator(1);
+  std::deque<BlockingNode> nodes;
+  while (nodes.size() < node_count) {
+    nodes.emplace_back(generator());
+  }
+  nodes.front().add_chunks({{.bytes = SharedBytes(encode(tree_height))}});
+  for (int step = 1; step <= 300 * steps_per_replacement; ++step) {
+    for (BlockingNode& node : nodes) {
+      if (node.get_chunk_count() == 0) {
+        node.add_chunks(nodes[generator() % node_count].withdraw_chunks());
+      }
+      node.run_one_task_per_thread();
+    }
+    if (step % steps_per_replacement == 0) {
+      const std::size_t index = generator() % node_count;
+      nodes[(index + 1) % node_count].add_chunks(nodes[index].get_chunks());
+      nodes[index] = BlockingNode(generator());
+    }
+  }
+  std::size_t chunk_count = 0;
+  for (const BlockingNode& node : nodes) {
+    chunk_count += node.get_chunk_count();
+  }
+  // Without replacements, a thread has at most one chunk per level.
+  EXPECT_LE(chunk_count, 2 * node_count * BlockingNode::thread_count * tree_height);
 }
 
 TEST(ChunkLedger, LowestPriorityValueRunsFirst) {
