@@ -74,7 +74,7 @@ class TargetSelector {
       }
       Selection others = target;
       std::erase(others, holder);
-      const Candidate* replacement = find_least_loaded(others, NodeId{UINT32_MAX});
+      const Candidate* replacement = find_next_member(others);
       if (replacement != nullptr && get_load(replacement) * 2 <= get_load(holder)) {
         change_load(holder, -1);
         add_candidate(others, replacement);
@@ -92,7 +92,7 @@ class TargetSelector {
         const ShardConfig* active_shard = view_.find_shard(target.front()->member->task_shard);
         candidate = active_shard == nullptr ? nullptr : find_preferred(active_shard->replicas, target);
       }
-      add_candidate(target, candidate != nullptr ? candidate : find_least_loaded(target, NodeId{UINT32_MAX}));
+      add_candidate(target, candidate != nullptr ? candidate : find_next_member(target));
     }
   }
 
@@ -126,12 +126,17 @@ class TargetSelector {
     }
   }
 
-  void add_established_member(Selection& target, NodeId last_established_id) {
+  void add_established_member(Selection& target, NodeId last_established_id,
+                              const std::set<NodeId>& silent_nodes) {
     const std::vector<Candidate>& candidates = domains_.get_candidates();
     const auto established_count =
         std::ranges::upper_bound(candidates, last_established_id, {}, &Candidate::id) - candidates.begin();
     if (target.size() < set_size_ && established_count * 8 >= std::ssize(candidates)) {
-      if (const Candidate* candidate = find_least_loaded(target, last_established_id)) {
+      const auto is_eligible = [&](const Candidate& candidate) {
+        return candidate.id <= last_established_id && !silent_nodes.contains(candidate.id) &&
+               can_add(candidate, target);
+      };
+      if (const Candidate* candidate = find_least_loaded(is_eligible)) {
         add_candidate(target, candidate);
       }
     }
@@ -186,9 +191,8 @@ class TargetSelector {
     return nullptr;
   }
 
-  [[nodiscard]] const Candidate* find_least_loaded(const Selection& target, NodeId last_id) const {
-    return find_least_loaded(
-        [&](const Candidate& candidate) { return candidate.id <= last_id && can_add(candidate, target); });
+  [[nodiscard]] const Candidate* find_next_member(const Selection& target) const {
+    return find_least_loaded([&](const Candidate& candidate) { return can_add(candidate, target); });
   }
 
   const View& view_;
@@ -251,7 +255,7 @@ void place_replicas(View& view, std::uint32_t replica_count, std::size_t first_n
   for (ShardConfig& shard : view.shards) {
     Selection& target = targets[to_number(shard.id)];
     if (to_number(shard.id) >= first_new_shard) {
-      selector.add_established_member(target, requests.last_established_id);
+      selector.add_established_member(target, requests.last_established_id, requests.silent_nodes);
       selector.complete_target(shard, target);
       avoid_silent_nodes(shard, target);
       for (const Candidate* candidate : target) {

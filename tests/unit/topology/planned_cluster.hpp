@@ -26,8 +26,8 @@ class PlannedCluster {
             .failure_domain = get_rack_(number)};
   }
 
-  void join_nodes(std::size_t count) {
-    ViewRequests requests{.last_established_id = view_.last_node_id};
+  void join_nodes(std::size_t count, const std::set<NodeId>& silent_nodes = {}) {
+    ViewRequests requests{.silent_nodes = silent_nodes, .last_established_id = view_.last_node_id};
     for (std::size_t index = 0; index < count; ++index) {
       const ProcessInfo process = make_process();
       requests.joins[process.nonce] = process;

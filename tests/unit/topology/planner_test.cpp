@@ -107,6 +107,16 @@ TEST(Planner, NewShardsHaveAnEstablishedReplica) {
   }
 }
 
+TEST(Planner, NewShardsHaveAnEstablishedReplicaThatIsNotSilent) {
+  PlannedCluster cluster;
+  cluster.join_nodes(4);
+  cluster.settle_view();
+  cluster.join_nodes(20, {NodeId{4}, NodeId{5}});
+  for (const ShardConfig& shard : std::views::drop(cluster.get_view().shards, 5)) {
+    EXPECT_LE(std::ranges::min(shard.replicas), NodeId{3});
+  }
+}
+
 TEST(Planner, IgnoresAPromotionForAnEarlierVersion) {
   PlannedCluster cluster;
   cluster.join_nodes(1);
