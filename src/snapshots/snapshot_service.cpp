@@ -52,6 +52,10 @@ void SnapshotService::on_view(const TreePosition& position) {
   if (!std::exchange(are_all_leaving_, are_all_leaving) && are_all_leaving) {
     next_start_time_ = now;
   }
+  if (recovery.synced_marker > last_recovery_.synced_marker && !are_all_leaving) {
+    // The waiting clients must be answered before the next snapshot requires a new marker.
+    next_start_time_ = std::max(next_start_time_, now + settings.get_retry_interval());
+  }
   last_recovery_ = recovery;
 }
 
@@ -111,7 +115,10 @@ void SnapshotService::poll_schedule() {
   const View& view = context_.get_view();
   const RecoveryState& recovery = view.recovery;
   if (!recovery.suspension) {
-    if (can_save_ && context_.is_due(next_start_time_)) {
+    // A marker is written after the shards, so consecutive snapshots could outdate every marker.
+    const bool awaits_marker = recovery.requested_marker > recovery.synced_marker && !are_all_leaving_;
+    if (can_save_ &&
+        context_.is_due(next_start_time_ + (awaits_marker ? minimum_snapshot_timeout : Duration{}))) {
       request_snapshot();
     }
   } else if (!can_save_ || final_failure_count_ >= max_final_attempt_count ||
