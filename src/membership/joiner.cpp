@@ -24,6 +24,7 @@ Joiner::Joiner(Environment& environment, JoinRequest request, RunId run_id, Node
       previous_id_(previous_id),
       random_(random_seed),
       piece_timeout_(retry_interval),
+      base_piece_timeout_(retry_interval),
       next_request_time_(first_request_time) {}
 
 void Joiner::set_contacts(std::vector<Address> contacts) {
@@ -120,7 +121,10 @@ void Joiner::on_input_piece(const Address& source, InputPiece piece) {
   if (download_.add_piece(std::move(piece))) {
     const Time now = environment_.get_time();
     const Duration piece_duration = now - std::exchange(piece_request_time_, now);
-    piece_timeout_ = std::clamp(piece_duration * piece_timeout_factor, retry_interval, max_piece_timeout);
+    // One piece that an outage has delayed says little about the link, so the timeout at most doubles.
+    base_piece_timeout_ = std::clamp(piece_duration * piece_timeout_factor, retry_interval,
+                                     std::min(2 * base_piece_timeout_, max_piece_timeout));
+    piece_timeout_ = base_piece_timeout_;
     is_downloading_ = !is_last;
     transfer_source_ = source;
     send_request(source);

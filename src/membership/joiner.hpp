@@ -56,6 +56,7 @@ class Joiner {
   /// Follows the previous piece's duration and doubles at each expiry, so that repeats do not fill a slow
   /// link.
   Duration piece_timeout_;
+  Duration base_piece_timeout_;  ///< The value of `piece_timeout_` for the first request of a piece.
   Time piece_request_time_{};
   bool is_downloading_ = false;
   std::size_t request_count_ = 0;

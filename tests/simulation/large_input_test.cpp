@@ -125,6 +125,17 @@ TEST_P(LargeInput, ManyJoinersReceiveFewRepeatedPieces) {
   EXPECT_LT(get_sent_byte_count(), joiner_count * input_size * 3 / 2);
 }
 
+TEST_P(LargeInput, OneDelayedPieceKeepsTheTimeoutShort) {
+  enlarge_problem();
+  start_run(5, 30s);
+  Process& joiner = get_cluster().start_process();
+  wait_for_piece(input_size / 4);
+  get_faults().pause_processes({&joiner}, 2s);
+  get_faults().isolate_processes({&joiner}, 2100ms, {.direction = Direction::outbound});
+  wait_until([&] { return joiner.get_id() != NodeId::none; }, 4s);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(LargeInput, PieceTimeoutShrinksAfterAnOutage) {
   enlarge_problem();
   start_run(5, 30s);
