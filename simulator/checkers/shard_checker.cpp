@@ -76,9 +76,13 @@ void ShardChecker::record_state(const Process& process, ShardId shard, const Rep
   ShardState current = read_shard_state(replica, cluster_->get_settings().workload, [this](ShardId id) {
     return cluster_->get_latest_view().find_shard(id)->kind == ShardKind::tasks;
   });
-  if (history.replica != &replica ||
+  // One step can delete a replica and complete a new copy at its address. The old one's last states may never
+  // have been committed.
+  const Learner* learner = process.get_node().get_view()->find_shard(shard)->find_learner(process.get_id());
+  const Epoch learner_since = learner == nullptr ? history.learner_since : learner->since;
+  if (history.replica != &replica || history.learner_since != learner_since ||
       (history.states.back().index >= current.index && history.states.back() != current)) {
-    history = {.replica = &replica};
+    history = {.replica = &replica, .learner_since = learner_since};
   }
   if (history.states.empty() || history.states.back().index < current.index) {
     history.states.push_back(std::move(current));

@@ -30,6 +30,8 @@ class ShardChecker final : public Observer {
   /// The states in which one replica was seen, from about the commit index on.
   struct ReplicaHistory {
     const Replica* replica = nullptr;
+    Epoch learner_since =
+        0;            ///< Identifies the copy from which the replica was created, if that was observed.
     Epoch epoch = 0;  ///< Of the latest state. A view can replace a replica by one at the same address.
     std::deque<ShardState> states;
 
