@@ -248,3 +248,59 @@ false. Promises 1, 2 and 4 and the resources passed. Efficiency was 89.0% of all
 
 `plan.toml` on 32 machines at a8ba32b, with two machines cut off for 8 s, passed all five promises: 82 starts, 30 leaves, 6 kills, 6 pauses, 38,986 client
 operations, 97.0% efficiency, and joiners within 0.45 s. The clock tolerance was 100 ms. Resources are not sampled there.
+
+## The fourth check
+
+A helper that wrote none of the code made 39 records of 7977629 on 12 CPUs, which it shared with CI. In one, the recorder crashed. The other 38 have 5,099 starts,
+2,138 kills and 1.47 million client operations, with no wrong result, no stale or lost value, and no restart except after the kill of all nodes.
+
+Beside `tools/promises`, it used an irregular tree whose checksums depend on the problem, the round's input and the tasks' payloads, with accumulators and registers.
+That checker has its own tests of the result, the end and linearizability, and shares those of fencing and joins. It detected 10 of 10 corruptions of a record, and does not measure efficiency.
+
+### Findings
+
+1. **A confirmed snapshot could be deleted.** `lifeline snapshot` starts snapshot K + 1 while the manifest of K is being written, and the root shard's primary deletes K as
+   failed. That made three snapshots fail in record 319792. With delays in `rename` and `remove`, the tool confirmed snapshot 2, and the job then restarted from snapshot 1.
+2. **A stalling coordinator delays evictions and clients.** It was stopped for 300 to 700 ms at a time, with 10 to 300 ms in between, for 8 s. The isolated node was evicted
+   all 66 times, but 7 times after more than two leases, at most 5.7 s. Clients waited for up to 7.9 s.
+3. **Six nodes missed 85%** in both records, with some node silent for about 60% of the time. The nodes that were not silent reached 88.1% and 95.0%.
+4. `record_run.py` runs out of hosts if leavers are still `active` at its next step.
+
+### Records
+
+In records marked *, the nodes shared one session, and so one autogroup's CPU weight, at a load average of up to 240. In the others each node had its own session.
+
+| Scenario | Nodes, seed | Failed |
+|---|---|---|
+| `tools/promises` | 6, 652369*; 6, 777328 | Efficiency 79.5%; 84.2% |
+| | 16, 234855* | None; 88.1% |
+| The same, 100,000 map entries | 40, 489223 | None; 95.9% |
+| | 40, 335632* | No result, by finding 4. Before that, 302 stalls of up to 5.5 s, and two evictions without an injected fault. One leave timed out, and memory grew by 15 MiB with the map. |
+| A join and two kills during or after a third node's pause | 6, 59671*; 6, 932720*; 12, 96121*; 5, 254019; 36, 833056 | None |
+| A join, and two kills up to 0.4 s after a partition | 8, 597520*; 6, 231311*; 16, 699946; 8, 191981 | None |
+| | 10, 341066* | 10 joins |
+| Joins during a silence, or kills, with `--replicas 2` | 8, 801590*; 8, 622001; 6, 578249 | None |
+| | 8, 807719* | 8 joins |
+| The same with three racks, also a whole rack | 9, 43715*; 12, 857238 | None |
+| | 9, 814840* | 1 join |
+| The same with tasks of 200 or 800 kB | 8, 747741*; 8, 202038; 8, 664559 | None |
+| | 8, 686844* | 15 joins |
+| The same when every task blocks | 8, 807878 | None |
+| The same after a snapshot, with a problem of 3.2 MB and rounds of 4 MB | 8, 542310 | None |
+| | 8, 62143*; 8, 319792* | 2 joins; 11 joins |
+| Those inputs, and 22 restarts after all nodes were replaced and then killed | 6, 120583*; 6, 460895 | The restarting nodes took up to 5.6 s, of which 5 s are the documented wait. |
+| Stalling coordinator | 8, 237515* | None |
+| | 8, 620470*; 8, 154309 | 5 and 2 late evictions. In the first, the coordinator was evicted too, 9 times. |
+| The home of 40,000 objects leaves 58 times under 6 million operations | 8, 263966 | None; clients waited for at most 0.11 s. |
+| The same, with set-up code that creates and reads them one by one | 8, 966436* | 8 joins waited for 58 s of set-up. The round's end was recorded after 20 s, probably because each leave restarted the set-up code that records it. |
+| 1.2 × 10^10 tasks; the two oldest nodes are killed 14 times | 6, 71912 | None |
+| Six bursts of 200 joiners | 16, 552289 | None; busy within 0.59 s. No node sent over 1.7% of the transfers, and no lifeline named a departed node. |
+
+Of the 47 late joins in the rows from the kills to the large inputs, 42 began at the start of the job or between two rounds, while my set-up code made 128 sequential calls and
+no task existed; that is inferred from the times. The other five took 2.01 to 2.43 s. In the records with one session per node, none of 3,065 starts exceeded 2 s, restarts apart; the slowest took 1.97 s.
+
+### Two changes to tests
+
+- **b7c2fb0 is as strict as before.** It changes no assertion, timeout, workload or seed. Without root, 102 tests of four files passed, and the test of the weight was skipped; the weight is then not applied.
+- **7977629 is as strict as before.** `ShardChecker` now discards a history when its node becomes a learner anew, and compares only in-sync replicas, as before. In seeds 55100000 to 55101499
+  that happened 69 times, never to an in-sync replica. The 39 mutation tests pass.
