@@ -168,3 +168,12 @@ tested in the simulator only.
 
 At a8ba32b, one of 530,000 fresh seeds failed: 7030869 lost a shard within the fault budget, after a wrong demotion (silent-joins.md). With that fixed,
 seed 4458 drew other faults than before, and showed a coordinator that could not evict (failure-detection.md).
+
+Five of the next 200,000 seeds failed, at a84d0d1. The three fixes of the system each have a test that fails without it.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 49933 | The established member of a new shard was silent, and its replacement was a joiner. Both joiners had already exited, so the shard was lost. | The established member must not be silent. |
+| 141756 | Slow snapshots followed each other at once. Each restart marker was queued behind the shard files, and was outdated when it was synced, so a client waited for 37 s. | A scheduled snapshot waits for a pending marker, for up to 60 s, and then 125 ms for the replies. |
+| 23414 | An outage delayed one piece of a download, which raised the next timeout to 6.6 s. | One piece at most doubles the timeout. |
+| 96966, 177702 | A fault of the checker. A process joined again, deleted its replica and completed a copy at the same address, all in one step. The checker kept the old replica's uncommitted states, for example indices 106 to 109 before a copy at 110. | A history belongs to one copy. With only this change, both seeds pass. |
