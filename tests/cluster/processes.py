@@ -73,8 +73,15 @@ class Process:
     def set_session_cpu_weight(self, session_count: int) -> None:
         """Give the session the CPU weight of `session_count` sessions. Needs autogroups and CAP_SYS_NICE."""
         nice_value = max(-20, -round(math.log(session_count, CPU_WEIGHT_RATIO_PER_NICE_LEVEL)))
+
+        def write_nice_value() -> int | None:
+            # Without CAP_SYS_ADMIN, Linux accepts one write per 100 ms from all processes together.
+            with contextlib.suppress(BlockingIOError):
+                return Path(f"/proc/{self.pid}/autogroup").write_text(str(nice_value))
+            return None
+
         with contextlib.suppress(OSError):
-            Path(f"/proc/{self.pid}/autogroup").write_text(str(nice_value))
+            wait_until(write_nice_value, f"a write to the autogroup of {self}")
 
     def get_exit_code(self) -> int | None:
         """Return None while the process runs, and the negated signal number if a signal ended it."""
