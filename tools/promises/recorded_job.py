@@ -110,7 +110,8 @@ class RecordedJob:
             status = self.get_status()
             if status and status.get("tolerated_crash_count") == TOLERATED_CRASH_COUNT:
                 pids = [member["pid"] for member in status["nodes"] if member["state"] == "active"]
-                if sorted(pids) == sorted(node.process.pid for node in self.nodes):
+                has_leaver = not all(node.is_staying for node in self.nodes)
+                if not has_leaver and sorted(pids) == sorted(node.process.pid for node in self.nodes):
                     return
         raise TimeoutError(f"the job has not recovered within {RECOVERY_TIMEOUT_S} s; status: {status}")
 
