@@ -102,7 +102,6 @@ class TreeWave {
     PendingValue<Summary> combination;
     RetryTimer retry;
     std::optional<Reply> reply;
-    unsigned repeated_request_count = 0;
   };
 
   void on_request(const Sender& sender, const Request& request) {
@@ -114,11 +113,7 @@ class TreeWave {
     if (request.number > wave.request.number) {
       wave = {.request = request, .pending_children = {position_.children.begin(), position_.children.end()}};
     } else if (request.number == wave.request.number && wave.reply) {
-      // A large reply may still be in transit, so it is repeated less often after a while.
-      const unsigned count = ++wave.repeated_request_count;
-      if (count <= 4 || count % 4 == 0) {
-        send_reply(*wave.reply);
-      }
+      send_reply(*wave.reply);
     }
   }
 
