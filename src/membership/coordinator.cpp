@@ -55,6 +55,7 @@ void Coordinator::on_view() {
   next_phase_.reset();
   has_undecided_value_ = false;
   recovery_.merge(view.recovery);
+  recovery_.discard_late_save(view.recovery);
   recovery_.suspension = view.recovery.suspension ? view.recovery.suspension : recovery_.suspension;
   if (outcome_ && (outcome_->state == RunState::finished || outcome_->state == RunState::lost)) {
     outcome_.reset();
@@ -108,6 +109,7 @@ void Coordinator::on_report(Report report) {
   }
   if (report.recovery) {
     recovery_.merge(*report.recovery);
+    recovery_.discard_late_save(context_.get_view().recovery);
     needs_plan_ |= recovery_ != context_.get_view().recovery;
   }
   if (report.end && !outcome_) {

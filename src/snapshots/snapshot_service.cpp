@@ -76,7 +76,12 @@ void SnapshotService::poll(RecoveryState& report) {
     }
   }
   wave_.poll();
+  const RecoveryState& decided = context_.get_view().recovery;
   report.merge(own_report_);
+  report.discard_late_save(decided);
+  if (decided.has_running_snapshot()) {
+    report.started_snapshot = decided.started_snapshot;
+  }
 }
 
 void SnapshotService::process_completions() {

@@ -30,7 +30,8 @@ class SnapshotService {
   /// Merges what this node needs from the coordinator into `report`.
   void poll(RecoveryState& report);
 
-  /// Asks for a snapshot that starts after this call, and returns its id.
+  /// Asks for a snapshot that starts after this call and after the running one has settled, and returns its
+  /// id.
   SnapshotId request_snapshot();
 
   [[nodiscard]] RestartMarker& get_marker() { return marker_; }

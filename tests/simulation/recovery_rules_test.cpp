@@ -85,6 +85,44 @@ TEST_P(RecoveryRules, R13FrequentSnapshotsDoNotOutdateASlowMarker) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(RecoveryRules, WaveCompletesWithinALeaseAfterManyLostReplies) {
+  start_run(3, 30s);
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::snapshot_wave_reply; },
+                8s);
+  request_snapshot();
+  wait_until([&] { return get_view().recovery.saved_snapshot == 1; }, 10500ms);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(RecoveryRules, RequestedSnapshotWaitsForTheRunningOne) {
+  start_run(5);
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::snapshot_wave_reply; },
+                1s);
+  request_snapshot();
+  wait_until([&] { return get_view().recovery.started_snapshot == 1; });
+  request_snapshot();
+  wait_until([&] { return get_view().recovery.started_snapshot == 2; });
+  EXPECT_EQ(get_view().recovery.saved_snapshot, 1);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(RecoveryRules, SnapshotIsNotConfirmedAfterItsSuccessorHasStarted) {
+  start_run(5);
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::snapshot_wave_reply; },
+                1s);
+  Process& reporter = *get_cluster().get_live_processes().back();
+  const Report late_report{.recovery = RecoveryState{.saved_snapshot = 1}};
+  inject_message(reporter, get_coordinator(),
+                 Report{.recovery = RecoveryState{.started_snapshot = 2, .settled_snapshot = 1}});
+  wait_for_packet([](const Packet& packet) { return packet.get_type() == MessageType::accept; });
+  inject_message(reporter, get_coordinator(), late_report);
+  wait_until([&] { return get_view().recovery.started_snapshot == 2; });
+  inject_message(reporter, get_coordinator(), late_report);
+  get_cluster().run_for(200ms);
+  EXPECT_EQ(get_view().recovery.saved_snapshot, 0);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(RecoveryRules, R14NodeThatSkipsSnapshotEpochCapturesBeforeLaterTransfers) {
   start_run(8);
   const EndpointIndex lagging = get_non_voters().front()->get_endpoint();
