@@ -177,3 +177,6 @@ Five of the next 200,000 seeds failed, at a84d0d1. The three fixes of the system
 | 141756 | Slow snapshots followed each other at once. Each restart marker was queued behind the shard files, and was outdated when it was synced, so a client waited for 37 s. | A scheduled snapshot waits for a pending marker, for up to 60 s, and then 125 ms for the replies. |
 | 23414 | An outage delayed one piece of a download, which raised the next timeout to 6.6 s. | One piece at most doubles the timeout. |
 | 96966, 177702 | A fault of the checker. A process joined again, deleted its replica and completed a copy at the same address, all in one step. The checker kept the old replica's uncommitted states, for example indices 106 to 109 before a copy at 110. | A history belongs to one copy. With only this change, both seeds pass. |
+
+Of 340,000 seeds at 7977629, seed 8087212 failed. A node repeated its reply to a wave four times behind a broken link, and after that only for every fourth
+request, so the job's end was 5 s overdue after the repair. That rule dated from replies with large results, which now travel apart. Every request is answered now.

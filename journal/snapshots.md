@@ -46,3 +46,15 @@ Efficiency is the task count × 276 µs ÷ `granted_worker_seconds`.
 | 0 | 0 | 99.32, 99.41, 99.33 | |
 | 60 | 1 | 99.29, 99.33, 99.34 | 0.03, 0.08, -0.01 |
 | 1 | 71 | 99.02, 99.08, 99.21 | 0.31, 0.33, 0.12 |
+
+## A confirmed snapshot that was deleted
+
+The fourth promise check (promise-check.md) found that `lifeline snapshot` could start snapshot K + 1 while the manifest of K was being written. The root shard's
+primary saw no manifest and deleted K, which the coordinator then confirmed. The simulator does not model that deletion.
+
+| Change | Why it is not enough alone |
+|---|---|
+| A requested snapshot waits until the running one has settled. | A timeout or a new coordinator can settle K as failed while its manifest is still being written. |
+| No view records K as saved once an earlier view has started K + 1. | Overlapping requests would keep every snapshot from being confirmed. |
+
+Both are in place, each with a scenario. The check's reproduction now restarts from the newest snapshot.
