@@ -20,8 +20,8 @@ struct Suspension {
   friend bool operator==(const Suspension&, const Suspension&) = default;
 };
 
-/// The part of a view that decides how the job continues when this run ends. Every field only grows, so any
-/// member can report a change and the coordinator merges the reports.
+/// The part of a view that decides how the job continues when this run ends. Every field only grows from view
+/// to view, so any member can report a change and the coordinator merges the reports.
 struct RecoveryState {
   SnapshotId started_snapshot = 0;
   SnapshotId settled_snapshot = 0;  ///< Saved or failed.
