@@ -180,3 +180,5 @@ Five of the next 200,000 seeds failed, at a84d0d1. The three fixes of the system
 
 Of 340,000 seeds at 7977629, seed 8087212 failed. A node repeated its reply to a wave four times behind a broken link, and after that only for every fourth
 request, so the job's end was 5 s overdue after the repair. That rule dated from replies with large results, which now travel apart. Every request is answered now.
+
+At ac45695, seed 9042082 failed: 19 of 20 members left during a download, and each refused connection doubled the piece timeout. Now only a timeout does.

@@ -41,7 +41,8 @@ Time Joiner::poll() {
   if (now >= next_request_time_) {
     current_contact_ = contacts_[request_count_++ % contacts_.size()];
     send_request(current_contact_);
-    if (is_downloading_) {
+    const bool has_timed_out = next_request_time_ != Time{};  // A lost or refused connection clears it.
+    if (is_downloading_ && has_timed_out) {
       piece_timeout_ = std::min(2 * piece_timeout_, max_piece_timeout);
     }
     next_request_time_ = now + (is_downloading_ ? piece_timeout_ : retry_interval);

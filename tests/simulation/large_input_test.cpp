@@ -136,6 +136,25 @@ TEST_P(LargeInput, OneDelayedPieceKeepsTheTimeoutShort) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(LargeInput, RefusedConnectionsKeepTheTimeoutShort) {
+  enlarge_problem();
+  start_run(20, 5s);
+  ProcessList leavers = get_cluster().get_live_processes();
+  const EndpointIndex survivor = leavers.back()->get_endpoint();
+  leavers.pop_back();
+  Process& joiner = get_cluster().start_process();
+  wait_for_piece(input_size / 4);
+  block_packets(
+      [survivor](const Packet& packet) {
+        return packet.get_type() == MessageType::input_piece ||
+               (packet.get_type() == MessageType::join_request && packet.destination == survivor);
+      },
+      100ms);
+  get_faults().announce_leaves(leavers);
+  wait_until([&] { return joiner.get_id() != NodeId::none; }, 2s);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(LargeInput, PieceTimeoutShrinksAfterAnOutage) {
   enlarge_problem();
   start_run(5, 30s);
