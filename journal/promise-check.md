@@ -304,3 +304,37 @@ no task existed; that is inferred from the times. The other five took 2.01 to 2.
 - **b7c2fb0 is as strict as before.** It changes no assertion, timeout, workload or seed. Without root, 102 tests of four files passed, and the test of the weight was skipped; the weight is then not applied.
 - **7977629 is as strict as before.** `ShardChecker` now discards a history when its node becomes a learner anew, and compares only in-sync replicas, as before. In seeds 55100000 to 55101499
   that happened 69 times, never to an in-sync replica. The 39 mutation tests pass.
+
+## The fifth check
+
+Another helper that wrote none of the code ran each scenario of the fourth check on ac45695 with fresh seeds, though not at every node count. Up to 14 jobs shared 10 CPUs, which were
+saturated at times. The 26 complete records have 3,348 starts, 969 kills and 759,000 client operations, with no wrong result, no stale or lost value, and no restart except after the kill of all nodes.
+
+| Scenario | Nodes, seed | Failed |
+|---|---|---|
+| `tools/promises`; the last with 100,000 map entries | 6, 456873; 16, 507400; 40, 118225 | None; 86.0%, 90.1% and 94.7% |
+| A join and two kills around a pause; around a partition | 6, 882704; 16, 994151 | None |
+| `--replicas 2`; three racks; tasks of 200 kB | 8, 127201; 12, 538876; 8, 332623 | None |
+| Every task blocks | 8, 51293 | **3 joins**, up to 2.31 s |
+| Snapshots and large inputs | 8, 106490 | 3 joins, up to 2.83 s, which began 0.5 s before a round's last task |
+| Those inputs, and 16 restarts | 6, 39 | Restarting nodes took up to 5.7 s, of which 5 s are the documented wait. |
+| Stalling coordinator | 8, 662975 | 1 of 21 evictions took 7.2 s, and clients waited for 7.9 s. The coordinator was evicted 3 times, with 10 ms between its stops. |
+| Relocation; large crash; five bursts | 8, 999622; 6, 141306; 16, 229513 | None |
+| New: four loops of `lifeline snapshot`, while the coordinator is paused or killed | 6, 733359 | None; clients waited for at most 2.4 s. |
+| The same, and then all nodes are killed; the second with random delays in `rename` and `remove` | 6, 737331; 6, 261965 | Restarting nodes took up to 5.8 s. |
+| New: three joins 40 ms after a node and its backup neighbor are paused, with and without blocking tasks | 8, 245673; 8, 797092 | **2 joins**, 2.07 s; none |
+| The same, where that node is the objects' home; two records with blocking tasks and two without | 8: 551545, 955773; 314110, 397060 | **6, 2; 1, 2 joins**, up to 2.30 s |
+| Sequential set-up code for 40,000 objects, with leaves; without | 8, 762978; 8, 105200 | The first 8 nodes waited for set-up. With leaves, the round's end was recorded after 18.5 s. |
+
+Two earlier attempts at the last row have no result, through my errors: the recorder's timeout was shorter than the set-up (844903), and the program ignored the reference that `create` returned (415999).
+
+**No confirmed snapshot was lost.** After 1,010 confirmations, each of 55 restarts used the last confirmed snapshot or a newer one, and a client's counter kept its value. As a control, 7977629 with the same
+delays (833351) used an older one in 4 of 20 restarts, and a marker blocked the next. The fourth check's reproduction now keeps its snapshot.
+
+**Two silent nodes can still delay a join until their eviction.** All 16 joins in bold were busy within 0.11 s of an eviction; 11 are among the 339 joiners of the four directed records. The checker reports only 10, because it ignores
+the last 5 s of a search. I first blamed blocked workers, but it also happens without them. The probable cause is the bound of two task shards per member, with no spare shard that avoids both nodes: the one manifest that I decoded was at
+that bound, and the directed records have no late join in their first 44 s. That was not traced.
+
+**The round that ended after 20 s is no fault of termination.** The checker takes a round's end from the clock in `set_up_next_round`, and so from its last execution. In record 762978, which logs each execution, the first began 0.13 s after the last task.
+Two of the next seven leaves took the node that ran it, and it began again within 0.06 s each time; the other five did not restart it. Without leaves it ran once. In the old record 966436, the timestamp is 7 ms after a leave.
+The late joins are the first eight nodes, for which no task existed during 147 s of set-up; they were busy 0.2 s after it. A leave does discard the progress of set-up code, so such code ends only once one node stays for its whole duration.
