@@ -149,6 +149,20 @@ void replace_blocked_shards(View& next, const View& view, const ViewRequests& re
   }
 }
 
+/// One long-lived node tends to become the primary of all spare shards. If it is silent, another replica
+/// takes over, so that it can be replaced like a backup.
+void replace_silent_primaries(View& next, const std::set<NodeId>& silent_nodes) {
+  const auto is_answering = [&](NodeId id) {
+    return !silent_nodes.contains(id) && !next.find_member(id)->is_leaving;
+  };
+  for (ShardConfig& shard : next.shards) {
+    if (shard.kind == ShardKind::tasks && silent_nodes.contains(shard.get_primary()) &&
+        !silent_nodes.contains(shard.owner)) {
+      std::ranges::rotate(shard.replicas, std::ranges::find_if(shard.replicas, is_answering));
+    }
+  }
+}
+
 /// Gives each working member without a task shard a spare one, or else a new one.
 void assign_task_shards(View& next) {
   std::vector<ShardId> spare_shards;
@@ -260,6 +274,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   apply_joins(next, view, requests.joins);
   assign_task_shards(next);
   replace_blocked_shards(next, view, requests);
+  replace_silent_primaries(next, requests.silent_nodes);
   assign_object_shards(next, requests, object_shard_count_);
   place_replicas(next, replica_count_, view.shards.size(), requests);
   remove_finished_leavers(next, view);

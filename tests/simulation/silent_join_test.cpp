@@ -90,6 +90,23 @@ TEST_P(SilentReplica, ShardSurvivesTwoCrashesDuringAShortPause) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(SilentReplica, JoinerGetsWorkAlthoughThePrimaryOfEverySpareShardIsSilent) {
+  start_run(24, 10s);
+  Process& founder = get_coordinator();
+  ProcessList leavers = get_cluster().get_live_processes();
+  std::erase(leavers, &founder);
+  get_faults().reclaim_processes(leavers);
+  get_cluster().run_for(1s);
+  for (int count = 0; count < 7; ++count) {
+    get_cluster().start_process();
+  }
+  get_cluster().run_for(2s);
+  get_faults().pause_processes({&founder}, 4s);
+  const Process& joiner = get_cluster().start_process();
+  wait_until([&] { return joiner.get_history().all_workers_busy_time != never; }, 1900ms);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(SilentReplica, IsReplacedDuringATakeoverAndItsDelayedSyncReplyIsIgnored) {
   start_run(4);
   Process& leaver = get_cluster().get_process(get_view().voters.back());
