@@ -122,3 +122,9 @@ some voter now does not count as silent.
 
 The test of the delayed `SyncReply` was rewritten, since no view turns a backup into a learner now. Its reviewer found that the new one is rejected by an earlier
 condition, and no longer reaches the guard. The guard stays.
+
+## A silent primary of all spare shards
+
+The fifth promise check paused a long-lived node and its backup just before each join, and 11 of 339 joiners waited for the eviction. Spare shards collect on
+the nodes that stay longest, so at the bound of the shard count no spare one had an answering primary. `SilentJoin` picks random nodes, and had missed this. A scenario
+that pauses the only survivor of a shrink failed on two of three seeds. Now another replica becomes the primary, and replaces the silent one like a backup.

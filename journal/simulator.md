@@ -182,3 +182,4 @@ Of 340,000 seeds at 7977629, seed 8087212 failed. A node repeated its reply to a
 request, so the job's end was 5 s overdue after the repair. That rule dated from replies with large results, which now travel apart. Every request is answered now.
 
 At ac45695, seed 9042082 failed: 19 of 20 members left during a download, and each refused connection doubled the piece timeout. Now only a timeout does.
+Seed 10055094 then showed that the backoff reached 8 s in a long outage, even on a fast link. It now stops at 2 s, or at the measured timeout if that is longer.

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration retry_interval = std::chrono::milliseconds(250);
 constexpr Duration max_piece_timeout = std::chrono::seconds(8);
+/// Timeouts alone raise the piece timeout only to this value, since they may come from an outage.
+constexpr Duration max_piece_backoff = std::chrono::seconds(2);
 /// A piece may be twice as large as the previous one, and the bandwidth may halve.
 constexpr int piece_timeout_factor = 4;
 
@@ -43,7 +45,7 @@ Time Joiner::poll() {
     send_request(current_contact_);
     const bool has_timed_out = next_request_time_ != Time{};  // A lost or refused connection clears it.
     if (is_downloading_ && has_timed_out) {
-      piece_timeout_ = std::min(2 * piece_timeout_, max_piece_timeout);
+      piece_timeout_ = std::min(2 * piece_timeout_, std::max(base_piece_timeout_, max_piece_backoff));
     }
     next_request_time_ = now + (is_downloading_ ? piece_timeout_ : retry_interval);
   }

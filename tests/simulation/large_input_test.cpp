@@ -155,6 +155,16 @@ TEST_P(LargeInput, RefusedConnectionsKeepTheTimeoutShort) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(LargeInput, DownloadResumesSoonAfterALongOutage) {
+  enlarge_problem();
+  start_run(3, 30s);
+  Process& joiner = get_cluster().start_process();
+  wait_for_piece(input_size / 4);
+  get_faults().isolate_processes({&joiner}, 9s);
+  wait_until([&] { return joiner.get_id() != NodeId::none; }, 11500ms);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(LargeInput, PieceTimeoutShrinksAfterAnOutage) {
   enlarge_problem();
   start_run(5, 30s);
