@@ -338,3 +338,39 @@ that bound, and the directed records have no late join in their first 44 s. That
 **The round that ended after 20 s is no fault of termination.** The checker takes a round's end from the clock in `set_up_next_round`, and so from its last execution. In record 762978, which logs each execution, the first began 0.13 s after the last task.
 Two of the next seven leaves took the node that ran it, and it began again within 0.06 s each time; the other five did not restart it. Without leaves it ran once. In the old record 966436, the timestamp is 7 ms after a leave.
 The late joins are the first eight nodes, for which no task existed during 147 s of set-up; they were busy 0.2 s after it. A leave does discard the progress of set-up code, so such code ends only once one node stays for its whole duration.
+
+## The sixth check
+
+A further helper that wrote none of the code ran every scenario of the fifth check on 7d39b69 with fresh seeds, and repeated no run. Seven jobs at a time shared 10 CPUs, which were 66% to 99% busy, and saturated
+for about four minutes while the 40 nodes ran. The 26 records have 3,543 starts, 1,077 kills and 862,000 client operations, with no wrong result, no stale or lost value, and no restart except after the kill of all nodes.
+Joins in the last 5 s of a search are counted too. Only the records of `tools/promises` measure efficiency and memory.
+
+| Scenario | Nodes, seed | Failed |
+|---|---|---|
+| `tools/promises`; the last with 100,000 map entries | 6, 715104; 16, 933918; 40, 31755 | Efficiency 84.0%, with some node silent for 54% of the time; none, 91.0%; none, 92.8%. Two joiners that were silenced themselves took up to 6.4 s. |
+| A join and two kills around a pause; around a partition | 6, 373996; 16, 574663 | None |
+| `--replicas 2`; three racks; tasks of 200 kB | 8, 5227; 12, 523593; 8, 74852 | None |
+| Every task blocks; snapshots and large inputs | 8, 605228; 8, 239233 | None |
+| Stalling coordinator | 8, 613465 | It was evicted once, with 10 ms between its stops. The 22 other evictions took at most 3.8 s. |
+| Relocation; large crash; five bursts | 8, 518838; 6, 452928; 16, 618776 | None |
+| Four loops of `lifeline snapshot` | 6, 154882 | None |
+| The same with 34 restarts; with 27 and a slow disk; large inputs and 16 restarts | 6: 562464; 897170; 785345 | Restarting nodes took up to 5.8 s, of which 5 s are the documented wait. No confirmed snapshot was lost. |
+| Three joins after a node and its backup neighbor are paused, with and without blocking tasks | 8, 199676; 8, 489689 | **6 of 90 joins**, up to 2.31 s; none of 99 |
+| The same, where that node is the objects' home; two records with blocking tasks and two without | 8: 27095, 462868; 313953, 764809 | **3 of 93 joins**, up to 2.21 s, and none of 93; none of 171 |
+| Sequential set-up code for 40,000 objects, with leaves; without | 8, 763069; 8, 854446 | The first 8 nodes waited for set-up. With leaves, the round's end was recorded after 41 s: the set-up code began 0.10 s after the last task, and restarted eight times. |
+
+**fbf1489 removed the late joins without blocking tasks.** Its author made six more records of the paused home at that commit (12997, 39936, 201093, 494534, 690341, 764476), all without blocking tasks. They pass,
+and their 534 joiners were busy within 1.78 s. With mine, that is none of 705, against 3 of 171 before.
+
+**With blocking tasks, 9 of 276 joiners still exceeded 2 s**, against 10 of 240 before. The seven whose timelines I read were busy within 0.05 s of the eviction. All nine started in the last 12 s of a search, so the
+remaining tasks may have been on blocked threads or on the paused nodes. But about 28,000 tasks were uncommitted at the earliest of them, and one joiner waited while two others got work. The cause was not traced.
+
+### Review of three commits
+
+All figures here are simulated.
+
+- **56bcff2:** no finding.
+- **fbf1489:** 400 seeds silenced the only survivor of a shrink during joins, and 293 of them then crashed two nodes. All finished, and no shard had fewer than three replicas before an eviction or the crash.
+  The largest view count was 31: after an isolation, two coordinators made 21 views in 9 ms, in which they added and removed the same learner. That shard kept its primary, so I attribute this to the older replacement of backups.
+- **7d39b69 can make a join fail after a drop in bandwidth.** With a problem of 8 MB and a drop to 500 kB/s after the first piece of 1 MiB, the joiner exits at the join timeout of 60 s; before, it joined after 39 s.
+  At 350 kB/s it also exits, and took 56 s before. Both versions take 13 s at 1 MB/s, and fail at 250 kB/s. By the code, each timeout of 2 s queues a duplicate piece that takes longer than 2 s.
