@@ -183,3 +183,12 @@ request, so the job's end was 5 s overdue after the repair. That rule dated from
 
 At ac45695, seed 9042082 failed: 19 of 20 members left during a download, and each refused connection doubled the piece timeout. Now only a timeout does.
 Seed 10055094 then showed that the backoff reached 8 s in a long outage, even on a fast link. It now stops at 2 s, or at the measured timeout if that is longer.
+
+A review found that limit to be a regression: after a drop in bandwidth, each timeout queued a duplicate faster than the link drained. The interval before a duplicate
+now sets the timeout. Seconds to join with 8 MB, against the join timeout of 60 s (**simulated**):
+
+| The link drops to, in kB/s | 1,000 | 500 | 350 | 250 | 200 |
+|---|---|---|---|---|---|
+| Backoff up to 8 s | 13 | 39 | 56 | No join | No join |
+| Up to 2 s | 13 | No join | No join | No join | No join |
+| And duplicates set the timeout | 9 | 22 | 32 | 53 | No join |

@@ -121,8 +121,9 @@ void Joiner::on_message(const Address& source, BytesView message) {
 
 void Joiner::on_input_piece(const Address& source, InputPiece piece) {
   const bool is_last = piece.offset + piece.bytes.size() == piece.input_size;
+  const Time now = environment_.get_time();
+  const Duration arrival_interval = now - std::exchange(piece_arrival_time_, now);
   if (download_.add_piece(std::move(piece))) {
-    const Time now = environment_.get_time();
     const Duration piece_duration = now - std::exchange(piece_request_time_, now);
     // One piece that an outage has delayed says little about the link, so the timeout at most doubles.
     base_piece_timeout_ = std::clamp(piece_duration * piece_timeout_factor, retry_interval,
@@ -132,6 +133,13 @@ void Joiner::on_input_piece(const Address& source, InputPiece piece) {
     transfer_source_ = source;
     send_request(source);
     next_request_time_ = now + (is_last ? retry_interval : piece_timeout_);
+  } else if (is_downloading_) {
+    // A duplicate was queued behind the previous piece, so their interval measures the link without any
+    // outage.
+    base_piece_timeout_ =
+        std::clamp(arrival_interval * piece_timeout_factor, base_piece_timeout_, max_piece_timeout);
+    piece_timeout_ = base_piece_timeout_;
+    next_request_time_ = now + piece_timeout_;
   }
 }
 

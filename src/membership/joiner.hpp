@@ -61,6 +61,7 @@ class Joiner {
   bool is_downloading_ = false;
   std::size_t request_count_ = 0;
   std::size_t refused_connection_count_ = 0;
+  Time piece_arrival_time_{};
   Time next_request_time_;
   Time next_neighbor_request_time_{};
   Time first_message_time_ = never;  ///< From a member that knows of the admission.

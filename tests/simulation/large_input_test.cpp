@@ -165,6 +165,17 @@ TEST_P(LargeInput, DownloadResumesSoonAfterALongOutage) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(LargeInput, DownloadRepeatsFewPiecesAfterTheBandwidthDrops) {
+  enlarge_problem();
+  start_run(1, 100s);
+  allow_slow_joins(60s);
+  const Process& joiner = get_cluster().start_process();
+  wait_for_piece(input_size / 8);
+  limit_bandwidth(350e3);
+  wait_until([&] { return joiner.get_id() != NodeId::none; }, 40s);
+  EXPECT_LT(get_sent_byte_count(), input_size * 3 / 2);
+}
+
 TEST_P(LargeInput, PieceTimeoutShrinksAfterAnOutage) {
   enlarge_problem();
   start_run(5, 30s);
