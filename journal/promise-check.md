@@ -374,3 +374,23 @@ All figures here are simulated.
   The largest view count was 31: after an isolation, two coordinators made 21 views in 9 ms, in which they added and removed the same learner. That shard kept its primary, so I attribute this to the older replacement of backups.
 - **7d39b69 can make a join fail after a drop in bandwidth.** With a problem of 8 MB and a drop to 500 kB/s after the first piece of 1 MiB, the joiner exits at the join timeout of 60 s; before, it joined after 39 s.
   At 350 kB/s it also exits, and took 56 s before. Both versions take 13 s at 1 MB/s, and fail at 250 kB/s. By the code, each timeout of 2 s queues a duplicate piece that takes longer than 2 s.
+
+## Checks of 313cfbe
+
+Another helper that wrote none of the code ran the two scenarios with large inputs once each. Snapshots and joins (8, 847631) passed, with all workers busy within 1.33 s. With 15 restarts (6, 978070), the result
+was right, and restarting nodes took up to 5.7 s, of which 5 s are the documented wait.
+
+**A stale duplicate can set the piece timeout to 8 s** (simulated, three seeds). The source is paused for 2.5 s, and the joiner continues from another member until it is isolated for 2.1 s. The interval before the
+source's late reply then includes the outage. The join takes 10.5 s, against 4.0 s before. The drop to 350 kB/s is fixed with five members too: 32 s, against no join.
+
+### Late joins with blocking tasks
+
+A temporary patch logged each node's chunks and threads every 100 ms, in 30 searches of 50,000 tasks and six of 450,000, with two nodes paused repeatedly. The machine's load average was above 100.
+The patch threw on the chunk of set-up code, which ended 34 processes and left two records without a result, so these records check no promise. Of 1,008 joiners that started at least 2 s before the
+last task, 13 were late, in five pauses (199774, 56791, 67276, 771203, 514383). All started in the last 4 s; eight took up to 2.31 s, and five never had all workers busy.
+
+- **Shown:** each late joiner's shard was serving after 0.6 to 1.3 s. From 0.4 to 1.8 s after their start, 567 of 568 samples of answering nodes had no available chunk.
+- **Shown:** in four pauses (12 joiners), every chunk of an answering node was at 1.7 s the bag of a blocked thread. These bags held 44 to 243 tasks, the running ones included, whose subtrees had at most 1,702.
+  In the fifth, no answering node had any chunk at 1.7 s, while the paused nodes had 246 in their last samples.
+- **Inferred:** the joins of the sixth check had the same cause, a lack of transferable tasks. Those that started 7.3 and 11.5 s before the last task were not reproduced. Their uncommitted tasks may have been
+  the subtrees of a few tasks on paused nodes or blocked threads.
