@@ -107,26 +107,31 @@ TEST(Clique, MatchesExhaustiveSearchOnSmallGraphs) {
   }
 }
 
-TEST(Clique, MatchesExhaustiveSearchAtEveryMatrixWidth) {
-  unsigned seed = 0;
-  for (const auto& [vertex_count, density] : {std::pair(64U, 0.7),
-                                              {65, 0.7},
-                                              {128, 0.5},
-                                              {129, 0.5},
-                                              {257, 0.3},
-                                              {513, 0.15},
-                                              {1025, 0.05},
-                                              {2049, 0.02},
-                                              {4096, 0.005},
-                                              {4097, 0.005}}) {
-    std::mt19937_64 random(seed);
-    const Graph graph = generate_graph(vertex_count, density, random);
-    const std::int64_t expected = CliqueLister(graph).list_cliques(-1).back().value;
-    for (const unsigned end_seed = seed + 3; seed < end_seed; ++seed) {
-      expect_optimum(graph, expected, 4 * seed + 3);
-    }
-  }
+/// The vertex count and density of a graph for every matrix width.
+constexpr auto graph_shapes = std::to_array<std::pair<unsigned, double>>({{64, 0.7},
+                                                                          {65, 0.7},
+                                                                          {128, 0.5},
+                                                                          {129, 0.5},
+                                                                          {257, 0.3},
+                                                                          {513, 0.15},
+                                                                          {1025, 0.05},
+                                                                          {2049, 0.02},
+                                                                          {4096, 0.005},
+                                                                          {4097, 0.005}});
+constexpr unsigned seed_count_per_shape = 3;
+
+using CliqueMatrixWidth = testing::TestWithParam<unsigned>;
+
+TEST_P(CliqueMatrixWidth, MatchesExhaustiveSearch) {
+  const unsigned seed = GetParam();
+  const auto [vertex_count, density] = graph_shapes.at(seed / seed_count_per_shape);
+  std::mt19937_64 random(seed - seed % seed_count_per_shape);
+  const Graph graph = generate_graph(vertex_count, density, random);
+  expect_optimum(graph, CliqueLister(graph).list_cliques(-1).back().value, 4 * seed + 3);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CliqueMatrixWidth,
+                         testing::Range<unsigned>(0, seed_count_per_shape* graph_shapes.size()));
 
 /// The clique number of a join is the sum of its parts'. It needs more colors than ColorClasses keeps.
 TEST(Clique, SolvesAJoinOfSmallGraphs) {
