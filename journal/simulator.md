@@ -192,3 +192,5 @@ now sets the timeout. Seconds to join with 8 MB, against the join timeout of 60 
 | Backoff up to 8 s | 13 | 39 | 56 | No join | No join |
 | Up to 2 s | 13 | No join | No join | No join | No join |
 | And duplicates set the timeout | 9 | 22 | 32 | 53 | No join |
+
+The price: a late duplicate from a paused source also raises the timeout. With a second fault during the same download, a join took 10.5 s instead of 4.0.

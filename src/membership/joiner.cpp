@@ -134,8 +134,7 @@ void Joiner::on_input_piece(const Address& source, InputPiece piece) {
     send_request(source);
     next_request_time_ = now + (is_last ? retry_interval : piece_timeout_);
   } else if (is_downloading_) {
-    // A duplicate was queued behind the previous piece, so their interval measures the link without any
-    // outage.
+    // A duplicate is usually queued behind the previous piece, so their interval measures the link.
     base_piece_timeout_ =
         std::clamp(arrival_interval * piece_timeout_factor, base_piece_timeout_, max_piece_timeout);
     piece_timeout_ = base_piece_timeout_;
