@@ -394,3 +394,18 @@ last task, 13 were late, in five pauses (199774, 56791, 67276, 771203, 514383). 
   In the fifth, no answering node had any chunk at 1.7 s, while the paused nodes had 246 in their last samples.
 - **Inferred:** the joins of the sixth check had the same cause, a lack of transferable tasks. Those that started 7.3 and 11.5 s before the last task were not reproduced. Their uncommitted tasks may have been
   the subtrees of a few tasks on paused nodes or blocked threads.
+
+## Three more soaks
+
+Each ran on 10 nodes and four CPUs, beside builds. All passed promises 1 to 4 and the resources.
+
+| Commit, seed | Minutes | Starts | Efficiency | Joiners above 2 s that were not silenced |
+|---|---|---|---|---|
+| 7977629, 41 | 65 | 1,304 | 90.2% | One, 2.09 s |
+| ac45695, 42 | 67 | 1,394 | 89.2% | One, 2.15 s |
+| fbf1489, 43 | 65 | 1,293 | 89.4% | None |
+
+Both late joiners got work right after the eviction of the oldest voter, while their fellow joiners had it a second earlier. That fits the silent primary of the
+spare shards (silent-joins.md), which fbf1489 fixes. At one case per soak, the third does not show that by itself.
+
+520,000 fresh simulator seeds, in 31 minutes, pass on 313cfbe.
