@@ -37,7 +37,8 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
                                   .pid = index,
                                   .worker_count = spec_.worker_count,
                                   .host = fmt::format("host{}", get_endpoint()),
-                                  .failure_domain = spec_.failure_domain},
+                                  .failure_domain = spec_.failure_domain,
+                                  .memory_limit_bytes = spec_.memory_limit_bytes},
                       .fingerprints = Cluster::get_fingerprints(),
                       .random_seed = cluster.get_random().draw_bits()};
   node_ =

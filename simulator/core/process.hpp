@@ -18,6 +18,7 @@ struct ProcessSpec {
   std::uint32_t worker_count = 2;
   std::string failure_domain;
   double clock_rate = 1;
+  std::uint64_t memory_limit_bytes = unlimited_memory_bytes;
   /// The address of an ended process to listen at. By default the process gets a new one.
   std::optional<EndpointIndex> endpoint;
 };

@@ -12,6 +12,9 @@
 
 namespace lifeline::detail {
 
+/// Small enough that the limits of all members can be summed.
+inline constexpr std::uint64_t unlimited_memory_bytes = std::uint64_t{1} << 48U;
+
 /// What a process states about itself when it joins.
 struct ProcessInfo {
   ProcessNonce nonce = ProcessNonce::none;
@@ -21,6 +24,8 @@ struct ProcessInfo {
   std::string host;
   std::string failure_domain;  ///< The rack; empty if unknown.
   bool has_shared_directory = true;
+  /// The resident size that the process can reach before it may be killed, as measured before it joined.
+  std::uint64_t memory_limit_bytes = unlimited_memory_bytes;
 
   friend bool operator==(const ProcessInfo&, const ProcessInfo&) = default;
 };

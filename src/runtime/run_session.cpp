@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/memory.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "runtime/listen_address.hpp"
@@ -122,7 +123,9 @@ NodeOptions RunSession::make_node_options() const {
                       .worker_count = settings.worker_count,
                       .host = get_host_name(),
                       .failure_domain = settings.failure_domain,
-                      .has_shared_directory = settings.has_shared_directory()},
+                      .has_shared_directory = settings.has_shared_directory(),
+                      .memory_limit_bytes = std::min<std::uint64_t>(
+                          get_resident_bytes() + read_available_bytes(), unlimited_memory_bytes)},
           .fingerprints = context_->get_fingerprints(),
           .random_seed = generate_random_number(),
           .leave_timeout = settings.leave_timeout,
