@@ -26,3 +26,27 @@ answer. The submitter now lets `APP node` compare the fingerprints first.
 
 **Test.** The daemons run in network and pid namespaces, so killing one process ends everything. A cluster is up in 1.1 s,
 and the tests take about 35 s on 4 processes.
+
+## Counting jobs without trusting `squeue`
+
+**Problem.** "All state is in Slurm" was wrong. With `--clusters=X` the local `squeue` lists nothing, and every poll submitted
+`--max-nodes` more. Reading for the same kind found a second cause: `sbatch` can fail with a timeout after the controller has
+accepted the array, and the retry with half the size then added up to as many again.
+
+| Option | Why not, or why |
+|---|---|
+| Pass `--clusters` on to `squeue` | Fixes one cause. The option also comes from `SBATCH_CLUSTERS`, `-M` and site wrappers, and `a,b` lets Slurm choose. |
+| Keep every job that `squeue` omits | Slurm forgets ended jobs after `MinJobAge`, so a resumed submitter would never submit again. |
+| Cancel every omitted job and replace it | Never exceeds the limit, but a blind `squeue` makes it cancel healthy nodes forever. |
+| Record the ids that `sbatch` prints, poll at once, and cancel only jobs that were listed and then omitted three times | Chosen. The cluster comes from the same output. |
+
+The record is a file, and `squeue` adds what a killed submitter failed to write. After a failed `sbatch` the queue is read again
+before the next attempt. `scancel --quiet --name=...` exits 1 without a message for an id that Slurm has forgotten, which is how
+that case is told from an unreachable controller. Dropping `--name` would give exit code 0, but could cancel an unrelated job after
+Slurm has reused the id.
+
+**Backoff.** One backoff served all failures and only progress at a job's exit reset it. There are now two: one for rejections,
+reset by an accepted submission or by the end of a job, and one for exits without progress. A failed `squeue` delays nothing.
+
+**Inside a job.** `sbatch` exports the enclosing job's `SLURM_*` variables, and `srun` takes them as its own options. They are removed
+only if `SLURM_JOB_ID` is set, because elsewhere a variable such as `SLURM_CPU_BIND` is the user's choice.

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
+#include <regex>
 #include <set>
 #include <sstream>
 
@@ -15,7 +17,6 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr std::size_t max_array_size = 1000;
 constexpr std::streamoff log_tail_size = 1000;
 
 // Only tasks of srun receive the first notice of a preemption. The command is one argument, because sbatch
@@ -33,62 +34,101 @@ std::string make_log_pattern(const std::filesystem::path& directory) {
   return pattern + "/%A_%a.log";
 }
 
+/// A job in any state that is not known to be final may still hold a node.
+SlurmJobState parse_job_state(const std::string& name) {
+  static const std::set<std::string> reclaimed_states{"PREEMPTED", "CANCELLED", "TIMEOUT", "NODE_FAIL"};
+  static const std::set<std::string> exited_states{"COMPLETED", "FAILED", "OUT_OF_MEMORY", "BOOT_FAIL",
+                                                   "DEADLINE"};
+  if (reclaimed_states.contains(name)) {
+    return SlurmJobState::reclaimed;
+  }
+  if (exited_states.contains(name)) {
+    return SlurmJobState::exited;
+  }
+  return name == "PENDING" ? SlurmJobState::pending : SlurmJobState::running;
+}
+
 }  // namespace
 
 SlurmQueue::SlurmQueue(SlurmJobTemplate job)
     : job_(std::move(job)),
-      job_name_("lifeline-" + compute_fingerprint(job_.log_directory.string()).substr(0, 12)),
-      user_option_(fmt::format("--user={}", ::getuid())) {}
+      job_name_("lifeline-" + compute_fingerprint(job_.log_directory.string()).substr(0, 12)) {}
 
-QueueState SlurmQueue::read_state() const {
-  static const std::set<std::string> reclaimed_states{"PREEMPTED", "CANCELLED", "TIMEOUT", "NODE_FAIL"};
-  static const std::set<std::string> exited_states{"COMPLETED", "FAILED", "OUT_OF_MEMORY", "BOOT_FAIL",
-                                                   "DEADLINE"};
-  std::istringstream lines(
-      run_subprocess({"squeue", "--noheader", "--all", "--array", "--states=all", "--sort=i",
-                      "--format=%i %T", "--name=" + job_name_, user_option_}));
-  QueueState queue;
-  for (std::string id, state; lines >> id >> state;) {
-    if (reclaimed_states.contains(state)) {
-      queue.reclaimed_ids.push_back(id);
-    } else if (!exited_states.contains(state)) {
-      (state == "PENDING" ? queue.pending_ids : queue.running_ids).push_back(id);
-    }
+std::vector<std::string> SlurmQueue::make_command(std::string program, const std::string& cluster) const {
+  std::vector<std::string> arguments{std::move(program), "--name=" + job_name_,
+                                     fmt::format("--user={}", ::getuid())};
+  if (!cluster.empty()) {
+    arguments.push_back("--clusters=" + cluster);
   }
-  return queue;
+  return arguments;
 }
 
-std::size_t SlurmQueue::submit_jobs(std::size_t job_count) const {
+std::vector<SlurmJob> SlurmQueue::list_jobs(const std::string& cluster) const {
+  std::vector<std::string> arguments = make_command("squeue", cluster);
+  arguments.insert(arguments.end(),
+                   {"--noheader", "--all", "--array", "--states=all", "--sort=i", "--format=%i %T"});
+  std::istringstream lines(run_subprocess(std::move(arguments)));
+  // Other lines, such as "CLUSTER: name" or the banner of a site's wrapper, do not describe a job.
+  static const std::regex job_line(R"(\s*(\d+_\d+)\s+([A-Z_]+)\s*)");
+  std::vector<SlurmJob> jobs;
+  for (std::string line; std::getline(lines, line);) {
+    if (std::smatch match; std::regex_match(line, match, job_line)) {
+      jobs.push_back({{cluster, match[1]}, parse_job_state(match[2])});
+    }
+  }
+  return jobs;
+}
+
+std::vector<SlurmJobId> SlurmQueue::submit_array(std::size_t job_count) const {
   const std::filesystem::path script_path = job_.log_directory / "node.sbatch";
   replace_file(script_path, batch_script);
-  for (job_count = std::min(job_count, max_array_size);; job_count /= 2) {
-    // Later options override earlier ones, so the user's cannot change those by which jobs are counted.
-    std::vector<std::string> arguments{
-        "sbatch", job_.cpu_count == 0 ? "--exclusive" : fmt::format("--cpus-per-task={}", job_.cpu_count),
-        "--output=" + make_log_pattern(job_.log_directory)};
-    arguments.insert(arguments.end(), job_.sbatch_options.begin(), job_.sbatch_options.end());
-    arguments.insert(arguments.end(),
-                     {"--nodes=1", "--ntasks=1", "--no-requeue", "--job-name=" + job_name_,
-                      fmt::format("--array=0-{}", job_count - 1), script_path, job_.shell_command});
+  // Later options override earlier ones, so the user's cannot change those by which jobs are counted.
+  std::vector<std::string> arguments{
+      "sbatch", job_.cpu_count == 0 ? "--exclusive" : fmt::format("--cpus-per-task={}", job_.cpu_count),
+      "--output=" + make_log_pattern(job_.log_directory)};
+  arguments.insert(arguments.end(), job_.sbatch_options.begin(), job_.sbatch_options.end());
+  arguments.insert(arguments.end(),
+                   {"--parsable", "--nodes=1", "--ntasks=1", "--no-requeue", "--job-name=" + job_name_,
+                    fmt::format("--array=0-{}", job_count - 1), script_path, job_.shell_command});
+  const std::string output = run_subprocess(std::move(arguments));
+  // A site's wrapper of sbatch may ignore --parsable.
+  static const std::regex id_line(R"(^(?:Submitted batch job )?(\d+)(?:(?:;| on cluster )(\S+))?$)",
+                                  std::regex::multiline);
+  std::smatch match;
+  if (!std::regex_search(output, match, id_line)) {
+    throw std::runtime_error(
+        fmt::format("sbatch printed no job id, so its jobs, which have the name {}, cannot be counted; its "
+                    "output is '{}'",
+                    job_name_, output));
+  }
+  std::vector<SlurmJobId> ids;
+  for (std::size_t index = 0; index < job_count; ++index) {
+    ids.push_back({match[2], fmt::format("{}_{}", match.str(1), index)});
+  }
+  return ids;
+}
+
+void SlurmQueue::cancel_jobs(const std::vector<SlurmJobId>& ids) const {
+  std::map<std::string, std::vector<std::string>> commands;
+  for (const SlurmJobId& id : ids) {
+    commands.try_emplace(id.cluster, make_command("scancel", id.cluster)).first->second.push_back(id.element);
+  }
+  for (auto& [cluster, arguments] : commands) {
+    arguments.insert(arguments.begin() + 1, "--quiet");
     try {
       run_subprocess(std::move(arguments));
-      return job_count;
-    } catch (const std::runtime_error&) {
-      if (job_count == 1) {
+    } catch (const SubprocessError& error) {
+      // With --quiet, an unknown job id fails the command without a message.
+      if (error.has_message) {
         throw;
       }
     }
   }
 }
 
-void SlurmQueue::cancel_jobs(const std::vector<std::string>& ids) const {
-  std::vector<std::string> arguments{"scancel", "--quiet", "--name=" + job_name_};
-  arguments.insert(arguments.end(), ids.begin(), ids.end());
-  run_subprocess(std::move(arguments));
-}
-
-void SlurmQueue::cancel_all_jobs(bool only_pending) const {
-  std::vector<std::string> arguments{"scancel", "--quiet", "--name=" + job_name_, user_option_};
+void SlurmQueue::cancel_all_jobs(const std::string& cluster, bool only_pending) const {
+  std::vector<std::string> arguments = make_command("scancel", cluster);
+  arguments.emplace_back("--quiet");
   if (only_pending) {
     arguments.emplace_back("--state=PENDING");
   }

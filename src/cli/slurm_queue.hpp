@@ -7,14 +7,23 @@
 
 namespace lifeline::detail {
 
-/// The ids, such as "17_3", of a search's Slurm jobs, oldest first.
-struct QueueState {
-  std::vector<std::string> running_ids;
-  std::vector<std::string> pending_ids;
-  /// Preempted, cancelled, timed out, or on a failed node. Slurm lists them for MinJobAge, by default 300 s.
-  std::vector<std::string> reclaimed_ids;
+struct SlurmJobId {
+  std::string cluster;  ///< Empty for the cluster that Slurm's commands use by default.
+  std::string element;  ///< The array's id and the index, such as "17_3".
 
-  [[nodiscard]] std::size_t get_active_count() const { return running_ids.size() + pending_ids.size(); }
+  friend auto operator<=>(const SlurmJobId&, const SlurmJobId&) = default;
+};
+
+enum class SlurmJobState : std::uint8_t {
+  pending,
+  running,
+  reclaimed,  ///< Preempted, cancelled, timed out, or on a failed node.
+  exited,
+};
+
+struct SlurmJob {
+  SlurmJobId id;
+  SlurmJobState state = SlurmJobState::pending;
 };
 
 struct SlurmJobTemplate {
@@ -24,29 +33,33 @@ struct SlurmJobTemplate {
   std::vector<std::string> sbatch_options;
 };
 
-/// The one-node Slurm jobs of one search. All state is in Slurm, under a job name, so any process can take
-/// over. Every function throws std::runtime_error if a Slurm command fails.
+/// Slurm's commands for the one-node jobs of one search, which share a job name. Every function throws
+/// SubprocessError if a command fails.
 class SlurmQueue {
  public:
   explicit SlurmQueue(SlurmJobTemplate job);
 
   [[nodiscard]] const std::string& get_job_name() const { return job_name_; }
-  [[nodiscard]] QueueState read_state() const;
 
-  /// Submits one array of up to `job_count` jobs, and returns its size. Tries smaller arrays if Slurm rejects
-  /// it, since a site may limit the array size or a user's queued jobs.
-  [[nodiscard]] std::size_t submit_jobs(std::size_t job_count) const;
+  /// Returns the jobs of `cluster`, oldest first. Slurm lists an ended job for MinJobAge, by default 300 s.
+  [[nodiscard]] std::vector<SlurmJob> list_jobs(const std::string& cluster) const;
 
-  void cancel_jobs(const std::vector<std::string>& ids) const;
-  void cancel_all_jobs(bool only_pending) const;
+  /// Submits one array of `job_count` jobs. The array may exist although this throws.
+  [[nodiscard]] std::vector<SlurmJobId> submit_array(std::size_t job_count) const;
+
+  /// Ignores the jobs that Slurm does not know.
+  void cancel_jobs(const std::vector<SlurmJobId>& ids) const;
+  void cancel_all_jobs(const std::string& cluster, bool only_pending) const;
 
   /// Returns the path and the last lines of the most recently written log that is not empty, if any.
   [[nodiscard]] std::string describe_latest_log() const;
 
  private:
+  /// Returns the start of a command line that selects this search's jobs in `cluster`.
+  [[nodiscard]] std::vector<std::string> make_command(std::string program, const std::string& cluster) const;
+
   SlurmJobTemplate job_;
   std::string job_name_;
-  std::string user_option_;
 };
 
 }  // namespace lifeline::detail

@@ -3,10 +3,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <set>
 #include <thread>
 
-#include "cli/slurm_queue.hpp"
+#include "cli/slurm_allocation.hpp"
 #include "cli/subcommands.hpp"
 #include "cli/subprocess.hpp"
 #include "os/backoff.hpp"
@@ -45,6 +44,7 @@ class Submitter {
       : options_(options),
         directory_(directory),
         queue_(queue),
+        allocation_(queue, directory.get_path() / "slurm" / "jobs"),
         owner_path_(directory.get_path() / "slurm" / "submitter"),
         owner_(fmt::format("process {} on {}", ::getpid(), get_host_name())) {}
 
@@ -70,41 +70,52 @@ class Submitter {
   }
 
  private:
+  /// Delays submissions after each failure of one kind, for longer each time.
+  struct RetryTimer {
+    Backoff backoff;
+    Time retry_time{};
+
+    void record_failure() { retry_time = get_monotonic_time() + backoff.take_delay(); }
+    [[nodiscard]] bool has_expired() const { return get_monotonic_time() >= retry_time; }
+  };
+
   void poll_queue() {
     try {
-      const QueueState state = queue_.read_state();
-      print_queue_state(state);
-      count_failures(state);
-      has_reached_failure_limit_ = failure_count_ >= max_failed_submission_count && state.running_ids.empty();
-      if (!has_reached_failure_limit_) {
-        adjust_job_count(state);
+      const std::size_t previous_job_count = allocation_.get_job_count();
+      allocation_.poll_jobs();
+      if (allocation_.get_job_count() < previous_job_count) {
+        rejection_timer_ = make_retry_timer();  // A limit on the user's jobs may now admit more.
+      }
+      print_job_counts();
+      count_failures();
+      if (!has_reached_failure_limit()) {
+        adjust_job_count();
       }
     } catch (const std::runtime_error& error) {
       // Once jobs exist, the controller may be restarting. Before that, the request is probably wrong.
-      if (!has_had_jobs_) {
+      if (!has_had_jobs_ && allocation_.get_job_count() == 0) {
         throw;
       }
       print_diagnostic(fmt::format("warning: {}", error.what()));
-      submission_time_ = get_monotonic_time() + retry_backoff_.take_delay();
     }
-    if (has_reached_failure_limit_ && !directory_.read_result()) {
-      queue_.cancel_all_jobs(false);
+    has_had_jobs_ |= allocation_.get_job_count() > 0;
+    if (has_reached_failure_limit() && !directory_.read_result()) {
+      allocation_.cancel_all_jobs(false);
       throw std::runtime_error(
           fmt::format("the nodes of {} submissions exited without progress, so no more are submitted; {}",
                       failure_count_, queue_.describe_latest_log()));
     }
   }
 
+  [[nodiscard]] bool has_reached_failure_limit() const {
+    return failure_count_ >= max_failed_submission_count && allocation_.get_running_count() == 0;
+  }
+
   /// A node that leaves cleanly or finds the job suspended looks like a failed one to Slurm, so the search's
   /// progress decides.
-  void count_failures(const QueueState& state) {
-    const auto reclaimed_count = static_cast<std::size_t>(std::ranges::count_if(
-        state.reclaimed_ids, [this](const std::string& id) { return !reclaimed_ids_.contains(id); }));
-    reclaimed_ids_ = {state.reclaimed_ids.begin(), state.reclaimed_ids.end()};
-    const bool have_jobs_exited = active_count_ > state.get_active_count() + reclaimed_count;
-    active_count_ = state.get_active_count();
-    has_had_jobs_ |= active_count_ > 0;
-    if (!have_jobs_exited) {
+  void count_failures() {
+    const bool have_jobs_exited = allocation_.take_exit_count() > 0;
+    if (!have_jobs_exited && (failure_count_ == 0 || allocation_.get_running_count() == 0)) {
       return;
     }
     const std::uint64_t previous_task_count = task_count_;
@@ -113,41 +124,49 @@ class Submitter {
     }
     if (task_count_ > previous_task_count) {
       failure_count_ = 0;
-      retry_backoff_ = make_backoff();
-    } else if (std::exchange(has_new_submission_, false)) {
+      failure_timer_ = make_retry_timer();
+    } else if (have_jobs_exited && has_new_submission_) {
+      has_new_submission_ = false;
       ++failure_count_;
-      submission_time_ = get_monotonic_time() + retry_backoff_.take_delay();
+      failure_timer_.record_failure();
     }
   }
 
-  void adjust_job_count(const QueueState& state) {
-    if (active_count_ > options_.max_node_count) {
-      std::vector<std::string> ids = state.running_ids;
-      ids.insert(ids.end(), state.pending_ids.begin(), state.pending_ids.end());
-      queue_.cancel_jobs({ids.begin() + options_.max_node_count, ids.end()});
+  void adjust_job_count() {
+    allocation_.shrink_to(options_.max_node_count);
+    if (allocation_.get_job_count() >= options_.max_node_count || !failure_timer_.has_expired() ||
+        !rejection_timer_.has_expired() || directory_.read_result()) {
+      return;
     }
-    while (active_count_ < options_.max_node_count && get_monotonic_time() >= submission_time_ &&
-           !directory_.read_result()) {
-      active_count_ += queue_.submit_jobs(options_.max_node_count - active_count_);
-      has_had_jobs_ = has_new_submission_ = true;
-    }
-  }
-
-  void print_queue_state(const QueueState& state) {
-    const std::string line =
-        fmt::format("{} running, {} pending", state.running_ids.size(), state.pending_ids.size());
-    if (std::exchange(printed_line_, line) != line) {
-      print_diagnostic(line);
-    }
-  }
-
-  void cancel_remaining_jobs() const {
+    has_new_submission_ = true;
     try {
-      queue_.cancel_all_jobs(true);
+      allocation_.grow_to(options_.max_node_count);
+    } catch (const std::runtime_error&) {
+      rejection_timer_.record_failure();
+      throw;
+    }
+    has_had_jobs_ = true;
+    rejection_timer_ = make_retry_timer();
+  }
+
+  void print_job_counts() {
+    const std::size_t running_count = allocation_.get_running_count();
+    std::string line =
+        fmt::format("{} running, {} pending", running_count, allocation_.get_job_count() - running_count);
+    if (line != printed_line_) {
+      print_diagnostic(line);
+      printed_line_ = std::move(line);
+    }
+  }
+
+  void cancel_remaining_jobs() {
+    try {
+      allocation_.poll_jobs();
+      allocation_.cancel_all_jobs(true);
       const Time deadline = get_monotonic_time() + exit_timeout;
-      for (Backoff backoff(100ms, 2s); queue_.read_state().get_active_count() > 0;) {
+      for (Backoff backoff(100ms, 2s); allocation_.poll_jobs(), allocation_.get_job_count() > 0;) {
         if (get_monotonic_time() >= deadline) {
-          return queue_.cancel_all_jobs(false);
+          return allocation_.cancel_all_jobs(false);
         }
         std::this_thread::sleep_for(backoff.take_delay());
       }
@@ -157,23 +176,21 @@ class Submitter {
     }
   }
 
-  [[nodiscard]] Backoff make_backoff() const { return {options_.poll_interval, max_retry_delay}; }
+  [[nodiscard]] RetryTimer make_retry_timer() const { return {{options_.poll_interval, max_retry_delay}}; }
 
   const SubmitOptions& options_;
   const JobDirectory& directory_;
   const SlurmQueue& queue_;
+  SlurmAllocation allocation_;
   std::filesystem::path owner_path_;
   std::string owner_;
   std::string printed_line_ = "0 running, 0 pending";
-  std::set<std::string> reclaimed_ids_;
-  std::size_t active_count_ = 0;  ///< At the latest poll, plus the jobs submitted since.
-  std::uint64_t task_count_ = 0;  ///< The search's, when jobs last exited.
+  std::uint64_t task_count_ = 0;  ///< The search's, at the latest check of its progress.
   unsigned failure_count_ = 0;
   bool has_had_jobs_ = false;
   bool has_new_submission_ = false;
-  bool has_reached_failure_limit_ = false;
-  Backoff retry_backoff_ = make_backoff();
-  Time submission_time_{};
+  RetryTimer rejection_timer_ = make_retry_timer();  ///< For failures of sbatch.
+  RetryTimer failure_timer_ = make_retry_timer();    ///< For jobs that exit without progress of the search.
 };
 
 /// Returns the absolute path of the program that a shell would run for `name`.

@@ -35,15 +35,33 @@ class CapturedStream {
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
 };
 
-/// Omits the variables that would hide jobs from squeue and scancel, or make sbatch wait for a job's end.
+bool has_any_prefix(std::string_view text, std::initializer_list<std::string_view> prefixes) {
+  return std::ranges::any_of(prefixes, [&](std::string_view prefix) { return text.starts_with(prefix); });
+}
+
+/// Whether `variable` would hide jobs from squeue and scancel, or make sbatch wait for a job's end.
+bool is_slurm_filter(std::string_view variable) {
+  return has_any_prefix(variable, {"SQUEUE_", "SCANCEL_", "SBATCH_WAIT="});
+}
+
+/// Whether `variable` can describe the allocation of an enclosing Slurm job. sbatch would export it, and srun
+/// would apply it to the new job. The exceptions tell the commands how to reach Slurm.
+bool is_allocation_variable(std::string_view variable) {
+  return has_any_prefix(variable, {"SLURM_", "SLURMD_", "SRUN_", "SBATCH_CPU_BIND", "SBATCH_MEM_BIND"}) &&
+         !has_any_prefix(
+             variable, {"SLURM_CONF=", "SLURM_CONF_SERVER=", "SLURM_CLUSTERS=", "SLURM_JWT=", "SLURM_SACK_"});
+}
+
 std::vector<char*> make_environment() {
   std::vector<char*> variables;
   for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view variable = *entry;
-    if (!variable.starts_with("SQUEUE_") && !variable.starts_with("SCANCEL_") &&
-        !variable.starts_with("SBATCH_WAIT=")) {
-      variables.push_back(*entry);
-    }
+    variables.push_back(*entry);
+  }
+  std::erase_if(variables, is_slurm_filter);
+  if (std::ranges::any_of(variables, [](const char* variable) {
+        return has_any_prefix(variable, {"SLURM_JOB_ID=", "SLURM_JOBID="});
+      })) {
+    std::erase_if(variables, is_allocation_variable);
   }
   variables.push_back(nullptr);
   return variables;
@@ -72,8 +90,7 @@ std::string run_subprocess(std::vector<std::string> arguments) {
   int wait_status = 0;
   if (::waitpid(pid, &wait_status, 0) != pid || wait_status != 0) {
     const std::string text = errors.read_text();
-    throw std::runtime_error(
-        fmt::format("{} failed: {}", arguments.front(), text.substr(0, text.find_last_not_of('\n') + 1)));
+    throw SubprocessError(arguments.front(), text.substr(0, text.find_last_not_of('\n') + 1));
   }
   return output.read_text();
 }

@@ -1,12 +1,21 @@
 #pragma once
 
+#include <stdexcept>
 #include <string>
 #include <vector>
 
 namespace lifeline::detail {
 
+/// A child process did not exit with 0.
+struct SubprocessError : std::runtime_error {
+  SubprocessError(const std::string& program, const std::string& standard_error)
+      : std::runtime_error(program + " failed: " + standard_error), has_message(!standard_error.empty()) {}
+
+  bool has_message;
+};
+
 /// Runs `arguments`, whose first element is looked up in PATH, without a shell, and returns its standard
-/// output. Throws std::runtime_error, with its standard error, if it cannot start or does not exit with 0.
+/// output. Throws SubprocessError, or std::system_error if it cannot start.
 std::string run_subprocess(std::vector<std::string> arguments);
 
 }  // namespace lifeline::detail

@@ -173,6 +173,24 @@ def test_filters_in_the_environment_do_not_hide_the_jobs(cluster, slurm):
     assert slurm.list_jobs("PENDING") == []
 
 
+def test_submitter_inside_a_job_does_not_pass_on_its_allocation(cluster, slurm):
+    variables = [
+        "SLURM_JOB_ID=900",
+        "SLURM_MEM_PER_CPU=100",
+        "SLURM_MEM_PER_NODE=200",
+        "SLURM_CPUS_PER_TASK=7",
+    ]
+    command = [LIFELINE, "submit", "--max-nodes", 2, "--poll-interval-s", 0.2, "--", UTS, *T1.get_arguments()]
+    slurm.start_process("/usr/bin/env", *variables, *command).assert_exit_code(0)
+
+
+def test_recorded_jobs_that_slurm_has_forgotten_are_replaced(cluster, slurm):
+    (cluster.job_directory / "slurm").mkdir(parents=True, mode=0o700)
+    (cluster.job_directory / "slurm/jobs").write_text("900_0 1\n")
+    command = ["--job-dir", cluster.job_directory, "--", UTS, *T1.get_arguments()]
+    start_submitter(slurm, 1, *command).assert_exit_code(0)
+
+
 @pytest.mark.parametrize("uses_submitter", [True, False])
 def test_cancelled_jobs_hand_over_their_work(cluster, slurm, uses_submitter):
     event_log = cluster.directory / "events.jsonl"
