@@ -98,6 +98,10 @@ class Arguments {
   /// Declares an argument that is the path of a file, whose contents are passed to `parse_contents`.
   void add_file(std::string name, std::string help, Parser parse_contents);
 
+  /// The same for a parser whose format depends on the file's name.
+  void add_file(std::string name, std::string help,
+                std::function<void(std::string_view contents, std::string_view path)> parse_file);
+
   [[nodiscard]] const std::vector<detail::ArgumentDescription>& get_descriptions() const {
     return descriptions_;
   }

@@ -41,9 +41,17 @@ void Arguments::add_parser(std::string name, std::string help, Parser parse_text
 }
 
 void Arguments::add_file(std::string name, std::string help, Parser parse_contents) {
-  add_parser(std::move(name), std::move(help), [parse = std::move(parse_contents)](std::string_view path) {
+  add_file(std::move(name), std::move(help),
+           [parse = std::move(parse_contents)](std::string_view contents, std::string_view /*path*/) {
+             parse(contents);
+           });
+}
+
+void Arguments::add_file(std::string name, std::string help,
+                         std::function<void(std::string_view contents, std::string_view path)> parse_file) {
+  add_parser(std::move(name), std::move(help), [parse = std::move(parse_file)](std::string_view path) {
     try {
-      parse(read_file(path));
+      parse(read_file(path), path);
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", path, error.what()));
     }
