@@ -20,14 +20,15 @@ void JobDirectory::store_manifest(const SnapshotManifest& manifest) {
   if (manifest.id <= latest_snapshot_id_) {
     return;
   }
-  RestoredState state{.phase = manifest.phase};
+  RestoredState state{.phase = manifest.phase,
+                      .next_shard_id = ShardId{static_cast<std::uint32_t>(manifest.shard_kinds.size())}};
   auto& files = shard_files_[manifest.id];
   for (const ShardKind kind : manifest.shard_kinds) {
     const auto file = files.find(ShardId{static_cast<std::uint32_t>(state.shards.size())});
     check_property(file != files.end(), "snapshot",
                    "the manifest of snapshot {} precedes the file of shard {}", manifest.id,
                    state.shards.size());
-    state.shards.push_back({.kind = kind, .pieces = std::move(file->second)});
+    state.shards.push_back({.id = file->first, .kind = kind, .pieces = std::move(file->second)});
   }
   shard_files_.erase(shard_files_.begin(), shard_files_.upper_bound(manifest.id));
   latest_snapshot_ = std::move(state);

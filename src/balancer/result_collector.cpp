@@ -107,7 +107,10 @@ void ResultCollector::poll_collection(Collection& collection) {
 void ResultCollector::assign_shards(Collection& collection) {
   std::map<NodeId, std::set<ShardId>> remote_shards;  // By primary.
   for (const ShardId id : std::exchange(collection.unassigned_shards, {})) {
-    const NodeId primary_node = context_.get_view().find_shard(id)->get_primary();
+    if (context_.get_view().is_shard_deleted(id)) {
+      continue;  // It had no result when the phase was marked complete (R18).
+    }
+    const NodeId primary_node = context_.get_view().get_shard(id).get_primary();
     if (primary_node != context_.get_self() && primary_node != NodeId::none) {
       remote_shards[primary_node].insert(id);
       continue;

@@ -95,7 +95,9 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
   };
 }
 
-void TerminationDetector::on_wave_complete(const Query& query, const Summary& summary) {
+void TerminationDetector::on_wave_complete(const Query& query, Summary summary) {
+  summary.counters.merge(context_.get_view().deleted_totals.counters);
+  summary.statistics.merge(context_.get_view().deleted_totals.statistics);
   const auto task_shard_count =
       std::ranges::count(context_.get_view().shards, ShardKind::tasks, &ShardConfig::kind);
   const TransferCounters& counters = summary.counters;
@@ -114,6 +116,11 @@ void TerminationDetector::on_wave_complete(const Query& query, const Summary& su
                                          "sent, and {} with hash {:016x} received",
                                          counters.sent_count, counters.sent_hash, counters.received_count,
                                          counters.received_hash))});
+  } else if (summary.omits_results && !context_.get_view().is_phase_complete) {
+    // R18: a collection outlives views, and any later view could make a result move past it.
+    is_complete_ = true;
+    final_counters_ = counters;
+    coordinator_.propose_phase_completion();
   } else {
     is_complete_ = true;
     final_summary_ = summary;

@@ -30,7 +30,7 @@ class TerminationDetector {
   // The policy of the wave.
   std::optional<Summary> summarize_node(const Query& query);
   [[nodiscard]] PendingValue<Summary> combine_summaries(std::vector<Summary> summaries) const;
-  void on_wave_complete(const Query& query, const Summary& summary);
+  void on_wave_complete(const Query& query, Summary summary);
 
  private:
   std::optional<PhaseOutcome> poll_phase_outcome(const Summary& summary);

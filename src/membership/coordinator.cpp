@@ -15,7 +15,8 @@ constexpr Duration batch_time_per_member = microseconds(20);
 
 bool is_empty(const ViewDelta& delta, const View& view) {
   return delta.removed_members.empty() && delta.changed_members.empty() && delta.changed_shards.empty() &&
-         delta.voters == view.voters && !delta.phase && !delta.outcome && !delta.recovery;
+         delta.deleted_shards.empty() && delta.voters == view.voters && !delta.completes_phase &&
+         !delta.phase && !delta.outcome && !delta.recovery;
 }
 
 }  // namespace
@@ -52,6 +53,8 @@ void Coordinator::on_view() {
     const ShardConfig* shard = view.find_shard(promotion.shard);
     return shard == nullptr || shard->version != promotion.version;
   });
+  std::erase_if(requests_.deletions, [&](const auto& entry) { return view.is_shard_deleted(entry.first); });
+  completes_phase_ = false;
   next_phase_.reset();
   has_undecided_value_ = false;
   recovery_.merge(view.recovery);
@@ -137,6 +140,18 @@ void Coordinator::defer_views() {
   deferral_end_time_ = context_.get_time() + get_wave_allowance();
 }
 
+void Coordinator::request_deletion(ShardId shard, const ShardTotals& totals) {
+  requests_.deletions.emplace(shard, totals);
+  needs_plan_ = true;
+  context_.wake_at(context_.get_time());
+}
+
+void Coordinator::propose_phase_completion() {
+  completes_phase_ = true;
+  needs_plan_ = true;
+  context_.wake_at(context_.get_time());
+}
+
 void Coordinator::propose_phase(Phase phase) {
   next_phase_ = std::move(phase);
   needs_plan_ = true;
@@ -176,10 +191,9 @@ void Coordinator::poll() {
           return detector_.get_silence(id) >= context_.get_settings().get_takeover_timeout();
         });
   }
-  const bool is_urgent = !requests_.evictions.empty() || outcome_ || next_phase_;
   const Time batch_end_time = last_view_time_ + batch_time_per_member * context_.get_view().members.size();
-  if (outcome_ || next_phase_ ||
-      ((is_urgent || (needs_plan_ && context_.is_due(deferral_end_time_))) &&
+  if (outcome_ || completes_phase_ || next_phase_ ||
+      ((!requests_.evictions.empty() || (needs_plan_ && context_.is_due(deferral_end_time_))) &&
        context_.is_due(batch_end_time))) {
     propose_next_view();
   }
@@ -206,8 +220,9 @@ void Coordinator::step_down() {
 void Coordinator::check_unavailable_shards() {
   const View& view = context_.get_view();
   if (needs_plan_) {
-    std::erase_if(unavailable_since_,
-                  [&](const auto& entry) { return !view.find_shard(entry.first)->replicas.empty(); });
+    std::erase_if(unavailable_since_, [&](const auto& entry) {
+      return view.is_shard_deleted(entry.first) || !view.get_shard(entry.first).replicas.empty();
+    });
     for (const ShardConfig& shard : view.shards) {
       if (shard.replicas.empty()) {
         unavailable_since_.try_emplace(shard.id, context_.get_time());
@@ -215,7 +230,7 @@ void Coordinator::check_unavailable_shards() {
     }
   }
   for (const auto& [id, since] : unavailable_since_) {
-    const bool can_return = !view.find_shard(id)->frozen_holders.empty();
+    const bool can_return = !view.get_shard(id).frozen_holders.empty();
     if (!outcome_ && (!can_return || context_.is_due(since + context_.get_settings().recovery_timeout))) {
       propose_outcome({.state = RunState::lost,
                        .text = SharedBytes(fmt::format(
@@ -275,6 +290,7 @@ void Coordinator::propose_next_view() {
     requests_.voters = select_voters();
     delta = planner_.plan_delta(view, requests_);
     requests_.blocked_shards.clear();
+    delta.completes_phase = completes_phase_;
     delta.phase = next_phase_;
     if (recovery_ != view.recovery) {
       delta.recovery = recovery_;

@@ -33,9 +33,14 @@ class Coordinator {
   void resume_views() { deferral_end_time_ = {}; }
 
   /// These are proposed only as the view that follows the current one (R9).
+  void propose_phase_completion();
   void propose_phase(Phase phase);
   void propose_outcome(RunOutcome outcome);
   [[nodiscard]] bool has_outcome() const { return outcome_.has_value(); }
+
+  /// Asks for the deletion of a retiring shard that is empty for good, and whose counters are `totals`.
+  void request_deletion(ShardId shard, const ShardTotals& totals);
+  [[nodiscard]] bool has_deletion_request(ShardId shard) const { return requests_.deletions.contains(shard); }
 
   /// Returns why the view that this node has just decided evicts `node`.
   [[nodiscard]] std::string describe_eviction(NodeId node) const;
@@ -58,6 +63,7 @@ class Coordinator {
   EvictionPolicy eviction_policy_;
 
   ViewRequests requests_;
+  bool completes_phase_ = false;
   std::optional<Phase> next_phase_;
   std::optional<RunOutcome> outcome_;
   RecoveryState recovery_;  ///< The current view's, merged with the reports.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <unordered_set>
+#include <utility>
 
 #include "wire/invariant.hpp"
 
@@ -30,6 +31,17 @@ void update_slots(View& view, const std::vector<Member>& changed_members, NodeId
   }
 }
 
+void update_shards(View& view, const ViewDelta& delta) {
+  const std::size_t deleted_count = std::erase_if(view.shards, [&](const ShardConfig& shard) {
+    return std::ranges::binary_search(delta.deleted_shards, shard.id);
+  });
+  check_invariant(deleted_count == delta.deleted_shards.size(), "a delta deletes only existing shards");
+  view.deleted_totals.merge(delta.deleted_totals.value_or(ShardTotals{}));
+  for (const ShardConfig& shard : delta.changed_shards) {
+    (shard.id == view.next_shard_id ? view.add_shard(shard.kind) : view.get_shard(shard.id)) = shard;
+  }
+}
+
 }  // namespace
 
 bool ShardConfig::has_replica(NodeId node) const {
@@ -53,7 +65,25 @@ const Member* View::find_process(ProcessNonce nonce) const {
 }
 
 const ShardConfig* View::find_shard(ShardId id) const {
-  return to_number(id) < shards.size() ? &shards[to_number(id)] : nullptr;
+  const auto shard = std::ranges::lower_bound(shards, id, {}, &ShardConfig::id);
+  return shard != shards.end() && shard->id == id ? &*shard : nullptr;
+}
+
+const ShardConfig& View::get_shard(ShardId id) const {
+  const ShardConfig* shard = find_shard(id);
+  check_invariant(shard != nullptr, "the view has the requested shard");
+  return *shard;
+}
+
+ShardConfig& View::get_shard(ShardId id) {
+  return shards[static_cast<std::size_t>(&std::as_const(*this).get_shard(id) - shards.data())];
+}
+
+ShardConfig& View::add_shard(ShardKind kind) {
+  check_invariant(next_shard_id != ShardId::none, "an unused shard id exists");
+  shards.push_back({.id = next_shard_id, .kind = kind});
+  next_shard_id = ShardId{to_number(next_shard_id) + 1};
+  return shards.back();
 }
 
 bool View::is_voter(NodeId id) const {
@@ -90,19 +120,16 @@ View apply_delta(const View& view, const ViewDelta& delta) {
     }
   }
   update_slots(next, delta.changed_members, view.last_node_id);
-  for (const ShardConfig& shard : delta.changed_shards) {
-    if (to_number(shard.id) == next.shards.size()) {
-      next.shards.emplace_back();
-    }
-    next.shards.at(to_number(shard.id)) = shard;
-  }
+  update_shards(next, delta);
   next.voters = delta.voters;
   next.phase = delta.phase.value_or(view.phase);
+  next.is_phase_complete = !delta.phase && (view.is_phase_complete || delta.completes_phase);
   next.outcome = delta.outcome.value_or(view.outcome);
   next.recovery = delta.recovery.value_or(view.recovery);
   if (next.recovery.started_snapshot > view.recovery.started_snapshot) {
     next.snapshot_origin = {.epoch = next.epoch,
                             .shard_count = static_cast<std::uint32_t>(next.shards.size()),
+                            .next_shard_id = next.next_shard_id,
                             .phase = next.phase,
                             .is_final = next.recovery.suspension.has_value()};
   }

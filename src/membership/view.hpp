@@ -7,6 +7,7 @@
 
 #include "lifeline/detail/application.hpp"
 #include "membership/recovery_state.hpp"
+#include "membership/shard_totals.hpp"
 #include "membership/work_statistics.hpp"
 #include "wire/types.hpp"
 
@@ -49,7 +50,7 @@ struct Learner {
   friend bool operator==(const Learner&, const Learner&) = default;
 };
 
-/// The task shard that receives the root chunk of every phase.
+/// The task shard that receives the root chunk of every phase. It never retires.
 inline constexpr ShardId root_shard{0};
 
 struct ShardConfig {
@@ -58,7 +59,7 @@ struct ShardConfig {
   Epoch version = 0;           ///< The epoch of the last change.
   Epoch term = 0;              ///< The epoch in which the primary last changed.
   bool is_first_term = false;  ///< The primary has not changed since the shard was empty.
-  /// The member that is to be primary as soon as it is in sync. A task shard without an owner is spare.
+  /// The member that is to be primary as soon as it is in sync. A task shard loses its owner for good.
   NodeId owner = NodeId::none;
   /// The in-sync replicas, primary first. Empty while the shard is unavailable.
   std::vector<NodeId> replicas;
@@ -67,6 +68,10 @@ struct ShardConfig {
   std::vector<ProcessNonce> frozen_holders;
 
   [[nodiscard]] NodeId get_primary() const { return replicas.empty() ? NodeId::none : replicas.front(); }
+  /// Whether the shard passes its contents on, and is deleted once it is empty.
+  [[nodiscard]] bool is_retiring() const {
+    return kind == ShardKind::tasks && owner == NodeId::none && id != root_shard;
+  }
   [[nodiscard]] bool has_replica(NodeId node) const;
   [[nodiscard]] const Learner* find_learner(NodeId node) const;
   friend bool operator==(const ShardConfig&, const ShardConfig&) = default;
@@ -92,6 +97,7 @@ struct RunOutcome {
 struct SnapshotOrigin {
   Epoch epoch = 0;
   std::uint32_t shard_count = 0;
+  ShardId next_shard_id = root_shard;  ///< The snapshot has the shards below this id.
   Phase phase;  ///< For the manifest. Its input, which may be large, is empty once the snapshot is settled.
   bool is_final = false;  ///< The run was suspending, so no client is answered after this snapshot.
 };
@@ -100,9 +106,12 @@ struct SnapshotOrigin {
 struct ViewDelta {
   Epoch epoch = 0;
   std::vector<NodeId> removed_members;
-  std::vector<Member> changed_members;      ///< Includes joiners, in order of id.
-  std::vector<ShardConfig> changed_shards;  ///< Includes new shards, in order of id.
+  std::vector<Member> changed_members;        ///< Includes joiners, in order of id.
+  std::vector<ShardConfig> changed_shards;    ///< Includes new shards, in order of id.
+  std::vector<ShardId> deleted_shards;        ///< In order of id.
+  std::optional<ShardTotals> deleted_totals;  ///< The sum over `deleted_shards`.
   std::vector<NodeId> voters;
+  bool completes_phase = false;
   std::optional<Phase> phase;
   std::optional<RunOutcome> outcome;
   std::optional<RecoveryState> recovery;
@@ -115,9 +124,13 @@ struct View {
   std::vector<Member> members;  ///< In order of id.
   /// The working members. Each keeps its index, except that the last one fills the index of one that departs.
   std::vector<NodeId> slots;
-  std::vector<NodeId> voters;  ///< In order of rank. The first that is reachable coordinates.
-  std::vector<ShardConfig> shards;
+  std::vector<NodeId> voters;       ///< In order of rank. The first that is reachable coordinates.
+  std::vector<ShardConfig> shards;  ///< In order of id.
+  ShardId next_shard_id = root_shard;
+  ShardTotals deleted_totals;  ///< The sum over all shards that the job has deleted.
   Phase phase;
+  /// No task of `phase` remains and no result moves between shards, so the results can be read in any order.
+  bool is_phase_complete = false;
   RunOutcome outcome;
   RecoveryState recovery;
   SnapshotOrigin snapshot_origin;
@@ -127,6 +140,17 @@ struct View {
   [[nodiscard]] const Member* find_process(ProcessNonce nonce) const;
   [[nodiscard]] const ShardConfig* find_shard(ShardId id) const;
   [[nodiscard]] bool is_voter(NodeId id) const;
+
+  /// These require that the shard exists.
+  [[nodiscard]] const ShardConfig& get_shard(ShardId id) const;
+  [[nodiscard]] ShardConfig& get_shard(ShardId id);
+
+  /// Appends a shard with the next id and no replicas.
+  ShardConfig& add_shard(ShardKind kind);
+
+  [[nodiscard]] bool is_shard_deleted(ShardId id) const {
+    return id < next_shard_id && find_shard(id) == nullptr;
+  }
 
   /// Whether every member shares the job directory. Snapshots require it.
   [[nodiscard]] bool has_shared_directory() const;

@@ -38,16 +38,16 @@ void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState s
   const Planner planner(job.settings.replica_count, job.settings.object_shard_count);
   load_job(std::move(job));
   joiner_.reset();
-  std::vector<ShardKind> kinds;
+  RestoredShards restored{.next_shard_id = state.next_shard_id, .deleted_totals = state.deleted_totals};
   for (RestoredState::Shard& shard : state.shards) {
     auto replica = std::make_unique<Replica>(make_shard_machine(dependencies_, shard.kind));
     for (Bytes& piece : shard.pieces) {
       replica->restore_piece(std::exchange(piece, {}));
     }
-    replicas_[ShardId{static_cast<std::uint32_t>(kinds.size())}] = std::move(replica);
-    kinds.push_back(shard.kind);
+    replicas_[shard.id] = std::move(replica);
+    restored.kinds[shard.id] = shard.kind;
   }
-  View view = planner.make_first_view(run_id, options_.process, kinds);
+  View view = planner.make_first_view(run_id, options_.process, restored);
   view.phase = state.phase;
   view.recovery.crashed_processes = std::move(state.crashed_processes);
   start_member(dependencies_.view_factory->adopt_view(std::move(view)));
@@ -67,7 +67,10 @@ void Node::Lifecycle::start_member(ViewPointer view) {
     return;
   }
   last_id_ = last_view_->find_process(options_.process.nonce)->id;
-  const auto is_in_sync = [this](ShardId id) { return last_view_->find_shard(id)->has_replica(last_id_); };
+  const auto is_in_sync = [this](ShardId id) {
+    const ShardConfig* shard = last_view_->find_shard(id);
+    return shard != nullptr && shard->has_replica(last_id_);
+  };
   if (last_view_->epoch > 1 && std::ranges::any_of(std::views::keys(replicas_), is_in_sync)) {
     environment_.trace_branch("frozen_replica_resumed");
   }

@@ -74,6 +74,7 @@ void TimelineSampler::on_wave_complete(const Query& /*query*/, const Summary& su
                         .join_count = to_number(view.last_node_id),
                         .crash_count = view.crash_count,
                         .totals = summary};
+  sample.totals.work.merge(view.deleted_totals.statistics);
   for (const Member& member : view.members) {
     sample.worker_count += member.process.worker_count;
   }

@@ -19,12 +19,15 @@ struct SnapshotManifest {
 /// The state from which a run starts.
 struct RestoredState {
   struct Shard {
+    ShardId id = ShardId::none;
     ShardKind kind = ShardKind::tasks;
     std::vector<Bytes> pieces;
   };
 
   Phase phase;
-  std::vector<Shard> shards;  ///< By shard id. Empty to start from the root tasks.
+  std::vector<Shard> shards;  ///< In order of id. Empty to start from the root tasks.
+  ShardId next_shard_id = root_shard;
+  ShardTotals deleted_totals;
   std::set<ProcessNonce> crashed_processes;
 };
 

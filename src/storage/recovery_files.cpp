@@ -183,7 +183,8 @@ std::optional<RestoredState> RecoveryFiles::load_snapshot(std::uint32_t run_numb
         }
         return decode<SnapshotManifest>(records[1]);
       });
-  RestoredState state{.phase = manifest.phase};
+  RestoredState state{.phase = manifest.phase,
+                      .next_shard_id = ShardId{static_cast<std::uint32_t>(manifest.shard_kinds.size())}};
   for (const ShardKind kind : manifest.shard_kinds) {
     const ShardFileHeader expected_header{.run_id = manifest.run_id,
                                           .snapshot = snapshot,
@@ -193,8 +194,9 @@ std::optional<RestoredState> RecoveryFiles::load_snapshot(std::uint32_t run_numb
       if (decode<ShardFileHeader>(records[0]) != expected_header) {
         throw DecodeError("it belongs to another snapshot");
       }
-      state.shards.push_back(
-          {.kind = kind, .pieces = std::vector<Bytes>(records.begin() + 1, records.end())});
+      state.shards.push_back({.id = expected_header.shard,
+                              .kind = kind,
+                              .pieces = std::vector<Bytes>(records.begin() + 1, records.end())});
     });
   }
   return state;

@@ -79,13 +79,6 @@ class TaskCapture final : public StateCapture {
 
 }  // namespace
 
-void TransferCounters::merge(const TransferCounters& other) {
-  sent_count += other.sent_count;
-  received_count += other.received_count;
-  sent_hash += other.sent_hash;
-  received_hash += other.received_hash;
-}
-
 void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
   auto checkpoint = decode<Checkpoint>(command);
   if (checkpoint.phase_index > summary_.result_phase_index) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "membership/shard_totals.hpp"
 #include "objects/deferred_updates.hpp"
 #include "replication/shard_machine.hpp"
 #include "tasks/progress_parts.hpp"
@@ -33,17 +34,6 @@ struct Checkpoint {
   std::vector<Transfer> transfers;
   SolutionCommand solution_command;
   DeferredFlush flush;
-};
-
-/// Counts the payloads of chunks between task shards, and sums the hashes of the chunks' ids.
-struct TransferCounters {
-  std::uint64_t sent_count = 0;
-  std::uint64_t received_count = 0;
-  std::uint64_t sent_hash = 0;
-  std::uint64_t received_hash = 0;
-
-  void merge(const TransferCounters& other);
-  friend bool operator==(const TransferCounters&, const TransferCounters&) = default;
 };
 
 /// Chunks that another shard has transferred to this one.

@@ -22,7 +22,7 @@ void balance_owners(View& view, std::span<const ShardId> pool) {
   const std::size_t max_load = ((pool.size() + loads.size() - 1) / loads.size()) + 1;
   std::vector<ShardConfig*> unowned_shards;
   for (const ShardId id : pool) {
-    ShardConfig& shard = view.shards[to_number(id)];
+    ShardConfig& shard = view.get_shard(id);
     if (shard.owner != NodeId::none && loads[shard.owner] < max_load) {
       ++loads[shard.owner];
     } else {
@@ -45,8 +45,7 @@ void balance_owners(View& view, std::span<const ShardId> pool) {
 void assign_object_shards(View& view, const ViewRequests& requests, std::uint32_t pool_size) {
   std::vector<ShardId> ids;
   const auto add_shard = [&] {
-    ids.push_back(ShardId{static_cast<std::uint32_t>(view.shards.size())});
-    view.shards.push_back({.id = ids.back(), .kind = ShardKind::objects});
+    ids.push_back(view.add_shard(ShardKind::objects).id);
     return &view.shards.back();
   };
   for (const ShardConfig& shard : view.shards) {
@@ -72,7 +71,7 @@ void assign_object_shards(View& view, const ViewRequests& requests, std::uint32_
     };
     ShardConfig* best = nullptr;
     for (const ShardId id : std::span(ids).subspan(pool_size)) {
-      ShardConfig& shard = view.shards[to_number(id)];
+      ShardConfig& shard = view.get_shard(id);
       if ((shard.owner == node || shard.owner == NodeId::none) &&
           (best == nullptr || get_cost(shard) < get_cost(*best))) {
         best = &shard;

@@ -14,11 +14,6 @@ namespace {
 
 constexpr std::size_t max_voter_count = 7;
 
-ShardConfig& add_shard(View& view, ShardKind kind) {
-  view.shards.push_back({.id = ShardId{static_cast<std::uint32_t>(view.shards.size())}, .kind = kind});
-  return view.shards.back();
-}
-
 /// R6: a promotion holds only for the configuration in which the primary requested it. R4: the lagging
 /// holders that it removes must be silent, and the replica set must not shrink below `replica_count`.
 void apply_promotions(View& next, const ViewRequests& requests, std::size_t replica_count) {
@@ -42,7 +37,7 @@ void apply_promotions(View& next, const ViewRequests& requests, std::size_t repl
   }
   for (const auto& entry : changes) {
     const Change& change = entry.second;
-    ShardConfig& shard = next.shards[to_number(entry.first)];
+    ShardConfig& shard = next.get_shard(entry.first);
     std::vector<NodeId> replicas = shard.replicas;
     replicas.insert(replicas.end(), change.promoted_nodes.begin(), change.promoted_nodes.end());
     std::erase_if(replicas, [&](NodeId id) { return change.removed_nodes.contains(id); });
@@ -141,10 +136,10 @@ void replace_blocked_shards(View& next, const View& view, const ViewRequests& re
     const bool can_add_shard =
         std::ranges::count(next.shards, ShardKind::tasks, &ShardConfig::kind) < 2 * std::ssize(next.members);
     if (can_add_shard || spare != next.shards.end()) {
-      ShardConfig& replacement = can_add_shard ? add_shard(next, ShardKind::tasks) : *spare;
+      ShardConfig& replacement = can_add_shard ? next.add_shard(ShardKind::tasks) : *spare;
       replacement.owner = member.id;
       member.task_shard = replacement.id;
-      next.shards[to_number(blocked.id)].owner = NodeId::none;
+      next.get_shard(blocked.id).owner = NodeId::none;
     }
   }
 }
@@ -177,14 +172,14 @@ void assign_task_shards(View& next) {
       continue;
     }
     if (spare_shards.empty()) {
-      spare_shards.push_back(add_shard(next, ShardKind::tasks).id);
+      spare_shards.push_back(next.add_shard(ShardKind::tasks).id);
     }
     member.task_shard = spare_shards.back();
     spare_shards.pop_back();
-    next.shards[to_number(member.task_shard)].owner = member.id;
+    next.get_shard(member.task_shard).owner = member.id;
   }
   if (next.shards.empty()) {
-    add_shard(next, ShardKind::tasks);  // The root shard of a founder without workers.
+    next.add_shard(ShardKind::tasks);  // The root shard of a founder without workers.
   }
 }
 
@@ -276,19 +271,18 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   replace_blocked_shards(next, view, requests);
   replace_silent_primaries(next, requests.silent_nodes);
   assign_object_shards(next, requests, object_shard_count_);
-  place_replicas(next, replica_count_, view.shards.size(), requests);
+  place_replicas(next, replica_count_, view.next_shard_id, requests);
   remove_finished_leavers(next, view);
   return compute_delta(view, next);
 }
 
 View Planner::make_first_view(RunId run_id, const ProcessInfo& founder,
-                              const std::vector<ShardKind>& restored_kinds) const {
+                              const RestoredShards& restored) const {
   const NodeId founder_id{1};
-  View empty_view{.run_id = run_id};
-  for (const ShardKind kind : restored_kinds) {
-    ShardConfig& shard = add_shard(empty_view, kind);
-    shard.version = shard.term = 1;
-    shard.replicas = {founder_id};
+  View empty_view{
+      .run_id = run_id, .next_shard_id = restored.next_shard_id, .deleted_totals = restored.deleted_totals};
+  for (const auto& [id, kind] : restored.kinds) {
+    empty_view.shards.push_back({.id = id, .kind = kind, .version = 1, .term = 1, .replicas = {founder_id}});
   }
   return apply_delta(empty_view,
                      plan_delta(empty_view, {.joins = {{founder.nonce, founder}}, .voters = {founder_id}}));

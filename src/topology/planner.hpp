@@ -4,6 +4,13 @@
 
 namespace lifeline::detail {
 
+/// The shards of the snapshot from which a run starts.
+struct RestoredShards {
+  std::map<ShardId, ShardKind> kinds;
+  ShardId next_shard_id = root_shard;
+  ShardTotals deleted_totals;
+};
+
 class Planner final : public ViewPlanner {
  public:
   explicit Planner(std::uint32_t replica_count, std::uint32_t object_shard_count = default_object_shard_count)
@@ -13,10 +20,9 @@ class Planner final : public ViewPlanner {
       const View& view, const std::function<bool(NodeId)>& is_eligible) const override;
   [[nodiscard]] ViewDelta plan_delta(const View& view, const ViewRequests& requests) const override;
 
-  /// Returns view 1 of a run, whose only member is `founder`. It holds the shards that `restored_kinds`
-  /// lists.
+  /// Returns view 1 of a run, whose only member is `founder`. It holds the `restored` shards.
   [[nodiscard]] View make_first_view(RunId run_id, const ProcessInfo& founder,
-                                     const std::vector<ShardKind>& restored_kinds = {}) const;
+                                     const RestoredShards& restored = {}) const;
 
  private:
   std::uint32_t replica_count_;

@@ -232,7 +232,7 @@ void approach_target(ShardConfig& shard, const Selection& target, const FailureD
 
 }  // namespace
 
-void place_replicas(View& view, std::uint32_t replica_count, std::size_t first_new_shard,
+void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_shard,
                     const ViewRequests& requests) {
   const FailureDomains domains(view.members);
   if (domains.get_candidates().empty()) {
@@ -242,7 +242,7 @@ void place_replicas(View& view, std::uint32_t replica_count, std::size_t first_n
   std::vector<Selection> targets;
   targets.reserve(view.shards.size());
   for (const ShardConfig& shard : view.shards) {
-    const bool is_unavailable = shard.replicas.empty() && to_number(shard.id) < first_new_shard;
+    const bool is_unavailable = shard.replicas.empty() && shard.id < first_new_shard;
     targets.push_back(is_unavailable ? Selection() : selector.retain_holders(shard));
   }
   const auto avoid_silent_nodes = [&](const ShardConfig& shard, Selection& target) {
@@ -252,9 +252,10 @@ void place_replicas(View& view, std::uint32_t replica_count, std::size_t first_n
       selector.replace_silent_members(shard, target, silent_nodes);
     }
   };
-  for (ShardConfig& shard : view.shards) {
-    Selection& target = targets[to_number(shard.id)];
-    if (to_number(shard.id) >= first_new_shard) {
+  for (std::size_t index = 0; index < view.shards.size(); ++index) {
+    ShardConfig& shard = view.shards[index];
+    Selection& target = targets[index];
+    if (shard.id >= first_new_shard) {
       selector.add_established_member(target, requests.last_established_id, requests.silent_nodes);
       selector.complete_target(shard, target);
       avoid_silent_nodes(shard, target);

@@ -12,10 +12,10 @@ namespace lifeline::detail {
 /// are dropped once no learner remains. A task shard also replaces `requests.silent_nodes`, because a victim
 /// commits each transfer on all of its replicas.
 ///
-/// A shard from index `first_new_shard` on is empty, so its whole target set is in sync at once. That set
+/// A shard from id `first_new_shard` on is empty, so its whole target set is in sync at once. That set
 /// includes a member up to `requests.last_established_id`, so that a batch of faulty joiners cannot lose a
 /// shard.
-void place_replicas(View& view, std::uint32_t replica_count, std::size_t first_new_shard,
+void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_shard,
                     const ViewRequests& requests);
 
 }  // namespace lifeline::detail

@@ -47,6 +47,8 @@ enum class MessageType : std::uint8_t {
   earlier_chunk_request,
   result_request,
   result_reply,
+  deletion_wave_request,
+  deletion_wave_reply,
   // node
   timeline_request = 80,
   timeline_reply,

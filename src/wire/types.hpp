@@ -13,7 +13,7 @@ namespace lifeline::detail {
 /// Assigned by the view that admits a node, from 1 upward. Never reused in a run.
 enum class NodeId : std::uint32_t { none = 0 };
 
-/// The index of a shard in View::shards. Shards are never deleted.
+/// Assigned by the view that creates a shard, from 0 upward. Never reused in a job, so ids are sparse.
 enum class ShardId : std::uint32_t { none = UINT32_MAX };
 
 /// A random number that identifies one run of a job.
