@@ -50,3 +50,31 @@ A line with i = j is a constant by the definition, but a field in many files. It
 
 Finding that a 1000 × 1000 torus cannot be eliminated took 4.8 s, which is too slow for a refusal. Sorted vectors in
 place of `std::set` gave 4.2 s and made a star quadratic. The limit is therefore 100,000 spins.
+
+## Connected components
+
+**Problem.** One tree over independent components multiplies their sizes: four complete graphs of 30 spins took over 40 s, and
+one takes 0.01 s.
+
+| Option | Why not, or why |
+|---|---|
+| Solve the components in `validate` | One thread, no snapshots: useless for two components of 100 spins. |
+| All trees at once, with a bound for each | Needs a result and an incumbent for each component, and `status` has no best energy to show. |
+| A round for each component, with its own incumbent | The skeleton has one incumbent, and its witness would be a fragment. |
+| A round for each, with the others held at their best known values | Chosen. Every value is the energy of a whole state, so one incumbent falls through all rounds, and `--target` can stop inside any round. |
+
+Four components of 30 spins now take 0.01 s. 500 of them take 0.8 s in `sequential`, and 5.9 s as 2 × 2 on a loaded host, which is the cost
+of 500 rounds. Each state carries all spins, a copy of at most 100 kB.
+
+A window lists the first N states by energy and then by witness. That order is monotonic in each component, so the first N + 1
+of each suffice, and of their N² combinations only those with (i + 1)(j + 1) ≤ N + 1. A component may also be flipped, which reverses
+the order of ties. Its tree therefore starts with -1, so that a truncated list holds the states that come first.
+
+The problem's two new fields are encoded only if they differ from their defaults. A job that version 0.1 suspended thus keeps its
+fingerprint and resumes as one tree; that was run with one and with two components.
+
+## The sign
+
+Spin-glass files (`.sg`, `.gsg`) have the same syntax and the opposite sign. Only the name tells them apart, so the name sets the default,
+`--convention` overrides it, and every result states the formula. On a bipartite lattice both signs have the same ground-state energy,
+which hid the wrong witness.

@@ -38,7 +38,7 @@ Graph parse_ascii(std::string_view text) {
       reader.require_format("e vertex vertex");
       const auto first = static_cast<Vertex>(reader.parse_integer(1, "vertex", 1, header.vertex_count) - 1);
       const auto second = static_cast<Vertex>(reader.parse_integer(2, "vertex", 1, header.vertex_count) - 1);
-      graph.edges.emplace_back(std::max(first, second), std::min(first, second));
+      graph.edges.emplace_back(first, second);
     } else if (!reader.has_keyword(0, "n")) {
       reader.throw_error(
           fmt::format("expected a line that starts with `e`, `n` or `c`, found {}", reader.quote_field(0)));
@@ -47,10 +47,7 @@ Graph parse_ascii(std::string_view text) {
 
   // Published files count either their `e` lines or their distinct edges.
   const std::size_t edge_line_count = graph.edges.size();
-  std::ranges::sort(graph.edges);
-  graph.edges.erase(std::ranges::unique(graph.edges).begin(), graph.edges.end());
-  const std::size_t loop_count =
-      std::erase_if(graph.edges, [](Edge edge) { return edge.first == edge.second; });
+  const std::size_t loop_count = graph.normalize_edges();
   const std::size_t edge_count = graph.edges.size();
   if (header.edge_count != edge_line_count && header.edge_count != edge_count &&
       header.edge_count != edge_count + loop_count) {

@@ -9,6 +9,17 @@
 
 namespace solvers::clique {
 
+std::size_t Graph::normalize_edges() {
+  for (auto& [first, second] : edges) {
+    if (first < second) {
+      std::swap(first, second);
+    }
+  }
+  std::ranges::sort(edges);
+  edges.erase(std::ranges::unique(edges).begin(), edges.end());
+  return std::erase_if(edges, [](Edge edge) { return edge.first == edge.second; });
+}
+
 OrderedGraph order_graph(const Graph& graph) {
   const Vertex vertex_count = graph.vertex_count;
   std::vector<std::uint32_t> degrees(vertex_count);
@@ -66,6 +77,11 @@ OrderedGraph order_graph(const Graph& graph) {
       }
     }
     ordered.neighbor_offsets.push_back(static_cast<std::uint32_t>(ordered.lower_neighbors.size()));
+  }
+  if (!graph.labels.empty()) {
+    for (Vertex& vertex : ordered.original_vertices) {
+      vertex = graph.labels[vertex] - 1;
+    }
   }
   return ordered;
 }

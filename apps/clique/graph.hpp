@@ -20,6 +20,12 @@ inline constexpr Vertex max_subgraph_size = 4096;
 struct Graph {
   Vertex vertex_count = 0;
   std::vector<Edge> edges;  ///< Sorted and distinct, with first > second.
+  /// The number of each vertex in the file. Empty if that is its index plus 1.
+  std::vector<Vertex> labels;
+
+  /// Establishes the order of `edges`, and removes repeated edges and loops. Returns the count of distinct
+  /// loops.
+  std::size_t normalize_edges();
 
   friend bool operator==(const Graph&, const Graph&) = default;
 };
@@ -27,7 +33,7 @@ struct Graph {
 /// A graph renumbered so that each vertex has the smallest degree among itself and the lower vertices. The
 /// densest part comes first, and no vertex has more lower neighbors than the graph's degeneracy.
 struct OrderedGraph {
-  std::vector<Vertex> original_vertices;
+  std::vector<Vertex> original_vertices;  ///< Each vertex's number in the file minus 1, modulo 2^32.
   std::vector<std::uint32_t> neighbor_offsets;
   std::vector<Vertex> lower_neighbors;
 

@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "clique/color_order.hpp"
-#include "clique/dimacs.hpp"
+#include "clique/graph_file.hpp"
 #include "clique/local_search.hpp"
 
 namespace solvers::clique {
@@ -114,8 +114,8 @@ lifeline::Solution<Space::Value, Space::Witness> Space::find_initial_solution() 
 }
 
 void Problem::declare_arguments(lifeline::Arguments& arguments) {
-  arguments.add_file("file", "A graph in the ASCII or the binary DIMACS format",
-                     [this](std::string_view contents) { graph = order_graph(parse_dimacs(contents)); });
+  arguments.add_file("file", "A graph: DIMACS (ASCII or binary), MatrixMarket, or an edge list",
+                     [this](std::string_view contents) { graph = order_graph(parse_graph(contents)); });
   options.declare_arguments(arguments);
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <optional>
@@ -13,7 +14,7 @@ namespace {
 constexpr int max_significant_digit_count = 36;
 
 bool is_separator(char character) {
-  return character == ' ' || character == '\t' || character == ',' || character == ';';
+  return character == ' ' || character == '\t' || character == ',' || character == ';' || character == '"';
 }
 
 /// Removes a leading sign from `text` and returns 1 or -1.
@@ -43,6 +44,32 @@ std::optional<Int128> convert_integer(std::string_view text) {
     return std::nullopt;
   }
   return decimal->significand * get_power_of_ten(decimal->exponent);
+}
+
+/// Such a line would pass for a comment.
+bool has_spreadsheet_error(std::string_view line) {
+  return line.starts_with('#') &&
+         std::ranges::any_of(std::array{"#N/A", "#DIV/0!", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"},
+                             [line](std::string_view error) { return line.starts_with(error); });
+}
+
+/// Names the cause, in place of an error about the file's first field.
+void reject_binary_encodings(std::string_view text) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 5> compression_signatures{
+      {{"\x1F\x8B", "gzip"},
+       {"BZh", "bzip2"},
+       {"\xFD\x37zXZ", "xz"},
+       {"\x28\xB5\x2F\xFD", "zstd"},
+       {"PK\x03\x04", "zip"}}};
+  for (const auto& [signature, name] : compression_signatures) {
+    if (text.starts_with(signature)) {
+      throw_line_error(1, fmt::format("the file is compressed with {}; decompress it first", name));
+    }
+  }
+  if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF") ||
+      text.substr(0, 2).find('\0') != std::string_view::npos) {
+    throw_line_error(1, "the file is encoded in UTF-16 or UTF-32; save it as UTF-8");
+  }
 }
 
 }  // namespace
@@ -98,6 +125,7 @@ void throw_line_error(std::size_t line_number, std::string_view message) {
 
 LineReader::LineReader(std::string_view text, std::size_t first_line_number)
     : remainder_(text), line_number_(first_line_number - 1) {
+  reject_binary_encodings(text);
   constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
   if (remainder_.starts_with(byte_order_mark)) {
     remainder_.remove_prefix(byte_order_mark.size());
@@ -112,6 +140,9 @@ bool LineReader::read_line() {
     remainder_.remove_prefix(line.size());
     remainder_.remove_prefix(remainder_.starts_with("\r\n") ? 2
                                                             : std::min<std::size_t>(remainder_.size(), 1));
+    if (has_spreadsheet_error(line)) {
+      throw_error("the line starts with the error value of a spreadsheet");
+    }
     line = line.substr(0, std::min({line.find('#'), line.find('%'), line.find("//")}));
 
     fields_.clear();
@@ -120,7 +151,7 @@ bool LineReader::read_line() {
          start = fields_.back().end()) {
       fields_.emplace_back(start, std::find_if(start, line.end(), is_separator));
     }
-    if (!fields_.empty() && !has_keyword(0, "c")) {
+    if (!fields_.empty() && !(has_c_comments_ && has_keyword(0, "c"))) {
       return true;
     }
   }

@@ -28,15 +28,19 @@ Int128 get_power_of_ten(int exponent);
 
 /// Splits text into lines of fields, and reports errors with the line number.
 ///
-/// Lines end with LF, CRLF or CR. Spaces, tabs, commas and semicolons separate fields. Blank lines, lines
-/// whose first field is `c`, and everything after `#`, `%` or `//` are skipped.
+/// Lines end with LF, CRLF or CR. Spaces, tabs, commas, semicolons and double quotes separate fields. Blank
+/// lines, lines whose first field is `c`, and everything after `#`, `%` or `//` are skipped.
 class LineReader {
  public:
-  /// `text` must outlive the reader. `first_line_number` is the number of its first line in the file.
+  /// `text` must outlive the reader. `first_line_number` is the number of its first line in the file. Throws
+  /// InputError if `text` is compressed or not in UTF-8.
   explicit LineReader(std::string_view text, std::size_t first_line_number = 1);
 
   /// Advances to the next line that has fields. Returns false at the end of the text.
   bool read_line();
+
+  /// From now on, `c` is an ordinary first field.
+  void disable_c_comments() { has_c_comments_ = false; }
 
   /// Advances to the first line, which must have the fields that `format` names, such as "item_count
   /// capacity".
@@ -51,6 +55,11 @@ class LineReader {
   /// Requires that the current line has as many fields as `format`.
   void require_format(std::string_view format) const;
 
+  [[nodiscard]] std::size_t get_field_count() const { return fields_.size(); }
+  [[nodiscard]] std::string_view get_field(std::size_t index) const { return fields_[index]; }
+  [[nodiscard]] bool is_number(std::size_t index) const {
+    return convert_decimal(fields_[index]).has_value();
+  }
   [[nodiscard]] bool has_keyword(std::size_t index, std::string_view keyword) const;
 
   /// Accepts any notation of an integer, such as 1000, 1000.0 or 1e3. `name` names the field in errors.
@@ -70,6 +79,7 @@ class LineReader {
   std::string_view remainder_;
   std::size_t line_number_;
   std::vector<std::string_view> fields_;
+  bool has_c_comments_ = true;
 };
 
 [[noreturn]] void throw_line_error(std::size_t line_number, std::string_view message);

@@ -74,7 +74,14 @@ Energy Instance::compute_energy(const Spins& spins) const {
   return energy;
 }
 
-Instance parse_instance(std::string_view text) {
+ReportedEnergy Instance::get_reported_energy(Energy energy) const {
+  if (!has_decimals()) {
+    return energy;
+  }
+  return lifeline::parse_number<double>(format_energy(energy, decimal_count));
+}
+
+Instance parse_instance(std::string_view text, Convention convention) {
   LineReader reader(text);
   reader.read_header("spin_count coupling_count");
   Instance instance;
@@ -102,7 +109,8 @@ Instance parse_instance(std::string_view text) {
       couplings.push_back({line.first, line.second, 0});
     }
     const ScaledNumber strength = scale_decimal(line.strength, instance.decimal_count);
-    couplings.back().strength += static_cast<Energy>(strength.value);
+    couplings.back().strength +=
+        static_cast<Energy>(convention == Convention::plus ? strength.value : -strength.value);
     instance.max_rounding_error += strength.is_exact ? 0 : 1;
   }
   std::erase_if(couplings, [](const Coupling& coupling) { return coupling.strength == 0; });

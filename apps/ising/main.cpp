@@ -1,4 +1,4 @@
-#include "ising/search.hpp"
+#include "ising/problem.hpp"
 
 int main(int argc, char** argv) {
   return lifeline::run_main<solvers::ising::Problem>(argc, argv);

@@ -1,153 +1,25 @@
 #include "ising/search.hpp"
 
-#include <fmt/format.h>
-
-#include <numeric>
-
-#include "ising/elimination.hpp"
-#include "ising/local_search.hpp"
-
 namespace solvers::ising {
 
-Space::Space(const Instance& instance, std::optional<std::vector<SpinIndex>> elimination_order)
-    : instance_(&instance), elimination_order_(std::move(elimination_order)) {
-  if (elimination_order_) {
-    return;
-  }
-  const SpinIndex size = instance.spin_count;
-  matrix_.resize(std::size_t{size} * size);
-  for (const auto& [first, second, strength] : instance.couplings) {
-    matrix_[first * size + second] = matrix_[second * size + first] = strength;
-    total_strength_ += std::abs(strength);
-    energy_step_ = std::gcd(energy_step_, 2 * strength);
-  }
-  energy_step_ = std::max<Energy>(energy_step_, 1);
-}
-
-Space::State Space::make_root() const {
-  if (elimination_order_ || instance_->spin_count == 0) {
-    return {};
-  }
-  State root{.spins = Spins(instance_->spin_count), .vectors = make_spin_vectors(instance_->spin_count)};
-  root.spins[0] = 1;
-  return root;
-}
-
-bool Space::make_next_child(State& parent, State& child, Value threshold) const {
-  if (parent.vectors.size() <= 1 || parent.child_count == 2 ||
-      (parent.child_count == 0 && !choose_branch(parent, threshold))) {
-    return false;
-  }
-  child.spins = parent.spins;
-  child.spins[parent.branch_spin] = parent.next_value;
-  child.vectors = parent.vectors;
-  child.vectors.erase(child.vectors.begin() + parent.branch_vector_index);
-  child.child_count = 0;
-  parent.next_value = static_cast<std::int8_t>(-parent.next_value);
-  if (++parent.child_count == 2) {
-    parent.vectors.clear();
-  }
-  return true;
-}
-
-bool Space::choose_branch(State& state, Value threshold) const {
-  // Row 0 stands for all assigned spins, and the other rows for the free ones.
-  const SpinIndex spin_count = instance_->spin_count;
-  std::vector<SpinIndex> row_spins{0};
-  std::vector<Energy> fields(spin_count);
-  Energy assigned_energy = 0;
-  for (SpinIndex spin = 0; spin < spin_count; ++spin) {
-    const std::int8_t value = state.spins[spin];
-    if (value == 0) {
-      row_spins.push_back(spin);
-      continue;
-    }
-    assigned_energy += value * fields[spin];
-    for (SpinIndex other = 0; other < spin_count; ++other) {
-      fields[other] += value * matrix_[spin * spin_count + other];
-    }
-  }
-
-  const std::size_t size = row_spins.size();
-  const double scale = 1 / static_cast<double>(std::max<Energy>(total_strength_, 1));
-  thread_local std::vector<double> matrix;
-  matrix.resize(size * size);
-  matrix[0] = 0;
-  Energy doubled_free_strength = 0;
-  for (std::size_t row = 1; row < size; ++row) {
-    const Energy field = fields[row_spins[row]];
-    matrix[row] = matrix[row * size] = static_cast<double>(field) * scale;
-    doubled_free_strength += 2 * std::abs(field);
-    const Energy* const strengths = &matrix_[row_spins[row] * spin_count];
-    for (std::size_t column = 1; column < size; ++column) {
-      const Energy strength = strengths[row_spins[column]];
-      matrix[row * size + column] = static_cast<double>(strength) * scale;
-      doubled_free_strength += std::abs(strength);
-    }
-  }
-  if (assigned_energy - doubled_free_strength / 2 > threshold) {
-    return false;
-  }
-
-  threshold = std::min(threshold, total_strength_);
-  threshold -= (threshold + total_strength_) % energy_step_;
-  const RelaxationOutcome outcome =
-      solve_relaxation(matrix, state.vectors, static_cast<double>(threshold - assigned_energy) * scale);
-  state.branch_vector_index = static_cast<std::uint32_t>(outcome.branch_index);
-  state.branch_spin = row_spins[outcome.branch_index];
-  state.next_value = outcome.is_aligned ? 1 : -1;
-  return !outcome.exceeds_threshold;
-}
-
-std::optional<Space::Value> Space::get_value(const State& state) const {
-  return state.vectors.size() == 1 ? std::optional(instance_->compute_energy(state.spins)) : std::nullopt;
-}
-
-lifeline::Solution<Space::Value, Space::Witness> Space::find_initial_solution() const {
-  Spins spins = elimination_order_ ? eliminate_spins(*instance_, *elimination_order_)
-                                   : find_low_energy_state(matrix_, instance_->spin_count);
-  if (!spins.empty() && spins[0] < 0) {
-    std::ranges::transform(spins, spins.begin(), std::negate());
-  }
-  return {instance_->compute_energy(spins), spins};
-}
-
-ReportedEnergy Space::get_display_value(Energy energy) const {
-  if (!instance_->has_decimals()) {
-    return energy;
-  }
-  return lifeline::parse_number<double>(format_energy(energy, instance_->decimal_count));
-}
-
-Search::Report Search::report(const Result& result) const {
-  const Instance& instance = get_space().get_instance();
+EnergyReport Search::report(const Result& result) const {
+  const std::string formula =
+      convention_ == Convention::plus ? "sum(J_ij * s_i * s_j)" : "-sum(J_ij * s_i * s_j)";
   auto report = BranchAndBound::report(result);
-  if (!instance.has_decimals() ||
-      !std::holds_alternative<lifeline::OptimumReport<ReportedEnergy, Spins>>(report)) {
-    return report;
+  if (auto* const target = std::get_if<lifeline::TargetReport<ReportedEnergy, Spins>>(&report)) {
+    return TargetReport{target->is_found, target->value, std::move(target->witness), formula};
   }
+  const Instance& instance = get_space().get_instance();
   const auto& [energy, spins] = *result.solutions.begin();
-  return DecimalReport{get_space().get_display_value(energy), format_energy(energy, instance.decimal_count),
-                       get_space().get_display_value(instance.max_rounding_error), spins};
-}
-
-void Problem::declare_arguments(lifeline::Arguments& arguments) {
-  arguments.add_file("file", "`spin_count coupling_count`, then `i j coupling` lines with 1-based spins",
-                     [this](std::string_view contents) { instance = parse_instance(contents); });
-  options.declare_arguments(
-      arguments, [this](std::string_view text) { return parse_energy(text, instance.decimal_count); });
-}
-
-void Problem::validate() {
-  if (!options.window) {
-    elimination_order = find_elimination_order(instance);
+  const ReportedEnergy optimum = instance.get_reported_energy(energy);
+  if (auto* const window = std::get_if<lifeline::WindowReport<ReportedEnergy, Spins>>(&report)) {
+    return WindowReport{optimum, spins, std::move(window->solutions), window->is_truncated, formula};
   }
-  if (!elimination_order && instance.spin_count > max_dense_spin_count) {
-    throw lifeline::InputError(
-        fmt::format("spin_count is {}, but the limit is {} {}", instance.spin_count, max_dense_spin_count,
-                    options.window ? "with --window"
-                                   : "for couplings that are too interconnected for variable elimination"));
+  if (instance.has_decimals()) {
+    return DecimalReport{optimum, format_energy(energy, instance.decimal_count),
+                         instance.get_reported_energy(instance.max_rounding_error), spins, formula};
   }
+  return OptimumReport{optimum, spins, formula};
 }
 
 }  // namespace solvers::ising

@@ -1,58 +1,18 @@
+// The search of an instance as one tree, and the result that every search of the solver prints.
 #pragma once
 
-#include "ising/instance.hpp"
-#include "ising/relaxation.hpp"
-#include "lifeline/skeletons.hpp"
+#include <string>
+
+#include "ising/space.hpp"
 
 namespace solvers::ising {
 
-/// The most spins for branch-and-bound, which holds the couplings as a dense matrix.
-inline constexpr SpinIndex max_dense_spin_count = 1024;
+using Options = lifeline::BranchAndBoundOptions<Energy>;
 
-/// An integer, or the nearest double for a file with decimal couplings.
-using ReportedEnergy = std::variant<Energy, double>;
-
-/// The tree of partial assignments. The first spin is 1, since flipping all spins keeps the energy.
-class Space {
- public:
-  using Value = Energy;
-  using Witness = Spins;
-  static constexpr lifeline::Goal goal = lifeline::Goal::minimize;
-
-  struct State {
-    Spins spins;  ///< 0 for a free spin.
-    /// The start of the descent: one vector for all assigned spins, then one for each free spin.
-    std::vector<SpinVector> vectors;
-    SpinIndex branch_spin = 0;
-    std::uint32_t branch_vector_index = 0;
-    std::int8_t next_value = 0;  ///< Of `branch_spin` in the next child.
-    std::uint8_t child_count = 0;
-  };
-
-  /// `instance` must outlive the space. With an `elimination_order`, the initial solution is a ground state
-  /// and the tree has only a root.
-  Space(const Instance& instance, std::optional<std::vector<SpinIndex>> elimination_order);
-
-  [[nodiscard]] const Instance& get_instance() const { return *instance_; }
-
-  [[nodiscard]] State make_root() const;
-  bool make_next_child(State& parent, State& child, Value threshold) const;
-  [[nodiscard]] static Value get_bound(const State& /*state*/) { return -max_total_strength; }
-  [[nodiscard]] std::optional<Value> get_value(const State& state) const;
-  [[nodiscard]] static const Witness& get_witness(const State& state) { return state.spins; }
-  [[nodiscard]] lifeline::Solution<Value, Witness> find_initial_solution() const;
-
-  [[nodiscard]] ReportedEnergy get_display_value(Energy energy) const;
-
- private:
-  /// Returns false if no completion of `state` has an energy of at most `threshold`.
-  bool choose_branch(State& state, Value threshold) const;
-
-  const Instance* instance_;
-  std::optional<std::vector<SpinIndex>> elimination_order_;
-  std::vector<Energy> matrix_;
-  Energy total_strength_ = 0;  ///< The sum of the couplings' absolute values.
-  Energy energy_step_ = 0;     ///< Every energy differs from `total_strength_` by a multiple of this.
+struct OptimumReport {
+  ReportedEnergy optimum;
+  Spins witness;
+  std::string energy_formula;
 };
 
 struct DecimalReport {
@@ -60,24 +20,35 @@ struct DecimalReport {
   std::string exact_optimum;
   ReportedEnergy max_rounding_error;
   Spins witness;
+  std::string energy_formula;
 };
+
+struct WindowReport {
+  ReportedEnergy optimum;
+  Spins witness;
+  std::vector<lifeline::Solution<ReportedEnergy, Spins>> solutions;
+  bool is_truncated = false;
+  std::string energy_formula;
+};
+
+struct TargetReport {
+  bool is_found = false;
+  std::optional<ReportedEnergy> value;
+  std::optional<Spins> witness;
+  std::string energy_formula;
+};
+
+using EnergyReport = std::variant<OptimumReport, DecimalReport, WindowReport, TargetReport>;
 
 class Search : public lifeline::BranchAndBound<Space> {
  public:
-  using BranchAndBound::BranchAndBound;
+  explicit Search(Space space, const Options& options = {}, Convention convention = Convention::plus)
+      : BranchAndBound(std::move(space), options), convention_(convention) {}
 
-  using Report = std::variant<BranchAndBound::Report, DecimalReport>;
-  [[nodiscard]] Report report(const Result& result) const;
-};
+  [[nodiscard]] EnergyReport report(const Result& result) const;
 
-struct Problem {
-  Instance instance;
-  lifeline::BranchAndBoundOptions<Energy> options;
-  std::optional<std::vector<SpinIndex>> elimination_order;
-
-  void declare_arguments(lifeline::Arguments& arguments);
-  void validate();
-  [[nodiscard]] Search make_search() const { return Search(Space(instance, elimination_order), options); }
+ private:
+  Convention convention_;
 };
 
 }  // namespace solvers::ising

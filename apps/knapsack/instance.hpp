@@ -27,7 +27,8 @@ struct Instance {
   friend bool operator==(const Instance&, const Instance&) = default;
 };
 
-/// Parses `item_count capacity`, then one `profit weight` line for each item. Throws InputError.
-Instance parse_instance(std::string_view text);
+/// Parses a file in one of the formats of docs/solvers.md. `selection` is the name or the 1-based number of
+/// an instance, and may be empty if the file has only one. Throws InputError.
+Instance parse_instance(std::string_view text, std::string_view selection = {});
 
 }  // namespace solvers::knapsack

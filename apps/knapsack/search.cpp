@@ -77,8 +77,11 @@ Space::Witness Space::get_witness(const State& state) const {
 }
 
 void Problem::declare_arguments(lifeline::Arguments& arguments) {
-  arguments.add_file("file", "`item_count capacity`, then one `profit weight` line for each item",
-                     [this](std::string_view contents) { instance = parse_instance(contents); });
+  const auto selection = std::make_shared<std::string>();
+  arguments.add("--select", "The name or number of the instance, if the file has several", *selection);
+  arguments.add_file(
+      "file", "`item_count capacity`, then `profit weight` lines; or a file of kplib or Pisinger",
+      [this, selection](std::string_view contents) { instance = parse_instance(contents, *selection); });
   options.declare_arguments(arguments);
 }
 

@@ -71,6 +71,45 @@ def test_optimum_under_churn_and_crashes(cluster, make_instance, size):
     instance.assert_optimal(document["result"])
 
 
+def test_connected_components_under_churn_and_crashes(cluster):
+    parts = [make_partition_spin_glass(28, seed) for seed in (1, 2)]
+    lines = []
+    for index, part in enumerate(parts):
+        rows = [line.split() for line in part.write_file(cluster.directory).read_text().splitlines()[1:]]
+        lines += [f"{int(i) + 28 * index} {int(j) + 28 * index} {coupling}\n" for i, j, coupling in rows]
+    path = cluster.directory / "components.txt"
+    path.write_text(f"{2 * 28} {len(lines)}\n" + "".join(lines))
+    result = run_with_faults(cluster, "lifeline-ising", path)["result"]
+    assert result["optimum"] == sum(part.optimum for part in parts)
+    for index, part in enumerate(parts):
+        assert part.evaluate_witness(result["witness"][28 * index:][:28]) == part.optimum
+
+
+@pytest.mark.parametrize(
+    "name, options, expected_sign",
+    [
+        ("a.txt", [], ""),
+        ("a.sg", [], "-"),
+        ("a.GSG", [], "-"),
+        ("a.sg", ["--convention", "plus"], ""),
+        ("a.txt", ["--convention", "minus"], "-"),
+    ],
+)
+def test_ising_sign_convention(cluster, name, options, expected_sign):
+    """A triangle of equal positive couplings is a ferromagnet or frustrated, depending on the sign."""
+    path = cluster.directory / name
+    path.write_text("# triangle\n3 3\n1 2 1\n2 3 1\n3 1 1\n")
+    result = run_job(cluster, "lifeline-ising", path, *options)["result"]
+    assert result["optimum"] == (-3 if expected_sign else -1)
+    assert result["energy_formula"] == expected_sign + "sum(J_ij * s_i * s_j)"
+
+
+def test_clique_of_an_edge_list_has_the_vertex_numbers_of_the_file(cluster):
+    path = cluster.directory / "edges.csv"
+    path.write_text("source,target\n0,70\n70,900\n900,0\n5,70\n")
+    assert run_job(cluster, "lifeline-clique", path)["result"] == {"optimum": 3, "witness": [0, 70, 900]}
+
+
 def test_deterministic_clique_under_churn_and_crashes(cluster):
     """A maximum clique is one of the 2,027,025 perfect matchings of 16 bits, and one of 4 further words."""
     words = list_constant_weight_words(16, 2) + [(0b111100 + index) << 16 for index in range(4)]

@@ -5,7 +5,7 @@
 
 #include <stdexcept>
 
-#include "clique/dimacs.hpp"
+#include "clique/graph_file.hpp"
 #include "common/line_reader.hpp"
 #include "ising/instance.hpp"
 #include "knapsack/instance.hpp"
@@ -55,9 +55,9 @@ inline void check_parser(auto parse_input, std::string_view contents) {
 }
 
 inline void check_parsers(std::string_view contents) {
-  check_parser(clique::parse_dimacs, contents);
-  check_parser(knapsack::parse_instance, contents);
-  check_parser(ising::parse_instance, contents);
+  check_parser(clique::parse_graph, contents);
+  check_parser([](std::string_view text) { return knapsack::parse_instance(text); }, contents);
+  check_parser([](std::string_view text) { return ising::parse_instance(text); }, contents);
 }
 
 }  // namespace solvers

@@ -44,12 +44,13 @@ SearchOutcome<Search> run_in_order(const Search& search) {
 
 /// Runs the search as up to 8 bags that are processed, split, merged and encoded in a random order.
 template <typename Search>
-SearchOutcome<Search> run_with_steals(const Search& search, unsigned seed) {
+SearchOutcome<Search> run_with_steals(const Search& search, typename Search::Bag root,
+                                      std::shared_ptr<detail::WorkerService> service, unsigned seed) {
   using Bag = typename Search::Bag;
   std::mt19937 random(seed);
-  SearchOutcome<Search> outcome;
+  SearchOutcome<Search> outcome{.service = std::move(service)};
   std::vector<Bag> bags;
-  bags.push_back(search.make_root_bag());
+  bags.push_back(std::move(root));
   while (!bags.empty()) {
     std::swap(bags[random() % bags.size()], bags.back());
     Bag& bag = bags.back();
@@ -65,6 +66,11 @@ SearchOutcome<Search> run_with_steals(const Search& search, unsigned seed) {
     }
   }
   return outcome;
+}
+
+template <typename Search>
+SearchOutcome<Search> run_with_steals(const Search& search, unsigned seed) {
+  return run_with_steals(search, search.make_root_bag(), make_service(), seed);
 }
 
 }  // namespace lifeline::testing

@@ -1,5 +1,5 @@
 #include "ising/elimination.hpp"
-#include "ising/search.hpp"
+#include "ising/problem.hpp"
 #include "solver_checks.hpp"
 
 namespace solvers::ising {
@@ -90,11 +90,94 @@ TEST(Ising, ListsEveryStateInTheWindow) {
   }
 }
 
+/// Runs all rounds under random steals, with one incumbent.
+EnergyReport solve_components(const ComponentSearch& search, unsigned seed) {
+  const auto service = lifeline::testing::make_service();
+  for (ComponentSearch::Round round = search.make_first_round();;) {
+    const auto outcome =
+        lifeline::testing::run_with_steals(search, search.make_root_bag(round), service, seed);
+    const auto next_round = search.make_next_round(round, outcome.result);
+    if (!next_round) {
+      return search.report(round, outcome.result);
+    }
+    round = *next_round;
+  }
+}
+
+/// Returns the union of `parts`, whose spins alternate while several parts have some left.
+Instance join_instances(const std::vector<Instance>& parts) {
+  Instance instance;
+  std::vector<std::vector<SpinIndex>> spins(parts.size());
+  for (SpinIndex spin = 0; spin < max_dense_spin_count; ++spin) {
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      if (spin < parts[index].spin_count) {
+        spins[index].push_back(instance.spin_count++);
+      }
+    }
+  }
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    for (const auto& [first, second, strength] : parts[index].couplings) {
+      instance.couplings.push_back({spins[index][first], spins[index][second], strength});
+    }
+  }
+  std::ranges::sort(instance.couplings);
+  return instance;
+}
+
+TEST(Ising, WindowOverComponentsListsTheFirstStatesOfAllCombinations) {
+  for (unsigned seed = 0; seed < 150; ++seed) {
+    const Instance instance = join_instances({generate_instance(1 + seed % 5, 0.8, 5 * seed),
+                                              generate_instance(1 + seed % 4, 0.8, 5 * seed + 1),
+                                              generate_instance(1 + seed % 3, 0.8, 5 * seed + 5)});
+    const Options options{.window = seed % 7,
+                          .max_solution_count = std::array{1U, 3U, 10U, 9999U}[seed / 7 % 4]};
+    std::vector<Solution> states = list_states(instance);
+    std::ranges::sort(states, Search::Result::Order());
+    std::vector<lifeline::Solution<ReportedEnergy, Spins>> expected;
+    for (const auto& [energy, spins] : states) {
+      if (energy <= states.front().value + *options.window) {
+        expected.push_back({energy, spins});
+      }
+    }
+    const auto report =
+        std::get<WindowReport>(solve_components(ComponentSearch(instance, options, Convention::plus), seed));
+    EXPECT_EQ(report.is_truncated, expected.size() > options.max_solution_count) << "seed " << seed;
+    expected.resize(std::min<std::size_t>(expected.size(), options.max_solution_count));
+    EXPECT_EQ(report.solutions, expected) << "seed " << seed;
+  }
+}
+
+TEST(Ising, OptimumOverComponentsIsTheSumOfTheirOptima) {
+  const std::vector parts{generate_instance(30, 1, 0), generate_instance(12, 0.2, 1),
+                          generate_instance(31, 1, 5), generate_instance(30, 1, 6),
+                          generate_instance(32, 1, 11)};
+  Energy expected = 0;
+  for (const Instance& part : parts) {
+    expected += find_optimum(Space(part, std::nullopt), 0).value;
+  }
+  const auto solve_with = [instance = join_instances(parts)](const Options& options, unsigned seed) {
+    Problem problem{instance, options};
+    problem.validate();
+    problem = lifeline::detail::decode<Problem>(lifeline::detail::encode(problem));
+    return solve_components(std::get<ComponentSearch>(problem.make_search()), seed);
+  };
+  const auto report = std::get<OptimumReport>(solve_with({}, 0));
+  EXPECT_EQ(report.optimum, ReportedEnergy(expected));
+  EXPECT_EQ(join_instances(parts).compute_energy(report.witness), expected);
+  EXPECT_EQ(std::get<TargetReport>(solve_with({.target = expected}, 0)).value, ReportedEnergy(expected));
+  EXPECT_FALSE(std::get<TargetReport>(solve_with({.target = expected - 1}, 0)).is_found);
+  EXPECT_EQ(std::get<OptimumReport>(solve_with({.is_deterministic = true}, 1)).witness,
+            std::get<OptimumReport>(solve_with({.is_deterministic = true}, 2)).witness);
+}
+
+/// Returns the result without its formula.
 std::string solve_text(std::string_view text) {
   Problem problem{.instance = parse_instance(text)};
   problem.validate();
-  const Search search = problem.make_search();
-  return lifeline::detail::format_json(search.report(lifeline::testing::run_in_order(search).result));
+  const Search search = std::get<Search>(problem.make_search());
+  std::string json =
+      lifeline::detail::format_json(search.report(lifeline::testing::run_in_order(search).result));
+  return json.substr(0, json.find(R"json(,"energy_formula":"sum(J_ij * s_i * s_j)"})json")) + "}";
 }
 
 TEST(Ising, ReportsIntegerAndDecimalEnergiesExactly) {

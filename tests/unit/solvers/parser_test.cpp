@@ -17,7 +17,7 @@ using ::testing::ThrowsMessage;
 using Normalizer = std::string (*)(std::string_view);
 
 std::string normalize_graph(std::string_view text) {
-  return format_input(clique::parse_dimacs(text));
+  return format_input(clique::parse_graph(text));
 }
 std::string normalize_knapsack(std::string_view text) {
   return format_input(knapsack::parse_instance(text));
@@ -116,6 +116,53 @@ TEST(Parsers, AcceptEquivalentNotations) {
   EXPECT_EQ(normalize_ising("3 5\n2 1 .5\n1 2 +25E-2\n3 3 0\n2 3 1\n3 2 -1.\n"), "3 1\n1 2 0.75\n");
 }
 
+TEST(Parsers, ReadPublishedKnapsackFormats) {
+  const std::string expected = "3 50\n60 10\n100 20\n120 30\n";
+  const std::string csv = "first\nn 3\nc 50\nz 220\ntime 0.00\n1,60,10,0\n2,100,20,1\n3,120,30,1\n-----\n\n";
+  for (const std::string& text : {"\n3\n50\n\n60 10\n100 20\n120 30\n"s, expected + "0 1 1\n", csv}) {
+    EXPECT_EQ(normalize_knapsack(text), expected) << text;
+  }
+  const std::string collection = "other\r\nN 1\r\nC 7\r\nz 2\r\ntime 0\r\n1,2,3,1\r\n-----\r\n" + csv;
+  EXPECT_EQ(format_input(knapsack::parse_instance(collection, "1")), "1 7\n2 3\n");
+  EXPECT_EQ(format_input(knapsack::parse_instance(collection, "2")), expected);
+  EXPECT_EQ(format_input(knapsack::parse_instance(collection, "First")), expected);
+  EXPECT_THAT([&] { knapsack::parse_instance(collection); },
+              ThrowsMessage<InputError>(HasSubstr("--select")));
+  EXPECT_THAT([&] { knapsack::parse_instance(collection, "3"); },
+              ThrowsMessage<InputError>(HasSubstr("none of the file's 2 instances")));
+}
+
+TEST(Parsers, ReadMatrixMarketGraphs) {
+  for (const char* text :
+       {"%%MatrixMarket matrix coordinate pattern symmetric\n% note\n10 10 4\n2 1\n3 1\n9 8\n10 9\n",
+        "%matrixmarket MATRIX Coordinate real general\r\n10 10 7\r\n"
+        "1 2 .5\r\n2 1 .5\r\n3 1 -1\r\n4 4 1\r\n5 6 0\r\n8 9 1e-3\r\n10 9 2\r\n"}) {
+    EXPECT_EQ(normalize_graph(text), graph_text) << text;
+  }
+}
+
+TEST(Parsers, ReadEdgeListsAndKeepTheirVertexNumbers) {
+  const clique::Graph expected{4, {{1, 0}, {2, 0}, {2, 1}, {3, 2}}, {0, 1, 2, 3}};
+  for (const char* text :
+       {"0 1\n0 2\n2 1\n3 2\n1 0\n", "# note\n\"source\",\"target\"\n\"0\",\"1\"\n0,2\n1,2\n2,3",
+        "4 4\n0 1 0.5\n0 2 1\n1 2 1\n2 3 1\n"}) {
+    EXPECT_EQ(clique::parse_graph(text), expected) << text;
+  }
+  EXPECT_THAT(clique::order_graph(clique::parse_graph("0 4000000000\n")).original_vertices,
+              ::testing::UnorderedElementsAre(0xFFFFFFFFU, 3'999'999'999U));
+}
+
+TEST(Parsers, NameCompressionAndWideEncodings) {
+  for (const auto& [normalize, clean_text] : clean_files) {
+    for (const auto& [text, cause] : {std::pair("\x1F\x8B\x08\x00"s, "gzip"),
+                                      {"BZh91AY", "bzip2"},
+                                      {"\xFF\xFEp\0 \0"s, "UTF-16"},
+                                      {"3\0 \0"s, "UTF-16"}}) {
+      EXPECT_THAT(std::bind_front(normalize, text), ThrowsMessage<InputError>(HasSubstr(cause)));
+    }
+  }
+}
+
 TEST(Parsers, NameTheLineAndTheCause) {
   const std::initializer_list<std::tuple<Normalizer, const char*, const char*>> cases{
       {normalize_graph, "c\r\np edge 3 1\r\n\r\ne 1 4",
@@ -126,6 +173,15 @@ TEST(Parsers, NameTheLineAndTheCause) {
       {normalize_graph, "p cnf 3 1\n", "line 1: expected `p edge` or `p col`"},
       {normalize_graph, "p edge 3 0\np edge 3 0", "line 2: expected a line that starts with"},
       {normalize_graph, "p edge 16777217 0", "line 1: vertex_count must be an integer from 0 to 16777216"},
+      {normalize_graph, "1,2\n#N/A,3\n", "line 2: the line starts with the error value of a spreadsheet"},
+      {normalize_graph, "3 2\n1 2\n1 3\n", "line 1: `3 2` can be an edge or `vertex_count edge_count`"},
+      {normalize_graph, "0 1 1 0\n1 0 1 1\n",
+       "line 1: expected the 3 fields `vertex vertex weight`, found 4"},
+      {normalize_graph, "%%MatrixMarket matrix array real general\n1 1\n1\n", "the `coordinate` format"},
+      {normalize_graph, "%%MatrixMarket matrix coordinate pattern general\n2 3 0\n", "line 2: column_count"},
+      {normalize_knapsack, "2 5\n1 1\n2 2\n1 1\n", "line 4: the header declares 2 data lines"},
+      {normalize_knapsack, "3 5\n1 1\n2 2\n1 1\n0 1 2\n", "line 5: each field of the solution line"},
+      {normalize_knapsack, "a\nn 1\nc 5\nz 1\ntime 0\n1,1,1,1\n2,1,1,1\n", "line 7: expected `-----`"},
       {normalize_knapsack, "2 5\n1 1\n", "line 2: the file ends after 1 of the 2 `profit weight` lines"},
       {normalize_knapsack, "1 5\n1 1\n2 2\n", "line 3: the header declares 1 data lines"},
       {normalize_knapsack, "1 5\n1 -1\n", "line 2: weight must be an integer from 0"},

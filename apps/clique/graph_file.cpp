@@ -1,0 +1,143 @@
+#include "clique/graph_file.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/find.hpp>
+
+#include "clique/dimacs.hpp"
+#include "common/line_reader.hpp"
+
+namespace solvers::clique {
+namespace {
+
+/// Returns the banner without its leading percent signs, or an empty text if none is near the start.
+std::string_view find_matrix_market_banner(std::string_view contents) {
+  const std::string_view start = contents.substr(0, 1024);
+  const std::string_view banner(boost::ifind_first(start, "%MatrixMarket").begin(), start.end());
+  return banner.empty() ? banner : banner.substr(1, banner.find_first_of("\r\n") - 1);
+}
+
+Graph parse_matrix_market(std::string_view contents, std::string_view banner_text) {
+  LineReader banner(banner_text);
+  banner.read_header("MatrixMarket matrix coordinate field symmetry");
+  if (!banner.has_keyword(2, "coordinate")) {
+    banner.throw_error(
+        fmt::format("expected a matrix in the `coordinate` format, found {}", banner.quote_field(2)));
+  }
+  const std::string_view format = banner.has_keyword(3, "pattern")   ? "row column"
+                                  : banner.has_keyword(3, "complex") ? "row column real imaginary"
+                                                                     : "row column value";
+  LineReader reader(contents);
+  reader.read_header("row_count column_count entry_count");
+  const std::int64_t vertex_count = reader.parse_integer(0, "row_count", 0, max_vertex_count);
+  std::ignore = reader.parse_integer(1, "column_count of an adjacency matrix", vertex_count, vertex_count);
+  const std::int64_t entry_count = reader.parse_integer(2, "entry_count", 0, max_edge_count);
+  Graph graph{static_cast<Vertex>(vertex_count), {}};
+  for (std::int64_t index = 0; index < entry_count; ++index) {
+    reader.read_record(format, index, entry_count);
+    const Edge edge(reader.parse_integer(0, "row", 1, vertex_count) - 1,
+                    reader.parse_integer(1, "column", 1, vertex_count) - 1);
+    bool is_edge = reader.get_field_count() == 2;
+    for (std::size_t field_index = 2; field_index < reader.get_field_count(); ++field_index) {
+      is_edge |= reader.parse_decimal(field_index, "value").significand != 0;
+    }
+    if (is_edge) {
+      graph.edges.push_back(edge);
+    }
+  }
+  reader.require_end(entry_count);
+  graph.normalize_edges();
+  return graph;
+}
+
+/// Numbers the vertices of `edges`, which holds their labels, in ascending order.
+Graph number_vertices(std::vector<Edge> edges, const LineReader& reader) {
+  std::vector<Vertex> labels;
+  labels.reserve(2 * edges.size());
+  for (const auto& [first, second] : edges) {
+    labels.insert(labels.end(), {first, second});
+  }
+  std::ranges::sort(labels);
+  labels.erase(std::ranges::unique(labels).begin(), labels.end());
+  if (labels.size() > max_vertex_count) {
+    reader.throw_error(
+        fmt::format("the file has {} vertices; the limit is {}", labels.size(), max_vertex_count));
+  }
+  const auto get_index = [&](Vertex label) {
+    return std::ranges::lower_bound(labels, label) - labels.begin();
+  };
+  for (Edge& edge : edges) {
+    edge = Edge(get_index(edge.first), get_index(edge.second));
+  }
+  Graph graph{static_cast<Vertex>(labels.size()), std::move(edges), std::move(labels)};
+  graph.normalize_edges();
+  return graph;
+}
+
+/// Whether the first of `pairs` is `vertex_count edge_count`. Throws if it can be that or an edge.
+bool has_count_header(const std::vector<Edge>& pairs, std::size_t line_number) {
+  const auto [vertex_count, edge_count] = pairs.front();
+  Vertex max_label = 0;
+  for (const auto& [first, second] : std::span(pairs).subspan(1)) {
+    max_label = std::max({max_label, first, second});
+  }
+  if (edge_count != pairs.size() - 1 || max_label > vertex_count) {
+    return false;
+  }
+  if (edge_count <= max_label) {
+    throw_line_error(
+        line_number,
+        fmt::format("`{} {}` can be an edge or `vertex_count edge_count`; delete the line if it holds "
+                    "counts, and otherwise repeat it",
+                    vertex_count, edge_count));
+  }
+  return true;
+}
+
+/// Starts at the first line with an edge. Fields after the two vertices are ignored.
+Graph read_edge_list(LineReader& reader) {
+  const std::size_t first_line_number = reader.get_line_number();
+  std::vector<Edge> edges;
+  std::size_t field_count = 0;
+  do {
+    // The first line may be a header. A wide row after it belongs to an adjacency list or a dense matrix.
+    field_count = edges.size() <= 1 ? std::clamp<std::size_t>(reader.get_field_count(), 2, 3) : field_count;
+    reader.require_format(field_count == 2 ? "vertex vertex" : "vertex vertex weight");
+    if (std::ssize(edges) == max_edge_count) {
+      reader.throw_error(fmt::format("the file has more than the limit of {} edges", max_edge_count));
+    }
+    constexpr std::int64_t max_label = std::numeric_limits<Vertex>::max();
+    edges.emplace_back(reader.parse_integer(0, "vertex", 0, max_label),
+                       reader.parse_integer(1, "vertex", 0, max_label));
+  } while (reader.read_line());
+  if (has_count_header(edges, first_line_number)) {
+    edges.erase(edges.begin());
+  }
+  return number_vertices(std::move(edges), reader);
+}
+
+/// Whether the first line is a DIMACS line, or the preamble size of a binary DIMACS file.
+bool starts_dimacs(const LineReader& reader) {
+  return reader.has_keyword(0, "p") || reader.has_keyword(0, "e") ||
+         (reader.get_field_count() == 1 && reader.is_number(0));
+}
+
+}  // namespace
+
+Graph parse_graph(std::string_view contents) {
+  LineReader reader(contents);
+  if (const std::string_view banner = find_matrix_market_banner(contents); !banner.empty()) {
+    return parse_matrix_market(contents, banner);
+  }
+  if (!reader.read_line() || starts_dimacs(reader)) {
+    return parse_dimacs(contents);
+  }
+  const bool has_column_names = reader.get_field_count() >= 2 && !reader.is_number(0) && !reader.is_number(1);
+  if (has_column_names && !reader.read_line()) {
+    reader.throw_error("the file ends after the column names of an edge list");
+  }
+  return read_edge_list(reader);
+}
+
+}  // namespace solvers::clique

@@ -1,0 +1,97 @@
+// Solves the connected components of an instance one after the other, in one round each.
+//
+// A round varies one component, while the earlier ones have their ground states and the later ones their
+// initial solutions. Every value is thus the energy of a whole state, and one incumbent serves all rounds.
+#pragma once
+
+#include "ising/components.hpp"
+#include "ising/search.hpp"
+
+namespace solvers::ising {
+
+/// The trees of all components.
+class ComponentSpace {
+ public:
+  using Value = Energy;
+  using Witness = Spins;
+  static constexpr lifeline::Goal goal = lifeline::Goal::minimize;
+
+  struct State {
+    std::uint32_t component_index = 0;
+    Spins base_spins;         ///< The best whole state at the start of the round.
+    Energy other_energy = 0;  ///< Of the other components in `base_spins`.
+    Space::State assignment;  ///< Of this component. Its vectors are empty if it needs no search.
+    bool is_root = false;     ///< The root stands for the solution `base_spins`.
+  };
+
+  /// `instance` must outlive the space.
+  ComponentSpace(const Instance& instance, const Options& options);
+
+  ComponentSpace(ComponentSpace&&) = default;  // A copy's spaces would point into the original.
+
+  [[nodiscard]] const std::vector<Component>& get_components() const { return components_; }
+  [[nodiscard]] bool needs_search(std::size_t component_index) const {
+    return needs_search_[component_index];
+  }
+  /// Returns the ground states of the components that need no search, and low states of the others.
+  [[nodiscard]] lifeline::Solution<Value, Witness> make_base_solution() const;
+
+  /// Without arguments, returns a root that has no solution and no child.
+  [[nodiscard]] static State make_root() { return {}; }
+  [[nodiscard]] State make_root(std::uint32_t component_index,
+                                const lifeline::Solution<Value, Witness>& base) const;
+  bool make_next_child(State& parent, State& child, Value threshold) const;
+  [[nodiscard]] Value get_bound(const State& state) const;
+  [[nodiscard]] std::optional<Value> get_value(const State& state) const;
+  [[nodiscard]] Witness get_witness(const State& state) const;
+  [[nodiscard]] ReportedEnergy get_display_value(Energy energy) const {
+    return instance_->get_reported_energy(energy);
+  }
+
+ private:
+  /// The value of a component's first spin. A window lists the least witnesses, so -1 precedes 1 where the
+  /// choice is free.
+  [[nodiscard]] std::int8_t get_first_value(std::size_t component_index) const {
+    return has_window_ && component_index > 0 ? -1 : 1;
+  }
+
+  const Instance* instance_;
+  std::optional<Energy> target_;
+  bool has_window_;
+  std::vector<Component> components_;
+  std::vector<Space> spaces_;  ///< They point into the elements of `components_`.
+  std::vector<bool> needs_search_;
+};
+
+class ComponentSearch : public lifeline::BranchAndBound<ComponentSpace> {
+ public:
+  struct Round {
+    std::uint32_t component_index = 0;
+    /// The best whole states that differ only in the components before `component_index`, best first.
+    std::vector<lifeline::Solution<Energy, Spins>> solutions;
+  };
+
+  ComponentSearch(const Instance& instance, const Options& options, Convention convention);
+
+  [[nodiscard]] Round set_up(lifeline::SetupContext& /*context*/) const { return make_first_round(); }
+  [[nodiscard]] std::optional<Round> set_up_next_round(const Round& round, const Result& result,
+                                                       lifeline::SetupContext& /*context*/) const {
+    return make_next_round(round, result);
+  }
+
+  [[nodiscard]] Round make_first_round() const;
+  [[nodiscard]] std::optional<Round> make_next_round(const Round& round, const Result& result) const;
+  [[nodiscard]] Bag make_root_bag(const Round& round) const;
+  [[nodiscard]] EnergyReport report(const Round& round, const Result& result) const;
+
+ private:
+  /// Returns the first component from `index` on that needs a search.
+  [[nodiscard]] std::optional<std::uint32_t> find_searched_component(std::size_t index) const;
+  /// Returns the best combinations of the round's solutions with the component's states in `result`.
+  [[nodiscard]] Result merge_solutions(const Round& round, const Result& result) const;
+
+  Options options_;
+  Search reporter_;  ///< Has no tree.
+};
+
+}  // namespace solvers::ising

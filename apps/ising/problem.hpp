@@ -1,0 +1,23 @@
+#pragma once
+
+#include "ising/component_search.hpp"
+
+namespace solvers::ising {
+
+struct Problem {
+  Instance instance;
+  Options options;
+  std::optional<std::vector<SpinIndex>> elimination_order;
+  Convention convention = Convention::plus;
+  bool separates_components = false;
+
+  void declare_arguments(lifeline::Arguments& arguments);
+  void validate();
+  [[nodiscard]] std::variant<Search, ComponentSearch> make_search() const;
+
+  /// The last two fields are omitted while they have their defaults, as in the snapshots of version 0.1.
+  void encode(lifeline::Encoder& encoder) const;
+  void decode(lifeline::Decoder& decoder);
+};
+
+}  // namespace solvers::ising
