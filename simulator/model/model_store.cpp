@@ -3,17 +3,22 @@
 #include "core/check.hpp"
 
 namespace lifeline::detail::simulator {
+namespace {
+
+/// The store is congested while its queued writes last longer than this.
+constexpr Duration max_queue_duration = 20ms;
+
+}  // namespace
 
 std::uint32_t JobDirectory::begin_run() {
-  shard_files_.clear();
+  sections_.clear();
   latest_snapshot_id_ = 0;
   marker_.reset();
   return ++run_count_;
 }
 
-void JobDirectory::store_shard(SnapshotId snapshot, ShardId shard, std::vector<Bytes> pieces) {
-  check_property(shard_files_[snapshot].emplace(shard, std::move(pieces)).second, "snapshot",
-                 "shard {} of snapshot {} is written twice", to_number(shard), snapshot);
+void JobDirectory::store_shard(const StoreCompletion& shard, std::vector<Bytes> pieces) {
+  sections_[shard.snapshot][{shard.shard, shard.section.writer, shard.section.offset}] = std::move(pieces);
 }
 
 void JobDirectory::store_manifest(const SnapshotManifest& manifest) {
@@ -21,16 +26,17 @@ void JobDirectory::store_manifest(const SnapshotManifest& manifest) {
     return;
   }
   RestoredState state{.phase = manifest.phase,
-                      .next_shard_id = ShardId{static_cast<std::uint32_t>(manifest.shard_kinds.size())}};
-  auto& files = shard_files_[manifest.id];
-  for (const ShardKind kind : manifest.shard_kinds) {
-    const auto file = files.find(ShardId{static_cast<std::uint32_t>(state.shards.size())});
-    check_property(file != files.end(), "snapshot",
-                   "the manifest of snapshot {} precedes the file of shard {}", manifest.id,
-                   state.shards.size());
-    state.shards.push_back({.id = file->first, .kind = kind, .pieces = std::move(file->second)});
+                      .next_shard_id = manifest.next_shard_id,
+                      .deleted_totals = manifest.deleted_totals};
+  auto& sections = sections_[manifest.id];
+  for (const SavedShard& shard : manifest.shards) {
+    const auto section = sections.find({shard.id, shard.section.writer, shard.section.offset});
+    check_property(section != sections.end(), "snapshot",
+                   "the manifest of snapshot {} precedes the section of shard {}", manifest.id,
+                   to_number(shard.id));
+    state.shards.push_back({.id = shard.id, .kind = shard.kind, .pieces = std::move(section->second)});
   }
-  shard_files_.erase(shard_files_.begin(), shard_files_.upper_bound(manifest.id));
+  sections_.erase(sections_.begin(), sections_.upper_bound(manifest.id));
   latest_snapshot_ = std::move(state);
   latest_snapshot_id_ = manifest.id;
   if (on_snapshot_) {
@@ -38,29 +44,46 @@ void JobDirectory::store_manifest(const SnapshotManifest& manifest) {
   }
 }
 
-void ModelStore::begin_shard(RunId /*run_id*/, SnapshotId snapshot, ShardId shard) {
-  snapshot_ = snapshot;
-  shard_ = shard;
+void ModelStore::begin_shard(const ShardHeader& header, NodeId writer) {
+  shard_ = {.snapshot = header.snapshot,
+            .shard = header.shard,
+            .section = {.writer = writer, .offset = written_size_}};
   pieces_.clear();
 }
 
 void ModelStore::append_piece(Bytes piece) {
   check_property(!is_congested_, "store interface", "append_piece on a congested store");
+  const DiskConditions& conditions = directory_->get_conditions();
+  written_size_ += piece.size();
+  Time end_time = occupy_disk(from_seconds(static_cast<double>(piece.size()) / conditions.bytes_per_second));
   pieces_.push_back(std::move(piece));
-  if (random_->draw_boolean(directory_->get_conditions().congestion_probability)) {
-    is_congested_ = true;
-    events_->schedule_at(draw_completion_time(), [this] {
-      is_congested_ = false;
-      wake_node_();
-    });
+  if (random_->draw_boolean(conditions.congestion_probability)) {
+    end_time = draw_completion_time();
+  } else if (end_time < events_->get_time() + max_queue_duration) {
+    return;
   }
+  is_congested_ = true;
+  events_->schedule_at(end_time, [this] {
+    is_congested_ = false;
+    ++progress_count_;
+    wake_node_();
+  });
 }
 
 void ModelStore::end_shard() {
-  start_write({.kind = StoreCompletion::Kind::shard, .snapshot = snapshot_},
-              [this, snapshot = snapshot_, shard = shard_, pieces = std::exchange(pieces_, {})] {
-                directory_->store_shard(snapshot, shard, pieces);
-              });
+  shard_.section.size = written_size_ - shard_.section.offset;
+  unsynced_shards_.emplace_back(shard_, std::exchange(pieces_, {}));
+  if (random_->draw_boolean(0.5)) {
+    sync_shards();
+  }
+}
+
+void ModelStore::sync_shards() {
+  for (auto& shard : std::exchange(unsynced_shards_, {})) {
+    const StoreCompletion completion = shard.first;
+    start_write(completion,
+                [this, shard = std::move(shard)] { directory_->store_shard(shard.first, shard.second); });
+  }
 }
 
 void ModelStore::write_manifest(SnapshotManifest manifest) {
@@ -74,9 +97,13 @@ void ModelStore::write_marker(SnapshotId snapshot) {
 }
 
 Time ModelStore::draw_completion_time() {
-  last_completion_time_ =
-      std::max(last_completion_time_, events_->get_time()) +
-      random_->draw_log_uniform_duration(100us, directory_->get_conditions().maximum_write_time);
+  return occupy_disk(
+      random_->draw_log_uniform_duration(100us, directory_->get_conditions().maximum_write_time));
+}
+
+/// Returns the end of an operation that follows all earlier ones.
+Time ModelStore::occupy_disk(Duration duration) {
+  last_completion_time_ = std::max(last_completion_time_, events_->get_time()) + duration;
   return last_completion_time_;
 }
 
@@ -89,6 +116,7 @@ void ModelStore::start_write(StoreCompletion completion, std::function<void()> m
       make_durable();
     }
     completions_.push_back(completion);
+    ++progress_count_;
     wake_node_();
   });
 }

@@ -15,6 +15,7 @@ struct DiskConditions {
   Duration maximum_write_time = 5ms;  ///< Each write lasts a random time up to this.
   double failure_probability = 0;
   double congestion_probability = 0;  ///< That the store is congested after a piece.
+  double bytes_per_second = 1e9;      ///< For each node.
 };
 
 /// The durable content of the job directory. It outlives the runs.
@@ -32,7 +33,7 @@ class JobDirectory {
   /// Returns the number of the new run, from 1.
   std::uint32_t begin_run();
 
-  void store_shard(SnapshotId snapshot, ShardId shard, std::vector<Bytes> pieces);
+  void store_shard(const StoreCompletion& shard, std::vector<Bytes> pieces);
   void store_manifest(const SnapshotManifest& manifest);
   void store_marker(SnapshotId snapshot) { marker_ = std::max(marker_, std::optional(snapshot)); }
 
@@ -44,10 +45,12 @@ class JobDirectory {
   [[nodiscard]] std::optional<SnapshotId> get_marker() const { return marker_; }
 
  private:
+  using SectionKey = std::tuple<ShardId, NodeId, std::uint64_t>;  ///< The shard, the writer and the offset.
+
   DiskConditions conditions_;
   SnapshotHandler on_snapshot_;
   std::uint32_t run_count_ = 0;
-  std::map<SnapshotId, std::map<ShardId, std::vector<Bytes>>> shard_files_;
+  std::map<SnapshotId, std::map<SectionKey, std::vector<Bytes>>> sections_;
   RestoredState latest_snapshot_;
   SnapshotId latest_snapshot_id_ = 0;
   std::optional<SnapshotId> marker_;
@@ -60,9 +63,11 @@ class ModelStore final : public SnapshotStore {
   ModelStore(JobDirectory& directory, EventQueue& events, Random& random, std::function<void()> wake_node)
       : directory_(&directory), events_(&events), random_(&random), wake_node_(std::move(wake_node)) {}
 
-  void begin_shard(RunId run_id, SnapshotId snapshot, ShardId shard) override;
+  void begin_shard(const ShardHeader& header, NodeId writer) override;
   void append_piece(Bytes piece) override;
   void end_shard() override;
+  void sync_shards() override;
+  [[nodiscard]] std::uint64_t get_progress_count() const override { return progress_count_; }
   [[nodiscard]] bool is_congested() const override { return is_congested_; }
   void write_manifest(SnapshotManifest manifest) override;
   void write_marker(SnapshotId snapshot) override;
@@ -73,15 +78,18 @@ class ModelStore final : public SnapshotStore {
 
  private:
   Time draw_completion_time();
+  Time occupy_disk(Duration duration);
   void start_write(StoreCompletion completion, std::function<void()> make_durable);
 
   JobDirectory* directory_;
   EventQueue* events_;
   Random* random_;
   std::function<void()> wake_node_;
-  SnapshotId snapshot_ = 0;
-  ShardId shard_ = ShardId::none;
+  StoreCompletion shard_;
   std::vector<Bytes> pieces_;
+  std::vector<std::pair<StoreCompletion, std::vector<Bytes>>> unsynced_shards_;
+  std::uint64_t written_size_ = 0;
+  std::uint64_t progress_count_ = 0;
   std::vector<StoreCompletion> completions_;
   Time last_completion_time_{};
   bool is_congested_ = false;

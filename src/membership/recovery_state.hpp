@@ -20,12 +20,20 @@ struct Suspension {
   friend bool operator==(const Suspension&, const Suspension&) = default;
 };
 
+struct SnapshotFailure {
+  SnapshotId snapshot = 0;
+  std::string cause;
+
+  friend auto operator<=>(const SnapshotFailure&, const SnapshotFailure&) = default;
+};
+
 /// The part of a view that decides how the job continues when this run ends. Every field only grows from view
 /// to view, so any member can report a change and the coordinator merges the reports.
 struct RecoveryState {
   SnapshotId started_snapshot = 0;
   SnapshotId settled_snapshot = 0;  ///< Saved or failed.
   SnapshotId saved_snapshot = 0;
+  SnapshotFailure failure;  ///< The latest one. It is current if `settled_snapshot > saved_snapshot`.
   /// A restart marker k states that external clients were answered after the capture of snapshot k.
   std::optional<SnapshotId> requested_marker;
   std::optional<SnapshotId> synced_marker;
@@ -35,11 +43,13 @@ struct RecoveryState {
   std::set<ProcessNonce> crashed_processes;
 
   [[nodiscard]] bool has_running_snapshot() const { return started_snapshot > settled_snapshot; }
+  [[nodiscard]] bool is_snapshot_failing() const { return settled_snapshot > saved_snapshot; }
 
   void merge(const RecoveryState& other) {
     started_snapshot = std::max(started_snapshot, other.started_snapshot);
     settled_snapshot = std::max(settled_snapshot, other.settled_snapshot);
     saved_snapshot = std::max(saved_snapshot, other.saved_snapshot);
+    failure = std::max(failure, other.failure);
     requested_marker = std::max(requested_marker, other.requested_marker);
     synced_marker = std::max(synced_marker, other.synced_marker);
     if (!suspension) {

@@ -1,1 +1,3 @@
-lifeline_add_layer(node SOURCES lifecycle.cpp member_stack.cpp node.cpp timeline_sampler.cpp DEPENDS lifeline_balancer lifeline_snapshots)
+lifeline_add_layer(node
+  SOURCES format_upgrade.cpp lifecycle.cpp member_stack.cpp node.cpp timeline_sampler.cpp
+  DEPENDS lifeline_balancer lifeline_snapshots)

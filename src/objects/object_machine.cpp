@@ -16,6 +16,9 @@ static_assert(max_idle_interval_count < UINT8_MAX);
 /// Once a reply has this size, the remaining reads of the batch are returned to the sender.
 constexpr std::size_t max_reply_size = std::size_t{2} << 20U;
 
+/// An object takes about 120 bytes of table slots, of which its encoding in a capture accounts for 30.
+constexpr std::uint64_t overhead_bytes_per_object = 90;
+
 struct CaptureHeader {
   std::uint32_t version = format_version;
   SessionId last_session = 0;
@@ -25,9 +28,9 @@ struct CaptureHeader {
 using SessionEntry = std::pair<SessionId, ObjectMachine::Session>;
 
 /// The header, then pieces with sessions, then the pieces of the store.
-class MachineCapture final : public StateCapture {
+class MachineCapture final : public CopyableCapture<MachineCapture> {
  public:
-  MachineCapture(Bytes header, std::vector<SessionEntry> sessions, std::unique_ptr<StateCapture> store)
+  MachineCapture(Bytes header, std::vector<SessionEntry> sessions, NestedCapture store)
       : header_(std::move(header)), sessions_(std::move(sessions)), store_(std::move(store)) {}
 
   std::optional<Bytes> read_piece() override {
@@ -47,7 +50,7 @@ class MachineCapture final : public StateCapture {
  private:
   std::optional<Bytes> header_;
   std::vector<SessionEntry> sessions_;
-  std::unique_ptr<StateCapture> store_;
+  NestedCapture store_;
 };
 
 ObjectReply make_reply(const ObjectRequest& request, SharedBytes results) {
@@ -148,6 +151,10 @@ std::unique_ptr<StateCapture> ObjectMachine::capture_state() const {
   return std::make_unique<MachineCapture>(
       encode(CaptureHeader{.last_session = last_session_, .session_count = sessions_.size()}),
       std::vector<SessionEntry>(sessions_.begin(), sessions_.end()), store_.capture_state());
+}
+
+ShardSize ObjectMachine::get_size() const {
+  return {.overhead_bytes = store_.get_object_count() * overhead_bytes_per_object};
 }
 
 void ObjectMachine::restore_piece(BytesView piece) {

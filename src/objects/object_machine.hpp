@@ -22,6 +22,7 @@ class ObjectMachine final : public ShardMachine {
   void apply_command(BytesView command, ChannelWriter& channels) override;
   void apply_delivery(ShardId source, BytesView payload, ChannelWriter& channels) override;
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const override;
+  [[nodiscard]] ShardSize get_size() const override;
   void restore_piece(BytesView piece) override;
 
   /// Returns the reply to the last command; nothing if it was ahead of its session's sequence, or obsolete.

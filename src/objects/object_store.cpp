@@ -39,11 +39,11 @@ void dispose_value(const Disposer& dispose, T value) {
 }
 
 /// The first piece is the summary, and each other is a sequence of CapturedObject.
-class StoreCapture final : public StateCapture {
+class StoreCapture final : public CopyableCapture<StoreCapture> {
  public:
   StoreCapture(Bytes summary, std::vector<GroupPage> pages, Disposer dispose)
       : summary_(std::move(summary)), pages_(std::move(pages)), dispose_(std::move(dispose)) {}
-  StoreCapture(const StoreCapture&) = delete;
+  StoreCapture(const StoreCapture&) = default;
   StoreCapture& operator=(const StoreCapture&) = delete;
 
   ~StoreCapture() override {

@@ -1,3 +1,3 @@
 lifeline_add_layer(replication
-  SOURCES channel_endpoint.cpp copy_sender.cpp follower.cpp primary.cpp replica.cpp replication.cpp
+  SOURCES channel_endpoint.cpp copy_sender.cpp follower.cpp held_capture.cpp primary.cpp replica.cpp replication.cpp
   DEPENDS lifeline_topology)

@@ -1,5 +1,7 @@
 #include "replication/channel_endpoint.hpp"
 
+#include <set>
+
 namespace lifeline::detail {
 namespace {
 
@@ -13,6 +15,11 @@ void ChannelEndpoint::on_data(NodeId sender, ChannelData data) {
     if (early_data_.size() < max_early_message_count) {
       early_data_.emplace_back(sender, std::move(data));
     }
+    return;
+  }
+  // R16: the count of this channel may be erased, so a late copy of its first payload would look new.
+  if (context_.get_view().is_shard_deleted(data.source)) {
+    context_.trace_branch("payload_of_deleted_shard_refused");
     return;
   }
   if (primary_.is_callback_queue_full()) {
@@ -65,11 +72,32 @@ void ChannelEndpoint::poll() {
   if (!primary_.is_serving()) {
     return;
   }
+  close_channels();
   for (const auto& [target, outbox] : primary_.get_replica().get_channels().outboxes) {
-    const ShardConfig* config = context_.get_view().find_shard(target);
-    if (config->get_primary() != NodeId::none) {
-      poll_outbox(*config, outbox);
+    const ShardConfig& config = context_.get_view().get_shard(target);
+    if (config.get_primary() != NodeId::none) {
+      poll_outbox(config, outbox);
     }
+  }
+}
+
+void ChannelEndpoint::close_channels() {
+  const View& view = context_.get_view();
+  const std::size_t deleted_shard_count = to_number(view.next_shard_id) - view.shards.size();
+  if (deleted_shard_count == deleted_shard_count_) {
+    return;
+  }
+  deleted_shard_count_ = deleted_shard_count;
+  const ChannelState& channels = primary_.get_replica().get_channels();
+  std::set<ShardId> deleted_peers;
+  for (const auto* counts : {&channels.sent_counts, &channels.received_counts}) {
+    std::ranges::copy_if(std::views::keys(*counts), std::inserter(deleted_peers, deleted_peers.end()),
+                         [&](ShardId peer) { return view.is_shard_deleted(peer); });
+  }
+  for (const ShardId peer : deleted_peers) {
+    context_.trace_branch(channels.outboxes.contains(peer) ? "outbox_closed" : "channel_closed");
+    primary_.append_entry({.kind = LogEntry::Kind::closure, .peer = peer}, Urgency::lazy);
+    routes_.erase(peer);
   }
 }
 

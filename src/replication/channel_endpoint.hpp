@@ -28,6 +28,7 @@ class ChannelEndpoint {
     SendWindow window;
   };
 
+  void close_channels();
   void poll_outbox(const ShardConfig& target, const std::deque<OutboxItem>& outbox);
   void send_payloads(const ShardConfig& target, SendWindow& window, std::vector<SharedBytes> payloads);
 
@@ -37,6 +38,7 @@ class ChannelEndpoint {
   Primary& primary_;
   std::map<ShardId, Route> routes_;  ///< For the targets whose outbox is not empty.
   std::vector<std::pair<NodeId, ChannelData>> early_data_;
+  std::size_t deleted_shard_count_ = 0;  ///< Of the view for which close_channels() last ran.
 };
 
 }  // namespace lifeline::detail

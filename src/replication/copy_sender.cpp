@@ -2,21 +2,32 @@
 
 namespace lifeline::detail {
 
-CopySender::CopySender(ShardTerm target, Learner learner, std::unique_ptr<StateCapture> capture)
-    : target_(target), learner_(learner), capture_(std::move(capture)) {}
+CopySender::CopySender(ShardTerm target, Learner learner, const Replica& replica)
+    : target_(target),
+      learner_(learner),
+      capture_(replica.capture_state()),
+      held_capture_(replica.get_held_capture()) {}
+
+// R19: a learner may become the primary before the held capture is stored.
+void CopySender::read_piece() {
+  using Part = CapturePiece::Part;
+  const bool is_held = held_capture_->state != nullptr;
+  if (std::optional<Bytes> piece = part_ == Part::state || is_held ? capture_->read_piece() : std::nullopt) {
+    pieces_.push_back({.part = part_, .bytes = SharedBytes(std::move(*piece))});
+  } else if (part_ == Part::state && is_held) {
+    part_ = Part::held_capture;
+    capture_ = held_capture_->state->clone();
+  } else {
+    const CopyEnd end{.capture = held_capture_->record, .has_held_capture = is_held};
+    pieces_.push_back({.part = Part::end, .bytes = SharedBytes(encode(end))});
+    capture_.reset();
+  }
+}
 
 void CopySender::poll(MemberContext& context, Messenger& messenger, std::size_t window_piece_count) {
-  if (!is_started_) {
-    if (!context.retry_unless_ready(capture_->is_ready())) {
-      return;
-    }
-    is_started_ = true;
-    next_piece_ = capture_->read_piece();
-  }
-  while (next_piece_ && pieces_.size() < window_piece_count) {
-    SharedBytes bytes(std::move(*next_piece_));
-    next_piece_ = capture_->read_piece();
-    pieces_.push_back({.is_last = !next_piece_, .bytes = std::move(bytes)});
+  while (capture_ && pieces_.size() < window_piece_count &&
+         context.retry_unless_ready(capture_->is_ready())) {
+    read_piece();
   }
   while (window_.get_sent() - window_.get_acknowledged() < pieces_.size()) {
     send_pieces(context, messenger, {pieces_[window_.get_sent() - window_.get_acknowledged()]});

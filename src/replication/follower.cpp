@@ -18,13 +18,14 @@ void FollowerService::on_view() {
   const View& view = context_.get_view();
   const NodeId self = context_.get_self();
   std::erase_if(copies_, [&](const auto& entry) {
-    const ShardConfig& config = *view.find_shard(entry.first);
-    const Learner* learner = config.find_learner(self);
+    const ShardConfig* config = view.find_shard(entry.first);
+    const Learner* learner = config == nullptr ? nullptr : config->find_learner(self);
     return learner == nullptr || learner->since != entry.second.learner_since ||
-           config.term != entry.second.term;
+           config->term != entry.second.term;
   });
   std::erase_if(replicas_, [&](const auto& entry) {
-    return !view.find_shard(entry.first)->has_replica(self) && !copies_.contains(entry.first);
+    const ShardConfig* config = view.find_shard(entry.first);
+    return config == nullptr || (!config->has_replica(self) && !copies_.contains(entry.first));
   });
   std::erase_if(append_times_, [&](const auto& entry) { return !replicas_.contains(entry.first); });
   for (const ShardConfig& config : view.shards) {
@@ -32,6 +33,9 @@ void FollowerService::on_view() {
     if (config.has_replica(self) && !replicas_.contains(config.id)) {
       replicas_[config.id] = std::make_unique<Replica>(make_machine_(config.kind));
     }
+  }
+  for (const auto& [id, replica] : replicas_) {
+    replica->release_captures_up_to(view.recovery.settled_snapshot);
   }
 }
 
@@ -92,15 +96,30 @@ void FollowerService::on_copy_piece(const Sender& sender, CopyPiece message) {
             .partial_replica = std::make_unique<Replica>(make_machine_(config->kind))};
   }
   const StreamReceipt receipt =
-      receive_items(message.position, message.pieces, copy.piece_count, [&](const CapturePiece& piece) {
-        copy.partial_replica->restore_piece(piece.bytes.get_view());
-        if (piece.is_last) {
-          replicas_[config->id] = std::move(copy.partial_replica);
-        }
-      });
+      receive_items(message.position, message.pieces, copy.piece_count,
+                    [&](CapturePiece piece) { add_piece(config->id, copy, std::move(piece)); });
   copy.piece_count = receipt.received;
   messenger_.send(sender.id,
                   CopyReply{.target = message.target, .learner_since = learner->since, .receipt = receipt});
+}
+
+void FollowerService::add_piece(ShardId shard, Copy& copy, CapturePiece piece) {
+  if (piece.part == CapturePiece::Part::state) {
+    return copy.partial_replica->restore_piece(piece.bytes.get_view());
+  }
+  if (piece.part == CapturePiece::Part::held_capture) {
+    return copy.held_pieces.push_back(std::move(piece.bytes));
+  }
+  auto end = decode<CopyEnd>(piece.bytes.get_view());
+  std::vector<SharedBytes> held_pieces = std::exchange(copy.held_pieces, {});
+  if (end.has_held_capture) {
+    context_.trace_branch("held_capture_copied");
+  }
+  copy.partial_replica->restore_held_capture(
+      {.record = std::move(end.capture),
+       .state = end.has_held_capture ? make_encoded_capture(std::move(held_pieces)) : nullptr});
+  copy.partial_replica->release_captures_up_to(context_.get_view().recovery.settled_snapshot);
+  replicas_[shard] = std::move(copy.partial_replica);
 }
 
 }  // namespace lifeline::detail

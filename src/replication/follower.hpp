@@ -25,11 +25,13 @@ class FollowerService {
     Epoch learner_since = 0;
     std::uint64_t piece_count = 0;
     std::unique_ptr<Replica> partial_replica;  ///< Null once it is complete and in the store.
+    std::vector<SharedBytes> held_pieces;
   };
 
   void on_sync_request(const Sender& sender, const SyncRequest& request);
   void on_append(const Sender& sender, Append append);
   void on_copy_piece(const Sender& sender, CopyPiece message);
+  void add_piece(ShardId shard, Copy& copy, CapturePiece piece);
 
   /// Returns the configuration if `target` is current and includes this node. Otherwise rejects the message.
   const ShardConfig* check_term(const Sender& sender, ShardTerm target);

@@ -13,6 +13,9 @@ struct LogEntry {
     delivery,         ///< `bytes` is payload number `sequence` of the channel from `peer`.
     acknowledgement,  ///< `peer` has committed the payloads up to `sequence`.
     barrier,          ///< Changes nothing. Its commit proves that the primary was not deposed.
+    closure,          ///< `peer` is deleted. That acknowledges all payloads for it, and ends both channels.
+    capture,          ///< Each replica captures its state for snapshot number `sequence`.
+    capture_receipt,  ///< That capture is stored, and `bytes` says where.
   };
 
   Kind kind = Kind::barrier;

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "replication/held_capture.hpp"
 #include "replication/log_entry.hpp"
 #include "replication/send_window.hpp"
 #include "wire/message.hpp"
@@ -47,9 +48,17 @@ struct AppendReply {
   StreamReceipt receipt;
 };
 
+/// A copy consists of the pieces of the replica's state, those of its held capture, and one CopyEnd.
 struct CapturePiece {
-  bool is_last = false;
+  enum class Part : std::uint8_t { state, held_capture, end };
+
+  Part part = Part::state;
   SharedBytes bytes;  ///< Last, so that no later field makes the encoder reallocate the message.
+};
+
+struct CopyEnd {
+  CaptureRecord capture;
+  bool has_held_capture = false;  ///< False if it was released before all of its pieces were sent.
 };
 
 struct CopyPiece {

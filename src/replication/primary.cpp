@@ -218,8 +218,7 @@ void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_wind
     release_entries();  // The promotion waits for the commit of `copy_index`.
     learner.window = SendWindow(learner.copy_index);
     learner.commit_credit = window_bytes;
-    learner.copy.emplace(get_term(), Learner{.node = node, .since = learner.learner_since},
-                         replica_.capture_state());
+    learner.copy.emplace(get_term(), Learner{.node = node, .since = learner.learner_since}, replica_);
   }
   if (learner.copy) {
     learner.copy->poll(context_, messenger_, copy_window_piece_count);

@@ -9,20 +9,61 @@
 namespace lifeline::detail {
 namespace {
 
-class ReplicaCapture final : public StateCapture {
+struct ChannelHeader {
+  LogIndex last_index = 0;
+  std::map<ShardId, std::uint64_t> sent_counts;
+  std::map<ShardId, std::uint64_t> received_counts;
+  std::uint64_t item_count = 0;
+};
+
+using AddressedItem = std::pair<ShardId, OutboxItem>;
+
+/// The header, then pieces with the items of the outboxes.
+class ChannelCapture {
  public:
-  ReplicaCapture(Bytes header, std::unique_ptr<StateCapture> machine)
-      : header_(std::move(header)), machine_(std::move(machine)) {}
+  ChannelCapture(LogIndex last_index, const ChannelState& channels) {
+    for (const auto& [target, outbox] : channels.outboxes) {
+      for (const OutboxItem& item : outbox) {
+        items_.emplace_back(target, item);
+      }
+    }
+    header_ = encode(ChannelHeader{.last_index = last_index,
+                                   .sent_counts = channels.sent_counts,
+                                   .received_counts = channels.received_counts,
+                                   .item_count = items_.size()});
+  }
 
-  [[nodiscard]] bool is_ready() const override { return machine_->is_ready(); }
-
-  std::optional<Bytes> read_piece() override {
-    return header_ ? std::exchange(header_, std::nullopt) : machine_->read_piece();
+  std::optional<Bytes> read_piece() {
+    if (header_ || items_.empty()) {
+      return std::exchange(header_, std::nullopt);
+    }
+    Bytes piece;
+    for (; !items_.empty() && piece.size() < piece_bytes; items_.pop_front()) {
+      Encoder(piece).write(items_.front());
+    }
+    return piece;
   }
 
  private:
   std::optional<Bytes> header_;
-  std::unique_ptr<StateCapture> machine_;
+  std::deque<AddressedItem> items_;
+};
+
+class ReplicaCapture final : public CopyableCapture<ReplicaCapture> {
+ public:
+  ReplicaCapture(ChannelCapture channels, NestedCapture machine)
+      : channels_(std::move(channels)), machine_(std::move(machine)) {}
+
+  [[nodiscard]] bool is_ready() const override { return machine_->is_ready(); }
+
+  std::optional<Bytes> read_piece() override {
+    std::optional<Bytes> piece = channels_.read_piece();
+    return piece ? std::move(piece) : machine_->read_piece();
+  }
+
+ private:
+  ChannelCapture channels_;
+  NestedCapture machine_;
 };
 
 }  // namespace
@@ -47,8 +88,41 @@ void Replica::append_entry(LogEntry entry) {
     case LogEntry::Kind::acknowledgement:
       apply_acknowledgement(appended.peer, appended.sequence);
       break;
+    case LogEntry::Kind::closure:
+      channels_.sent_counts.erase(appended.peer);
+      channels_.received_counts.erase(appended.peer);
+      channels_.outboxes.erase(appended.peer);
+      machine_->apply_closure(appended.peer);
+      break;
     case LogEntry::Kind::barrier:
       break;
+    case LogEntry::Kind::capture:
+      apply_capture(appended.sequence);
+      break;
+    case LogEntry::Kind::capture_receipt:
+      apply_capture_receipt(appended.sequence, appended.bytes);
+      break;
+  }
+}
+
+void Replica::apply_capture(SnapshotId snapshot) {
+  check_invariant(snapshot > held_capture_->record.snapshot, "a log has one capture for each snapshot");
+  held_capture_->state.reset();
+  held_capture_ = std::make_shared<HeldCapture>(
+      HeldCapture{.record = {.snapshot = snapshot, .index = get_last_index(), .size = machine_->get_size()},
+                  .state = snapshot > released_snapshot_ ? capture_state() : nullptr});
+}
+
+void Replica::apply_capture_receipt(SnapshotId snapshot, SharedBytes receipt) {
+  check_invariant(snapshot == held_capture_->record.snapshot, "a receipt follows its capture");
+  held_capture_->record.receipt = std::move(receipt);
+  held_capture_->state.reset();
+}
+
+void Replica::release_captures_up_to(SnapshotId snapshot) {
+  released_snapshot_ = snapshot;
+  if (held_capture_->record.snapshot <= snapshot) {
+    held_capture_->state.reset();
   }
 }
 
@@ -99,15 +173,35 @@ std::uint64_t Replica::count_bytes_between(LogIndex first_index, LogIndex last_i
 }
 
 std::unique_ptr<StateCapture> Replica::capture_state() const {
-  return std::make_unique<ReplicaCapture>(encode(get_last_index(), channels_), machine_->capture_state());
+  return std::make_unique<ReplicaCapture>(ChannelCapture(get_last_index(), channels_),
+                                          machine_->capture_state());
 }
 
 void Replica::restore_piece(BytesView piece) {
-  if (std::exchange(has_restored_header_, true)) {
-    machine_->restore_piece(piece);
+  if (!unrestored_item_count_) {
+    auto header = decode<ChannelHeader>(piece);
+    discarded_index_ = header.last_index;
+    channels_.sent_counts = std::move(header.sent_counts);
+    channels_.received_counts = std::move(header.received_counts);
+    unrestored_item_count_ = header.item_count;
+  } else if (*unrestored_item_count_ > 0) {
+    for (Decoder decoder(piece); !decoder.get_remainder().empty(); --*unrestored_item_count_) {
+      auto [target, item] = decoder.read<AddressedItem>();
+      channels_.outboxes[target].push_back(std::move(item));
+    }
   } else {
-    std::tie(discarded_index_, channels_) = decode<std::pair<LogIndex, ChannelState>>(piece);
+    machine_->restore_piece(piece);
   }
+}
+
+std::vector<Bytes> upgrade_channel_record(BytesView record) {
+  const auto [last_index, channels] = decode<std::pair<LogIndex, ChannelState>>(record);
+  ChannelCapture capture(last_index, channels);
+  std::vector<Bytes> pieces;
+  while (std::optional<Bytes> piece = capture.read_piece()) {
+    pieces.push_back(std::move(*piece));
+  }
+  return pieces;
 }
 
 }  // namespace lifeline::detail

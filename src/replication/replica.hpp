@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "replication/held_capture.hpp"
 #include "replication/log_entry.hpp"
 #include "replication/shard_machine.hpp"
 
@@ -16,7 +17,7 @@ struct OutboxItem {
   SharedBytes payload;
 };
 
-/// The replicated state of a shard's channels. The counts are never cleared (R7).
+/// The replicated state of a shard's channels. The counts last until the peer is deleted (R7).
 struct ChannelState {
   std::map<ShardId, std::uint64_t> sent_counts;
   std::map<ShardId, std::uint64_t> received_counts;
@@ -57,6 +58,14 @@ class Replica final : private ChannelWriter {
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const;
   void restore_piece(BytesView piece);
 
+  /// The capture for the latest snapshot. A later `capture` entry replaces the object, and any other change
+  /// is visible through the pointer.
+  [[nodiscard]] std::shared_ptr<const HeldCapture> get_held_capture() const { return held_capture_; }
+  void restore_held_capture(HeldCapture capture) { *held_capture_ = std::move(capture); }
+
+  /// Releases the state that is captured for `snapshot` or an earlier one, now or by a later entry.
+  void release_captures_up_to(SnapshotId snapshot);
+
  private:
   struct RetainedEntry {
     LogEntry entry;
@@ -65,6 +74,8 @@ class Replica final : private ChannelWriter {
 
   void send_payload(ShardId target, SharedBytes payload) override;
   void apply_acknowledgement(ShardId target, std::uint64_t sequence);
+  void apply_capture(SnapshotId snapshot);
+  void apply_capture_receipt(SnapshotId snapshot, SharedBytes receipt);
   [[nodiscard]] std::uint64_t get_end_offset(LogIndex index) const;
 
   std::unique_ptr<ShardMachine> machine_;
@@ -73,8 +84,13 @@ class Replica final : private ChannelWriter {
   LogIndex discarded_index_ = 0;
   std::uint64_t discarded_offset_ = 0;
   LogIndex commit_index_ = 0;
-  bool has_restored_header_ = false;
+  std::shared_ptr<HeldCapture> held_capture_ = std::make_shared<HeldCapture>();
+  SnapshotId released_snapshot_ = 0;
+  std::optional<std::uint64_t> unrestored_item_count_;  ///< Of the outboxes. Set by the first piece.
 };
+
+/// Converts the one channel record of snapshot format 1 into the first pieces of Replica::capture_state().
+std::vector<Bytes> upgrade_channel_record(BytesView record);
 
 /// The replicas of one process. They outlive its node id: a fenced node keeps them frozen (R12).
 using ReplicaStore = std::map<ShardId, std::unique_ptr<Replica>>;

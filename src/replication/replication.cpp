@@ -29,7 +29,8 @@ Replication::Replication(MemberContext& context, Messenger& messenger, FailureDe
 void Replication::on_view() {
   const View& view = context_.get_view();
   std::erase_if(hosted_shards_, [&](const auto& entry) {
-    return view.find_shard(entry.first)->term != entry.second.primary.get_config().term;
+    const ShardConfig* config = view.find_shard(entry.first);
+    return config == nullptr || config->term != entry.second.primary.get_config().term;
   });
   followers_.on_view();
   primaries_by_kind_ = {};

@@ -19,7 +19,7 @@ class Replication {
   void on_view();
 
   /// `handler` runs when a primary has adopted the longest log from its backups, before it appends an entry.
-  void set_serving_handler(std::function<void(const Primary&)> handler) { on_serving_ = std::move(handler); }
+  void set_serving_handler(std::function<void(Primary&)> handler) { on_serving_ = std::move(handler); }
 
   /// Advances the commit indexes. Call it before the higher layers poll.
   void process_commits();
@@ -59,7 +59,7 @@ class Replication {
   ReplicaStore& replicas_;
   MachineFactory make_machine_;
   FollowerService followers_;
-  std::function<void(const Primary&)> on_serving_;
+  std::function<void(Primary&)> on_serving_;
   std::map<ShardId, HostedShard> hosted_shards_;
   std::array<std::vector<Primary*>, 2> primaries_by_kind_;
 };

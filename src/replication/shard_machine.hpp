@@ -21,6 +21,38 @@ class StateCapture {
 
   /// Returns the next piece, of about `piece_bytes` unless one item is larger, or nothing after the last.
   virtual std::optional<Bytes> read_piece() = 0;
+
+  /// Returns an independent reader of the remaining pieces. Must be quick, like ShardMachine::capture_state.
+  [[nodiscard]] virtual std::unique_ptr<StateCapture> clone() const = 0;
+};
+
+/// Implements clone() with the copy constructor of `Capture`.
+template <typename Capture>
+class CopyableCapture : public StateCapture {  // NOLINT(bugprone-crtp-constructor-accessibility)
+ public:
+  [[nodiscard]] std::unique_ptr<StateCapture> clone() const final {
+    return std::make_unique<Capture>(static_cast<const Capture&>(*this));
+  }
+};
+
+/// Owns the capture of one part of a state. A copy clones it.
+class NestedCapture {
+ public:
+  // NOLINTNEXTLINE(google-explicit-constructor): stands in for the pointer.
+  NestedCapture(std::unique_ptr<StateCapture> capture) : capture_(std::move(capture)) {}
+  NestedCapture(const NestedCapture& other) : capture_(other.capture_->clone()) {}
+  NestedCapture(NestedCapture&&) = default;
+
+  StateCapture* operator->() const { return capture_.get(); }
+
+ private:
+  std::unique_ptr<StateCapture> capture_;
+};
+
+/// What a manifest states about the contents of a shard.
+struct ShardSize {
+  std::uint64_t completed_task_count = 0;
+  std::uint64_t overhead_bytes = 0;  ///< Estimates the memory of a replica, less the size of its capture.
 };
 
 /// Sends payloads that the target shard receives exactly once and in order, after the entry commits.
@@ -39,8 +71,14 @@ class ShardMachine {
   virtual void apply_command(BytesView command, ChannelWriter& channels) = 0;
   virtual void apply_delivery(ShardId source, BytesView payload, ChannelWriter& channels) = 0;
 
+  /// The shard `peer` is deleted, so no further payload comes from it.
+  virtual void apply_closure(ShardId /*peer*/) {}
+
   /// Must be quick for any state size, since it runs on the network thread.
   [[nodiscard]] virtual std::unique_ptr<StateCapture> capture_state() const = 0;
+
+  /// Must be as quick as capture_state().
+  [[nodiscard]] virtual ShardSize get_size() const = 0;
 
   /// Called on a new machine with each piece of a capture, in order.
   virtual void restore_piece(BytesView piece) = 0;

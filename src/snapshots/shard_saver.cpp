@@ -1,104 +1,148 @@
 #include "snapshots/shard_saver.hpp"
 
+#include "lifeline/detail/codec.hpp"
+#include "wire/invariant.hpp"
+
 namespace lifeline::detail {
+namespace {
+
+const CaptureRecord& get_capture_record(const Primary& primary) {
+  return primary.get_replica().get_held_capture()->record;
+}
+
+}  // namespace
 
 ShardSaver::ShardSaver(MemberContext& context, Replication& replication, SnapshotStore* store)
     : context_(context), replication_(replication), store_(store) {
-  replication.set_serving_handler([this](const Primary& primary) { capture_shard(primary); });
+  replication.set_serving_handler([this](Primary& primary) { append_capture(primary); });
 }
 
 void ShardSaver::on_view() {
   const View& view = context_.get_view();
-  const bool is_new = snapshot_ != view.recovery.started_snapshot;
-  snapshot_ = view.recovery.started_snapshot;
-  if (is_new || view.recovery.settled_snapshot == snapshot_) {
-    uncaptured_shards_.clear();
-    pending_shards_.clear();
-    syncing_shard_count_ = 0;
-    summary_ = {};
+  const SnapshotId snapshot = view.recovery.has_running_snapshot() ? view.recovery.started_snapshot : 0;
+  if (snapshot != snapshot_) {
+    snapshot_ = snapshot;
+    write_.reset();
+    syncing_shards_.clear();
   }
-  const auto can_capture = [&](ShardId id) {
-    const ShardConfig& config = *view.find_shard(id);
-    return config.get_primary() == context_.get_self() && config.term <= view.snapshot_origin.epoch;
-  };
-  std::erase_if(uncaptured_shards_, [&](ShardId id) { return !can_capture(id); });
-  if (is_new && store_ != nullptr && view.recovery.settled_snapshot < snapshot_) {
-    const auto ids = view.shards | std::views::transform(&ShardConfig::id);
-    std::ranges::copy_if(ids, std::inserter(uncaptured_shards_, uncaptured_shards_.end()), can_capture);
+  if (write_ && view.get_shard(write_->shard).get_primary() != context_.get_self()) {
+    context_.trace_branch("shard_write_abandoned");
+    write_.reset();
   }
-  for (const ShardId id : std::set(uncaptured_shards_)) {
-    if (const Primary* primary = replication_.find_serving_primary(id)) {
-      capture_shard(*primary);
+  primaries_.clear();
+  for (const ShardKind kind : {ShardKind::tasks, ShardKind::objects}) {
+    for (Primary* primary : replication_.get_primaries(kind)) {
+      if (snapshot_ != 0 && primary->get_config().id < view.snapshot_origin.next_shard_id) {
+        primaries_.push_back(primary);
+        append_capture(*primary);
+      }
     }
   }
 }
 
-void ShardSaver::capture_shard(const Primary& primary) {
-  const ShardConfig& config = primary.get_config();
-  if (uncaptured_shards_.erase(config.id) == 0) {
+// A log without the capture has no entry of a primary that knew the snapshot, whatever terms it spans.
+void ShardSaver::append_capture(Primary& primary) {
+  const SnapshotOrigin& origin = context_.get_view().snapshot_origin;
+  if (!primary.is_serving() || get_capture_record(primary).snapshot >= snapshot_ ||
+      primary.get_config().id >= origin.next_shard_id) {
     return;
   }
-  if (context_.get_view().epoch > context_.get_view().snapshot_origin.epoch) {
-    context_.trace_branch("captured_after_snapshot_epoch");
+  if (context_.get_view().epoch > origin.epoch) {
+    context_.trace_branch(primary.get_config().term > origin.epoch ? "captured_in_later_term"
+                                                                   : "captured_after_snapshot_epoch");
   }
-  const Replica& replica = primary.get_replica();
-  pending_shards_.push_back({.shard = config.id,
-                             .term = config.term,
-                             .index = replica.get_last_index(),
-                             .capture = replica.capture_state()});
+  primary.append_entry({.kind = LogEntry::Kind::capture, .sequence = snapshot_}, Urgency::immediate);
 }
 
-void ShardSaver::poll() {
-  while (!pending_shards_.empty() && write_shard(pending_shards_.front())) {
-    pending_shards_.pop_front();
-  }
+bool ShardSaver::is_saved(const Primary& primary) const {
+  const CaptureRecord& record = get_capture_record(primary);
+  return record.snapshot == snapshot_ && !record.receipt.empty();
 }
 
-/// Returns whether `pending` needs no further call.
-bool ShardSaver::write_shard(PendingShard& pending) {
-  if (!pending.is_begun) {
-    Primary* primary = replication_.find_serving_primary(pending.shard);
-    if (primary == nullptr || primary->get_config().term != pending.term) {
-      context_.trace_branch("capture_abandoned");
-      return true;
+std::optional<std::string> ShardSaver::poll() {
+  bool has_waiting_shard = false;
+  for (auto primary = primaries_.begin(); primary != primaries_.end() && !write_; ++primary) {
+    if (!is_saved(**primary) && !syncing_shards_.contains((*primary)->get_config().id)) {
+      if (store_ == nullptr) {
+        return unshared_directory_error;
+      }
+      has_waiting_shard |= !begin_write(**primary);
     }
-    if (primary->get_replica().get_commit_index() < pending.index) {
-      primary->release_entries();
-      return false;
-    }
-    if (!context_.retry_unless_ready(pending.capture->is_ready())) {
-      return false;
-    }
-    pending.is_begun = true;
-    store_->begin_shard(context_.get_view().run_id, snapshot_, pending.shard);
   }
-  while (!store_->is_congested()) {
-    std::optional<Bytes> piece = pending.capture->read_piece();
+  if (write_) {
+    continue_write(*write_);
+  } else if (needs_sync_ && !has_waiting_shard) {
+    needs_sync_ = false;
+    store_->sync_shards();
+  }
+  return std::nullopt;
+}
+
+/// Returns false while the capture is not committed, or not yet readable.
+bool ShardSaver::begin_write(const Primary& primary) {
+  const std::shared_ptr<const HeldCapture> held = primary.get_replica().get_held_capture();
+  if (!primary.is_serving() || primary.get_replica().get_commit_index() < held->record.index) {
+    return false;
+  }
+  check_invariant(held->record.snapshot == snapshot_ && held->state,
+                  "every replica holds the capture until it is stored");
+  if (!context_.retry_unless_ready(held->state->is_ready())) {
+    return false;
+  }
+  const ShardId shard = primary.get_config().id;
+  write_ = {.shard = shard, .capture = held->state->clone()};
+  needs_sync_ = true;
+  store_->begin_shard({.run_id = context_.get_view().run_id, .snapshot = snapshot_, .shard = shard},
+                      context_.get_self());
+  return true;
+}
+
+// One call encodes a bounded amount, because a fast store is never congested.
+void ShardSaver::continue_write(Write& write) {
+  for (std::size_t size = 0; size < piece_bytes;) {
+    if (store_->is_congested()) {
+      return;
+    }
+    std::optional<Bytes> piece = write.capture->read_piece();
     if (!piece) {
       store_->end_shard();
-      ++syncing_shard_count_;
-      return true;
+      syncing_shards_.insert(write.shard);
+      write_.reset();
+      break;
     }
+    size += piece->size();
     store_->append_piece(std::move(*piece));
   }
-  return false;
+  context_.wake_at(context_.get_time());
 }
 
 void ShardSaver::on_completion(const StoreCompletion& completion) {
-  if (completion.snapshot != snapshot_ || syncing_shard_count_ == 0) {
+  // A failed shard stays in `syncing_shards_` until the snapshot is settled, so it is not written again.
+  if (completion.snapshot != snapshot_ || completion.error || syncing_shards_.erase(completion.shard) == 0) {
     return;
   }
-  --syncing_shard_count_;
-  if (completion.error) {
-    summary_.error = completion.error;
-  } else {
-    ++summary_.saved_shard_count;
+  if (Primary* primary = replication_.find_serving_primary(completion.shard);
+      primary != nullptr && !is_saved(*primary)) {
+    primary->append_entry({.kind = LogEntry::Kind::capture_receipt,
+                           .sequence = snapshot_,
+                           .bytes = SharedBytes(encode(completion.section))},
+                          Urgency::immediate);
   }
 }
 
-std::optional<SaveSummary> ShardSaver::summarize_if_done() const {
-  const bool is_done = uncaptured_shards_.empty() && pending_shards_.empty() && syncing_shard_count_ == 0;
-  return is_done ? std::optional(summary_) : std::nullopt;
+std::optional<std::vector<SavedShard>> ShardSaver::list_shards_if_saved() const {
+  if (!std::ranges::all_of(primaries_, [this](const Primary* primary) { return is_saved(*primary); })) {
+    return std::nullopt;
+  }
+  std::vector<SavedShard> shards;
+  for (const Primary* primary : primaries_) {
+    const CaptureRecord& record = get_capture_record(*primary);
+    shards.push_back({.id = primary->get_config().id,
+                      .kind = primary->get_config().kind,
+                      .section = decode<FileSection>(record.receipt.get_view()),
+                      .size = record.size});
+  }
+  return shards;
 }
 
 }  // namespace lifeline::detail

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 #include <set>
@@ -10,47 +9,47 @@
 
 namespace lifeline::detail {
 
-struct SaveSummary {
-  std::uint64_t saved_shard_count = 0;
-  std::optional<std::string> error;
-};
+inline constexpr const char* unshared_directory_error = "a node does not share the job directory";
 
-/// Captures and writes this node's part of each snapshot.
+/// Captures and writes the shards of which this node is primary. What is captured and what is written are
+/// entries of each shard's log, so a new primary continues where its predecessor stopped (R19).
 ///
-/// R14: a primary captures its shard before it applies anything from a view with the snapshot's id. Every
-/// message carries its sender's epoch, so no capture holds the effect of a message that was sent after a
-/// capture. A primary whose term began later cannot know that, so it saves nothing and the snapshot fails.
+/// R14: a primary appends the capture before anything from a view with the snapshot's id. Every message
+/// carries its sender's epoch, so no capture holds the effect of a message that was sent after a capture.
 class ShardSaver {
  public:
   ShardSaver(MemberContext& context, Replication& replication, SnapshotStore* store);
 
   void on_view();
   void on_completion(const StoreCompletion& completion);
-  void poll();
 
-  /// Returns nothing while this node still has shards of the current snapshot to write.
-  [[nodiscard]] std::optional<SaveSummary> summarize_if_done() const;
+  /// Returns an error if this node cannot write its part of the running snapshot.
+  std::optional<std::string> poll();
+
+  [[nodiscard]] bool is_waiting_for_store() const { return write_ || !syncing_shards_.empty(); }
+
+  /// Returns nothing while a shard of which this node is primary is not stored.
+  [[nodiscard]] std::optional<std::vector<SavedShard>> list_shards_if_saved() const;
 
  private:
-  struct PendingShard {
+  struct Write {
     ShardId shard = ShardId::none;
-    Epoch term = 0;
-    LogIndex index = 0;
     std::unique_ptr<StateCapture> capture;
-    bool is_begun = false;
   };
 
-  void capture_shard(const Primary& primary);
-  bool write_shard(PendingShard& pending);
+  void append_capture(Primary& primary);
+  [[nodiscard]] bool is_saved(const Primary& primary) const;
+  bool begin_write(const Primary& primary);
+  void continue_write(Write& write);
 
   MemberContext& context_;
   Replication& replication_;
   SnapshotStore* store_;
-  SnapshotId snapshot_ = 0;
-  std::set<ShardId> uncaptured_shards_;  ///< Their primary on this node is not serving yet.
-  std::deque<PendingShard> pending_shards_;
-  std::size_t syncing_shard_count_ = 0;
-  SaveSummary summary_;
+  SnapshotId snapshot_ = 0;          ///< The running one, or 0.
+  std::vector<Primary*> primaries_;  ///< Those of this node that belong to `snapshot_`.
+  std::optional<Write> write_;
+  std::set<ShardId> syncing_shards_;
+  bool needs_sync_ = false;
 };
 
 }  // namespace lifeline::detail

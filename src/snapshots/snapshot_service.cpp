@@ -5,7 +5,9 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr Duration minimum_snapshot_timeout = std::chrono::seconds(60);
+/// A snapshot fails once a node's store has had work for this long without any progress.
+constexpr Duration store_stall_timeout = std::chrono::seconds(60);
+constexpr Duration marker_timeout = std::chrono::seconds(60);
 constexpr unsigned max_final_attempt_count = 3;
 
 }  // namespace
@@ -46,6 +48,9 @@ void SnapshotService::on_view(const TreePosition& position) {
       const Duration retry_delay = settings.get_retry_interval() * (1 << std::min(failure_count_ - 1, 12U));
       next_start_time_ = std::min(next_start_time_, now + retry_delay);
     }
+    // On slow storage the interval stretches, so that snapshots run for at most half of the time.
+    next_start_time_ = std::max(next_start_time_, now + (now - start_time_));
+    own_report_.failure = {};
   }
   // The last nodes save the job at once, in case their notice is shorter than the leave timeout.
   const bool are_all_leaving = std::ranges::all_of(view.members, &Member::is_leaving);
@@ -66,7 +71,10 @@ SnapshotId SnapshotService::request_snapshot() {
 
 void SnapshotService::poll(RecoveryState& report) {
   process_completions();
-  saver_.poll();
+  if (const std::optional<std::string> error = saver_.poll()) {
+    settle_snapshot(context_.get_view().recovery.started_snapshot, error);
+  }
+  watch_store();
   marker_.poll(report);
   if (coordinator_.is_active()) {
     if (context_.get_view().recovery.has_running_snapshot()) {
@@ -92,8 +100,12 @@ void SnapshotService::process_completions() {
     switch (completion.kind) {
       case StoreCompletion::Kind::shard:
         saver_.on_completion(completion);
+        if (completion.error) {
+          settle_snapshot(completion.snapshot, completion.error);
+        }
         break;
       case StoreCompletion::Kind::manifest:
+        is_writing_manifest_ &= completion.snapshot != manifest_snapshot_;
         settle_snapshot(completion.snapshot, completion.error);
         break;
       case StoreCompletion::Kind::marker:
@@ -103,15 +115,26 @@ void SnapshotService::process_completions() {
   }
 }
 
+// Slowness never fails a snapshot, but a store that hangs would keep every later one from starting.
+void SnapshotService::watch_store() {
+  const RecoveryState& recovery = context_.get_view().recovery;
+  if (!recovery.has_running_snapshot() || !(saver_.is_waiting_for_store() || is_writing_manifest_)) {
+    store_deadline_ = never;
+  } else if (const std::uint64_t count = store_->get_progress_count();
+             count != store_progress_count_ || store_deadline_ == never) {
+    store_progress_count_ = count;
+    store_deadline_ = context_.schedule_after(store_stall_timeout);
+  } else if (context_.is_due(store_deadline_)) {
+    context_.trace_branch("snapshot_store_stalled");
+    settle_snapshot(recovery.started_snapshot,
+                    fmt::format("node {} could not write to the job directory for {:g} s",
+                                to_number(context_.get_self()), to_seconds(store_stall_timeout)));
+  }
+}
+
 void SnapshotService::poll_running_snapshot() {
   const SnapshotId snapshot = context_.get_view().recovery.started_snapshot;
-  if (own_report_.settled_snapshot >= snapshot) {
-    return;
-  }
-  if (context_.is_due(start_time_ +
-                      std::max(context_.get_settings().snapshot_interval, minimum_snapshot_timeout))) {
-    settle_snapshot(snapshot, "it did not complete within the snapshot timeout");
-  } else if (manifest_snapshot_ < snapshot && !wave_.is_running()) {
+  if (own_report_.settled_snapshot < snapshot && manifest_snapshot_ < snapshot && !wave_.is_running()) {
     wave_.start_wave({.snapshot = snapshot});
   }
 }
@@ -122,8 +145,7 @@ void SnapshotService::poll_schedule() {
   if (!recovery.suspension) {
     // A marker is written after the shards, so consecutive snapshots could outdate every marker.
     const bool awaits_marker = recovery.requested_marker > recovery.synced_marker && !are_all_leaving_;
-    if (can_save_ &&
-        context_.is_due(next_start_time_ + (awaits_marker ? minimum_snapshot_timeout : Duration{}))) {
+    if (can_save_ && context_.is_due(next_start_time_ + (awaits_marker ? marker_timeout : Duration{}))) {
       request_snapshot();
     }
   } else if (!can_save_ || final_failure_count_ >= max_final_attempt_count ||
@@ -142,39 +164,44 @@ void SnapshotService::end_suspended_run(const Suspension& suspension) {
   }
 }
 
-std::optional<SaveSummary> SnapshotService::summarize_node(const Query& /*query*/) {
-  return saver_.summarize_if_done();
+std::optional<SnapshotService::Summary> SnapshotService::summarize_node(const Query& /*query*/) {
+  return saver_.list_shards_if_saved();
 }
 
-SaveSummary SnapshotService::combine_summaries(const std::vector<Summary>& summaries) {
-  SaveSummary total;
-  for (const SaveSummary& summary : summaries) {
-    total.saved_shard_count += summary.saved_shard_count;
-    total.error = std::max(total.error, summary.error);
-  }
-  return total;
+SnapshotService::Summary SnapshotService::combine_summaries(const std::vector<Summary>& summaries) {
+  const auto shards = std::views::join(summaries);
+  return {shards.begin(), shards.end()};
 }
 
-void SnapshotService::on_wave_complete(const Query& query, const Summary& summary) {
+void SnapshotService::on_wave_complete(const Query& query, Summary shards) {
   const View& view = context_.get_view();
   const SnapshotOrigin& origin = view.snapshot_origin;
-  if (store_ == nullptr || summary.saved_shard_count != origin.shard_count) {
-    settle_snapshot(
-        query.snapshot,
-        summary.error.value_or(view.has_shared_directory() ? "a shard changed its primary before it was saved"
-                                                           : "a node does not share the job directory"));
+  if (store_ == nullptr || shards.size() != origin.shard_count) {
+    settle_snapshot(query.snapshot,
+                    store_ == nullptr ? unshared_directory_error : "a shard has no reachable replica");
     return;
   }
-  SnapshotManifest manifest{.run_id = view.run_id, .id = query.snapshot, .phase = origin.phase};
-  for (const ShardConfig& shard : std::views::take(view.shards, origin.shard_count)) {
-    manifest.shard_kinds.push_back(shard.kind);
-  }
+  std::ranges::sort(shards, {}, &SavedShard::id);
   manifest_snapshot_ = query.snapshot;
-  store_->write_manifest(std::move(manifest));
+  is_writing_manifest_ = true;
+  store_->write_manifest({.run_id = view.run_id,
+                          .id = query.snapshot,
+                          .phase = origin.phase,
+                          .next_shard_id = origin.next_shard_id,
+                          .deleted_totals = view.deleted_totals,
+                          .shards = std::move(shards)});
+  context_.wake_at(context_.get_time());
 }
 
 void SnapshotService::settle_snapshot(SnapshotId snapshot, const std::optional<std::string>& error) {
-  own_report_.merge({.settled_snapshot = snapshot, .saved_snapshot = error ? 0 : snapshot});
+  if (error &&
+      std::max(own_report_.settled_snapshot, context_.get_view().recovery.settled_snapshot) >= snapshot) {
+    return;
+  }
+  own_report_.merge(
+      error ? RecoveryState{.settled_snapshot = snapshot, .failure = {.snapshot = snapshot, .cause = *error}}
+            : RecoveryState{.settled_snapshot = snapshot, .saved_snapshot = snapshot});
+  context_.wake_at(context_.get_time());
   context_.get_environment().log_event(
       error ? "snapshot_failed" : "snapshot_saved",
       error ? fmt::format("snapshot {}: {}", snapshot, *error) : fmt::format("snapshot {}", snapshot));

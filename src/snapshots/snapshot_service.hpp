@@ -9,14 +9,14 @@
 
 namespace lifeline::detail {
 
-/// The snapshot layer of one member. On the coordinator it starts snapshots, counts the saved shards with a
+/// The snapshot layer of one member. On the coordinator it starts snapshots, collects the saved shards with a
 /// wave, writes the manifest, and ends a suspending run after its final snapshot.
 class SnapshotService {
  public:
   struct Query {
     SnapshotId snapshot;
   };
-  using Summary = SaveSummary;
+  using Summary = std::vector<SavedShard>;
   static constexpr MessageType request_type = MessageType::snapshot_wave_request;
   static constexpr MessageType reply_type = MessageType::snapshot_wave_reply;
 
@@ -39,10 +39,11 @@ class SnapshotService {
   // The policy of the wave.
   std::optional<Summary> summarize_node(const Query& query);
   static Summary combine_summaries(const std::vector<Summary>& summaries);
-  void on_wave_complete(const Query& query, const Summary& summary);
+  void on_wave_complete(const Query& query, Summary shards);
 
  private:
   void process_completions();
+  void watch_store();
   void poll_running_snapshot();
   void poll_schedule();
   void settle_snapshot(SnapshotId snapshot, const std::optional<std::string>& error);
@@ -57,6 +58,9 @@ class SnapshotService {
   RecoveryState own_report_;
   RecoveryState last_recovery_;       ///< Of the previous view.
   SnapshotId manifest_snapshot_ = 0;  ///< The last one whose manifest this node began to write.
+  bool is_writing_manifest_ = false;
+  std::uint64_t store_progress_count_ = 0;
+  Time store_deadline_ = never;  ///< While the store has work: when it counts as stalled.
   bool can_save_ = false;
   bool are_all_leaving_ = false;
   unsigned failure_count_ = 0;  ///< Consecutive failed snapshots.

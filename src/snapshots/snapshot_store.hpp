@@ -4,16 +4,39 @@
 #include <string>
 #include <vector>
 
-#include "membership/view.hpp"
+#include "replication/shard_machine.hpp"
 
 namespace lifeline::detail {
+
+/// The first record of a shard in a file.
+struct ShardHeader {
+  RunId run_id = RunId::none;
+  SnapshotId snapshot = 0;
+  ShardId shard = ShardId::none;
+};
+
+/// A range of the file to which one node writes its shards of a snapshot.
+struct FileSection {
+  NodeId writer = NodeId::none;
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+};
+
+struct SavedShard {
+  ShardId id = ShardId::none;
+  ShardKind kind = ShardKind::tasks;
+  FileSection section;
+  ShardSize size;
+};
 
 /// Written last. A snapshot without a manifest does not exist.
 struct SnapshotManifest {
   RunId run_id = RunId::none;
   SnapshotId id = 0;
   Phase phase;
-  std::vector<ShardKind> shard_kinds;  ///< By shard id.
+  ShardId next_shard_id = root_shard;
+  ShardTotals deleted_totals;
+  std::vector<SavedShard> shards;  ///< In order of id.
 };
 
 /// The state from which a run starts.
@@ -37,6 +60,8 @@ struct StoreCompletion {
   Kind kind = Kind::shard;
   SnapshotId snapshot = 0;
   std::optional<std::string> error;  ///< Nothing if the data is durable.
+  ShardId shard = ShardId::none;
+  FileSection section;  ///< Of `shard`.
 };
 
 /// Durable storage for one run. No function waits for the disk. The implementation must cause a call of
@@ -45,11 +70,17 @@ class SnapshotStore {
  public:
   virtual ~SnapshotStore() = default;
 
-  /// A node writes one shard at a time: begin_shard, one or more pieces, and end_shard, which alone
-  /// completes. A shard that is not ended before the next begin_shard is discarded.
-  virtual void begin_shard(RunId run_id, SnapshotId snapshot, ShardId shard) = 0;
+  /// A node writes one shard at a time: begin_shard, one or more pieces, and end_shard. A shard that is not
+  /// ended before the next begin_shard is discarded.
+  virtual void begin_shard(const ShardHeader& header, NodeId writer) = 0;
   virtual void append_piece(Bytes piece) = 0;
   virtual void end_shard() = 0;
+
+  /// Every ended shard completes after this call, and some may complete earlier. Discards a begun one.
+  virtual void sync_shards() = 0;
+
+  /// Grows with every small step of the writes of shards, however large a piece is.
+  [[nodiscard]] virtual std::uint64_t get_progress_count() const = 0;
 
   /// Whether the caller must pause before it appends another piece.
   [[nodiscard]] virtual bool is_congested() const = 0;

@@ -9,6 +9,7 @@ lifeline_add_layer(storage
     run_end.cpp
     run_liveness.cpp
     run_lock.cpp
+    snapshot_files.cpp
     solution_file.cpp
     statistics_json.cpp
     timeline_file.cpp

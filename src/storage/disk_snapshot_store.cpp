@@ -12,12 +12,17 @@
 #include "os/files.hpp"
 #include "os/signals.hpp"
 #include "storage/record_file.hpp"
+#include "storage/snapshot_files.hpp"
 
 namespace lifeline::detail {
 namespace {
 
 /// Bounds the memory of queued pieces, and keeps the queue far below BackgroundThread::max_pending_count.
 constexpr std::size_t max_queued_piece_count = 16;
+
+/// The most that one sync flushes. It keeps slow storage distinguishable from stalled storage, and lets
+/// ended shards complete while later ones are written.
+constexpr std::uint64_t max_unsynced_size = std::uint64_t{8} << 20U;
 
 /// Returns the message of the exception that `operation` throws, if any.
 template <typename Operation>
@@ -38,42 +43,51 @@ class DiskSnapshotStore::Writer {
   Writer(const JobDirectory& directory, std::uint32_t run_number, std::string problem_fingerprint)
       : files_(directory), run_number_(run_number), problem_fingerprint_(std::move(problem_fingerprint)) {}
 
-  void begin_shard(const ShardFileHeader& header) {
-    snapshot_ = header.snapshot;
-    path_ = files_.get_shard_path(run_number_, header.snapshot, header.shard);
-    error_ = capture_error([&] {
+  void begin_shard(const ShardHeader& header, NodeId writer) {
+    const std::filesystem::path snapshot_path = files_.get_snapshot_path(run_number_, header.snapshot);
+    if (std::filesystem::path path = get_node_file_path(snapshot_path, writer); path != path_) {
+      sync_shards();
+      path_ = std::move(path);
+      size_ = synced_size_ = completed_size_ = 0;
+      error_.reset();
+    }
+    shard_ = {
+        .snapshot = header.snapshot, .shard = header.shard, .section = {.writer = writer, .offset = size_}};
+    attempt_write([&] {
       if (header.shard == root_shard) {
         files_.delete_failed_snapshots(run_number_, header.snapshot);
       }
-      std::filesystem::create_directory(path_.parent_path());
-      file_.emplace(path_, O_WRONLY | O_CREAT | O_TRUNC);
+      if (!file_) {
+        std::filesystem::create_directory(snapshot_path);
+        file_.emplace(path_, O_WRONLY | O_CREAT | (size_ == 0 ? O_TRUNC : O_APPEND));
+      }
       write_bytes(encoder_.encode_header());
     });
     write_record(encode(header));
   }
 
   void write_record(BytesView payload) {
-    if (!error_) {
-      error_ = capture_error([&] {
-        write_bytes(encoder_.encode_record_prefix(payload));
-        write_bytes(payload);
-      });
-    }
+    attempt_write([&] {
+      write_bytes(encoder_.encode_record_prefix(payload));
+      write_bytes(payload);
+    });
   }
 
   void end_shard() {
-    if (!error_) {
-      error_ = capture_error([&] {
-        write_bytes(encoder_.encode_trailer());
-        check_result(file_ && ::fsync(file_->get_number()) == 0);
-      });
-    }
-    file_.reset();
+    attempt_write([&] { write_bytes(encoder_.encode_trailer()); });
+    shard_.section.size = size_ - shard_.section.offset;
+    unsynced_shards_.push_back(shard_);
     if (error_) {
-      std::error_code ignored;
-      std::filesystem::remove(path_, ignored);
+      complete_shards();
     }
-    add_completion({.kind = StoreCompletion::Kind::shard, .snapshot = snapshot_, .error = error_});
+  }
+
+  void sync_shards() {
+    if (file_) {
+      attempt_write([&] { sync_file(); });
+      file_.reset();
+    }
+    complete_shards();
   }
 
   void write_manifest(const SnapshotManifest& manifest) {
@@ -96,9 +110,46 @@ class DiskSnapshotStore::Writer {
   }
 
   std::atomic<std::size_t>& get_queued_piece_count() { return queued_piece_count_; }
+  [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_; }
 
  private:
-  void write_bytes(BytesView bytes) { check_result(file_ && write_fully(file_->get_number(), bytes)); }
+  /// After an error the file takes no further shard. It keeps the completed ones, which a manifest may name.
+  template <typename Operation>
+  void attempt_write(const Operation& operation) {
+    if (!error_ && (error_ = capture_error(operation))) {
+      file_.reset();
+      std::error_code ignored;
+      std::filesystem::resize_file(path_, completed_size_, ignored);
+    }
+  }
+
+  void write_bytes(BytesView bytes) {
+    while (!bytes.empty()) {
+      const BytesView slice = bytes.substr(0, 2 * piece_bytes);
+      check_result(file_ && write_fully(file_->get_number(), slice));
+      bytes.remove_prefix(slice.size());
+      size_ += slice.size();
+      ++progress_count_;
+      if (size_ - synced_size_ >= max_unsynced_size) {
+        sync_file();
+        complete_shards();
+      }
+    }
+  }
+
+  void sync_file() {
+    check_result(file_ && ::fsync(file_->get_number()) == 0);
+    synced_size_ = size_;
+    ++progress_count_;
+  }
+
+  void complete_shards() {
+    for (StoreCompletion& shard : std::exchange(unsynced_shards_, {})) {
+      shard.error = error_;
+      completed_size_ = error_ ? completed_size_ : shard.section.offset + shard.section.size;
+      add_completion(std::move(shard));
+    }
+  }
 
   void check_result(bool is_success) const {
     if (!is_success) {
@@ -118,12 +169,17 @@ class DiskSnapshotStore::Writer {
   std::uint32_t run_number_;
   std::string problem_fingerprint_;
   std::atomic<std::size_t> queued_piece_count_ = 0;
+  std::atomic<std::uint64_t> progress_count_ = 0;
   std::mutex mutex_;
   std::vector<StoreCompletion> completions_;
 
-  SnapshotId snapshot_ = 0;
   std::filesystem::path path_;
   std::optional<FileDescriptor> file_;
+  std::uint64_t size_ = 0;
+  std::uint64_t synced_size_ = 0;
+  std::uint64_t completed_size_ = 0;
+  StoreCompletion shard_;
+  std::vector<StoreCompletion> unsynced_shards_;
   RecordEncoder encoder_;
   std::optional<std::string> error_;
 };
@@ -135,9 +191,8 @@ DiskSnapshotStore::DiskSnapshotStore(const JobDirectory& directory, std::uint32_
       snapshot_thread_(&snapshot_thread),
       marker_thread_(&marker_thread) {}
 
-void DiskSnapshotStore::begin_shard(RunId run_id, SnapshotId snapshot, ShardId shard) {
-  snapshot_thread_->post_operation(
-      [writer = writer_, header = ShardFileHeader{run_id, snapshot, shard}] { writer->begin_shard(header); });
+void DiskSnapshotStore::begin_shard(const ShardHeader& header, NodeId writer) {
+  snapshot_thread_->post_operation([state = writer_, header, writer] { state->begin_shard(header, writer); });
 }
 
 void DiskSnapshotStore::append_piece(Bytes piece) {
@@ -152,6 +207,14 @@ void DiskSnapshotStore::append_piece(Bytes piece) {
 
 void DiskSnapshotStore::end_shard() {
   snapshot_thread_->post_operation([writer = writer_] { writer->end_shard(); });
+}
+
+void DiskSnapshotStore::sync_shards() {
+  snapshot_thread_->post_operation([writer = writer_] { writer->sync_shards(); });
+}
+
+std::uint64_t DiskSnapshotStore::get_progress_count() const {
+  return writer_->get_progress_count();
 }
 
 bool DiskSnapshotStore::is_congested() const {

@@ -16,9 +16,11 @@ class DiskSnapshotStore final : public SnapshotStore {
   DiskSnapshotStore(const JobDirectory& directory, std::uint32_t run_number, std::string problem_fingerprint,
                     BackgroundThread& snapshot_thread, BackgroundThread& marker_thread);
 
-  void begin_shard(RunId run_id, SnapshotId snapshot, ShardId shard) override;
+  void begin_shard(const ShardHeader& header, NodeId writer) override;
   void append_piece(Bytes piece) override;
   void end_shard() override;
+  void sync_shards() override;
+  [[nodiscard]] std::uint64_t get_progress_count() const override;
   [[nodiscard]] bool is_congested() const override;
   void write_manifest(SnapshotManifest manifest) override;
   void write_marker(SnapshotId snapshot) override;

@@ -41,9 +41,9 @@ Bytes RecordEncoder::encode_trailer() const {
   return encode(trailer_length, checksum_);
 }
 
-Bytes encode_record_file(const std::vector<Bytes>& records) {
+Bytes encode_record_file(const std::vector<Bytes>& records, std::uint32_t version) {
   RecordEncoder encoder;
-  Bytes file = encoder.encode_header();
+  Bytes file = encoder.encode_header(version);
   for (const Bytes& record : records) {
     file += encoder.encode_record_prefix(record);
     file += record;
@@ -51,31 +51,41 @@ Bytes encode_record_file(const std::vector<Bytes>& records) {
   return file + encoder.encode_trailer();
 }
 
-std::vector<BytesView> decode_record_file(BytesView file) {
-  Decoder decoder(file);
-  if (decoder.read_raw(magic.size()) != magic) {
+RecordDecoder::RecordDecoder(ByteSource read_bytes) : read_bytes_(std::move(read_bytes)) {
+  if (read_bytes_(magic.size()) != magic) {
     throw DecodeError("the magic number is missing");
   }
-  const auto version = decoder.read<std::uint32_t>();
-  std::uint64_t checksum = compute_header_checksum(version);
-  check_checksum(decoder.read<std::uint64_t>(), checksum);
-  if (version != snapshot_format_version) {
+  version_ = decode<std::uint32_t>(read_bytes_(sizeof(version_)));
+  checksum_ = compute_header_checksum(version_);
+  check_checksum(decode<std::uint64_t>(read_bytes_(sizeof(checksum_))), checksum_);
+  if (version_ < 1 || version_ > snapshot_format_version) {
     throw UnsupportedVersionError(
-        fmt::format("the snapshot has format version {}, and this release reads version {}", version,
+        fmt::format("the snapshot has format version {}, and this release reads versions 1 to {}", version_,
                     snapshot_format_version));
   }
-  std::vector<BytesView> records;
-  while (true) {
-    const auto length = decoder.read<std::uint64_t>();
-    if (length == trailer_length) {
-      check_checksum(decode<std::uint64_t>(decoder.get_remainder()), checksum);
-      return records;
-    }
-    const auto stored_checksum = decoder.read<std::uint64_t>();
-    records.push_back(decoder.read_raw(length));
-    checksum = extend_checksum(checksum, records.back());
-    check_checksum(stored_checksum, checksum);
+}
+
+std::optional<BytesView> RecordDecoder::read_record() {
+  const auto [length, stored_checksum] =
+      decode<std::pair<std::uint64_t, std::uint64_t>>(read_bytes_(2 * sizeof(std::uint64_t)));
+  std::optional<BytesView> payload;
+  if (length != trailer_length) {
+    payload = read_bytes_(length);
+    checksum_ = extend_checksum(checksum_, *payload);
   }
+  check_checksum(stored_checksum, checksum_);
+  return payload;
+}
+
+RecordFile decode_record_file(BytesView file) {
+  Decoder bytes(file);
+  RecordDecoder decoder([&bytes](std::uint64_t size) { return bytes.read_raw(size); });
+  RecordFile decoded{.version = decoder.get_version()};
+  while (const std::optional<BytesView> record = decoder.read_record()) {
+    decoded.records.push_back(*record);
+  }
+  bytes.check_end();
+  return decoded;
 }
 
 }  // namespace lifeline::detail

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
 #include <stdexcept>
 #include <vector>
 
@@ -10,7 +12,7 @@
 
 namespace lifeline::detail {
 
-inline constexpr std::uint32_t snapshot_format_version = 1;
+inline constexpr std::uint32_t snapshot_format_version = 2;
 
 /// An intact file has a format version that this release does not know.
 class UnsupportedVersionError : public std::runtime_error {
@@ -31,9 +33,34 @@ class RecordEncoder {
   std::uint64_t checksum_ = 0;
 };
 
-Bytes encode_record_file(const std::vector<Bytes>& records);
+/// Verifies one file as it is read. Throws DecodeError if it is corrupt, or UnsupportedVersionError.
+class RecordDecoder {
+ public:
+  /// Returns the next `size` bytes of the file, which are valid until its next call, or throws DecodeError.
+  using ByteSource = std::function<BytesView(std::uint64_t size)>;
 
-/// Returns the payloads. Throws DecodeError if `file` is truncated or corrupt, or UnsupportedVersionError.
-std::vector<BytesView> decode_record_file(BytesView file);
+  /// Reads the header.
+  explicit RecordDecoder(ByteSource read_bytes);
+
+  [[nodiscard]] std::uint32_t get_version() const { return version_; }
+
+  /// Returns the next payload, or nothing once it has read the trailer.
+  std::optional<BytesView> read_record();
+
+ private:
+  ByteSource read_bytes_;
+  std::uint32_t version_ = 0;
+  std::uint64_t checksum_ = 0;
+};
+
+Bytes encode_record_file(const std::vector<Bytes>& records, std::uint32_t version = snapshot_format_version);
+
+struct RecordFile {
+  std::uint32_t version = 0;
+  std::vector<BytesView> records;
+};
+
+/// Throws like RecordDecoder.
+RecordFile decode_record_file(BytesView file);
 
 }  // namespace lifeline::detail

@@ -6,7 +6,7 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "os/files.hpp"
-#include "storage/record_file.hpp"
+#include "storage/snapshot_files.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -17,25 +17,7 @@ constexpr std::string_view snapshot_prefix = "snapshot-";
 constexpr std::string_view marker_prefix = "marker-";
 constexpr std::string_view crash_prefix = "crash-";
 constexpr std::string_view memory_alert_prefix = "memory-alert-";
-constexpr const char* manifest_name = "manifest";
 constexpr const char* waiver_name = "waiver";
-
-/// Calls `parse(records)` and adds the file's name to a DecodeError.
-template <typename Parse>
-auto parse_record_file(const fs::path& path, const std::optional<std::string>& contents, const Parse& parse) {
-  try {
-    if (!contents) {
-      throw DecodeError("the file is missing");
-    }
-    const std::vector<BytesView> records = decode_record_file(*contents);
-    if (records.size() < 2) {
-      throw DecodeError("the file has too few records");
-    }
-    return parse(records);
-  } catch (const DecodeError& error) {
-    throw DecodeError(fmt::format("{}: {}", path.filename().string(), error.what()));
-  }
-}
 
 /// Deletes the manifest first, so that an interrupted deletion does not look like a damaged snapshot.
 void delete_snapshot(const fs::path& path) {
@@ -48,10 +30,6 @@ void delete_snapshot(const fs::path& path) {
 
 fs::path RecoveryFiles::get_snapshot_path(std::uint32_t run_number, SnapshotId snapshot) const {
   return directory_->get_run_path(run_number) / fmt::format("{}{}", snapshot_prefix, snapshot);
-}
-
-fs::path RecoveryFiles::get_shard_path(std::uint32_t run_number, SnapshotId snapshot, ShardId shard) const {
-  return get_snapshot_path(run_number, snapshot) / fmt::format("shard-{}", to_number(shard));
 }
 
 fs::path RecoveryFiles::get_marker_path(std::uint32_t run_number, SnapshotId snapshot) const {
@@ -76,20 +54,8 @@ std::vector<std::uint64_t> RecoveryFiles::list_numbers(std::uint32_t run_number,
 
 void RecoveryFiles::publish_snapshot(std::uint32_t run_number, const SnapshotManifest& manifest,
                                      const std::string& problem_fingerprint) const {
-  const fs::path path = get_snapshot_path(run_number, manifest.id);
-  // A member whose job directory is a clone reports shards that are not here.
-  for (std::uint32_t shard = 0; shard < manifest.shard_kinds.size(); ++shard) {
-    if (const fs::path shard_path = get_shard_path(run_number, manifest.id, ShardId{shard});
-        !has_shared_file(shard_path)) {
-      throw std::runtime_error(
-          fmt::format("{} is missing; all nodes must share this directory", shard_path.string()));
-    }
-  }
   directory_->sync_job(problem_fingerprint);
-  sync_path(path);
-  replace_file(path / manifest_name, encode_record_file({problem_fingerprint, encode(manifest)}),
-               {.is_durable = true});
-  sync_path(path);
+  write_manifest_file(get_snapshot_path(run_number, manifest.id), manifest, problem_fingerprint);
   sync_path(directory_->get_run_path(run_number));
   delete_old_snapshots(run_number, manifest.id);
 }
@@ -168,40 +134,6 @@ void RecoveryFiles::write_waiver(std::uint32_t run_number) const {
   replace_file(directory_->get_run_path(run_number) / waiver_name, "");
 }
 
-/// Returns nothing if the snapshot has no manifest. Throws DecodeError if it is damaged.
-std::optional<RestoredState> RecoveryFiles::load_snapshot(std::uint32_t run_number, SnapshotId snapshot,
-                                                          const std::string& problem_fingerprint) const {
-  const fs::path manifest_path = get_snapshot_path(run_number, snapshot) / manifest_name;
-  const std::optional<std::string> manifest_file = read_shared_file(manifest_path);
-  if (!manifest_file) {
-    return std::nullopt;
-  }
-  const auto manifest =
-      parse_record_file(manifest_path, manifest_file, [&](const std::vector<BytesView>& records) {
-        if (records[0] != problem_fingerprint) {
-          throw DecodeError("it belongs to another problem");
-        }
-        return decode<SnapshotManifest>(records[1]);
-      });
-  RestoredState state{.phase = manifest.phase,
-                      .next_shard_id = ShardId{static_cast<std::uint32_t>(manifest.shard_kinds.size())}};
-  for (const ShardKind kind : manifest.shard_kinds) {
-    const ShardFileHeader expected_header{.run_id = manifest.run_id,
-                                          .snapshot = snapshot,
-                                          .shard = ShardId{static_cast<std::uint32_t>(state.shards.size())}};
-    const fs::path path = get_shard_path(run_number, snapshot, expected_header.shard);
-    parse_record_file(path, read_shared_file(path), [&](const std::vector<BytesView>& records) {
-      if (decode<ShardFileHeader>(records[0]) != expected_header) {
-        throw DecodeError("it belongs to another snapshot");
-      }
-      state.shards.push_back({.id = expected_header.shard,
-                              .kind = kind,
-                              .pieces = std::vector<Bytes>(records.begin() + 1, records.end())});
-    });
-  }
-  return state;
-}
-
 RestartPoint RecoveryFiles::find_restart_point(std::uint32_t last_run_number,
                                                const std::string& problem_fingerprint) const {
   RestartPoint point;
@@ -227,7 +159,8 @@ RestartPoint RecoveryFiles::find_restart_point(std::uint32_t last_run_number,
     SnapshotId restored_id = 0;
     for (const SnapshotId id : list_numbers(run, snapshot_prefix)) {
       try {
-        if (std::optional<RestoredState> state = load_snapshot(run, id, problem_fingerprint)) {
+        if (std::optional<RestoredState> state =
+                read_snapshot(get_snapshot_path(run, id), problem_fingerprint)) {
           point.state = std::move(*state);
           point.description = fmt::format("snapshot {} of run {}", id, run);
           is_restored = true;

@@ -1,7 +1,6 @@
 // The files of a job directory that decide where a new run starts.
 //
-//   run-N/snapshot-K/shard-I    one shard
-//   run-N/snapshot-K/manifest   written last
+//   run-N/snapshot-K/           see snapshot_files.hpp
 //   run-N/marker-K              external clients were answered after the capture of snapshot K
 //   run-N/crash-NONCE           a task crashed that process
 //   run-N/memory-alert-NONCE    that process is about to exhaust its memory; if unlocked, it has died
@@ -18,15 +17,6 @@
 
 namespace lifeline::detail {
 
-/// The first record of a shard file.
-struct ShardFileHeader {
-  RunId run_id = RunId::none;
-  SnapshotId snapshot = 0;
-  ShardId shard = ShardId::none;
-
-  friend bool operator==(const ShardFileHeader&, const ShardFileHeader&) = default;
-};
-
 struct RestartPoint {
   RestoredState state;
   std::string description = "the root tasks";
@@ -41,8 +31,7 @@ class RecoveryFiles {
  public:
   explicit RecoveryFiles(const JobDirectory& directory) : directory_(&directory) {}
 
-  [[nodiscard]] std::filesystem::path get_shard_path(std::uint32_t run_number, SnapshotId snapshot,
-                                                     ShardId shard) const;
+  [[nodiscard]] std::filesystem::path get_snapshot_path(std::uint32_t run_number, SnapshotId snapshot) const;
   [[nodiscard]] std::filesystem::path get_crash_path(std::uint32_t run_number, ProcessNonce nonce) const;
   [[nodiscard]] std::filesystem::path get_memory_alert_path(std::uint32_t run_number,
                                                             ProcessNonce nonce) const;
@@ -72,13 +61,10 @@ class RecoveryFiles {
                                                 const std::string& problem_fingerprint) const;
 
  private:
-  [[nodiscard]] std::filesystem::path get_snapshot_path(std::uint32_t run_number, SnapshotId snapshot) const;
   [[nodiscard]] std::filesystem::path get_marker_path(std::uint32_t run_number, SnapshotId snapshot) const;
   [[nodiscard]] std::vector<std::uint64_t> list_numbers(std::uint32_t run_number,
                                                         std::string_view prefix) const;
   void delete_old_snapshots(std::uint32_t run_number, SnapshotId snapshot) const;
-  [[nodiscard]] std::optional<RestoredState> load_snapshot(std::uint32_t run_number, SnapshotId snapshot,
-                                                           const std::string& problem_fingerprint) const;
 
   const JobDirectory* directory_;
 };

@@ -32,7 +32,7 @@ Block remove_first_block(std::deque<Block>& blocks) {
   return block;
 }
 
-class SolutionCapture final : public StateCapture {
+class SolutionCapture final : public CopyableCapture<SolutionCapture> {
  public:
   SolutionCapture(SolutionLog::Counters counters, std::deque<Block> blocks)
       : counters_(counters), blocks_(std::move(blocks)), has_piece_(counters != SolutionLog::Counters{}) {}

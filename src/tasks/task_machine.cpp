@@ -27,7 +27,7 @@ struct CaptureHeader {
 };
 
 /// After the first piece come the rest of the result, the staged parts, the chunks and the solutions.
-class TaskCapture final : public StateCapture {
+class TaskCapture final : public CopyableCapture<TaskCapture> {
  public:
   struct State {
     TaskMachine::Summary summary;
@@ -35,7 +35,7 @@ class TaskCapture final : public StateCapture {
     Bytes deferred_updates;
     std::deque<ProgressPart> staged_parts;
     std::vector<Chunk> chunks;
-    std::unique_ptr<StateCapture> solutions;
+    NestedCapture solutions;
   };
 
   explicit TaskCapture(State state) : state_(std::move(state)) {}

@@ -60,6 +60,9 @@ class TaskMachine final : public ShardMachine {
   void apply_command(BytesView command, ChannelWriter& channels) override;
   void apply_delivery(ShardId source, BytesView payload, ChannelWriter& channels) override;
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const override;
+  [[nodiscard]] ShardSize get_size() const override {
+    return {.completed_task_count = summary_.statistics.task_count};
+  }
   void restore_piece(BytesView piece) override;
 
   [[nodiscard]] const std::map<ChunkId, Chunk>& get_chunks() const { return chunks_; }

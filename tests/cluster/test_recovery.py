@@ -95,11 +95,11 @@ def test_damaged_snapshot_falls_back_to_the_previous_one(cluster):
         (path.parent for path in cluster.job_directory.glob("run-1/snapshot-*/manifest")),
         key=lambda path: int(path.name.removeprefix("snapshot-")),
     )
-    shard_path = snapshots[-1] / "shard-0"
+    shard_path = snapshots[-1] / "node-1"
     shard_path.write_bytes(shard_path.read_bytes()[:-1])
     new_nodes = cluster.start_nodes(4)
     assert_resumed(cluster, new_nodes, saved_task_count)
-    assert "is damaged (shard-0" in "".join(node.read_stderr() for node in new_nodes)
+    assert "is damaged (node-1" in "".join(node.read_stderr() for node in new_nodes)
     [message] = get_restart_messages(new_nodes)
     assert snapshots[-2].name.replace("-", " ") in message
 

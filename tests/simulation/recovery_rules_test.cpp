@@ -142,24 +142,19 @@ TEST_P(RecoveryRules, R14NodeThatSkipsSnapshotEpochCapturesBeforeLaterTransfers)
   expect_resumption(3);
 }
 
-TEST_P(RecoveryRules, R14PrimaryChangeBeforeSyncAbortsSnapshot) {
+TEST_P(RecoveryRules, R19PrimaryChangeBeforeTheCaptureCommitsContinuesTheSnapshot) {
   start_run(8);
   Process& primary = *get_non_voters().front();
-  const ShardId shard = get_task_shard(primary);
   block_packets(
       [&primary](const Packet& packet) {
         return packet.destination == primary.get_endpoint() && packet.get_type() == MessageType::append_reply;
       },
       1200ms);
-  const Replica& replica = *primary.get_node().get_replicas().at(shard);
-  wait_until([&] { return replica.get_last_index() > replica.get_commit_index(); });
   request_snapshot();
   wait_until([&] { return primary.get_node().get_view()->recovery.started_snapshot == 1; });
   get_faults().reclaim_processes({&primary});
-  wait_for_branch("capture_abandoned");
   wait_until([&] { return get_view().recovery.settled_snapshot == 1; });
-  EXPECT_EQ(get_directory().get_latest_snapshot_id(), 0);
-  wait_until([&] { return get_view().recovery.saved_snapshot > 1; });
+  EXPECT_EQ(get_view().recovery.saved_snapshot, 1);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

@@ -62,7 +62,7 @@ def test_fallback_from_a_damaged_snapshot_does_not_take_back_a_write(cluster, se
     cluster.take_snapshot()
     snapshot = cluster.get_status()["latest_snapshot"]
     cluster.kill_nodes(nodes)
-    (cluster.job_directory / f"run-1/snapshot-{snapshot}/shard-0").write_bytes(b"")
+    (cluster.job_directory / f"run-1/snapshot-{snapshot}/node-1").write_bytes(b"")
     assert_start_is_blocked(cluster)
 
 

@@ -15,7 +15,7 @@ Bytes make_sample_file() {
 
 TEST(RecordFile, RefusesEveryTruncation) {
   const Bytes file = make_sample_file();
-  ASSERT_EQ(decode_record_file(file).size(), 3U);
+  ASSERT_EQ(decode_record_file(file).records.size(), 3U);
   for (std::size_t size = 0; size < file.size(); ++size) {
     EXPECT_THROW(decode_record_file(file.substr(0, size)), DecodeError) << "size " << size;
   }

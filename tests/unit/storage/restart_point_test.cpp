@@ -4,6 +4,7 @@
 #include "os/files.hpp"
 #include "os/system.hpp"
 #include "storage/disk_snapshot_store.hpp"
+#include "storage/snapshot_files.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -29,23 +30,34 @@ class RestartPointTest : public testing::Test {
     std::string error;
     for (const StoreCompletion& completion : store.take_completions()) {
       error = completion.error.value_or(error);
+      sections_[completion.shard] = completion.section;
     }
     return error;
   }
 
-  /// Saves two shards whose only piece is "RUN.SNAPSHOT".
+  /// Saves two shards whose only piece is "RUN.SNAPSHOT". Node I + 1 writes shard I.
   std::string save_snapshot(std::uint32_t run_number, SnapshotId id, bool has_manifest = true) {
-    return use_store(run_number, [&](SnapshotStore& store) {
-      for (const ShardId shard : {ShardId{0}, ShardId{1}}) {
-        store.begin_shard(RunId{run_number}, id, shard);
+    const std::string error = use_store(run_number, [&](SnapshotStore& store) {
+      for (const std::uint32_t shard : {0U, 1U}) {
+        store.begin_shard({RunId{run_number}, id, ShardId{shard}}, NodeId{shard + 1});
         store.append_piece(std::to_string(run_number) + "." + std::to_string(id));
         store.end_shard();
       }
-      if (has_manifest) {
-        store.write_manifest(
-            {.run_id = RunId{run_number}, .id = id, .shard_kinds = {ShardKind::tasks, ShardKind::objects}});
-      }
+      store.sync_shards();
     });
+    return has_manifest && error.empty() ? write_manifest(run_number, id) : error;
+  }
+
+  std::string write_manifest(std::uint32_t run_number, SnapshotId id) {
+    const SnapshotManifest manifest{.run_id = RunId{run_number},
+                                    .id = id,
+                                    .shards = {{ShardId{0}, ShardKind::tasks, sections_[ShardId{0}]},
+                                               {ShardId{1}, ShardKind::objects, sections_[ShardId{1}]}}};
+    return use_store(run_number, [&](SnapshotStore& store) { store.write_manifest(manifest); });
+  }
+
+  [[nodiscard]] fs::path get_shard_path(SnapshotId id, std::uint32_t shard) const {
+    return get_node_file_path(files_.get_snapshot_path(1, id), NodeId{shard + 1});
   }
 
   std::string write_marker(std::uint32_t run_number, SnapshotId id) {
@@ -65,6 +77,7 @@ class RestartPointTest : public testing::Test {
   TemporaryDirectory temporary_directory_{"lifeline-test-"};
   JobDirectory directory_{temporary_directory_.get_path()};
   RecoveryFiles files_{directory_};
+  std::map<ShardId, FileSection> sections_;
   BackgroundThread thread_;
 };
 
@@ -82,10 +95,8 @@ TEST_F(RestartPointTest, SnapshotsWithAMissingShardDoNotReplaceAnIntactOne) {
   save_snapshot(1, 1);
   for (const SnapshotId id : {2, 3}) {
     save_snapshot(1, id, false);
-    const SnapshotManifest manifest{
-        .run_id = RunId{1}, .id = id, .shard_kinds = std::vector(3, ShardKind::tasks)};
-    EXPECT_THAT(use_store(1, [&](SnapshotStore& store) { store.write_manifest(manifest); }),
-                HasSubstr("shard-2 is missing"));
+    fs::remove(get_shard_path(id, 1));
+    EXPECT_THAT(write_manifest(1, id), HasSubstr("node-2 is missing"));
   }
   EXPECT_EQ(find_restored_piece(), "1.1");
 }
@@ -103,13 +114,13 @@ TEST_F(RestartPointTest, KeepsTwoSnapshotsAcrossRuns) {
 TEST_F(RestartPointTest, FallsBackFromADamagedSnapshotAndSaysSo) {
   save_snapshot(1, 1);
   save_snapshot(1, 2);
-  const fs::path path = files_.get_shard_path(1, 2, ShardId{1});
+  const fs::path path = get_shard_path(2, 1);
   fs::resize_file(path, fs::file_size(path) - 1);
   EXPECT_EQ(find_restored_piece(), "1.1");
-  EXPECT_THAT(find_point().warnings, ElementsAre(HasSubstr("snapshot 2 of run 1 is damaged (shard-1")));
-  fs::copy_file(files_.get_shard_path(1, 1, ShardId{1}), path, fs::copy_options::overwrite_existing);
+  EXPECT_THAT(find_point().warnings, ElementsAre(HasSubstr("snapshot 2 of run 1 is damaged (node-2")));
+  fs::copy_file(get_shard_path(1, 1), path, fs::copy_options::overwrite_existing);
   EXPECT_THAT(find_point().warnings, ElementsAre(HasSubstr("belongs to another snapshot")));
-  fs::remove(files_.get_shard_path(1, 1, ShardId{0}));
+  fs::remove(get_shard_path(1, 0));
   EXPECT_EQ(find_restored_piece(), "root");
 }
 
@@ -121,7 +132,7 @@ TEST_F(RestartPointTest, AMarkerBlocksEverySnapshotUpToItsOwn) {
   write_marker(1, 1);
   save_snapshot(1, 2);
   EXPECT_FALSE(find_point().loses_client_operations);
-  fs::remove(files_.get_shard_path(1, 2, ShardId{0}));
+  fs::remove(get_shard_path(2, 0));
   EXPECT_TRUE(find_point().loses_client_operations);
   files_.write_waiver(1);
   EXPECT_FALSE(find_point().loses_client_operations);
@@ -136,7 +147,7 @@ TEST_F(RestartPointTest, ASupersededRunCannotSetAMarker) {
 }
 
 TEST_F(RestartPointTest, AFullDiskFailsTheShard) {
-  const fs::path path = files_.get_shard_path(1, 1, ShardId{1});
+  const fs::path path = get_shard_path(1, 1);
   fs::create_directory(path.parent_path());
   fs::create_symlink("/dev/full", path);
   EXPECT_THAT(save_snapshot(1, 1, false), HasSubstr("No space left"));

@@ -1,0 +1,177 @@
+#include "storage/snapshot_files.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "lifeline/detail/codec.hpp"
+#include "os/files.hpp"
+#include "os/system.hpp"
+#include "storage/record_file.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view node_file_prefix = "node-";
+
+/// Calls `parse` and adds the file's name to a DecodeError.
+template <typename Parse>
+void parse_file(const fs::path& path, const Parse& parse) {
+  try {
+    parse();
+  } catch (const DecodeError& error) {
+    throw DecodeError(fmt::format("{}: {}", path.filename().string(), error.what()));
+  }
+}
+
+/// Reads a range of a file in order.
+class SectionReader {
+ public:
+  SectionReader(fs::path path, std::uint64_t offset, std::uint64_t size)
+      : path_(std::move(path)), file_(path_, O_RDONLY), offset_(offset), remaining_size_(size) {}
+
+  [[nodiscard]] bool is_at_end() const { return remaining_size_ == 0; }
+
+  /// The result is valid until the next call.
+  BytesView read_bytes(std::uint64_t size) {
+    if (size > remaining_size_) {
+      throw DecodeError("a record exceeds its section");
+    }
+    buffer_.resize(std::max(buffer_.size(), size));
+    for (std::uint64_t read_size = 0; read_size < size;) {
+      const ssize_t count = ::pread(file_.get_number(), &buffer_[read_size], size - read_size,
+                                    static_cast<off_t>(offset_ + read_size));
+      if (count == 0) {
+        throw DecodeError("the file is truncated");
+      }
+      if (count < 0) {
+        throw std::system_error(errno, std::generic_category(),
+                                fmt::format("cannot read {}", path_.string()));
+      }
+      read_size += static_cast<std::uint64_t>(count);
+    }
+    offset_ += size;
+    remaining_size_ -= size;
+    return BytesView(buffer_).substr(0, size);
+  }
+
+ private:
+  fs::path path_;
+  FileDescriptor file_;
+  std::uint64_t offset_;
+  std::uint64_t remaining_size_;
+  Bytes buffer_;
+};
+
+}  // namespace
+
+fs::path get_node_file_path(const fs::path& snapshot_path, NodeId writer) {
+  return snapshot_path / fmt::format("{}{}", node_file_prefix, to_number(writer));
+}
+
+void write_manifest_file(const fs::path& snapshot_path, const SnapshotManifest& manifest,
+                         const std::string& problem_fingerprint) {
+  // A member whose job directory is a clone reports shards that are not here.
+  std::vector<std::uint64_t> writers = list_numbered_entries(snapshot_path, node_file_prefix);
+  std::ranges::sort(writers);
+  for (const SavedShard& shard : manifest.shards) {
+    if (!std::ranges::binary_search(writers, to_number(shard.section.writer))) {
+      throw std::runtime_error(fmt::format("{} is missing; all nodes must share this directory",
+                                           get_node_file_path(snapshot_path, shard.section.writer).string()));
+    }
+  }
+  sync_path(snapshot_path);
+  replace_file(snapshot_path / manifest_name,
+               encode_record_file({problem_fingerprint, encode(manifest), encode(get_unix_time_ns())}),
+               {.is_durable = true});
+  sync_path(snapshot_path);
+}
+
+std::optional<SnapshotReader> SnapshotReader::open_snapshot(const fs::path& snapshot_path) {
+  const std::optional<std::string> file = read_shared_file(snapshot_path / manifest_name);
+  if (!file) {
+    return std::nullopt;
+  }
+  SnapshotReader reader;
+  reader.path_ = snapshot_path;
+  parse_file(manifest_name, [&] {
+    const auto [version, records] = decode_record_file(*file);
+    if (records.size() != (version == 1 ? 2 : 3)) {
+      throw DecodeError(fmt::format("the file has {} records", records.size()));
+    }
+    reader.problem_fingerprint_ = records[0];
+    if (version == 1) {
+      reader.manifest_ =
+          upgrade_manifest(reader.version_1_manifest_.emplace(decode<Version1Manifest>(records[1])));
+    } else {
+      reader.manifest_ = decode<SnapshotManifest>(records[1]);
+      reader.unix_time_ns_ = decode<std::uint64_t>(records[2]);
+    }
+  });
+  return reader;
+}
+
+fs::path SnapshotReader::get_file_path(const SavedShard& shard) const {
+  return version_1_manifest_ ? path_ / fmt::format("shard-{}", to_number(shard.id))
+                             : get_node_file_path(path_, shard.section.writer);
+}
+
+void SnapshotReader::read_records(const SavedShard& shard, const std::function<void(Bytes)>& consume) const {
+  const fs::path path = get_file_path(shard);
+  if (!has_shared_file(path)) {
+    throw DecodeError("the file is missing");
+  }
+  SectionReader section(path, shard.section.offset,
+                        version_1_manifest_ ? fs::file_size(path) : shard.section.size);
+  RecordDecoder decoder([&section](std::uint64_t size) { return section.read_bytes(size); });
+  const ShardHeader expected_header{.run_id = manifest_.run_id, .snapshot = manifest_.id, .shard = shard.id};
+  if (decoder.read_record() != encode(expected_header)) {
+    throw DecodeError("it belongs to another snapshot");
+  }
+  std::size_t piece_count = 0;
+  for (; const std::optional<BytesView> record = decoder.read_record(); ++piece_count) {
+    consume(Bytes(*record));
+  }
+  if (piece_count == 0 || !section.is_at_end()) {
+    throw DecodeError(fmt::format("shard {} ends too early", to_number(shard.id)));
+  }
+}
+
+void SnapshotReader::read_shard(const SavedShard& shard, const std::function<void(Bytes)>& consume) const {
+  parse_file(get_file_path(shard), [&] {
+    if (!version_1_manifest_) {
+      return read_records(shard, consume);
+    }
+    std::vector<Bytes> pieces;
+    read_records(shard, [&pieces](Bytes piece) { pieces.push_back(std::move(piece)); });
+    for (Bytes& piece : upgrade_shard(*version_1_manifest_, shard.id, std::move(pieces))) {
+      consume(std::move(piece));
+    }
+  });
+}
+
+std::optional<RestoredState> read_snapshot(const fs::path& snapshot_path,
+                                           const std::string& problem_fingerprint) {
+  const std::optional<SnapshotReader> reader = SnapshotReader::open_snapshot(snapshot_path);
+  if (!reader) {
+    return std::nullopt;
+  }
+  if (reader->get_problem_fingerprint() != problem_fingerprint) {
+    throw DecodeError(fmt::format("{}: it belongs to another problem", manifest_name));
+  }
+  const SnapshotManifest& manifest = reader->get_manifest();
+  RestoredState state{.phase = manifest.phase,
+                      .next_shard_id = manifest.next_shard_id,
+                      .deleted_totals = manifest.deleted_totals};
+  for (const SavedShard& shard : manifest.shards) {
+    std::vector<Bytes>& pieces = state.shards.emplace_back(shard.id, shard.kind).pieces;
+    reader->read_shard(shard, [&pieces](Bytes piece) { pieces.push_back(std::move(piece)); });
+  }
+  return state;
+}
+
+}  // namespace lifeline::detail

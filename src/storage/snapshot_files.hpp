@@ -1,0 +1,57 @@
+// The files of one snapshot, which docs/snapshots.md specifies.
+//
+//   node-ID     the shards that this node wrote, each as one section with the format of a record file
+//   manifest    names the section of every shard
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "node/format_upgrade.hpp"
+
+namespace lifeline::detail {
+
+inline constexpr const char* manifest_name = "manifest";
+
+std::filesystem::path get_node_file_path(const std::filesystem::path& snapshot_path, NodeId writer);
+
+/// Makes the snapshot durable, except for the name of its directory. Throws std::runtime_error if a file is
+/// missing.
+void write_manifest_file(const std::filesystem::path& snapshot_path, const SnapshotManifest& manifest,
+                         const std::string& problem_fingerprint);
+
+/// Reads a snapshot of any known format version, and returns its contents in the current one. Every function
+/// throws DecodeError, with the file's name, if the snapshot is damaged, and std::system_error if a read
+/// fails.
+class SnapshotReader {
+ public:
+  /// Reads the manifest. Returns nothing if there is none. Throws UnsupportedVersionError.
+  static std::optional<SnapshotReader> open_snapshot(const std::filesystem::path& snapshot_path);
+
+  [[nodiscard]] const std::string& get_problem_fingerprint() const { return problem_fingerprint_; }
+  [[nodiscard]] const SnapshotManifest& get_manifest() const { return manifest_; }
+
+  /// When the manifest was written. Format version 1 has neither that nor the sizes of the shards.
+  [[nodiscard]] std::optional<std::uint64_t> get_unix_time_ns() const { return unix_time_ns_; }
+
+  /// Passes each piece of the shard to `consume`, after it has verified the piece's checksum.
+  void read_shard(const SavedShard& shard, const std::function<void(Bytes)>& consume) const;
+
+ private:
+  [[nodiscard]] std::filesystem::path get_file_path(const SavedShard& shard) const;
+  void read_records(const SavedShard& shard, const std::function<void(Bytes)>& consume) const;
+
+  std::filesystem::path path_;
+  std::string problem_fingerprint_;
+  SnapshotManifest manifest_;
+  std::optional<std::uint64_t> unix_time_ns_;
+  std::optional<Version1Manifest> version_1_manifest_;
+};
+
+/// Returns the state from which a run starts, or nothing if the snapshot has no manifest. Throws like
+/// SnapshotReader.
+std::optional<RestoredState> read_snapshot(const std::filesystem::path& snapshot_path,
+                                           const std::string& problem_fingerprint);
+
+}  // namespace lifeline::detail
