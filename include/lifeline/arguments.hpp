@@ -11,6 +11,8 @@
 #include <utility>
 #include <vector>
 
+#include "lifeline/detail/numbers.hpp"
+
 namespace lifeline {
 
 /// A bad argument or input file. The program prints the message and exits with code 2.
@@ -33,9 +35,6 @@ struct ArgumentDescription {
 /// The text given for each declared argument, in declaration order. A flag that is present has any text.
 using ArgumentValues = std::vector<std::optional<std::string>>;
 
-template <typename T>
-concept Number = std::is_arithmetic_v<T> && !std::is_same_v<T, bool>;
-
 template <Number T>
 std::string format_number(T value) {
   std::string text(64, '\0');
@@ -53,7 +52,7 @@ T parse_number(std::string_view text, T minimum = std::numeric_limits<T>::lowest
   const std::string_view digits = text.substr(text.starts_with('+') && !text.starts_with("+-") ? 1 : 0);
   T value{};
   const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), value);
-  const bool is_in_range = value >= minimum && value <= maximum;  // False for NaN.
+  const bool is_in_range = !detail::is_nan(value) && value >= minimum && value <= maximum;
   if (error != std::errc() || end != digits.data() + digits.size() || !is_in_range) {
     throw InputError(std::string("expected ") + (std::is_integral_v<T> ? "an integer" : "a number") +
                      " from " + detail::format_number(minimum) + " to " + detail::format_number(maximum) +

@@ -58,7 +58,7 @@ ObjectChecker::ObjectChecker(Cluster& cluster, const FaultBudget& budget)
 CallPointer ObjectChecker::make_integer_call(std::uint32_t index, Opcode opcode, Bytes argument) const {
   // Each run has its own integers, since a restart may take back what clients did.
   const ObjectAddress address = make_address(encode(index, cluster_->get_settings().seed));
-  return make_call({.address = address}, register_type_id<std::int64_t>, opcode, std::move(argument));
+  return make_call({.address = address}, get_type_id<Register<std::int64_t>>(), opcode, std::move(argument));
 }
 
 void ObjectChecker::start_traffic(Duration interval, NodeId home) {

@@ -49,7 +49,7 @@ CallPointer make_request_call(const Json& request) {
   }
   const Bytes expected =
       opcode == Opcode::compare_exchange ? encode(encode(get_integer(request, "expected"))) : Bytes();
-  CallPointer call = make_call(key, register_type_id<std::int64_t>, opcode,
+  CallPointer call = make_call(key, get_type_id<Register<std::int64_t>>(), opcode,
                                expected + encode(get_integer(request, "value")));
   if (opcode == Opcode::create && request.contains("home") && !request["home"].is_null()) {
     call->home_node_id = static_cast<std::uint32_t>(get_integer(request, "home", 1, own_node_id - 1));

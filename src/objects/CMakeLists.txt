@@ -19,5 +19,6 @@ lifeline_add_layer(objects
     request_stream.cpp
     routing_table.cpp
     sequential_access.cpp
+    type_registry.cpp
     worker_access.cpp
   DEPENDS lifeline_replication external_xxhash)

@@ -2,12 +2,13 @@
 
 #include <deque>
 
+#include "objects/type_registry.hpp"
 #include "replication/shard_machine.hpp"
 
 namespace lifeline::detail {
 namespace {
 
-constexpr TypeId chunk_type = make_type_id<Bytes>("lifeline.constant_chunk");
+constexpr TypeId chunk_type = make_layout_id<Bytes>("lifeline.constant_chunk");
 
 /// Bounds the memory of one transfer.
 constexpr std::size_t max_pending_chunk_count = 64;
@@ -37,8 +38,10 @@ Bytes transfer_chunks(Caller caller, ConstantHandle handle, CallFactory make_ind
 
 }  // namespace
 
-ConstantHandle store_constant(Caller caller, TypeId type, BytesView bytes) {
-  const ObjectAddress address = make_address(bytes, type);
+ConstantHandle store_constant(Caller caller, const ObjectType& type, BytesView bytes) {
+  // Where it suffices, the layout id gives the address that a snapshot of version 1 has in its set-up steps.
+  const ObjectAddress address =
+      make_address(bytes, is_shared_layout(type.layout_id) ? type.id : type.layout_id);
   const ConstantHandle handle{.id_high = address.id_high,
                               .id_low = address.id_low,
                               .chunk_count = static_cast<std::uint32_t>((bytes.size() / piece_bytes) + 1)};

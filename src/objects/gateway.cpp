@@ -92,9 +92,9 @@ CallPointer ObjectGateway::propose_record(std::uint64_t generation, const BoundU
   return call;
 }
 
-std::shared_ptr<ObjectGateway::Constant> ObjectGateway::get_constant(const ObjectAddress& address) {
+std::shared_ptr<ObjectGateway::Constant> ObjectGateway::get_constant(const ConstantKey& key) {
   const std::scoped_lock lock(mutex_);
-  std::shared_ptr<Constant>& constant = constants_[address];
+  std::shared_ptr<Constant>& constant = constants_[key];
   if (!constant) {
     constant = std::make_shared<Constant>();
   }

@@ -21,6 +21,9 @@ class ObjectGateway {
     Bytes record;  ///< Guarded by the gateway's mutex.
   };
 
+  /// In a snapshot of version 1, constants of different types can have one address.
+  using ConstantKey = std::pair<ObjectAddress, TypeId>;
+
   /// A constant that the first worker to need it fetches and decodes.
   struct Constant {
     std::mutex mutex;
@@ -41,7 +44,7 @@ class ObjectGateway {
   [[nodiscard]] Bytes get_record(const Bound& bound) const;
   /// Returns the call that it has started, or null if the proposal improves nothing.
   CallPointer propose_record(std::uint64_t generation, const BoundUpdate& proposal);
-  std::shared_ptr<Constant> get_constant(const ObjectAddress& address);
+  std::shared_ptr<Constant> get_constant(const ConstantKey& key);
 
   // For the network thread.
 
@@ -70,7 +73,7 @@ class ObjectGateway {
   std::atomic<bool> has_calls_ = false;  ///< Spares the lock in polls; the wake-up orders it.
   std::map<ObjectAddress, std::shared_ptr<Bound>> bounds_;
   std::map<ObjectAddress, BoundUpdate> proposals_;
-  std::map<ObjectAddress, std::shared_ptr<Constant>> constants_;
+  std::map<ConstantKey, std::shared_ptr<Constant>> constants_;
 };
 
 /// Returns `address` without its home index, as a key under which all references to one object are equal.

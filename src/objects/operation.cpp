@@ -1,35 +1,8 @@
 #include "objects/operation.hpp"
 
-#include <unordered_map>
-
-#include "lifeline/objects/register.hpp"
-#include "wire/types.hpp"
+#include <utility>
 
 namespace lifeline::detail {
-namespace {
-
-std::unordered_map<std::uint64_t, OperationFunction>& get_registry() {
-  static auto* const registry = new std::unordered_map<std::uint64_t, OperationFunction>();
-  return *registry;
-}
-
-}  // namespace
-
-bool register_operation(TypeId type, Opcode opcode, OperationFunction function) noexcept {
-  get_registry().emplace(mix_hash(type, to_number(opcode)), function);
-  return true;
-}
-
-OperationFunction find_operation(TypeId type, Opcode opcode) {
-  // Every job serves the integers of `lifeline client`.
-  using Integer = std::int64_t;
-  require_operations<register_type_id<Integer>, Integer, DescribeOperation<Integer>,
-                     ArithmeticOperation<Integer, Opcode::fetch_add>,
-                     ArithmeticOperation<Integer, Opcode::update_min>,
-                     ArithmeticOperation<Integer, Opcode::update_max>>();
-  const auto entry = get_registry().find(mix_hash(type, to_number(opcode)));
-  return entry == get_registry().end() ? nullptr : entry->second;
-}
 
 void append_operation(Bytes& batch, OperationHeader header, BytesView argument) {
   header.argument_size = static_cast<std::uint32_t>(argument.size());

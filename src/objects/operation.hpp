@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lifeline/detail/callers.hpp"
+#include "objects/type_registry.hpp"
 
 namespace lifeline::detail {
 
@@ -39,9 +40,6 @@ struct OperationResult {
 struct AddressHash {
   std::size_t operator()(const ObjectAddress& address) const noexcept { return address.id_high; }
 };
-
-/// Returns null if the program has not registered the operation.
-OperationFunction find_operation(TypeId type, Opcode opcode);
 
 /// Returns the combination of two states of a record or an accumulator. Throws what user code throws.
 Bytes combine_states(TypeId type, BytesView state, BytesView operand);

@@ -97,11 +97,11 @@ void WorkerAccess::propose_record(ObjectAddress address, TypeId type, BytesView 
   }
 }
 
-const void* WorkerAccess::load_constant(ObjectAddress address, std::uint32_t chunk_count,
+const void* WorkerAccess::load_constant(ObjectAddress address, TypeId type, std::uint32_t chunk_count,
                                         ConstantDecoder decode_constant) {
-  std::shared_ptr<const void>& value = constants_[address];
+  std::shared_ptr<const void>& value = constants_[{address, type}];
   if (!value) {
-    const std::shared_ptr<ObjectGateway::Constant> constant = gateway_->get_constant(address);
+    const std::shared_ptr<ObjectGateway::Constant> constant = gateway_->get_constant({address, type});
     // The scope ends after the lock, for which the holders of all permits may be waiting. They keep their
     // permits, because further tasks would probably need the same constant.
     std::optional<BlockingScope> blocking_scope;

@@ -24,7 +24,7 @@ class WorkerAccess : public ObjectAccess {
   const BoundCell* load_bound(ObjectAddress address, TypeId type, Bytes (*encode_empty_record)()) override;
   Bytes get_cached_record(ObjectAddress address) override;
   void propose_record(ObjectAddress address, TypeId type, BytesView record) override;
-  const void* load_constant(ObjectAddress address, std::uint32_t chunk_count,
+  const void* load_constant(ObjectAddress address, TypeId type, std::uint32_t chunk_count,
                             ConstantDecoder decode_constant) override;
 
   /// Makes this a context for Caller.
@@ -48,7 +48,7 @@ class WorkerAccess : public ObjectAccess {
   std::uint64_t set_up_step_count_ = 0;
   std::uint64_t wait_ns_ = 0;
   std::map<ObjectAddress, std::shared_ptr<const ObjectGateway::Bound>> bounds_;
-  std::map<ObjectAddress, std::shared_ptr<const void>> constants_;
+  std::map<ObjectGateway::ConstantKey, std::shared_ptr<const void>> constants_;
 };
 
 /// Returns a service that keeps all objects in the calling thread's memory, for `sequential`.

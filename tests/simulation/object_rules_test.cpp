@@ -15,7 +15,7 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-constexpr TypeId integer_type = register_type_id<std::int64_t>;
+const TypeId integer_type = get_type_id<Register<std::int64_t>>();
 
 class ObjectRules : public Scenario {
  protected:

@@ -20,8 +20,6 @@ class DecodeError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-inline constexpr std::size_t extended_float_size = 10;
-
 /// Appends encoded values to a byte string.
 class Encoder {
  public:

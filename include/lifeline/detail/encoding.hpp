@@ -18,6 +18,7 @@
 
 #include "lifeline/detail/bytes.hpp"
 #include "lifeline/detail/fields.hpp"
+#include "lifeline/detail/numbers.hpp"
 
 namespace lifeline {
 
@@ -91,9 +92,9 @@ consteval Encoding get_encoding() {  // NOLINT(readability-function-cognitive-co
     return Encoding::member;
   } else if constexpr (std::is_same_v<T, bool>) {
     return Encoding::boolean;
-  } else if constexpr (std::is_same_v<T, long double> && std::numeric_limits<long double>::digits == 64) {
+  } else if constexpr (ExtendedFloat<T>) {
     return Encoding::extended;
-  } else if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T> || is_bitset<T> ||
+  } else if constexpr (Number<T> || std::is_enum_v<T> || is_bitset<T> ||
                        is_specialization<T, std::chrono::duration> ||
                        std::is_same_v<T, std::complex<float>> || std::is_same_v<T, std::complex<double>>) {
     return Encoding::scalar;

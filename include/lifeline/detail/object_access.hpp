@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstddef>
 #include <memory>
 #include <utility>
@@ -27,7 +28,7 @@ class DeferredBuffer {
 };
 
 /// One worker's unpublished additions to the accumulators of one type: a hash table with linear probing.
-template <TypeId Type, typename State>
+template <typename Kind, typename State>
 class TypedDeferredBuffer final : public DeferredBuffer {
  public:
   static inline const std::size_t buffer_index = allocate_buffer_index();
@@ -42,7 +43,7 @@ class TypedDeferredBuffer final : public DeferredBuffer {
     for (const std::size_t index : used_indices_) {
       operand.clear();
       Encoder(operand).write(slots_[index].operand);
-      append_deferred_update(batch, slots_[index].address, Type, operand);
+      append_deferred_update(batch, slots_[index].address, get_type_id<Kind>(), operand);
       slots_[index] = {};
     }
     used_indices_.clear();
@@ -93,11 +94,15 @@ using BoundCell = std::atomic<std::uint64_t>;
 
 using ConstantDecoder = std::shared_ptr<const void> (*)(BytesView);
 
+/// Its address is even, and differs for each `Kind`.
+template <typename Kind>
+inline std::uint16_t type_tag = 0;  // NOLINT(*-avoid-non-const-global-variables): linkers merge constants.
+
 class ObjectAccess : public WorkerService, public CallExecutor {
  public:
-  template <TypeId Type, typename State>
+  template <typename Kind, typename State>
   State& get_deferred_operand(const ObjectAddress& address) {
-    using Buffer = TypedDeferredBuffer<Type, State>;
+    using Buffer = TypedDeferredBuffer<Kind, State>;
     const std::size_t index = Buffer::buffer_index;
     if (index >= buffers_.size() || !buffers_[index]) [[unlikely]] {
       add_buffer(index, [] { return std::unique_ptr<DeferredBuffer>(std::make_unique<Buffer>()); });
@@ -109,11 +114,13 @@ class ObjectAccess : public WorkerService, public CallExecutor {
 
   /// Returns the BoundCell or the constant of `address`, which `load` supplies once per phase. `load` returns
   /// an address that stays valid until the phase ends.
-  template <typename Loader>
+  template <typename Kind, typename Loader>
   const void* get_local_copy(const ObjectAddress& address, Loader load) {
+    // References of different types to one address must not share a copy.
+    const std::uint64_t tag = address.id_high + std::bit_cast<std::uintptr_t>(&type_tag<Kind>);
     CacheLine& line = cache_[address.id_low % cache_line_count];
-    if (line.id_high != address.id_high) [[unlikely]] {
-      line = {.id_high = address.id_high, .copy = load()};
+    if (line.tag != tag) [[unlikely]] {
+      line = {.tag = tag, .copy = load()};
     }
     return line.copy;
   }
@@ -121,7 +128,7 @@ class ObjectAccess : public WorkerService, public CallExecutor {
   virtual const BoundCell* load_bound(ObjectAddress address, TypeId type, Bytes (*encode_empty_record)()) = 0;
   virtual Bytes get_cached_record(ObjectAddress address) = 0;
   virtual void propose_record(ObjectAddress address, TypeId type, BytesView record) = 0;
-  virtual const void* load_constant(ObjectAddress address, std::uint32_t chunk_count,
+  virtual const void* load_constant(ObjectAddress address, TypeId type, std::uint32_t chunk_count,
                                     ConstantDecoder decode_constant) = 0;
 
   Bytes take_deferred_updates() final;
@@ -137,7 +144,7 @@ class ObjectAccess : public WorkerService, public CallExecutor {
   static constexpr std::size_t cache_line_count = 64;
 
   struct CacheLine {
-    std::uint64_t id_high = 2;  ///< Matches no address: a null one has 0, and the others are odd.
+    std::uint64_t tag = 0;  ///< Matches no address: the `id_high` of a null one is 0, and the others are odd.
     const void* copy = nullptr;
   };
 

@@ -34,7 +34,7 @@ struct ObjectKey {
 /// Returns the key of entry `key` of the table at `table`. Throws ObjectError for a null reference.
 ObjectKey make_entry_key(const ObjectAddress& table, BytesView key);
 
-/// A hash of a type's name and encoding. Snapshots store it, so it does not depend on the compiler.
+/// A hash of a type's name and encoding (type_id.hpp). Snapshots store it.
 using TypeId = std::uint64_t;
 
 /// Snapshots store these numbers.
@@ -57,6 +57,7 @@ enum class Opcode : std::uint32_t {
   fetch_add = 35,
   update_min = 36,
   update_max = 37,
+  encode_key = 38,  ///< Returns the encoding that all values equal to the state share.
   first_user_opcode = 256,
 };
 
@@ -121,8 +122,5 @@ class CallExecutor {
 /// Returns whether it has appended a new state to `new_state`.
 using OperationFunction = bool (*)(const BytesView* state, BytesView argument, Bytes& new_state,
                                    Bytes& result);
-
-/// Called during static initialization only. Returns true.
-bool register_operation(TypeId type, Opcode opcode, OperationFunction function) noexcept;
 
 }  // namespace lifeline::detail

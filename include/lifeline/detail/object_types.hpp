@@ -1,4 +1,4 @@
-// Identifies object types, and registers their operations. Every node runs the same program, so an operation
+// Registers the operations of object types. Every node runs the same program, so an operation
 // that the program can invoke is registered on every node before `main` starts.
 #pragma once
 
@@ -8,50 +8,10 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "lifeline/detail/json.hpp"
-#include "lifeline/detail/object_call.hpp"
+#include "lifeline/detail/type_id.hpp"
 #include "lifeline/results.hpp"
 
 namespace lifeline::detail {
-
-constexpr std::uint64_t mix_hash(std::uint64_t hash, std::uint64_t value) {
-  hash = (hash ^ value) * 0x9E3779B97F4A7C15U;
-  return hash ^ (hash >> 29U);
-}
-
-constexpr std::uint64_t hash_name(std::string_view name) {
-  std::uint64_t hash = 1;
-  for (const char character : name) {
-    hash = mix_hash(hash, static_cast<unsigned char>(character));
-  }
-  return hash;
-}
-
-/// Hashes the structure of the encoding of T. `Ancestors` ends the descent into a recursive type.
-template <typename T, typename... Ancestors>
-consteval std::uint64_t hash_encoding() {
-  constexpr Encoding encoding = get_encoding<T>();
-  std::uint64_t hash = mix_hash(1, static_cast<std::uint64_t>(encoding));
-  if constexpr (encoding == Encoding::scalar || encoding == Encoding::opaque) {
-    // The signedness of `char` and `wchar_t` depends on the processor and on compiler options.
-    constexpr bool is_signed = std::is_signed_v<T> || std::is_same_v<T, char> || std::is_same_v<T, wchar_t>;
-    return mix_hash(hash, (sizeof(T) * 4) + (std::is_floating_point_v<T> ? 2 : 0) + (is_signed ? 1 : 0));
-  } else if constexpr ((std::is_same_v<T, Ancestors> || ...)) {
-    return hash;
-  } else {
-    if constexpr (encoding == Encoding::fixed_array) {
-      hash = mix_hash(hash, sizeof(T) / sizeof(std::ranges::range_value_t<T>));
-    }
-    [&]<typename... Parts>(TypeList<Parts...>) {
-      ((hash = mix_hash(hash, hash_encoding<Parts, T, Ancestors...>())), ...);
-    }(list_parts<T>());
-    return hash;
-  }
-}
-
-template <typename State>
-consteval TypeId make_type_id(std::string_view name) {
-  return mix_hash(hash_name(name), hash_encoding<State>()) | 2U;
-}
 
 /// True if format_json accepts a T.
 template <typename T, typename... Ancestors>
@@ -116,13 +76,14 @@ bool run_operation(const BytesView* encoded_state, BytesView argument, Bytes& ne
 }
 
 /// Taking the address of this variable registers the operation.
-template <TypeId Type, typename State, typename Operation>
+template <typename Kind, typename State, typename Operation>
 inline const bool operation_registration =
-    register_operation(Type, get_opcode<Operation>(), &run_operation<State, Operation>);
+    register_operation(get_object_type<Kind>(), get_opcode<Operation>(), get_type_info<Operation>(),
+                       &run_operation<State, Operation>);
 
-template <TypeId Type, typename State, typename... Operations>
+template <typename Kind, typename State, typename... Operations>
 constexpr void require_operations() {
-  (static_cast<void>(&operation_registration<Type, State, Operations>), ...);
+  (static_cast<void>(&operation_registration<Kind, State, Operations>), ...);
 }
 
 /// Every description starts with this.

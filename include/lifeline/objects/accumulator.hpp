@@ -36,8 +36,11 @@ struct TopK {
 };
 
 template <typename T>
-class GlobalRef<Accumulator<T>> : public detail::ObjectRef<GlobalRef<Accumulator<T>>, T,
-                                                           detail::make_type_id<T>("lifeline.accumulator")> {
+inline constexpr detail::TypeId detail::layout_id<Accumulator<T>> =
+    detail::make_layout_id<T>("lifeline.accumulator");
+
+template <typename T>
+class GlobalRef<Accumulator<T>> : public detail::ObjectRef<Accumulator<T>, T> {
   static_assert(Combinable<T>, "lifeline: the value of an Accumulator needs `void combine(const T&)`");
 
  public:
@@ -48,10 +51,10 @@ class GlobalRef<Accumulator<T>> : public detail::ObjectRef<GlobalRef<Accumulator
   template <detail::AnyContext Context, typename... Arguments>
   void add(Context& context, Arguments&&... arguments) const {
     if constexpr (detail::is_task_context<Context>) {
-      detail::require_operations<GlobalRef::type_id, T, detail::CombineOperation<T>,
+      detail::require_operations<Accumulator<T>, T, detail::CombineOperation<T>,
                                  detail::DescribeOperation<T>>();
       detail::ObjectAccess& access = *detail::TaskCaller(context).access;
-      add_to(access.get_deferred_operand<GlobalRef::type_id, T>(this->get_address()),
+      add_to(access.get_deferred_operand<Accumulator<T>, T>(this->get_address()),
              std::forward<Arguments>(arguments)...);
     } else {
       add_async(context, std::forward<Arguments>(arguments)...).get_result();

@@ -12,6 +12,9 @@ struct Constant;
 
 namespace detail {
 
+template <typename T>
+inline constexpr TypeId layout_id<Constant<T>> = make_layout_id<T>("lifeline.constant");
+
 /// A constant is a group of chunks. Its address is a hash of its type and content, so no copy is ever stale.
 struct ConstantHandle {
   std::uint64_t id_high = 0;
@@ -21,7 +24,7 @@ struct ConstantHandle {
   [[nodiscard]] ObjectAddress get_address() const { return {.id_high = id_high, .id_low = id_low}; }
 };
 
-ConstantHandle store_constant(Caller caller, TypeId type, BytesView bytes);
+ConstantHandle store_constant(Caller caller, const ObjectType& type, BytesView bytes);
 Bytes fetch_constant(Caller caller, ConstantHandle handle, Opcode opcode);
 void destroy_constant(Caller caller, ConstantHandle handle);
 
@@ -37,14 +40,16 @@ class GlobalRef<Constant<T>> {
 
   /// Stores `value`. Equal values are one constant.
   GlobalRef(detail::SetupCaller caller, const T& value)
-      : handle_(detail::store_constant(caller, detail::make_type_id<T>("lifeline.constant"),
-                                       detail::encode(value))) {}
+      : handle_(
+            detail::store_constant(caller, detail::get_object_type<Constant<T>>(), detail::encode(value))) {
+    static_cast<void>(&detail::type_registration<Constant<T>>);
+  }
 
   /// Returns the node's copy, which is valid until the task returns. The first call on a node fetches it.
   [[nodiscard]] const T& get_value(detail::TaskCaller caller) const {
     const detail::ObjectAddress address = handle_.get_address();
-    return *static_cast<const T*>(caller.access->get_local_copy(address, [&] {
-      return caller.access->load_constant(address, handle_.chunk_count,
+    return *static_cast<const T*>(caller.access->get_local_copy<Constant<T>>(address, [&] {
+      return caller.access->load_constant(address, detail::get_type_id<Constant<T>>(), handle_.chunk_count,
                                           [](detail::BytesView bytes) -> std::shared_ptr<const void> {
                                             return std::make_shared<const T>(detail::decode<T>(bytes));
                                           });

@@ -77,11 +77,13 @@ class CachedBound {
 };
 
 template <typename Value, typename Witness, bool IsMaximum>
+inline constexpr detail::TypeId detail::layout_id<Record<Value, Witness, IsMaximum>> =
+    detail::make_layout_id<Record<Value, Witness, IsMaximum>>(IsMaximum ? "lifeline.maximum"
+                                                                        : "lifeline.minimum");
+
+template <typename Value, typename Witness, bool IsMaximum>
 class GlobalRef<Record<Value, Witness, IsMaximum>>
-    : public detail::ObjectRef<GlobalRef<Record<Value, Witness, IsMaximum>>,
-                               Record<Value, Witness, IsMaximum>,
-                               detail::make_type_id<Record<Value, Witness, IsMaximum>>(
-                                   IsMaximum ? "lifeline.maximum" : "lifeline.minimum")> {
+    : public detail::ObjectRef<Record<Value, Witness, IsMaximum>, Record<Value, Witness, IsMaximum>> {
   using State = Record<Value, Witness, IsMaximum>;
 
  public:
@@ -114,10 +116,10 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
 
   /// For a loop that reads the cached bound many times.
   [[nodiscard]] CachedBound<Value> watch_bound(detail::TaskCaller caller) const {
-    detail::require_operations<GlobalRef::type_id, State, GetBound, detail::CombineOperation<State>,
+    detail::require_operations<State, State, GetBound, detail::CombineOperation<State>,
                                detail::DescribeOperation<State>>();
-    const void* cell = caller.access->get_local_copy(this->get_address(), [&] {
-      return caller.access->load_bound(this->get_address(), GlobalRef::type_id,
+    const void* cell = caller.access->template get_local_copy<State>(this->get_address(), [&] {
+      return caller.access->load_bound(this->get_address(), GlobalRef::get_type_id(),
                                        [] { return detail::encode(State{}); });
     });
     return CachedBound<Value>(*static_cast<const detail::BoundCell*>(cell));
@@ -137,7 +139,7 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
 
   void propose_locally(detail::TaskCaller caller, Value value, Witness witness) const {
     if (State::is_better(value, get_cached_bound(caller)) || value == State::worst_value) {
-      caller.access->propose_record(this->get_address(), GlobalRef::type_id,
+      caller.access->propose_record(this->get_address(), GlobalRef::get_type_id(),
                                     detail::encode(State{value, std::move(witness)}));
     }
   }

@@ -10,6 +10,9 @@
 
 namespace lifeline {
 
+template <typename T>
+class GlobalRef;
+
 /// The id of a node, as `lifeline status` shows it, on which a new object is to have its home.
 struct Home {
   std::uint32_t node_id = 0;
@@ -57,9 +60,10 @@ class NamedRef {
 };
 
 /// A reference to one object. If `IsImplicit`, an object that was never created has the state `State{}`.
-template <typename Ref, typename State, TypeId Type, bool IsImplicit = true>
-class ObjectRef : public NamedRef {  // NOLINT(bugprone-crtp-*): `Ref` inherits the constructors.
+template <typename Kind, typename State, bool IsImplicit = true>
+class ObjectRef : public NamedRef {
   static_assert(Serializable<State>, "lifeline: the state of an object must be serializable");
+  using Ref = GlobalRef<Kind>;
 
  public:
   using NamedRef::NamedRef;
@@ -97,16 +101,16 @@ class ObjectRef : public NamedRef {  // NOLINT(bugprone-crtp-*): `Ref` inherits 
   }
 
  protected:
-  static constexpr TypeId type_id = Type;
+  static TypeId get_type_id() { return detail::get_type_id<Kind>(); }
 
   [[nodiscard]] CallPointer make_object_call(Opcode opcode, Bytes argument = {}) const {
-    require_operations<Type, State, DescribeOperation<State>>();
-    return make_call({.address = get_address()}, Type, opcode, std::move(argument));
+    require_operations<Kind, State, DescribeOperation<State>>();
+    return make_call({.address = get_address()}, get_type_id(), opcode, std::move(argument));
   }
 
   template <typename Operation>
   auto start_operation(Caller caller, const Operation& operation) const {
-    require_operations<Type, State, Operation>();
+    require_operations<Kind, State, Operation>();
     CallPointer call = make_object_call(get_opcode<Operation>(), encode(operation));
     call->is_read_only = ReadOnlyOperation<Operation, State>;
     return caller.start_call(std::move(call), &decode_call_result<ResultOf<Operation, State>>);
@@ -137,7 +141,7 @@ using CallerOf = std::conditional_t<RepeatableOperation<Operation, State>, Calle
 /// A task may apply an operation that takes `const T&`, or one that is idempotent: applying it again, at any
 /// later time, changes nothing.
 template <typename T>
-class GlobalRef : public detail::ObjectRef<GlobalRef<T>, T, detail::make_type_id<T>(T::name)> {
+class GlobalRef : public detail::ObjectRef<T, T> {
  public:
   using GlobalRef::ObjectRef::ObjectRef;
 

@@ -14,7 +14,7 @@ struct Register;
 namespace detail {
 
 template <typename T>
-inline constexpr TypeId register_type_id = make_type_id<T>("lifeline.register");
+inline constexpr TypeId layout_id<Register<T>> = make_layout_id<T>("lifeline.register");
 
 /// Returns the previous value.
 template <typename T, Opcode Code>
@@ -40,8 +40,7 @@ struct ArithmeticOperation {
 }  // namespace detail
 
 template <typename T>
-class GlobalRef<Register<T>>
-    : public detail::ObjectRef<GlobalRef<Register<T>>, T, detail::register_type_id<T>, false> {
+class GlobalRef<Register<T>> : public detail::ObjectRef<Register<T>, T, false> {
   using Opcode = detail::Opcode;
 
  public:

@@ -13,6 +13,10 @@ template <typename Key, typename Value>
 struct Table;
 
 template <typename Key, typename Value>
+inline constexpr detail::TypeId detail::layout_id<Table<Key, Value>> =
+    detail::make_layout_id<std::pair<Key, Value>>("lifeline.table");
+
+template <typename Key, typename Value>
 class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
   static_assert(Serializable<Key> && Serializable<Value>,
                 "lifeline: the keys and values of a Table must be serializable");
@@ -78,7 +82,8 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
  private:
   [[nodiscard]] detail::CallPointer make_entry_call(const Key& key, detail::Opcode opcode,
                                                     detail::Bytes argument) const {
-    constexpr detail::TypeId type = detail::make_type_id<std::pair<Key, Value>>("lifeline.table");
+    static_cast<void>(&detail::type_registration<Table<Key, Value>>);
+    const detail::TypeId type = detail::get_type_id<Table<Key, Value>>();
     return detail::make_call(detail::make_entry_key(get_address(), detail::encode(key)), type, opcode,
                              std::move(argument));
   }

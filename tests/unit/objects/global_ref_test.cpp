@@ -6,7 +6,7 @@
 #include <cmath>
 #include <complex>
 
-#include "objects/worker_access.hpp"
+#include "sequential_objects.hpp"
 
 namespace lifeline {
 namespace {
@@ -35,22 +35,6 @@ struct Push {
 struct GetTop {
   static constexpr std::string_view name = "get_top";
   static int apply(const Stack& stack) { return stack.items.back(); }
-};
-
-struct TaskContext {
-  detail::WorkerService* service;
-  [[nodiscard]] detail::WorkerService* get_service() const { return service; }
-};
-
-class GlobalRefs : public testing::Test {
- protected:
-  GlobalRefs() { end_round(); }
-  void end_round() { service->begin_phase({.index = ++phase_index}); }
-
-  std::uint64_t phase_index = 0;
-  std::unique_ptr<detail::WorkerService> service = detail::make_sequential_access();
-  SetupContext set_up{service.get()};
-  TaskContext task{service.get()};
 };
 
 TEST_F(GlobalRefs, RegisterExistsFromCreateToDestroy) {

@@ -12,7 +12,7 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr TypeId integer_type = register_type_id<std::int64_t>;
+const TypeId integer_type = get_type_id<Register<std::int64_t>>();
 
 Operation make_test_operation(std::uint64_t index, Opcode opcode, BytesView argument = {}) {
   return {{.key = {.address = make_address(encode(index))}, .type = integer_type, .opcode = opcode},
@@ -75,11 +75,8 @@ TEST(ObjectStore, SetUpStepThatDiffersFromItsRecordFails) {
   EXPECT_EQ(store.get_object_count(), 1U);
 }
 
-/// Snapshots store type ids and addresses.
+/// Snapshots store addresses.
 TEST(ObjectStore, HashesAreStable) {
-  EXPECT_EQ(integer_type, 1975337252366840786U);
-  EXPECT_EQ((make_type_id<MinimumRecord<double, std::vector<int>>>("lifeline.minimum")),
-            6552227701420495530U);
   EXPECT_EQ(make_address("incumbent").id_high, 55007094328815271U);
 }
 

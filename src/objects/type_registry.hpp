@@ -1,0 +1,29 @@
+// The object types and operations that the program contains (journal/type-ids.md).
+#pragma once
+
+#include "lifeline/detail/type_id.hpp"
+
+namespace lifeline::detail {
+
+/// Whether `left` and `right` are equal, or one is the layout id of the other.
+inline bool is_same_type(TypeId left, TypeId right) {
+  return left == right || (((left | right) & layout_id_flag) != 0 && left >> 32U == right >> 32U);
+}
+
+/// Returns the id of a registered type whose layout id is `type`. Without one, returns `type`.
+TypeId resolve_layout_id(TypeId type);
+
+/// Whether several registered types have the layout id `layout`.
+bool is_shared_layout(TypeId layout);
+
+/// Returns null if the program has not registered the operation.
+OperationFunction find_operation(TypeId type, Opcode opcode);
+
+/// Throws std::runtime_error if two different types or operations of the program have the same id.
+void check_registered_types();
+
+/// Throws std::runtime_error if `record`, of a shard in a snapshot of version 1, holds an object or an update
+/// for which the build that wrote it may have run the operations of another type.
+void check_version_1_types(BytesView record);
+
+}  // namespace lifeline::detail
