@@ -21,4 +21,9 @@ target_link_libraries(external_asio INTERFACE Threads::Threads)
 lifeline_find_header_library(xxhash xxhash.h)
 target_compile_definitions(external_xxhash INTERFACE XXH_INLINE_ALL)
 
+# The linker keeps one copy of each inline function, so a program with another version of one of these libraries
+# would get a mixture of both. The layers therefore compile them under private names. xxHash has only local symbols.
+set(LIFELINE_PRIVATE_NAMES CLI asio asio_detail_posix_thread_function asio_signal_handler fmt nlohmann)
+list(TRANSFORM LIFELINE_PRIVATE_NAMES REPLACE "^.+$" "$<BUILD_INTERFACE:\\0=lifeline_\\0>")
+
 set(LIFELINE_HEADER_ONLY_PATTERN "fmt::|nlohmann_json::|CLI11::|external_asio|external_xxhash")

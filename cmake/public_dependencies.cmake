@@ -16,7 +16,8 @@ if(NOT TARGET Boost::headers)
 endif()
 
 # Selects the shared OpenSSL libraries, unless the program that is being linked is portable.
-add_library(external_openssl INTERFACE IMPORTED GLOBAL)
+# Like every imported target, it is visible only in this directory and below, so each `find_package` defines its own.
+add_library(external_openssl INTERFACE IMPORTED)
 set(lifeline_archives "$<TARGET_PROPERTY:LIFELINE_OPENSSL_ARCHIVES>")
 target_include_directories(external_openssl INTERFACE ${OPENSSL_INCLUDE_DIR})
 target_link_libraries(external_openssl INTERFACE

@@ -2,6 +2,9 @@
 
 function(lifeline_set_warnings target)
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+  if(NOT lifeline_IS_TOP_LEVEL)
+    target_compile_options(${target} PRIVATE -Wno-error)  # A parent project's -Werror is for its own code.
+  endif()
 endfunction()
 
 # The public headers.
@@ -9,6 +12,9 @@ add_library(lifeline_headers INTERFACE)
 target_compile_features(lifeline_headers INTERFACE cxx_std_20)
 target_include_directories(lifeline_headers INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(lifeline_headers INTERFACE Boost::headers)
+if(NOT lifeline_IS_TOP_LEVEL)
+  set_target_properties(lifeline_headers PROPERTIES SYSTEM ON)  # Like those of an installation.
+endif()
 
 # Appends the current directory to the global property LIFELINE_LAYERS, and makes the build fail if `target` links
 # or includes a layer that is not yet in that list.
@@ -41,6 +47,7 @@ function(lifeline_add_layer name)
   cmake_parse_arguments(LAYER "" "" "SOURCES;DEPENDS" ${ARGN})
   add_library(lifeline_${name} STATIC ${LAYER_SOURCES})
   target_include_directories(lifeline_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_compile_definitions(lifeline_${name} PUBLIC ${LIFELINE_PRIVATE_NAMES})
   lifeline_set_warnings(lifeline_${name})
   lifeline_enforce_layer_order(lifeline_${name} ${LAYER_DEPENDS})
   # Users of the installed library do not need the header-only libraries that were compiled into it.

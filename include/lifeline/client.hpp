@@ -16,9 +16,9 @@
 namespace lifeline {
 
 struct ClientOptions {
-  std::string job_directory;       ///< May be empty if `seeds` and `token_file` are given.
-  std::vector<std::string> seeds;  ///< HOST:PORT of any members.
-  std::string token_file;
+  std::string job_directory{};       ///< May be empty if `seeds` and `token_file` are given.
+  std::vector<std::string> seeds{};  ///< HOST:PORT of any members.
+  std::string token_file{};
   /// Operations fail with "unreachable" once no member has answered for this long.
   std::chrono::milliseconds timeout = std::chrono::seconds(30);
   /// The client only reads, and accepts that a restart from a snapshot can take back what it has read. It

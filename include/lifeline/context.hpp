@@ -35,7 +35,7 @@ template <typename Task>
 struct StackStorage {
   std::vector<Task> slots;
   Task* running_slot = nullptr;  ///< Where the running task came from. Null forbids an inspection.
-  YieldCondition condition;
+  YieldCondition condition{};
 
   /// Returns the first new slot. Out of line, so that the compiler keeps the Context in registers.
   [[gnu::noinline, gnu::cold]] Task* grow_slots() {
@@ -96,6 +96,9 @@ class Context : public TaskEnvironment<Search> {
     }
     return *result_;
   }
+
+  /// True once the node has its notice. A long task can then spawn its remainder and return.
+  [[nodiscard]] bool is_leaving() const { return storage_->condition.is_leaving(); }
 
  private:
   friend class detail::TaskStack<Search>;

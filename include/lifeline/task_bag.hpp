@@ -105,6 +105,9 @@ class BagContext : public TaskEnvironment<Search> {
            condition_.signal->load(std::memory_order_relaxed) != condition_.expected_signal;
   }
 
+  /// True once the node has its notice. should_yield() is then true too.
+  [[nodiscard]] bool is_leaving() const { return condition_.is_leaving(); }
+
   /// This worker's partial result. It restarts from `Result{}` between calls of `process` at any time.
   [[nodiscard]] Result& get_result() const { return *result_; }
 

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -34,7 +35,7 @@ def check_consumer(build_directory, *definitions):
     run_command("cmake", "-G", "Ninja", "-S", Path(__file__).parent / "consumer", "-B", build_directory,
                 f"-DN_QUEENS_SOURCE={REPOSITORY / 'examples/n_queens.cpp'}", *definitions)
     run_command("cmake", "--build", build_directory)
-    for name in ["n_queens", "n_queens_portable"]:
+    for name in ["n_queens", "n_queens_portable", "n_queens_static"]:
         output = run_command(build_directory / name, "run", "--nodes", 2, "--workers", 1, "--json", 8)
         assert re.findall(r"\d+", json.dumps(json.loads(output)["result"])) == ["92"]
     assert "libssl.so.3" in list_libraries_outside_glibc(build_directory / "n_queens")
@@ -69,6 +70,20 @@ def test_installed_package_does_not_refer_to_the_checkout(prefix):
 def test_find_package_needs_no_header_only_library(prefix, tmp_path):
     check_consumer(tmp_path, f"-DCMAKE_PREFIX_PATH={prefix}",
                    *disable_packages("fmt", "nlohmann_json", "CLI11"))
+
+
+def test_archives_define_no_symbol_of_another_library(prefix):
+    symbols = run_command("nm", "--demangle", "--defined-only", "--extern-only", *prefix.rglob("*.a"))
+    assert "lifeline::detail::run_program" in symbols
+    assert set(re.findall(r"\b(?:(?:CLI|asio|fmt|nlohmann)::|asio_|XXH)\w+", symbols)) == set()
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+def test_headers_cause_no_warning(compiler):
+    sources = [*REPOSITORY.glob("examples/*.cpp"), REPOSITORY / "tests/cluster/documented_fragments.cpp"]
+    options = ["-std=c++20", "-fsyntax-only", "-Wall", "-Wextra", "-Werror", f"-I{REPOSITORY / 'include'}"]
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(lambda source: run_command(compiler, *options, source), sources))
 
 
 def test_project_of_the_tutorial_builds(prefix, tmp_path):

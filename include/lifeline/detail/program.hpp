@@ -60,7 +60,13 @@ struct YieldCondition {
   const std::atomic<std::uint32_t>* signal = nullptr;
   std::uint32_t expected_signal = 0;
   std::uint64_t task_limit = 0;
-  std::mutex* inspection_mutex = nullptr;  ///< See WorkerBag::isolate_running_task.
+  std::mutex* inspection_mutex = nullptr;        ///< See WorkerBag::isolate_running_task.
+  const std::atomic<bool>* is_halted = nullptr;  ///< Null unless a node's worker runs the bag.
+
+  /// A relaxed load suffices, because the flag carries no data.
+  [[nodiscard]] bool is_leaving() const {
+    return is_halted != nullptr && is_halted->load(std::memory_order_relaxed);
+  }
 };
 
 struct EncodedBag {
@@ -72,6 +78,12 @@ struct EncodedBag {
 struct RunningTask {
   EncodedBag bag;                          ///< That task, and the unpublished result of the tasks before it.
   std::uint64_t completed_task_count = 0;  ///< In the current call of process_tasks().
+};
+
+/// What is known of a task that has crashed or thrown. Each field is empty if the bag cannot provide it.
+struct TaskDescription {
+  std::string json{};
+  Bytes chunk{};  ///< Holds only that task, as it was before it ran.
 };
 
 /// The map and set entries of several workers' results, combined.
@@ -149,6 +161,12 @@ class WorkerBag {
 
   /// Removes the tasks that a successful isolate_running_task() released, once process_tasks() has returned.
   virtual void remove_released_tasks() {}
+
+  /// Requires that process_tasks() has thrown, or that its thread has crashed inside it.
+  [[nodiscard]] virtual TaskDescription describe_running_task() const { return {}; }
+
+  /// Returns the JSON text of the task that runs next, or else of the bag, or else an empty string.
+  [[nodiscard]] virtual std::string describe_next_task() const { return {}; }
 };
 
 /// All const functions are thread-safe once load_problem() has returned. load_problem() runs no user code.

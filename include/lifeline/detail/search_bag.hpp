@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lifeline/detail/flat_result.hpp"
+#include "lifeline/detail/object_types.hpp"
 #include "lifeline/detail/search_traits.hpp"
 
 namespace lifeline::detail {
@@ -139,10 +140,36 @@ class SearchBag final : public WorkerBag {
     }
   }
 
+  [[nodiscard, gnu::cold]] TaskDescription describe_running_task() const override {
+    TaskDescription description;
+    if constexpr (requires { &Bag::get_running_task; }) {
+      if (const auto* task = bag_.get_running_task()) {
+        description.json = describe_value(*task);
+        if constexpr (is_inspectable) {
+          description.chunk = encode(ChunkKind::bag, Bag(std::vector<typename Bag::Task>(1, *task)));
+        }
+      }
+    }
+    return description;
+  }
+
+  [[nodiscard, gnu::cold]] std::string describe_next_task() const override {
+    if constexpr (HasBag<Search>) {
+      return describe_value(bag_);
+    } else {
+      return describe_value(bag_.get_next_task());
+    }
+  }
+
  private:
   static constexpr bool is_inspectable = requires { requires !HasBag<Search> && Bag::allows_inspection(); };
   static constexpr bool has_priority = requires(const Bag& bag) { bag.get_priority(); };
   static constexpr bool can_split_top = requires(Bag bag) { bag.split_top(std::size_t{1}); };
+
+  template <typename T>
+  static std::string describe_value(const T& value) {
+    return is_printable<T>() ? format_json_if_printable(value) : std::string();
+  }
 
   EncodedBag encode_bag(const Bag& bag) {
     EncodedBag encoded;

@@ -123,6 +123,12 @@ class TaskStack {
     return inspection;
   }
 
+  /// During process(), or after it has thrown.
+  [[nodiscard]] const Task* get_running_task() const {
+    return allows_inspection() ? &running_task_ : nullptr;
+  }
+  [[nodiscard]] const Task& get_next_task() const { return storage_.slots[size_ - 1]; }
+
   void remove_bottom(std::size_t count) {
     storage_.slots.erase(storage_.slots.begin(), storage_.slots.begin() + static_cast<std::ptrdiff_t>(count));
     size_ -= count;

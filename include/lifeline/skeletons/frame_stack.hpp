@@ -58,6 +58,7 @@ class FrameStack {
   /// until it returns false. A task is one visit.
   template <typename Search>
   std::uint64_t process(const Search& search, BagContext<Search>& context) {
+    running_state_ = nullptr;
     auto visitor = search.make_visitor(context, summary_);
     std::uint64_t task_count = 0;
     do {
@@ -68,6 +69,7 @@ class FrameStack {
       bool needs_batch = false;
       do {
         Frame& top = end[-1];
+        running_state_ = &top.state;
         if (!top.is_visited) {
           top.is_visited = true;
           ++task_count;
@@ -91,6 +93,9 @@ class FrameStack {
     } while (size_ > 0 && !context.should_yield(task_count));
     return task_count;
   }
+
+  /// During process(), or after it has thrown: the state that is being visited or is making a child.
+  [[nodiscard]] const State* get_running_task() const { return running_state_; }
 
   /// Gives away every second frame. Both stacks then continue next to the current position of the search,
   /// and turn to later subtrees only when the earlier ones are done.
@@ -152,7 +157,7 @@ class FrameStack {
 
   struct Frame {
     State state{};
-    OrderKey key;
+    OrderKey key{};
     std::uint32_t child_count = 0;
     /// The number of children to produce at once. It grows while the frame passes from thief to thief, so
     /// that a state with many small subtrees does not cost one steal for each.
@@ -200,6 +205,7 @@ class FrameStack {
     bool has_child = true;
     do {
       Frame* const top = get_top_with_free_slot();
+      running_state_ = &frames_[parent_index].state;
       has_child = make_child(visitor, frames_[parent_index], top[1]);
       size_ += has_child ? 1 : 0;
     } while (has_child && size_ < end_index && std::chrono::steady_clock::now() < deadline);
@@ -211,6 +217,7 @@ class FrameStack {
   std::vector<Frame> frames_;
   std::size_t size_ = 0;
   Summary summary_;
+  const State* volatile running_state_ = nullptr;  ///< Volatile, since a crash handler reads it.
 };
 
 }  // namespace lifeline::detail

@@ -11,14 +11,14 @@ namespace lifeline {
 template <typename Value>
 struct BranchAndBoundOptions {
   /// Also list the solutions within this distance of the optimum.
-  std::optional<Value> window;
+  std::optional<Value> window{};
   /// The longest list for `window`. The best solutions are kept.
   std::uint32_t max_solution_count = 1000;
   /// Return the least optimal witness, which is the same in every run. Off by default, because subtrees that
   /// can only tie must be searched (journal/skeletons.md); turn it on to compare the output of runs.
   bool is_deterministic = false;
   /// Stop all nodes at the first solution that is at least this good.
-  std::optional<Value> target;
+  std::optional<Value> target{};
 
   /// Declares --window, --max-solutions, --deterministic and --target.
   void declare_arguments(Arguments& arguments) {
