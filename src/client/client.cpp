@@ -7,6 +7,7 @@
 #include "client/object_connection.hpp"
 #include "objects/call_window.hpp"
 #include "objects/spin_waiter.hpp"
+#include "objects/type_registry.hpp"
 
 namespace lifeline {
 namespace {
@@ -93,7 +94,9 @@ class Client::Executor final : public detail::CallExecutor {
   std::jthread thread_;
 };
 
-Client::Client(const ClientOptions& options) : executor_(std::make_unique<Executor>(options)) {}
+Client::Client(const ClientOptions& options) : executor_(std::make_unique<Executor>(options)) {
+  detail::check_registered_types();
+}
 
 Client::~Client() = default;
 

@@ -8,6 +8,7 @@
 #include "launcher/launcher.hpp"
 #include "launcher/search_check.hpp"
 #include "lifeline/detail/program.hpp"
+#include "objects/type_registry.hpp"
 #include "os/files.hpp"
 #include "os/program_fingerprint.hpp"
 #include "os/signals.hpp"
@@ -333,6 +334,7 @@ int run_program(std::shared_ptr<Program> program, int argc, const char* const* a
   ProgramCommands commands(std::move(program), argv[0], start_time);
   commands.add_subcommands(application, command_name);
   return run_command_line(application, argc, argv, [&commands](const CLI::App& command) {
+    check_registered_types();
     // Before the problem's parsers, which run only on some nodes and may load libraries.
     get_program_fingerprint(command.get_name() == "run" || command.get_name() == "node");
     return commands.run_command(command);

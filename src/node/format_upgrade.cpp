@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "objects/type_registry.hpp"
 #include "replication/replica.hpp"
 
 namespace lifeline::detail {
@@ -20,6 +21,7 @@ SnapshotManifest upgrade_manifest(const Version1Manifest& manifest) {
 
 std::vector<Bytes> upgrade_shard(const Version1Manifest& /*manifest*/, ShardId /*shard*/,
                                  std::vector<Bytes> pieces) {
+  std::ranges::for_each(pieces, check_version_1_types);
   // This step comes last, because it splits the first piece.
   std::vector<Bytes> upgraded = upgrade_channel_record(pieces.at(0));
   std::ranges::move(pieces | std::views::drop(1), std::back_inserter(upgraded));

@@ -133,7 +133,7 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
   if (object != nullptr && object->type == home_record_type) {
     return {CallStatus::has_home, object->state.get_view()};
   }
-  if (object != nullptr && operation.type != 0 && operation.type != object->type) {
+  if (object != nullptr && operation.type != 0 && !is_same_type(operation.type, object->type)) {
     return {CallStatus::type_mismatch};
   }
   if (operation.opcode == Opcode::read || operation.opcode == Opcode::read_constant) {
@@ -208,7 +208,8 @@ OperationResult ObjectStore::execute_registered(const Operation& operation, cons
   if (object == nullptr && needs_object) {
     return {CallStatus::not_found};
   }
-  const TypeId type = object != nullptr ? object->type : operation.type;
+  const TypeId type =
+      resolve_layout_id(object != nullptr && operation.type == 0 ? object->type : operation.type);
   const OperationFunction function = find_operation(type, operation.opcode);
   if (function == nullptr) {
     return {CallStatus::unknown_operation};

@@ -95,8 +95,7 @@ ObjectType make_object_type(const std::type_info& info, TypeId layout, bool has_
   const auto name_hash =
       static_cast<std::uint32_t>(hash_name(get_stable_name(get_type_name(info), has_own_name)));
   const TypeId id = ((layout ^ name_hash) & ~layout_id_flag) | 4U;
-  static_cast<void>(id);  // The store must accept the layout ids of version 1 before this id takes effect.
-  return {.info = &info, .layout_id = layout, .id = layout};
+  return {.info = &info, .layout_id = layout, .id = id};
 }
 
 bool register_type(const ObjectType& type) noexcept {

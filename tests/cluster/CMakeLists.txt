@@ -1,7 +1,11 @@
 lifeline_add_program(lifeline-faulty-search NO_INSTALL SOURCES faulty_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-controlled-search NO_INSTALL SOURCES controlled_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-leaf-search NO_INSTALL SOURCES leaf_search.cpp DEPENDS lifeline::lifeline)
-lifeline_add_program(lifeline-sample-search NO_INSTALL SOURCES sample_search.cpp DEPENDS lifeline::lifeline)
+add_library(sample_search OBJECT sample_search.cpp)
+target_link_libraries(sample_search PUBLIC lifeline::lifeline)
+lifeline_set_warnings(sample_search)
+lifeline_add_program(lifeline-sample-search NO_INSTALL DEPENDS sample_search)
+lifeline_add_program(lifeline-ambiguous-search NO_INSTALL SOURCES ambiguous_types.cpp DEPENDS sample_search)
 lifeline_add_program(closure-search NO_INSTALL SOURCES closure_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(object-host NO_INSTALL SOURCES object_host.cpp DEPENDS lifeline::lifeline lifeline_simulation)
 lifeline_add_program(object-load NO_INSTALL SOURCES object_load.cpp

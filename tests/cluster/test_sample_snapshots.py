@@ -66,3 +66,14 @@ def test_sample_resumes_to_the_exact_result(cluster, snapshot_directory, node_co
 def test_start_from_the_root_tasks_is_distinguishable(cluster, snapshot_directory):
     (snapshot_directory / "shard-1").unlink()
     assert resume_job(cluster, 1)["first_round"] == make_round_result(0, 100, 0)
+
+
+def test_snapshot_of_version_1_with_ambiguous_types_is_refused_and_kept(cluster):
+    shutil.unpack_archive(Path(__file__).parent / "snapshots" / "version-1.tar.gz", cluster.directory)
+    cluster.run_tool("restart", "--accept-build", "--timeout-s", 0.1).assert_exit_code(0)
+    options = ["--nodes", 2, "--workers", 1, "--job-dir", cluster.job_directory]
+    process = cluster.run_process("lifeline-ambiguous-search", "run", *options)
+    process.assert_exit_code(1)
+    for text in ["ambiguous_snapshot", "TopK<unsigned int, 3ul, std::less", "3ul, std::greater"]:
+        assert text in process.read_stderr()
+    assert resume_job(cluster, 1)["first_round"] == make_round_result(0, 100, LEAF_COUNT)
