@@ -124,6 +124,14 @@ bool RecoveryFiles::has_snapshot(std::uint32_t last_run_number) const {
   return false;
 }
 
+std::set<ProcessNonce> RecoveryFiles::list_crashes(std::uint32_t run_number) const {
+  std::set<ProcessNonce> nonces;
+  for (const std::uint64_t nonce : list_numbers(run_number, crash_prefix)) {
+    nonces.insert(ProcessNonce{nonce});
+  }
+  return nonces;
+}
+
 void RecoveryFiles::delete_markers(std::uint32_t run_number) const {
   for (const SnapshotId id : list_numbers(run_number, marker_prefix)) {
     fs::remove(get_marker_path(run_number, id));
@@ -143,9 +151,7 @@ RestartPoint RecoveryFiles::find_restart_point(std::uint32_t last_run_number,
   for (std::uint32_t run = last_run_number; run > 0; --run) {
     is_waived = is_waived || has_shared_file(directory_->get_run_path(run) / waiver_name);
     if (!is_waived) {
-      for (const std::uint64_t nonce : list_numbers(run, crash_prefix)) {
-        crashed_processes.insert(ProcessNonce{nonce});
-      }
+      crashed_processes.merge(list_crashes(run));
       for (const std::uint64_t nonce : list_numbers(run, memory_alert_prefix)) {
         if (LivenessFile::is_abandoned(get_memory_alert_path(run, ProcessNonce{nonce}))) {
           crashed_processes.insert(ProcessNonce{nonce});

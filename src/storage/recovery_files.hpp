@@ -52,6 +52,9 @@ class RecoveryFiles {
   /// Returns whether one of runs 1 to `last_run_number` has a snapshot with a manifest.
   [[nodiscard]] bool has_snapshot(std::uint32_t last_run_number) const;
 
+  /// Returns the processes of the run that user code has crashed.
+  [[nodiscard]] std::set<ProcessNonce> list_crashes(std::uint32_t run_number) const;
+
   void delete_markers(std::uint32_t run_number) const;
   void write_waiver(std::uint32_t run_number) const;
 
