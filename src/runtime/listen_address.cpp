@@ -9,10 +9,6 @@
 namespace lifeline::detail {
 namespace {
 
-bool is_loopback_host(const std::string& host) {
-  return host.starts_with("127.") || host == "::1";
-}
-
 std::string choose_advertised_host(const NodeSettings& settings, const std::vector<Address>& contacts) {
   if (!settings.advertised_host.empty()) {
     return settings.advertised_host;
@@ -21,14 +17,9 @@ std::string choose_advertised_host(const NodeSettings& settings, const std::vect
       settings.listen_address->host != get_wildcard_host(settings.listen_address->host)) {
     return settings.listen_address->host;
   }
-  for (const Address& contact : contacts) {
-    const std::optional<std::string> host = find_local_host(contact);
-    // A seed such as localhost:7000 says nothing about the other members, unlike an advertised address.
-    if (host && (settings.has_shared_directory() || !is_loopback_host(*host))) {
-      return *host;
-    }
-  }
-  return find_default_host();
+  // A seed such as localhost:7000 says nothing about the other members, unlike an advertised address.
+  const std::optional<std::string> host = find_local_host(contacts, settings.has_shared_directory());
+  return host ? *host : find_default_host();
 }
 
 }  // namespace

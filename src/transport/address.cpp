@@ -6,6 +6,7 @@
 #include <netinet/in.h>
 
 #include <algorithm>
+#include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/ip/host_name.hpp>
 #include <asio/ip/udp.hpp>
@@ -14,6 +15,8 @@
 #include <memory>
 #include <sstream>
 #include <vector>
+
+#include "transport/host_resolver.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -92,27 +95,28 @@ bool is_client_address(const Address& address) {
   return address.starts_with(client_prefix);
 }
 
-std::optional<std::string> find_local_host(const Address& peer) {
-  const std::optional<HostAndPort> parsed = parse_address(peer);
-  if (!parsed) {
-    return std::nullopt;
-  }
+std::optional<std::string> find_local_host(const std::vector<Address>& peers, bool accepts_loopback) {
   asio::io_context io_context;
-  asio::error_code error;
-  auto entries = asio::ip::udp::resolver(io_context)
-                     .resolve(parsed->host, std::to_string(parsed->port),
-                              asio::ip::udp::resolver::numeric_service, error);
-  std::vector<asio::ip::udp::endpoint> endpoints(entries.begin(), entries.end());
-  // The transport dials the IPv4 address of a host name that has both kinds.
-  std::ranges::stable_partition(endpoints, [](const auto& endpoint) { return endpoint.address().is_v4(); });
-  for (const auto& endpoint : endpoints) {
-    // Connecting a UDP socket only consults the routing table.
-    asio::ip::udp::socket socket(io_context);
-    if (!socket.connect(endpoint, error)) {
-      return socket.local_endpoint().address().to_string();
+  HostResolver resolver(io_context);
+  std::optional<std::string> local_host;
+  for (const Address& peer : peers) {
+    const std::optional<HostAndPort> parsed = parse_address(peer);
+    if (!parsed) {
+      continue;
     }
+    resolver.resolve_host(parsed->host, [&, port = parsed->port, work = asio::make_work_guard(io_context)](
+                                            std::error_code error, const asio::ip::address& address) {
+      // Connecting a UDP socket only consults the routing table.
+      asio::ip::udp::socket socket(io_context);
+      if (!error && !socket.connect({address, port}, error) &&
+          (accepts_loopback || !socket.local_endpoint().address().is_loopback())) {
+        local_host = socket.local_endpoint().address().to_string();
+        io_context.stop();
+      }
+    });
   }
-  return std::nullopt;
+  io_context.run();
+  return local_host;
 }
 
 std::string find_default_host() {

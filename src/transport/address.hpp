@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "wire/types.hpp"
 
@@ -25,9 +26,9 @@ Address make_client_address(std::uint64_t client_index);
 /// Whether `address` is the pseudo-address of a client that does not listen.
 bool is_client_address(const Address& address);
 
-/// Returns the IP address of the local interface that routes to `peer`, or nothing if there is no route.
-/// Sends no packet. Blocks while it resolves a host name.
-std::optional<std::string> find_local_host(const Address& peer);
+/// Returns the IP address of the local interface that routes to one of `peers`, or nothing if there is no
+/// route. Blocks until the first suitable host name is resolved, and sends no packet to a peer.
+std::optional<std::string> find_local_host(const std::vector<Address>& peers, bool accepts_loopback);
 
 /// Returns the local IP address that other machines most probably reach, for a process with no peer yet: the
 /// interface to which the host name resolves, else that of the default route, else any that is up, else

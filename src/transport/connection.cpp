@@ -41,30 +41,26 @@ void Connection::resolve() {
     post_failure(std::make_error_code(std::errc::invalid_argument));
     return;
   }
-  std::error_code parse_error;
-  const asio::ip::address ip_address = asio::ip::make_address(address->host, parse_error);
-  if (!parse_error) {
-    connect({ip_address, address->port});
-    return;
-  }
-  auto resolver = std::make_shared<asio::ip::tcp::resolver>(context_.io_context);
-  resolver->async_resolve(
-      address->host, std::to_string(address->port),
-      [self = shared_from_this(), resolver](const std::error_code& error, const auto& entries) {
-        if (self->phase_ == Phase::closed) {
+  context_.resolver.resolve_host(
+      address->host, [weak_self = weak_from_this(), port = address->port](
+                         const std::error_code& error, const asio::ip::address& resolved_address) {
+        const auto self = weak_self.lock();
+        if (!self || self->phase_ == Phase::closed) {
           return;
         }
         if (error) {
           self->post_failure(error);
         } else {
-          self->connect(select_endpoint(entries));
+          self->connect({resolved_address, port});
         }
       });
 }
 
 void Connection::connect(const Endpoint& endpoint) {
   age_ = {};
-  if (const std::error_code error = start_connecting(socket_, endpoint)) {
+  if (context_.is_out_of_sockets()) {
+    post_failure(std::make_error_code(std::errc::too_many_files_open));
+  } else if (const std::error_code error = start_connecting(socket_, endpoint)) {
     post_failure(error);
   } else {
     wait_for(Socket::wait_write, &Connection::on_connected);
@@ -149,7 +145,7 @@ void Connection::close_after_error(const std::error_code& error) {
   } else if (!is_closed_by_peer) {
     close(CloseCause::unreachable, error.message());
   } else if (was_established_) {
-    close(CloseCause::lost, error.message());
+    close(error == std::errc::broken_pipe ? CloseCause::closed : CloseCause::lost, error.message());
   } else {
     close(CloseCause::interrupted, "the peer closed the connection during the handshake");
   }

@@ -28,7 +28,8 @@ void Connection::on_readable() {
     idle_duration_ = {};
     process_input({buffer.data(), static_cast<std::size_t>(size)});
   } else if (size == 0) {
-    close_after_error(write_error_ ? write_error_ : std::make_error_code(std::errc::connection_reset));
+    // The kernel also reports `broken_pipe` for a reset that follows the peer's FIN.
+    close_after_error(write_error_ ? write_error_ : std::make_error_code(std::errc::broken_pipe));
   } else if (errno != EAGAIN && errno != EINTR) {
     close_after_error(get_last_error());
   }

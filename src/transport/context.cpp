@@ -34,6 +34,8 @@ TransportContext::TransportContext(asio::io_context& io, TransportOptions transp
       callbacks(std::move(user_callbacks)),
       tls(options.token),
       tick_period(choose_tick_period(options)),
+      max_socket_count(get_max_socket_count()),
+      resolver(io),
       receive_buffer(receive_buffer_size),
       received_record(max_record_size) {
   if (options.token.empty()) {
@@ -68,6 +70,12 @@ void TransportContext::end_event() {
   on_event_end();
 }
 
+void TransportContext::report_close(const Address& address, CloseCause cause) const {
+  if (!is_closing && (cause == CloseCause::agreed || cause == CloseCause::closed)) {
+    call_if_set(callbacks.on_connection_closed, address);
+  }
+}
+
 void TransportContext::report_failure(const Address& address, CloseCause cause,
                                       const std::string& detail) const {
   if (is_closing) {
@@ -76,6 +84,7 @@ void TransportContext::report_failure(const Address& address, CloseCause cause,
   switch (cause) {
     case CloseCause::agreed:
       break;
+    case CloseCause::closed:
     case CloseCause::lost:
       call_if_set(callbacks.on_connection_lost, address);
       break;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "transport/frame.hpp"
+#include "transport/host_resolver.hpp"
 #include "transport/tls.hpp"
 #include "transport/transport.hpp"
 
@@ -16,7 +17,8 @@ class Peer;
 
 enum class CloseCause : std::uint8_t {
   agreed,
-  lost,         ///< Closed or reset by the peer, or a protocol error, after it was established.
+  closed,       ///< Closed by the peer without agreement, after it was established.
+  lost,         ///< Reset by the peer, or a protocol error, after it was established.
   interrupted,  ///< Closed or reset by the peer before it was established.
   refused,
   authentication_failed,
@@ -61,6 +63,9 @@ struct TransportContext {
   /// Flushes the peers that schedule_flush() named.
   void flush();
 
+  /// Calls on_connection_closed if `cause` implies a FIN.
+  void report_close(const Address& address, CloseCause cause) const;
+
   /// Calls the callback that corresponds to `cause`.
   void report_failure(const Address& address, CloseCause cause, const std::string& detail) const;
 
@@ -70,6 +75,8 @@ struct TransportContext {
   /// Makes sure that on_event_end runs soon.
   void schedule_event_end();
 
+  [[nodiscard]] bool is_out_of_sockets() const { return connections.size() > max_socket_count; }
+
   asio::io_context& io_context;
   const TransportOptions options;
   const TransportCallbacks callbacks;
@@ -78,7 +85,9 @@ struct TransportContext {
   /// Timeouts are counted in ticks of this period, not read from a clock. So the message path reads no clock,
   /// and a process that was itself paused does not time out its peers.
   const Duration tick_period;
+  const std::size_t max_socket_count;
 
+  HostResolver resolver;
   Address advertised_address;  ///< Empty for a client.
   TransportCounters counters;
   bool is_closing = false;  ///< Transport::close() was called.

@@ -11,7 +11,12 @@ constexpr int max_accepts_per_turn = 4;
 }  // namespace
 
 Listener::Listener(TransportContext& context, std::function<void(Connection&)> on_authenticated)
-    : context_(context), on_authenticated_(std::move(on_authenticated)), socket_(context.io_context) {}
+    : context_(context),
+      on_authenticated_(std::move(on_authenticated)),
+      socket_(context.io_context),
+      // The unverified and the verified connections together can reach three times this limit.
+      max_unauthenticated_count_(
+          std::min(context.options.max_unauthenticated_connections, context.max_socket_count / 4)) {}
 
 std::uint16_t Listener::listen(const Address& bind_address) {
   const std::optional<HostAndPort> address = parse_address(bind_address);
@@ -19,13 +24,11 @@ std::uint16_t Listener::listen(const Address& bind_address) {
     throw std::invalid_argument("listen address '" + bind_address + "' is not of the form HOST:PORT");
   }
   std::error_code error;
-  const auto entries = asio::ip::tcp::resolver(context_.io_context)
-                           .resolve(address->host, std::to_string(address->port),
-                                    asio::ip::tcp::resolver::numeric_service, error);
+  const asio::ip::address ip_address = resolve_address(address->host, error);
   if (error) {
     throw std::system_error(error, "cannot listen at " + bind_address);
   }
-  const std::uint16_t port = start_listening(socket_, select_endpoint(entries));
+  const std::uint16_t port = start_listening(socket_, {ip_address, address->port});
   wait_for_connections();
   return port;
 }
@@ -43,7 +46,9 @@ void Listener::accept_connections() {
   is_waiting_ = false;
   for (int count = 0; count < max_accepts_per_turn && is_listening() && !is_paused(); ++count) {
     const auto connection = std::make_shared<Connection>(context_, *this);
-    const std::error_code error = connection->accept(socket_);
+    const std::error_code error = context_.is_out_of_sockets()
+                                      ? std::make_error_code(std::errc::too_many_files_open)
+                                      : connection->accept(socket_);
     if (error == std::errc::resource_unavailable_try_again || error == std::errc::connection_aborted) {
       break;
     }
@@ -56,7 +61,7 @@ void Listener::accept_connections() {
     }
     unverified_connections_.push_back(connection);
     connection->start_accepted();
-    if (unverified_connections_.size() > context_.options.max_unauthenticated_connections) {
+    if (unverified_connections_.size() > max_unauthenticated_count_) {
       evict_oldest(unverified_connections_);
     }
   }
@@ -67,7 +72,7 @@ void Listener::on_verified(Connection& connection) {
   verified_connections_.push_back(connection.shared_from_this());
   std::erase(unverified_connections_, verified_connections_.back());
   // Only connections that were accepted before the pause can exceed the limit.
-  if (verified_connections_.size() > 2 * context_.options.max_unauthenticated_connections) {
+  if (verified_connections_.size() > 2 * max_unauthenticated_count_) {
     evict_oldest(verified_connections_);
   }
 }
@@ -120,7 +125,7 @@ void Listener::remove_connection(const Connection& connection) {
 }
 
 bool Listener::is_paused() const {
-  return verified_connections_.size() >= context_.options.max_unauthenticated_connections;
+  return verified_connections_.size() >= max_unauthenticated_count_;
 }
 
 }  // namespace lifeline::detail

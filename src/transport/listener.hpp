@@ -42,6 +42,7 @@ class Listener final : public ConnectionObserver {
   TransportContext& context_;
   std::function<void(Connection&)> on_authenticated_;
   Socket socket_;
+  std::size_t max_unauthenticated_count_;
   ConnectionList unverified_connections_;
   ConnectionList verified_connections_;
   bool is_waiting_ = false;

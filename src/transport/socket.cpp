@@ -3,6 +3,7 @@
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -15,6 +16,9 @@ constexpr int max_unsent_size = 128 * 1024;
 
 /// For this long the kernel, not the process, holds a connection that has sent nothing.
 constexpr int deferred_accept_seconds = 10;
+
+/// For snapshots, logs, host name lookups and the files of tasks.
+constexpr rlim_t reserved_descriptor_count = 128;
 
 template <typename Value>
 void set_option(Socket& socket, int level, int name, const Value& value) {
@@ -59,12 +63,35 @@ Endpoint get_endpoint(Socket& socket, int (*get_name)(int, sockaddr*, socklen_t*
   return endpoint;
 }
 
+/// While enabled, the kernel queues each ICMP error for has_icmp_error(), and fails the socket at once.
+void set_icmp_reporting(Socket& socket, bool is_enabled) {
+  set_option(socket, IPPROTO_IP, IP_RECVERR, static_cast<int>(is_enabled));
+  set_option(socket, IPPROTO_IPV6, IPV6_RECVERR, static_cast<int>(is_enabled));
+}
+
+/// Always false before Linux 5.8.
+bool has_icmp_error(Socket& socket) {
+  return recv(socket.native_handle(), nullptr, 0, MSG_ERRQUEUE) >= 0;
+}
+
 }  // namespace
 
-Endpoint select_endpoint(const asio::ip::tcp::resolver::results_type& entries) {
+asio::ip::address resolve_address(const std::string& host, std::error_code& error) {
+  asio::io_context io_context;
+  const auto entries =
+      asio::ip::tcp::resolver(io_context).resolve(host, "0", asio::ip::tcp::resolver::numeric_service, error);
+  if (error) {
+    return {};
+  }
   const auto ipv4_entry = std::find_if(entries.begin(), entries.end(),
                                        [](const auto& entry) { return entry.endpoint().address().is_v4(); });
-  return (ipv4_entry != entries.end() ? ipv4_entry : entries.begin())->endpoint();
+  return (ipv4_entry != entries.end() ? ipv4_entry : entries.begin())->endpoint().address();
+}
+
+std::size_t get_max_socket_count() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur - std::min(limit.rlim_cur / 2, reserved_descriptor_count);
 }
 
 std::uint16_t start_listening(Socket& socket, const Endpoint& endpoint) {
@@ -87,6 +114,7 @@ std::error_code start_connecting(Socket& socket, const Endpoint& endpoint) {
   if (const std::error_code error = open_socket(socket, endpoint)) {
     return error;
   }
+  set_icmp_reporting(socket, true);
   if (connect(socket.native_handle(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
     return get_last_error();
   }
@@ -95,8 +123,9 @@ std::error_code start_connecting(Socket& socket, const Endpoint& endpoint) {
 
 std::error_code get_connect_result(Socket& socket) {
   if (const int error = get_option<int>(socket, SOL_SOCKET, SO_ERROR)) {
-    return {error, std::system_category()};
+    return {error == ECONNREFUSED && has_icmp_error(socket) ? EHOSTUNREACH : error, std::system_category()};
   }
+  set_icmp_reporting(socket, false);
   // Dialing an unused local port connects the socket to itself if the kernel picks that port as the source.
   if (get_endpoint(socket, getsockname) == get_endpoint(socket, getpeername)) {
     return std::make_error_code(std::errc::connection_refused);

@@ -13,14 +13,20 @@ namespace lifeline::detail {
 using Socket = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
 using Endpoint = asio::ip::tcp::endpoint;
 
-/// Returns the first IPv4 endpoint of a non-empty result, or else its first endpoint.
-Endpoint select_endpoint(const asio::ip::tcp::resolver::results_type& entries);
+/// Returns the first IPv4 address of `host`, or else its first address. Blocks during the lookup.
+asio::ip::address resolve_address(const std::string& host, std::error_code& error);
+
+/// Returns how many sockets this process can open, so that descriptors remain for its files.
+std::size_t get_max_socket_count();
 
 /// Opens `socket`, listens at `endpoint` and returns the bound port. Throws std::system_error.
 std::uint16_t start_listening(Socket& socket, const Endpoint& endpoint);
 
 /// Opens `socket` and starts to connect. The socket becomes writable when get_connect_result() is known.
 std::error_code start_connecting(Socket& socket, const Endpoint& endpoint);
+
+/// Returns `connection_refused` only for a TCP reset. A refusal by ICMP comes from a packet filter, and says
+/// nothing about the listening process, so it is `host_unreachable`.
 std::error_code get_connect_result(Socket& socket);
 
 /// Accepts one pending connection of `listener` into `socket`.

@@ -39,7 +39,8 @@ struct TransportOptions {
   /// send() drops a message when this many bytes are already queued in its lane for its peer.
   std::size_t max_queued_bytes = std::size_t{256} << 20U;
 
-  /// Limit for accepted connections that have not yet proved that they hold the token.
+  /// Limit for accepted connections that have not yet proved that they hold the token. It is lower in a
+  /// process with few descriptors.
   std::size_t max_unauthenticated_connections = 256;
 };
 
@@ -58,7 +59,12 @@ struct TransportCallbacks {
   /// and a node, either end also reports an agreed close.
   std::function<void(const Address& address)> on_connection_lost;
 
-  /// No process listens at `address`. Its queued messages were dropped.
+  /// The peer's host ended an established connection with a FIN, by agreement or not. Unlike a reset, that
+  /// cannot come from a packet filter. Precedes on_connection_lost.
+  std::function<void(const Address& address)> on_connection_closed;
+
+  /// A dial was answered by a TCP reset: no process listens at `address`, or a packet filter imitates that.
+  /// The queued messages were dropped.
   std::function<void(const Address& address)> on_connection_refused;
 
   /// The process at `address`, which this one dialed, has another token or speaks another protocol.

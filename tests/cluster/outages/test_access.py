@@ -88,6 +88,20 @@ def test_every_port_refuses_every_client_with_a_wrong_token(cluster, search, sta
     search.finish_job()
 
 
+def test_idle_connections_leave_descriptors_for_snapshots_and_joins(cluster, search):
+    cluster.command_prefix = ["prlimit", "--nofile=256:256"]
+    nodes = search.start_job(2)
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            for _ in range(300):
+                connection = stack.enter_context(socket.create_connection(("127.0.0.1", get_port(node))))
+                connection.send(b"\x16")  # The kernel holds a connection until its first byte.
+        cluster.take_snapshot()
+        nodes.append(cluster.start_node())
+        cluster.wait_for_progress(nodes)
+        search.finish_job()
+
+
 def test_connection_flood_neither_slows_the_job_nor_blocks_a_join(cluster, search):
     nodes = search.start_job(4)
     undisturbed_rate = measure_task_rate(cluster)

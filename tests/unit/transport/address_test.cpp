@@ -27,15 +27,16 @@ TEST(Address, DistinguishesClients) {
 }
 
 TEST(Address, FindsLoopbackForALoopbackPeer) {
-  EXPECT_EQ(find_local_host("127.0.0.1:9"), "127.0.0.1");
-  EXPECT_EQ(find_local_host("localhost:9"), "127.0.0.1");
-  EXPECT_FALSE(find_local_host("no port"));
+  EXPECT_EQ(find_local_host({"127.0.0.1:9"}, true), "127.0.0.1");
+  EXPECT_EQ(find_local_host({"no port", "localhost:9"}, true), "127.0.0.1");
+  EXPECT_FALSE(find_local_host({"no port"}, true));
+  EXPECT_FALSE(find_local_host({"localhost:9"}, false));
 }
 
 TEST(Address, DefaultHostIsALocalInterface) {
   const std::string host = find_default_host();
   EXPECT_TRUE(asio::ip::make_address(host).is_v4());
-  EXPECT_EQ(find_local_host(format_address({host, 9})), host);
+  EXPECT_EQ(find_local_host({format_address({host, 9})}, true), host);
 }
 
 }  // namespace

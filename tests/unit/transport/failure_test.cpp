@@ -57,7 +57,19 @@ TEST_F(Failure, CrashIsReportedAndASuccessorAtTheAddressIsReached) {
   ASSERT_TRUE(deliver_message(node, crashed));
   crashed.transport.reset();
   EXPECT_EQ(wait_for_failure(node), "lost " + crashed.address);
+  EXPECT_THAT(node.closed_peers, ElementsAre(crashed.address));
   EXPECT_TRUE(deliver_message(node, add_node(crashed.address)));
+}
+
+TEST_F(Failure, ResetIsNotReportedAsAClose) {
+  TestProcess& node = add_node();
+  TestProcess& crashed = add_node();
+  ASSERT_TRUE(deliver_message(node, crashed));
+  node.transport->send(crashed.address, "unread message", Lane::control);
+  node.transport->flush();
+  crashed.transport.reset();
+  EXPECT_EQ(wait_for_failure(node), "lost " + crashed.address);
+  EXPECT_THAT(node.closed_peers, IsEmpty());
 }
 
 TEST_F(Failure, CrashDuringTheHandshakeIsReportedAsRefusal) {

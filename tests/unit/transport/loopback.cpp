@@ -16,18 +16,20 @@ TestProcess::TestProcess(const TransportOptions& options) {
     return [this, kind](const Address& peer, const auto&...) { failures.push_back(kind + " " + peer); };
   };
   transport.emplace(io_context, options,
-                    TransportCallbacks{.on_message =
-                                           [this](const Address& source, BytesView message) {
-                                             messages.emplace_back(message);
-                                             sources.push_back(source);
-                                             if (is_echoing) {
-                                               transport->send(source, Bytes(message), Lane::control);
-                                             }
-                                           },
-                                       .on_connection_lost = make_recorder("lost"),
-                                       .on_connection_refused = make_recorder("refused"),
-                                       .on_authentication_failure = make_recorder("unauthenticated"),
-                                       .on_unreachable = make_recorder("unreachable")});
+                    TransportCallbacks{
+                        .on_message =
+                            [this](const Address& source, BytesView message) {
+                              messages.emplace_back(message);
+                              sources.push_back(source);
+                              if (is_echoing) {
+                                transport->send(source, Bytes(message), Lane::control);
+                              }
+                            },
+                        .on_connection_lost = make_recorder("lost"),
+                        .on_connection_closed = [this](const Address& peer) { closed_peers.push_back(peer); },
+                        .on_connection_refused = make_recorder("refused"),
+                        .on_authentication_failure = make_recorder("unauthenticated"),
+                        .on_unreachable = make_recorder("unreachable")});
 }
 
 TestProcess& LoopbackTest::add_node(const Address& bind_address, const std::string& host) {

@@ -27,6 +27,7 @@ struct TestProcess {
   bool is_echoing = false;
   std::vector<Bytes> messages;
   std::vector<Address> sources;
+  std::vector<Address> closed_peers;
   std::vector<std::string> failures;  ///< Such as "refused 127.0.0.1:7".
 };
 
