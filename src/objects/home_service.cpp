@@ -43,7 +43,8 @@ Bytes encode_opening(ObjectRequest request, NodeId owner, const ObjectMachine& m
 }  // namespace
 
 void HomeService::on_request(Requester requester, ObjectRequest request) {
-  const bool is_permitted = !requester.is_monitor || request.kind == ObjectRequest::Kind::read_only;
+  const bool is_permitted = !requester.is_monitor || request.kind == ObjectRequest::Kind::read_only ||
+                            request.kind == ObjectRequest::Kind::probe;
   if (!is_permitted || !is_well_formed(request) || request_byte_count_ >= max_request_byte_count) {
     messenger_.count_rejection();
     return;
@@ -83,7 +84,10 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
                                   const ObjectRequest& request) {
   ObjectMachine& machine = get_machine(primary);
   std::optional<ObjectReply> reply;
-  if (request.kind == ObjectRequest::Kind::read_only) {
+  if (request.kind == ObjectRequest::Kind::probe) {
+    reply =
+        ObjectReply{.shard_index = request.shard_index, .request_id = request.request_id, .is_probe = true};
+  } else if (request.kind == ObjectRequest::Kind::read_only) {
     reply = machine.execute_reads(request);
     // A learner may have been promoted in a view that neither node knows, and the sender has not queried it.
     const ShardConfig& config = primary.get_config();

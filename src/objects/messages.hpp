@@ -14,11 +14,13 @@ namespace lifeline::detail {
 using SessionId = std::uint64_t;
 inline constexpr unsigned session_owner_shift = 40;
 
-/// A batch of operations for one shard. Every kind but `read_only` is a command of the shard's log.
+/// A batch of operations for one shard. Every kind but `read_only` and `probe` is a command of the shard's
+/// log. A `probe` has no operations. Its reply follows those to all earlier requests that the primary has
+/// received.
 struct ObjectRequest {
   static constexpr MessageType type = MessageType::object_request;
   static constexpr Lane lane = Lane::data;
-  enum class Kind : std::uint8_t { read_only, open_session, in_session, expire_sessions };
+  enum class Kind : std::uint8_t { read_only, open_session, in_session, probe, expire_sessions };
 
   Kind kind = Kind::read_only;
   std::uint32_t shard_index = 0;  ///< In the RoutingTable.
@@ -44,6 +46,7 @@ struct ObjectReply {
   static constexpr Lane lane = Lane::data;
   std::uint32_t shard_index = 0;
   std::uint64_t request_id = 0;
+  bool is_probe = false;
   bool is_session_unknown = false;
   bool needs_confirmations = false;  ///< The results are valid only once every queried backup has confirmed.
   SharedBytes results;               ///< One OperationResult per operation, or the new SessionId.
@@ -83,7 +86,7 @@ struct ClientRoutes {
   std::uint32_t run_number = 0;
   RunState state = RunState::running;  ///< `lost` if another run follows.
   Duration lease{};
-  RoutingTable table;
+  RoutingTable table;                 ///< Empty if the client has this epoch already.
   std::vector<Address> contacts;      ///< A sample of the members.
   std::vector<NodeId> unknown_nodes;  ///< The requested homes that are not staying members.
 };

@@ -77,16 +77,20 @@ bool ObjectService::on_client_message(const Address& source, BytesView message) 
   }
   needs_pool_ |= body.needs_pool;
   requested_homes_.insert(body.requested_homes.begin(), body.requested_homes.end());
-  send_routes(source, body.requested_homes);
+  // A client that waits for a reply asks every few milliseconds.
+  const bool is_current =
+      header.run_id == context_.get_view().run_id && header.epoch == context_.get_view().epoch;
+  send_routes(source, body.requested_homes, !is_current);
   return true;
 }
 
-void ObjectService::send_routes(const Address& client, const std::vector<NodeId>& requested_homes) {
+void ObjectService::send_routes(const Address& client, const std::vector<NodeId>& requested_homes,
+                                bool includes_table) {
   const View& view = context_.get_view();
   ClientRoutes routes{.run_number = context_.get_job().run_number,
                       .state = view.outcome.may_continue ? RunState::lost : view.outcome.state,
                       .lease = context_.get_settings().lease,
-                      .table = router_.get_routes()};
+                      .table = includes_table ? router_.get_routes() : RoutingTable()};
   const std::size_t first_index = context_.draw_index(view.members.size());
   for (std::size_t offset = 0; offset < view.members.size() && routes.contacts.size() < contact_count;
        ++offset) {

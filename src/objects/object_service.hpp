@@ -49,7 +49,8 @@ class ObjectService final : private RequestSender {
   void on_term_query(const Sender& sender, const TermQuery& query);
   void on_term_confirmation(const Sender& sender, const TermConfirmation& confirmation);
   void submit_call(CallPointer call);
-  void send_routes(const Address& client, const std::vector<NodeId>& requested_homes = {});
+  void send_routes(const Address& client, const std::vector<NodeId>& requested_homes = {},
+                   bool includes_table = true);
   [[nodiscard]] bool can_be_home(NodeId node) const;
 
   MemberContext& context_;

@@ -79,7 +79,7 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
   const bool is_new_term = std::exchange(term_, route.term) != route.term;
   if (std::exchange(has_progressed_, false) || batches_.empty() || is_new_term) {
     progress_time_ = now;
-    retry_time_ = now + retry_interval;
+    probe_time_ = now + retry_interval;
   }
   while (!queue_.empty() && batches_.size() < max_batch_count) {
     form_batch(settings);
@@ -87,20 +87,15 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
   if (route.primary == NodeId::none) {
     return never;
   }
-  const bool has_outdated_query =
-      std::exchange(version_, route.version) != route.version &&
-      std::ranges::any_of(batches_, [](const Batch& batch) { return !batch.unconfirmed_backups.empty(); });
-  const bool should_resend = is_new_term || has_outdated_query || now >= retry_time_;
-  if (now >= retry_time_) {
-    retry_time_ = now + std::min(now - progress_time_, settings.lease / 2);
-  }
+  const bool is_new_version = std::exchange(version_, route.version) != route.version;
+  const bool is_probe_due = now >= probe_time_;
   if (now - progress_time_ >= retry_interval) {
     sender.on_stall(route);
   }
   for (Batch& batch : batches_) {
     const bool is_new = batch.request.request_id == 0;
     if (is_new && !number_batch(batch)) {
-      if (opening_request_id_ == 0 || should_resend) {
+      if (opening_request_id_ == 0 || is_new_term || is_probe_due) {
         opening_request_id_ = opening_request_id_ == 0 ? ++last_request_id_ : opening_request_id_;
         sender.send_request(route, {.kind = Kind::open_session,
                                     .shard_index = shard_index_,
@@ -109,7 +104,9 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
       }
       break;
     }
-    if (is_new || (should_resend && !batch.results)) {
+    const bool has_outdated_query = is_new_version && !batch.unconfirmed_backups.empty();
+    const bool is_lost = batch.preceding_id < answered_probe_id_;
+    if (is_new || (!batch.results && (is_new_term || has_outdated_query || is_lost))) {
       batch.request.lowest_outstanding = get_lowest_outstanding();
       session_use_time_ = batch.request.kind == Kind::in_session ? now : session_use_time_;
       if (batch.unconfirmed_results && !has_outdated_query) {
@@ -121,13 +118,21 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
           route, sender);
     }
   }
-  return std::min(retry_time_, now + retry_interval);
+  if (is_probe_due) {
+    probe_time_ = now + std::min(now - progress_time_, settings.lease / 2);
+    sender.send_request(route, {.kind = Kind::probe,
+                                .shard_index = shard_index_,
+                                .request_id = ++last_request_id_,
+                                .phase_index = settings.phase_index});
+  }
+  return std::min(probe_time_, now + retry_interval);
 }
 
 /// A repeated request never queries, so all confirmations of a request id belong to one version.
 void RequestStream::send_batch(Batch& batch, bool queries_backups, const Route& route,
                                RequestSender& sender) {
   batch.request.queried_version = queries_backups ? route.version : 0;
+  batch.preceding_id = last_request_id_;
   if (queries_backups) {
     batch.unconfirmed_backups = route.backups;
   }
@@ -148,6 +153,10 @@ void RequestStream::on_confirmation(NodeId backup, std::uint64_t request_id, con
 void RequestStream::on_reply(ObjectReply reply, const StreamSettings& settings,
                              const ResultHandler& on_result) {
   if (reply.request_id == 0) {
+    return;
+  }
+  if (reply.is_probe) {
+    answered_probe_id_ = std::max(answered_probe_id_, reply.request_id);
     return;
   }
   if (reply.request_id == opening_request_id_) {

@@ -29,8 +29,10 @@ struct StreamSettings {
   std::uint64_t phase_index = 0;
 };
 
-/// The calls of one sender to one shard. It batches them, pipelines the batches, and repeats each one until
-/// it is answered. Calls complete in order.
+/// The calls of one sender to one shard. It batches them, and pipelines the batches. Calls complete in order.
+///
+/// A timeout sends only a probe. A batch is sent again to a new primary, or if the reply to a later probe
+/// arrives before its own. So a slow connection is never loaded with duplicates.
 class RequestStream {
  public:
   /// Receives each answered call.
@@ -59,7 +61,8 @@ class RequestStream {
   };
 
   struct Batch {
-    ObjectRequest request;  ///< Its id is 0 until it is sent.
+    ObjectRequest request;           ///< Its id is 0 until it is sent.
+    std::uint64_t preceding_id = 0;  ///< Probes with higher ids were sent after its latest transmission.
     std::vector<Entry> entries;
     std::optional<SharedBytes> results;
     std::optional<SharedBytes> unconfirmed_results;
@@ -67,7 +70,7 @@ class RequestStream {
   };
 
   void form_batch(const StreamSettings& settings);
-  static void send_batch(Batch& batch, bool queries_backups, const Route& route, RequestSender& sender);
+  void send_batch(Batch& batch, bool queries_backups, const Route& route, RequestSender& sender);
   void complete_batches(const ResultHandler& on_result);
   bool number_batch(Batch& batch);
   [[nodiscard]] std::uint64_t get_lowest_outstanding() const;
@@ -79,13 +82,14 @@ class RequestStream {
   std::uint64_t last_request_id_ = 0;
   SessionId session_ = 0;
   std::uint64_t opening_request_id_ = 0;
+  std::uint64_t answered_probe_id_ = 0;
   std::uint64_t last_sequence_ = 0;
   Epoch term_ = 0;
   Epoch version_ = 0;
   Time query_resume_time_{};  ///< After a backup has missed a query, reads use the barrier until then.
   bool has_progressed_ = true;
   Time progress_time_{};  ///< Of the last reply, or of the first request after a pause.
-  Time retry_time_ = never;
+  Time probe_time_ = never;
   Time session_use_time_{};
 };
 

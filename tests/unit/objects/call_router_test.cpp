@@ -39,5 +39,61 @@ TEST_F(DepartedHome, SendsTheCallOfSetUpCodeToThePool) {
   EXPECT_EQ(request_count_, 1);
 }
 
+class UnansweredRequest : public testing::Test, public RequestSender {
+ public:
+  void send_request(const Route& /*route*/, const ObjectRequest& request) override {
+    (request.kind == ObjectRequest::Kind::probe ? probes_ : batches_).push_back(request);
+  }
+  void on_stall(const Route& /*route*/) override {}
+
+ protected:
+  UnansweredRequest() {
+    router_.set_routes({.routes = {{.shard = ShardId{1}, .term = 1, .primary = NodeId{1}}}});
+    submit_read();
+  }
+
+  void submit_read() {
+    CallPointer call = make_call({.address = make_address("object")}, 2, Opcode::read);
+    call->is_read_only = true;
+    router_.submit_call(call);
+    router_.poll(now_);
+  }
+
+  void run_for(Duration duration) {
+    for (const Time end_time = now_ + duration; now_ < end_time;) {
+      now_ = router_.poll(now_);
+    }
+  }
+
+  Time now_{1};
+  std::vector<ObjectRequest> probes_;
+  std::vector<ObjectRequest> batches_;
+  CallRouter router_{{.lease = std::chrono::seconds(2)}, *this};
+};
+
+TEST_F(UnansweredRequest, IsProbedButNotRepeated) {
+  run_for(std::chrono::seconds(60));
+  EXPECT_EQ(batches_.size(), 1);
+  EXPECT_GE(probes_.size(), 60);
+}
+
+TEST_F(UnansweredRequest, IsRepeatedOnceWhenTheRepliesToLaterProbesArrive) {
+  run_for(std::chrono::seconds(5));
+  const std::vector<ObjectRequest> earlier_probes = probes_;
+  submit_read();
+  for (const ObjectRequest& probe : earlier_probes) {
+    router_.on_reply({.request_id = probe.request_id, .is_probe = true});
+    router_.poll(now_);
+  }
+  ASSERT_EQ(batches_.size(), 3);
+  EXPECT_EQ(batches_[2].request_id, batches_[0].request_id);
+}
+
+TEST_F(UnansweredRequest, IsRepeatedToANewPrimary) {
+  router_.set_routes({.routes = {{.shard = ShardId{1}, .term = 2, .primary = NodeId{2}}}});
+  router_.poll(now_);
+  EXPECT_EQ(batches_.size(), 2);
+}
+
 }  // namespace
 }  // namespace lifeline::detail
