@@ -15,6 +15,8 @@
 
 namespace lifeline {
 
+class InputFile;
+
 /// A bad argument or input file. The program prints the message and exits with code 2.
 class InputError : public std::runtime_error {
  public:
@@ -87,6 +89,9 @@ class Arguments {
   }
 
   void add(std::string name, std::string help, std::string& target);
+
+  /// Declares an argument that is the path of a file, which every node maps instead of receiving it.
+  void add(std::string name, std::string help, InputFile& target);
 
   /// Declares an option without a value that sets `target` to true.
   void add_flag(std::string name, std::string help, bool& target);

@@ -27,6 +27,7 @@
 #include "lifeline/context.hpp"
 #include "lifeline/detail/search_program.hpp"
 #include "lifeline/global_ref.hpp"
+#include "lifeline/input_file.hpp"
 #include "lifeline/results.hpp"
 #include "lifeline/serialization.hpp"
 #include "lifeline/task_bag.hpp"

@@ -40,6 +40,7 @@ struct RunSummary {
   std::vector<Address> contacts;          ///< A random sample of the members.
   std::vector<SharedBytes> result_parts;  ///< Of the result document; empty if there is none.
   std::optional<RunEnd> run_end;
+  std::vector<MappedFileInfo> mapped_files;  ///< That a process needs before it joins.
 };
 
 struct SummaryRequest {

@@ -21,6 +21,7 @@
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "storage/recovery_files.hpp"
+#include "workers/mapped_files.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -364,7 +365,8 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   directory.create_directory();
   const Bytes& problem = *settings.node.problem;
   const Fingerprints fingerprints{.program = get_program_fingerprint(),
-                                  .problem = compute_fingerprint(problem)};
+                                  .problem = compute_fingerprint(problem),
+                                  .mapped_files = list_mapped_files()};
   DirectoryState state = directory.read_state();
   directory.check_fingerprints(state, fingerprints);
   bool have_nodes_succeeded = true;

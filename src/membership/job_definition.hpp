@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "membership/mapped_file_info.hpp"
 #include "wire/types.hpp"
 
 namespace lifeline::detail {
@@ -37,7 +38,8 @@ inline Duration get_transfer_allowance(std::size_t byte_count) {
 /// What a process must have in common with a job to join it.
 struct Fingerprints {
   std::string program;
-  std::string problem;  ///< Empty for a joiner that was given no problem.
+  std::string problem;                       ///< Empty for a joiner that was given no problem.
+  std::vector<MappedFileInfo> mapped_files;  ///< `problem` covers their contents.
 };
 
 /// The constant part of a job. A joiner receives it with its first view.

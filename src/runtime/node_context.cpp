@@ -10,6 +10,7 @@
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "runtime/task_crash.hpp"
+#include "workers/mapped_files.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -32,7 +33,8 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
       settings_(std::move(settings)),
       directory_(settings_.job_directory, settings_.is_job_directory_temporary),
       fingerprints_{.program = get_program_fingerprint(),
-                    .problem = settings_.problem ? compute_fingerprint(*settings_.problem) : ""},
+                    .problem = settings_.problem ? compute_fingerprint(*settings_.problem) : "",
+                    .mapped_files = list_mapped_files()},
       log_(settings_.event_log_path),
       object_gateway_(std::make_shared<ObjectGateway>(send_notification,
                                                       [this](std::shared_ptr<void> garbage) {
@@ -64,6 +66,21 @@ WorkerPoolCallbacks NodeContext::make_worker_callbacks() {
                 }
                 send_notification();
               }};
+}
+
+void NodeContext::map_input_files(const std::vector<MappedFileInfo>& files) {
+  map_job_files(files);
+  fingerprints_.mapped_files = list_mapped_files();
+  watch_mapped_files([this](std::string cause) {
+    const std::lock_guard lock(task_exception_mutex_);
+    input_file_failure_ = std::move(cause);
+    send_notification();
+  });
+}
+
+std::optional<std::string> NodeContext::get_input_file_failure() {
+  const std::lock_guard lock(task_exception_mutex_);
+  return input_file_failure_;
 }
 
 void NodeContext::set_identity(NodeId node_id, Epoch epoch) {

@@ -41,6 +41,11 @@ class NodeContext {
   /// Makes a node that was given no problem refuse to join any other than this one.
   void set_problem_fingerprint(std::string fingerprint) { fingerprints_.problem = std::move(fingerprint); }
 
+  /// Maps and checks those of the job's `files` that are not mapped yet, which reads them once. From then on,
+  /// get_input_file_failure() reports a write to any mapped file.
+  void map_input_files(const std::vector<MappedFileInfo>& files);
+  std::optional<std::string> get_input_file_failure();
+
   /// Sets the values that later events carry.
   void set_identity(NodeId node_id, Epoch epoch);
 
@@ -68,7 +73,8 @@ class NodeContext {
   std::atomic<Epoch> epoch_ = 0;
   std::mutex task_exception_mutex_;
   std::optional<std::string> task_exception_;
-  BackgroundThread deallocation_thread_;  ///< Frees large object shards.
+  std::optional<std::string> input_file_failure_;  ///< Guarded by the same mutex.
+  BackgroundThread deallocation_thread_;           ///< Frees large object shards.
   std::shared_ptr<ObjectGateway> object_gateway_;
   ProgressSampler progress_sampler_{*program_, object_gateway_, settings_.worker_count};
   WorkerPool workers_;

@@ -80,6 +80,8 @@ class NodeProcess {
     if (state.description) {
       context_.set_problem_fingerprint(state.description->fingerprints.problem);
     }
+    map_input_files(state.description ? state.description->fingerprints.mapped_files
+                                      : std::vector<MappedFileInfo>());
     if (is_private_founder_) {
       return found_private_run();
     }
@@ -95,6 +97,13 @@ class NodeProcess {
           {.run_number = state.run_number, .token = *token, .contacts = state.contacts->addresses});
     }
     return wait_for_founder(state, read_time);
+  }
+
+  /// The time for which the files are read does not count toward the join timeout.
+  void map_input_files(const std::vector<MappedFileInfo>& files) {
+    const Time start_time = get_monotonic_time();
+    context_.map_input_files(files);
+    join_deadline_ += get_monotonic_time() - start_time;
   }
 
   NextStep find_reason_to_exit(const DirectoryState& state) {
@@ -277,6 +286,10 @@ class NodeProcess {
         [[fallthrough]];
       case SessionEnd::Reason::run_dead:
         dead_run_number_ = run_number;
+        break;
+      case SessionEnd::Reason::lacks_input_files:
+        map_input_files(end.summary.mapped_files);
+        seeds_.insert(seeds_.end(), end.summary.contacts.begin(), end.summary.contacts.end());
         break;
       case SessionEnd::Reason::superseded:
       case SessionEnd::Reason::signal:

@@ -11,6 +11,7 @@
 #include "os/system.hpp"
 #include "runtime/listen_address.hpp"
 #include "runtime/task_crash.hpp"
+#include "workers/mapped_files.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -224,6 +225,11 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
   const std::uint64_t run_nonce = run_lock_ ? run_lock_->get_run_nonce() : 0;
   const bool is_other_run = summary && ((run_number != 0 && summary->run_number != run_number) ||
                                         (run_nonce != 0 && summary->run_nonce != run_nonce));
+  if (!end_ && summary && !is_other_run && !are_job_files_mapped(summary->mapped_files)) {
+    end_session(SessionEnd::Reason::lacks_input_files);
+    end_->summary = *summary;
+    return;
+  }
   prober_.on_reply(source, is_other_run ? std::nullopt : summary);
   if (is_other_run && !directory_agent_ && summary->run_number > run_number) {
     end_session(SessionEnd::Reason::superseded);
@@ -325,6 +331,9 @@ Time RunSession::poll() {
 }
 
 void RunSession::report_task_failures() {
+  if (std::optional<std::string> cause = context_->get_input_file_failure()) {
+    node_.request_end(RunState::failed, std::move(*cause));
+  }
   if (std::optional<std::string> message = context_->take_task_exception()) {
     node_.request_end(RunState::failed, describe_task_exception(*message));
   }

@@ -37,10 +37,11 @@ struct SessionEnd {
     quorum_lost,
     join_refused,
     join_timeout,
-    superseded,  ///< There is a stored result, a stored end of this run, or a later run.
-    run_dead,    ///< See RunLiveness.
-    run_silent,  ///< Like `run_dead`, but some contacts may only be paused or cut off.
-    signal,      ///< A signal arrived before the join, or a requested suspension timed out.
+    lacks_input_files,  ///< The process must map those of `summary` before it joins.
+    superseded,         ///< There is a stored result, a stored end of this run, or a later run.
+    run_dead,           ///< See RunLiveness.
+    run_silent,         ///< Like `run_dead`, but some contacts may only be paused or cut off.
+    signal,             ///< A signal arrived before the join, or a requested suspension timed out.
   };
 
   Reason reason = Reason::run_ended;

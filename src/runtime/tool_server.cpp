@@ -114,6 +114,8 @@ RunSummary ToolServer::make_summary() {
     summary.result_parts = format_result_parts(*view, job, get_unix_time_ns());
   } else if (view->has_ended()) {
     summary.run_end = make_run_end(*view);
+  } else {
+    summary.mapped_files = job.fingerprints.mapped_files;
   }
   return summary;
 }

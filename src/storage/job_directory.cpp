@@ -14,7 +14,8 @@
 
 namespace lifeline::detail {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fingerprints, program, problem)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MappedFileInfo, argument, path, size, fingerprint)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Fingerprints, program, problem, mapped_files)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, fingerprints, start_unix_time_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunContacts, addresses, lease_ms, refresh_unix_time_ns)
 // NOLINTNEXTLINE(readability-identifier-naming)
@@ -144,6 +145,12 @@ void JobDirectory::check_fingerprints(const DirectoryState& state, const Fingerp
               is_finished
                   ? ""
                   : "; `lifeline restart --accept-build` lets a new build resume a job that is not running");
+  for (const MappedFileInfo& file : fingerprints.mapped_files) {
+    const auto expected = std::ranges::find(recorded.mapped_files, file.argument, &MappedFileInfo::argument);
+    if (expected != recorded.mapped_files.end()) {
+      check_same_contents(*expected, file);
+    }
+  }
   check_equal("problem", recorded.problem, fingerprints.problem, "");
 }
 
@@ -152,9 +159,16 @@ JobDescription JobDirectory::record_job(const JobDescription& description, Bytes
   const std::optional<JobDescription> existing = write_unless_intact(
       path, format_record(description), {}, [&] { return read_record<JobDescription>(path); });
   check_fingerprints({.description = existing}, description.fingerprints);
-  if (existing && existing->fingerprints.program.empty()) {
-    replace_file(path, format_record(JobDescription{description.fingerprints, existing->start_unix_time_ns}),
-                 {.is_durable = true});
+  if (existing) {
+    // The job has been released for a new build, or its input files have moved.
+    Fingerprints current = description.fingerprints;
+    current.mapped_files =
+        current.mapped_files.empty() ? existing->fingerprints.mapped_files : current.mapped_files;
+    if (existing->fingerprints.program.empty() ||
+        current.mapped_files != existing->fingerprints.mapped_files) {
+      replace_file(path, format_record(JobDescription{current, existing->start_unix_time_ns}),
+                   {.is_durable = true});
+    }
   }
   if (!read_problem(description.fingerprints.problem)) {
     replace_file(get_problem_path(description.fingerprints.problem), problem);

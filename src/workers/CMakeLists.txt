@@ -1,5 +1,6 @@
 lifeline_add_layer(workers
-  SOURCES arguments.cpp background_accumulator.cpp chunk_ledger.cpp cpu_handover.cpp json.cpp result_buffer.cpp
+  SOURCES arguments.cpp background_accumulator.cpp chunk_ledger.cpp cpu_handover.cpp input_file.cpp json.cpp
+          mapped_files.cpp result_buffer.cpp
           parallel_loop.cpp result_compactor.cpp run_permits.cpp
           sequential.cpp set_up_bag.cpp solution_path.cpp spin_policy.cpp
           tree_sampler.cpp worker.cpp worker_coordinator.cpp worker_pool.cpp worker_scheduling.cpp

@@ -14,6 +14,7 @@
 
 #include "lifeline/detail/json.hpp"
 #include "lifeline/detail/search_bag.hpp"
+#include "lifeline/input_file.hpp"
 
 namespace lifeline::detail {
 
@@ -132,6 +133,7 @@ struct SearchPhases {
   }
 
   static PhaseOutcome run_set_up(const Search& search, const Phase& phase, WorkerService* service) {
+    check_mapped_files();
     SetupContext context(service);
     if constexpr (HasSetUp<Search>) {
       if (phase.index == 0) {
@@ -166,6 +168,7 @@ struct SearchPhases {
       Encoder(output).write(CompletedRound{phase.input.get_view(), result});
       return {.is_final = false, .output = SharedBytes(std::move(output))};
     } else {
+      check_mapped_files();
       return report_result(search, decode_round(phase.input.get_view()), *decode_result(result));
     }
   }

@@ -1,0 +1,47 @@
+#include "lifeline/input_file.hpp"
+
+#include <fmt/format.h>
+
+#include "lifeline/arguments.hpp"
+#include "workers/mapped_files.hpp"
+
+namespace lifeline {
+
+void Arguments::add(std::string name, std::string help, InputFile& target) {
+  Parser parse_path = [name, &target](std::string_view path) {
+    target.set_file(&detail::map_input_file(name, std::string(path)));
+  };
+  add_parser(std::move(name), std::move(help), std::move(parse_path));
+}
+
+std::string InputFile::get_path() const {
+  return has_value() ? file_->info.path : "";
+}
+
+void InputFile::encode(Encoder& encoder) const {
+  encoder.write(has_value() ? std::string_view(file_->info.fingerprint) : std::string_view());
+}
+
+void InputFile::decode(Decoder& decoder) {
+  const auto fingerprint = decoder.read<std::string_view>();
+  set_file(detail::find_mapped_file(fingerprint));
+  if (!has_value() && !fingerprint.empty()) {
+    throw DecodeError(fmt::format("no input file with fingerprint {} is mapped", fingerprint));
+  }
+}
+
+void InputFile::set_file(const detail::MappedFile* file) {
+  file_ = file;
+  contents_ = file != nullptr ? file->contents : std::string_view();
+}
+
+void InputFile::throw_array_error(std::size_t offset, std::size_t element_size, std::size_t alignment) const {
+  throw InputError(
+      offset % alignment != 0
+          ? fmt::format("{}: offset {} is not a multiple of the element alignment {}", get_path(), offset,
+                        alignment)
+          : fmt::format("{}: the file has {} bytes, expected {} plus a multiple of the element size {}",
+                        get_path(), size(), offset, element_size));
+}
+
+}  // namespace lifeline

@@ -1,0 +1,230 @@
+#include "workers/mapped_files.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <system_error>
+#include <thread>
+
+#include "lifeline/arguments.hpp"
+#include "lifeline/detail/parallel_loop.hpp"
+#include "lifeline/input_file.hpp"
+#include "os/files.hpp"
+#include "os/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// Both sizes are part of the definition of the fingerprint. One thread reads a segment, block by block.
+constexpr std::size_t block_size = std::size_t{256} << 10U;
+constexpr std::size_t segment_size = std::size_t{16} << 20U;
+
+constexpr Duration watch_interval = std::chrono::milliseconds(500);
+
+[[noreturn]] void throw_last_error() {
+  throw std::system_error(errno, std::generic_category());
+}
+
+class OpenFile {
+ public:
+  /// O_NONBLOCK keeps the opening of a named pipe from waiting for its writer.
+  OpenFile(const std::string& argument, const std::filesystem::path& path)
+      : descriptor_(path, O_RDONLY | O_NONBLOCK), status_(read_status()) {
+    if (!S_ISREG(status_.st_mode)) {
+      throw InputError("expected a regular file, which each node maps");
+    }
+    const auto size = static_cast<std::size_t>(status_.st_size);
+    file_.info = {.argument = argument,
+                  .path = std::filesystem::absolute(path).string(),
+                  .size = size,
+                  .fingerprint = read_fingerprint(size)};
+    if (has_changed()) {
+      throw InputError("the file changed while it was read");
+    }
+    if (size > 0) {
+      const void* address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor_.get_number(), 0);
+      if (address == MAP_FAILED) {
+        throw_last_error();
+      }
+      file_.contents = {static_cast<const char*>(address), size};
+    }
+  }
+
+  [[nodiscard]] const MappedFile& get_file() const { return file_; }
+
+  /// A file that was renamed, replaced or deleted keeps its contents in the mapping, and has not changed.
+  [[nodiscard]] bool has_changed() const {
+    const struct stat status = read_status();
+    return status.st_size != status_.st_size || status.st_mtim.tv_sec != status_.st_mtim.tv_sec ||
+           status.st_mtim.tv_nsec != status_.st_mtim.tv_nsec;
+  }
+
+ private:
+  [[nodiscard]] struct stat read_status() const {
+    struct stat status{};
+    if (::fstat(descriptor_.get_number(), &status) != 0) {
+      throw_last_error();
+    }
+    return status;
+  }
+
+  /// Reading through the mapping would add the whole file to the resident size of the process, and would turn
+  /// an I/O error into SIGBUS.
+  [[nodiscard]] std::string read_fingerprint(std::size_t size) const {
+    std::vector<std::string> segment_fingerprints((size + segment_size - 1) / segment_size);
+    run_parallel_loop(segment_fingerprints.size(), [&](std::size_t index) {
+      const std::size_t end = std::min(size, (index + 1) * segment_size);
+      std::string block;
+      std::string block_fingerprints;
+      for (std::size_t offset = index * segment_size; offset < end; offset += block.size()) {
+        block.resize(std::min(block_size, end - offset));
+        read_block(offset, block);
+        block_fingerprints += compute_fingerprint(block);
+      }
+      segment_fingerprints[index] = compute_fingerprint(block_fingerprints);
+    });
+    return compute_fingerprint(encode(segment_fingerprints));
+  }
+
+  void read_block(std::size_t offset, std::string& block) const {
+    for (std::size_t read_size = 0; read_size < block.size();) {
+      const ssize_t count = ::pread(descriptor_.get_number(), block.data() + read_size,
+                                    block.size() - read_size, static_cast<off_t>(offset + read_size));
+      if (count == 0) {
+        throw InputError("the file is shorter than its stated size");
+      }
+      if (count < 0 && errno != EINTR) {
+        throw_last_error();
+      }
+      read_size += static_cast<std::size_t>(std::max<ssize_t>(count, 0));
+    }
+  }
+
+  FileDescriptor descriptor_;
+  struct stat status_;
+  MappedFile file_;
+};
+
+class FileRegistry {
+ public:
+  /// The instance is never destroyed, since detached threads read the files.
+  static FileRegistry& get_instance() {
+    static auto* const registry = new FileRegistry();
+    return *registry;
+  }
+
+  const MappedFile& add_file(std::unique_ptr<const OpenFile> file) {
+    const std::scoped_lock lock(mutex_);
+    return files_.emplace_back(std::move(file))->get_file();
+  }
+
+  std::vector<const OpenFile*> list_files() {
+    const std::scoped_lock lock(mutex_);
+    std::vector<const OpenFile*> files(files_.size());
+    std::ranges::transform(files_, files.begin(), [](const auto& file) { return file.get(); });
+    return files;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<const OpenFile>> files_;
+};
+
+const MappedFile* find_file(std::string MappedFileInfo::* field, std::string_view value) {
+  for (const OpenFile* file : FileRegistry::get_instance().list_files()) {
+    if (file->get_file().info.*field == value) {
+      return &file->get_file();
+    }
+  }
+  return nullptr;
+}
+
+std::optional<std::string> describe_changed_file() {
+  for (const OpenFile* file : FileRegistry::get_instance().list_files()) {
+    const std::string& path = file->get_file().info.path;
+    try {
+      if (file->has_changed()) {
+        return fmt::format("input_file_changed: {} was written to while the job had it mapped", path);
+      }
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): an outage of the disk is no change.
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+const MappedFile& map_input_file(const std::string& argument, const std::string& path) {
+  try {
+    return FileRegistry::get_instance().add_file(std::make_unique<const OpenFile>(argument, path));
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("{}: cannot map the file: {}", path, error.code().message()));
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", path, error.what()));
+  }
+}
+
+const MappedFile* find_mapped_file(std::string_view fingerprint) {
+  return find_file(&MappedFileInfo::fingerprint, fingerprint);
+}
+
+std::vector<MappedFileInfo> list_mapped_files() {
+  std::vector<MappedFileInfo> files;
+  for (const OpenFile* file : FileRegistry::get_instance().list_files()) {
+    files.push_back(file->get_file().info);
+  }
+  return files;
+}
+
+bool are_job_files_mapped(const std::vector<MappedFileInfo>& files) {
+  return std::ranges::all_of(
+      files, [](const MappedFileInfo& file) { return find_mapped_file(file.fingerprint) != nullptr; });
+}
+
+void map_job_files(const std::vector<MappedFileInfo>& files) {
+  for (const MappedFileInfo& expected : files) {
+    const MappedFile* file = find_file(&MappedFileInfo::argument, expected.argument);
+    try {
+      file = file != nullptr ? file : &map_input_file(expected.argument, expected.path);
+    } catch (const InputError& error) {
+      throw std::runtime_error(fmt::format(
+          "refused: this node lacks the job's input file '{}': {}; copy it there, or give the problem's "
+          "arguments with this node's path",
+          expected.argument, error.what()));
+    }
+    check_same_contents(expected, file->info);
+  }
+}
+
+void check_mapped_files() {
+  if (const std::optional<std::string> cause = describe_changed_file()) {
+    throw std::runtime_error(*cause);
+  }
+}
+
+void watch_mapped_files(std::function<void(std::string cause)> on_change) {
+  static std::once_flag start_flag;
+  if (FileRegistry::get_instance().list_files().empty()) {
+    return;
+  }
+  std::call_once(start_flag, [&on_change] {
+    std::thread([report_change = std::move(on_change)] {
+      std::optional<std::string> cause;
+      while (!cause) {
+        std::this_thread::sleep_for(watch_interval);
+        cause = describe_changed_file();
+      }
+      report_change(*cause);
+    }).detach();
+  });
+}
+
+}  // namespace lifeline::detail

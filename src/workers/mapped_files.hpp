@@ -1,0 +1,39 @@
+// The files that this process has mapped for lifeline::InputFile. They stay mapped until it exits. All
+// functions are thread-safe.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "membership/mapped_file_info.hpp"
+
+namespace lifeline::detail {
+
+struct MappedFile {
+  MappedFileInfo info;
+  std::string_view contents;
+};
+
+/// Maps the value of the problem's argument `argument`, and reads it once for its fingerprint. Throws
+/// InputError unless `path` is a readable regular file.
+const MappedFile& map_input_file(const std::string& argument, const std::string& path);
+
+/// Returns null unless a file with `fingerprint` is mapped.
+const MappedFile* find_mapped_file(std::string_view fingerprint);
+
+std::vector<MappedFileInfo> list_mapped_files();
+
+/// Whether map_job_files() has nothing to do.
+bool are_job_files_mapped(const std::vector<MappedFileInfo>& files);
+
+/// Maps each of a job's `files` from the job's path, unless this process was given its own path for that
+/// argument. Throws std::runtime_error with the cause if a file is missing or has other contents.
+void map_job_files(const std::vector<MappedFileInfo>& files);
+
+/// Starts a thread that calls `on_change` once, with the cause, after a mapped file was written to. Does
+/// nothing if no file is mapped, or if the thread exists.
+void watch_mapped_files(std::function<void(std::string cause)> on_change);
+
+}  // namespace lifeline::detail

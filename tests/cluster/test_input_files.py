@@ -1,0 +1,133 @@
+"""A lifeline::InputFile is mapped by each node, and checked against the job's fingerprint."""
+
+import array
+import json
+import os
+import shutil
+import signal
+
+import pytest
+
+ENTRY_COUNT = 4000
+LONG_SEARCH = ["--task-count", ENTRY_COUNT, "--task-us", 2000]
+EXPECTED_RESULT = {"sum": 4 * ENTRY_COUNT * (ENTRY_COUNT + 1) // 2, "numbers": []}
+
+
+@pytest.fixture(name="table")
+def create_table(cluster):
+    cluster.program = "value-search"
+    path = cluster.directory / "table.bin"
+    path.write_bytes(array.array("Q", range(3, 3 * ENTRY_COUNT + 1, 3)).tobytes())
+    return path
+
+
+def start_paused_job(cluster, table):
+    """Return a founder without workers, so that the job waits for the nodes of the test."""
+    founder = cluster.start_node("--table", table.name, *LONG_SEARCH, worker_count=0)
+    founder.wait_for_event("joined")
+    return founder
+
+
+def get_seed_options(cluster, founder, directory_name):
+    token_path = cluster.job_directory / "token"
+    return ["--seed", founder.get_address(), "--token-file", token_path, "--job-dir", directory_name]
+
+
+@pytest.mark.sanitizer
+def test_nodes_map_the_path_of_the_job_or_their_own(cluster, table):
+    founder = start_paused_job(cluster, table)
+    local_copy = shutil.copy(table, cluster.directory / "local copy.bin")
+    nodes = [
+        cluster.start_node(worker_count=1),
+        cluster.start_node("--table", local_copy, *LONG_SEARCH, worker_count=1),
+        cluster.start_node(*get_seed_options(cluster, founder, "private"), worker_count=1),
+    ]
+    cluster.wait_for_tasks(nodes)
+    for node, path in zip(nodes, [table, local_copy, table]):
+        with open(f"/proc/{node.pid}/maps") as lines:
+            assert [line.split(maxsplit=5)[5].strip() for line in lines if ".bin" in line] == [str(path)]
+    cluster.assert_finished(EXPECTED_RESULT)
+
+
+def test_large_file_is_not_copied(cluster, table):
+    os.truncate(table, 2**29)
+    nodes = cluster.start_busy_nodes(
+        2, "--table", table, "--task-count", 100, "--task-us", 40_000, worker_count=1
+    )
+    assert max(node.read_peak_memory_mib() for node in nodes) < 256
+    cluster.assert_finished({"sum": 5050, "numbers": []})
+    assert sum(path.stat().st_size for path in cluster.job_directory.rglob("*")) < 2**20
+
+
+def test_node_with_another_or_no_copy_is_refused(cluster, table):
+    founder = start_paused_job(cluster, table)
+    contents = table.read_bytes()
+    other_path = cluster.directory / "other.bin"
+    other_path.write_bytes(contents[:-1] + b"\1")
+
+    def assert_refused(arguments, *expected_texts):
+        for location in ([], get_seed_options(cluster, founder, "private")):
+            node = cluster.start_node(*location, *arguments)
+            node.assert_exit_code(1)
+            assert all(text in node.read_stderr() for text in expected_texts), node.read_stderr()
+            assert not node.read_events("joined")
+
+    assert_refused(
+        ["--table", other_path, *LONG_SEARCH], "input file '--table' differs", str(other_path), str(table)
+    )
+    table.unlink()
+    assert_refused([], "lacks the job's input file '--table'", "No such file")
+    other_path.rename(table)
+    assert_refused([], "input file '--table' differs", f"{len(contents)} bytes")
+    failed_nodes = cluster.nodes[1:]
+    table.write_bytes(contents)  # The founder maps the deleted file.
+    cluster.start_node(worker_count=16)
+    cluster.assert_finished(EXPECTED_RESULT, failed_nodes)
+
+
+def test_job_resumes_after_its_file_has_moved(cluster, table):
+    (node,) = cluster.start_busy_nodes(1, "--table", table, *LONG_SEARCH, worker_count=1)
+    node.send_signal(signal.SIGINT)
+    node.assert_exit_code(75)
+    new_path = table.rename(cluster.directory / "moved.bin")
+    launcher = cluster.start_launcher(
+        "--nodes", 2, "--workers", 8, "--json", "--table", new_path, *LONG_SEARCH
+    )
+    launcher.assert_exit_code(0)
+    document = json.loads(launcher.read_stdout())
+    assert (document["result"], document["statistics"]["run_count"]) == (EXPECTED_RESULT, 2)
+
+
+@pytest.mark.parametrize("task_count", [200, ENTRY_COUNT])
+def test_write_to_the_mapped_file_fails_the_job(cluster, table, task_count):
+    """The shorter search ends before the periodic check."""
+    founder = cluster.start_node(
+        "--table", table, "--task-count", task_count, "--task-us", 2000, worker_count=0
+    )
+    founder.wait_for_event("joined")
+    founder.send_signal(signal.SIGSTOP)
+    worker_node = cluster.start_node(worker_count=1 if task_count == ENTRY_COUNT else 16)
+    worker_node.wait_for_event("listening")
+    with table.open("r+b") as file:
+        file.write(b"changed")
+    founder.send_signal(signal.SIGCONT)
+    document = cluster.wait_for_result()
+    assert document["state"] == "failed"
+    assert f"input_file_changed: {table}" in document["error"]
+
+
+def test_unusable_files_are_input_errors(cluster, table):
+    os.mkfifo(cluster.directory / "pipe")
+    table.write_bytes(b"123456789")
+    for path, cause in [
+        ("absent", "No such file"),
+        ("pipe", "expected a regular file"),
+        (".", "expected a regular file"),
+        (table, "the file has 9 bytes, expected 0 plus a multiple of the element size 8"),
+    ]:
+        process = cluster.run_process(cluster.program, "sequential", "--table", path)
+        process.assert_exit_code(2)
+        assert cause in process.read_stderr()
+    table.write_bytes(b"")
+    process = cluster.run_process(cluster.program, "sequential", "--table", table)
+    assert "sum: 5050" in process.read_stdout()
