@@ -57,7 +57,8 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   const auto& [requester, request] = queued;
   const View& view = context_.get_view();
   const bool is_client = requester.node == NodeId::none;
-  if (requester.epoch > view.epoch) {
+  // R20: the next run would take back the effect of a request that follows the final capture.
+  if (requester.epoch > view.epoch || (view.snapshot_origin.is_final && !requester.is_monitor)) {
     return false;
   }
   if (!is_client &&
@@ -163,7 +164,8 @@ void HomeService::expire_sessions() {
   for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     // A shard that has just arrived may have had an expiry on its previous primary.
     const bool is_settled = primary->get_config().term <= expiry_epoch_;
-    if (!is_first && is_settled && primary->is_serving() && get_machine(*primary).get_session_count() > 0) {
+    if (!is_first && is_settled && !context_.get_view().snapshot_origin.is_final && primary->is_serving() &&
+        get_machine(*primary).get_session_count() > 0) {
       primary->submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::expire_sessions}),
                               Urgency::deferred);
     }
