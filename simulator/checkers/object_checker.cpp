@@ -152,10 +152,20 @@ void ObjectChecker::check_final_objects(const View& view) const {
   const ModelRecord incumbent = ModelReferences().incumbent.read(reader);
   const std::int64_t used_bound =
       ModelReferences().used_bound.read(reader).value.value_or(ModelRecord::worst_value);
+  std::vector<std::optional<std::int64_t>> best_results;
+  for (const ModelOptimization& optimization : ModelReferences().optimizations) {
+    best_results.push_back(optimization.best_result.read(reader).value);
+  }
   if (!reader.is_complete()) {
     return;
   }
-  const TaskSum expected = compute_task_sum(cluster_->get_settings().workload.get_all_tasks());
+  const Workload& workload = cluster_->get_settings().workload;
+  const std::optional<std::int64_t> optimum = find_best_solution(workload.get_all_tasks(), workload);
+  for (const std::optional<std::int64_t>& best_result : best_results) {
+    check_property(best_result >= optimum, "optimum", "the best result of a committed task is {}, and not {}",
+                   best_result.value_or(-1), optimum.value_or(-1));
+  }
+  const TaskSum expected = compute_task_sum(workload.get_all_tasks());
   check_property(total == expected, "accumulators", "they hold {} of {} tasks, or the checksum differs",
                  total.count, expected.count);
   check_property(used_bound <= incumbent.value.value_or(ModelRecord::worst_value) &&

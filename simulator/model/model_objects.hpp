@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 
@@ -18,6 +19,19 @@ struct TaskTotal {
 
 using ModelRecord = MaximumRecord<std::int64_t, std::int64_t>;
 
+/// A branch-and-bound whose tasks keep the witness in their own results, with one record for each rule.
+struct ModelOptimization {
+  GlobalRef<MaximumRecord<std::int64_t>> bound;
+  GlobalRef<Accumulator<Maximum<std::int64_t>>> best_result;  ///< Commits with the task, as a result does.
+  /// Tasks also prune values that exceed the bound by this much (R28). With 0, some tasks also find a
+  /// solution of a later task, which a repeated execution does not find again (R27).
+  std::int64_t tolerance = 0;
+};
+
+/// Some tasks of the model search are solutions. Returns the best value in `range`, if it holds one. Values
+/// differ by more than any tolerance.
+std::optional<std::int64_t> find_best_solution(TaskRange range, const Workload& workload);
+
 /// The objects of the model search.
 struct ModelReferences {
   static constexpr std::uint32_t total_count = 4;
@@ -30,6 +44,8 @@ struct ModelReferences {
   GlobalRef<ModelRecord> incumbent{"incumbent"};
   /// The best bound that a committed task has used. `incumbent` must end up at least as good (R11).
   GlobalRef<Accumulator<Maximum<std::int64_t>>> used_bound{"used_bound"};
+  std::array<ModelOptimization, 2> optimizations{ModelOptimization{{"bound", 0}, {"best_result", 0}, 0},
+                                                 ModelOptimization{{"bound", 1}, {"best_result", 1}, 1}};
 };
 
 /// What the model tasks of one process do with global references, through the production worker interface.
@@ -40,7 +56,10 @@ class ModelObjects {
 
   /// Runs the tasks of `completed`, and returns their deferred updates. Some find a solution that no other
   /// execution finds again.
-  Bytes run_tasks(TaskRange completed, Random& random, Time now);
+  Bytes run_tasks(TaskRange completed, const Workload& workload, Random& random, Time now);
+
+  /// Runs the task of a solution, unless the cached bound prunes it. Returns whether it has run.
+  bool visit_solution(const ModelOptimization& optimization, std::int64_t value);
 
   void propose_solution(std::int64_t value) { references_.incumbent.propose(*this, value, -value); }
   std::int64_t get_cached_bound() { return references_.incumbent.get_cached_bound(*this); }

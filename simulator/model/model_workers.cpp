@@ -234,7 +234,7 @@ void ModelWorkers::publish_bag(Worker& worker) {
                           .statistics = {.task_count = completed.get_size(),
                                          .busy_worker_ns = static_cast<std::uint64_t>(busy_time.count())}};
   if (objects_ != nullptr) {
-    publication.deferred_updates = objects_->run_tasks(completed, *context_->random, get_time());
+    publication.deferred_updates = objects_->run_tasks(completed, workload, *context_->random, get_time());
   }
   for (; share_count > 0; --share_count) {
     // The mean size is an equal share, and one task remains for each later share and for this worker.

@@ -3,19 +3,24 @@ lifeline_add_layer(objects
     bound_spreader.cpp
     call_router.cpp
     client_session.cpp
+    confirmation_log.cpp
     constant.cpp
     constant_cache.cpp
     deferred_updates.cpp
     gateway.cpp
     home_service.cpp
+    node_bound.cpp
     object_access.cpp
     object_call.cpp
     object_machine.cpp
+    object_names.cpp
     object_service.cpp
     object_store.cpp
+    object_store_marks.cpp
     object_table.cpp
     operation.cpp
     packed_updates.cpp
+    provisional_update.cpp
     request_stream.cpp
     routing_table.cpp
     sequential_access.cpp

@@ -19,6 +19,31 @@ void BoundSpreader::on_view(const TreePosition& tree) {
   if (std::exchange(phase_index_, context_.get_view().phase.index) != context_.get_view().phase.index) {
     entries_.clear();
   }
+  const View& view = context_.get_view();
+  const ShardConfig* own_shard = view.find_shard(view.find_member(context_.get_self())->task_shard);
+  gateway_.set_proposer(own_shard == nullptr
+                            ? Proposer{}
+                            : Proposer{context_.get_job().run_number, own_shard->term, own_shard->id});
+  for (auto& [address, entry] : entries_) {
+    resolve_mark(entry.update);
+  }
+  gateway_.discard_provisional_records([this](const Proposer& proposer) { return is_rolled_back(proposer); });
+}
+
+// R28: the view that lets other workers repeat a proposer's tasks also ends its proposals.
+bool BoundSpreader::is_rolled_back(const Proposer& proposer) const {
+  const ShardConfig* shard = context_.get_view().find_shard(proposer.shard);
+  return proposer.run_number != context_.get_job().run_number || shard == nullptr ||
+         shard->term != proposer.term || shard->owner != shard->get_primary();
+}
+
+void BoundSpreader::resolve_mark(BoundUpdate& update) const {
+  if (update.mark && update.mark->phase_index != phase_index_) {
+    update.mark.reset();
+  } else if (update.mark && is_rolled_back(update.mark->proposer)) {
+    context_.trace_branch("provisional_record_discarded");
+    update.discard_provisional_record();
+  }
 }
 
 void BoundSpreader::on_announcement(const Sender& sender, const BoundAnnouncement& announcement) {
@@ -34,16 +59,13 @@ void BoundSpreader::merge_updates(std::uint64_t phase_index, const std::vector<B
   if (phase_index != phase_index_) {
     return;
   }
-  for (const BoundUpdate& update : updates) {
+  for (BoundUpdate update : updates) {
+    resolve_mark(update);
     const auto [position, is_new] =
         entries_.try_emplace(remove_home(update.address), Entry{.update = update});
     Entry& entry = position->second;
-    if (!is_new) {
-      Bytes record = combine_states(update.type, entry.update.record, update.record);
-      if (record == entry.update.record) {
-        continue;
-      }
-      entry.update.record = std::move(record);
+    if (!is_new && !entry.update.merge(update)) {
+      continue;
     }
     entry.is_unsent = has_unsent_entries_ = true;
     entry.source = source;

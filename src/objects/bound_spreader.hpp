@@ -31,6 +31,9 @@ class BoundSpreader {
   };
 
   void on_announcement(const Sender& sender, const BoundAnnouncement& announcement);
+  [[nodiscard]] bool is_rolled_back(const Proposer& proposer) const;
+  /// Removes the mark of `update` unless its proposer may still commit.
+  void resolve_mark(BoundUpdate& update) const;
   void send_entries(NodeId node, bool includes_sent_entries);
 
   MemberContext& context_;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "objects/packed_updates.hpp"
+#include "objects/provisional_update.hpp"
 #include "objects/routing_table.hpp"
 
 namespace lifeline::detail {
@@ -12,6 +13,7 @@ void DeferredUpdates::add_batch(BytesView batch) {
     const auto [entry, is_new] = indices_.try_emplace(operation.key.address, updates_.size());
     if (is_new || !try_combine(updates_[entry->second], operation)) {
       entry->second = updates_.size();
+      has_record_ = has_record_ || is_record_type(operation.type);
       updates_.push_back(
           {.address = operation.key.address, .type = operation.type, .operand = Bytes(operation.argument)});
       byte_count_ += sizeof(OperationHeader) + operation.argument.size();
@@ -21,7 +23,7 @@ void DeferredUpdates::add_batch(BytesView batch) {
 
 /// Operations that cannot be combined stay apart, so that the home reports the error.
 bool DeferredUpdates::try_combine(Update& update, const Operation& operation) {
-  if (update.type != operation.type) {
+  if (update.type != operation.type || update.type == operation_batch_type) {
     return false;
   }
   try {

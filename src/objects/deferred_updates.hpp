@@ -25,6 +25,8 @@ class DeferredUpdates {
   [[nodiscard]] Bytes encode_batch() const;
 
   [[nodiscard]] bool is_empty() const { return updates_.empty(); }
+  /// An update of a record may confirm a provisional value, so it should not wait.
+  [[nodiscard]] bool has_record() const { return has_record_; }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
  private:
@@ -39,6 +41,7 @@ class DeferredUpdates {
   std::vector<Update> updates_;  ///< In order of arrival, which is the same on every replica.
   std::unordered_map<ObjectAddress, std::size_t, AddressHash> indices_;
   std::size_t byte_count_ = 0;
+  bool has_record_ = false;
 };
 
 /// Combines the plain batches of a checkpoint into at most one packed batch, for the backups.

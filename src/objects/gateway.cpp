@@ -5,21 +5,21 @@
 namespace lifeline::detail {
 namespace {
 
-std::uint64_t get_bound_bits(TypeId type, BytesView record) {
-  Bytes unused_state;
-  Bytes value;
-  if (const OperationFunction get_bound = find_operation(type, Opcode::get_bound)) {
-    get_bound(&record, {}, unused_state, value);
+/// Returns the operation that stores `proposal` at its home.
+CallPointer make_proposal_call(const BoundUpdate& proposal) {
+  CallPointer call =
+      make_call({.address = proposal.address}, proposal.type, Opcode::combine, proposal.record);
+  if (proposal.mark) {
+    make_call_provisional(*call, *proposal.mark);
   }
-  value.resize(sizeof(std::uint64_t));
-  return decode<std::uint64_t>(value);
+  return call;
 }
 
 }  // namespace
 
-std::uint64_t ObjectGateway::get_generation(std::uint64_t phase_index) const {
+ObjectGateway::Session ObjectGateway::get_session(std::uint64_t phase_index) const {
   const std::scoped_lock lock(mutex_);
-  return phase_index == phase_index_ ? generation_ : 0;
+  return {.generation = phase_index == phase_index_ ? generation_ : 0, .proposer = proposer_};
 }
 
 void ObjectGateway::submit_call(std::uint64_t generation, const CallPointer& call) {
@@ -35,61 +35,63 @@ void ObjectGateway::submit_call(std::uint64_t generation, const CallPointer& cal
   }
 }
 
-std::pair<std::shared_ptr<ObjectGateway::Bound>, bool> ObjectGateway::merge_locked(
-    const BoundUpdate& update) {
-  std::shared_ptr<Bound>& bound = bounds_[remove_home(update.address)];
-  if (!bound) {
-    bound = std::make_shared<Bound>();
-    bound->type = update.type;
-    bound->record = update.record;
-  } else if (bound->type != update.type) {
-    return {nullptr, false};
-  } else if (Bytes record = combine_states(update.type, bound->record, update.record);
-             record != bound->record) {
-    bound->record = std::move(record);
-  } else {
-    return {bound, false};
-  }
-  bound->cell.store(get_bound_bits(bound->type, bound->record), std::memory_order_relaxed);
-  return {bound, true};
+bool ObjectGateway::merge_locked(const BoundUpdate& update) {
+  const auto [entry, is_new] = bounds_.try_emplace(remove_home(update.address), update);
+  return is_new || (entry->second.get_state().type == update.type && entry->second.merge_update(update));
 }
 
-std::shared_ptr<const ObjectGateway::Bound> ObjectGateway::watch_bound(std::uint64_t generation,
-                                                                       const BoundUpdate& empty_record) {
+std::shared_ptr<WorkerBound> ObjectGateway::watch_bound(std::uint64_t generation,
+                                                        const BoundUpdate& empty_record) {
   std::unique_lock lock(mutex_);
   if (generation != generation_) {
     throw_object_error(CallStatus::cancelled);
   }
-  const auto [bound, is_new] = merge_locked(empty_record);
-  if (!bound) {
-    throw_object_error(CallStatus::type_mismatch);
-  }
+  // A bound that has arrived along the tree is watched already.
+  const bool is_watched = bounds_.contains(remove_home(empty_record.address));
+  merge_locked(empty_record);
+  std::shared_ptr<WorkerBound> bound = bounds_.at(remove_home(empty_record.address)).add_worker();
   lock.unlock();
-  // A bound that has arrived along a lifeline is watched already.
-  if (is_new) {
+  if (!is_watched) {
     submit_call(generation, make_call({.address = empty_record.address}, empty_record.type, Opcode::watch,
                                       empty_record.record));
   }
   return bound;
 }
 
-Bytes ObjectGateway::get_record(const Bound& bound) const {
+Bytes ObjectGateway::get_record(std::uint64_t generation, const ObjectAddress& address) const {
   const std::scoped_lock lock(mutex_);
-  return bound.record;
+  if (generation != generation_) {
+    throw_object_error(CallStatus::cancelled);
+  }
+  return bounds_.at(remove_home(address)).get_state().record;
+}
+
+void ObjectGateway::add_own_record(std::uint64_t generation, const ObjectAddress& address,
+                                   WorkerBound& worker, BytesView record) {
+  const std::scoped_lock lock(mutex_);
+  if (generation == generation_) {
+    bounds_.at(remove_home(address)).add_own_record(worker, record);
+  }
 }
 
 CallPointer ObjectGateway::propose_record(std::uint64_t generation, const BoundUpdate& proposal) {
-  CallPointer call =
-      make_call({.address = proposal.address}, proposal.type, Opcode::combine, proposal.record);
+  CallPointer call = make_proposal_call(proposal);
   {
     const std::scoped_lock lock(mutex_);
-    if (generation != generation_ || !merge_locked(proposal).second) {
+    const bool is_rolled_back = proposal.mark && proposal.mark->proposer != proposer_;
+    if (generation != generation_ || is_rolled_back || !merge_locked(proposal)) {
       return nullptr;
     }
     proposals_[remove_home(proposal.address)] = proposal;
   }
   submit_call(generation, call);
   return call;
+}
+
+void ObjectGateway::request_checkpoint() {
+  if (!has_checkpoint_request_.exchange(true) && wake_service_) {
+    wake_service_();
+  }
 }
 
 std::shared_ptr<ObjectGateway::Constant> ObjectGateway::get_constant(const ConstantKey& key) {
@@ -136,11 +138,25 @@ void ObjectGateway::merge_bound(const BoundUpdate& update) {
   merge_locked(update);
 }
 
+void ObjectGateway::set_proposer(const Proposer& proposer) {
+  const std::scoped_lock lock(mutex_);
+  proposer_ = proposer;
+}
+
+void ObjectGateway::discard_provisional_records(const std::function<bool(const Proposer&)>& is_rolled_back) {
+  const std::scoped_lock lock(mutex_);
+  for (auto& [address, bound] : bounds_) {
+    if (const auto& mark = bound.get_state().mark; mark && is_rolled_back(mark->proposer)) {
+      bound.discard_provisional_record();
+    }
+  }
+}
+
 Bytes ObjectGateway::take_proposals() {
   const std::scoped_lock lock(mutex_);
   Bytes batch;
   for (const auto& [address, proposal] : std::exchange(proposals_, {})) {
-    append_deferred_update(batch, proposal.address, proposal.type, proposal.record);
+    append_deferred_operation(batch, make_operation(*make_proposal_call(proposal)));
   }
   return batch;
 }

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "objects/node_bound.hpp"
 #include "objects/object_store.hpp"
 
 namespace lifeline::detail {
@@ -14,11 +15,11 @@ namespace lifeline::detail {
 /// that it holds belongs to one generation: one phase under one node id. All functions are thread-safe.
 class ObjectGateway {
  public:
-  /// The best record that the node knows, committed or proposed here.
-  struct Bound {
-    BoundCell cell = 0;
-    TypeId type = 0;
-    Bytes record;  ///< Guarded by the gateway's mutex.
+  /// What a worker needs to share its tasks' effects.
+  struct Session {
+    std::uint64_t generation = 0;  ///< 0 is never current.
+    /// Empty if the tasks are never rolled back, so that no update is provisional.
+    std::optional<Proposer> proposer;
   };
 
   /// In a snapshot of version 1, constants of different types can have one address.
@@ -37,13 +38,18 @@ class ObjectGateway {
 
   // For workers. In an earlier generation, a call is cancelled and nothing is shared.
 
-  /// Returns 0, which is never current, unless `phase_index` is the current phase.
-  [[nodiscard]] std::uint64_t get_generation(std::uint64_t phase_index) const;
+  /// The generation is 0 unless `phase_index` is the current phase.
+  [[nodiscard]] Session get_session(std::uint64_t phase_index) const;
   void submit_call(std::uint64_t generation, const CallPointer& call);
-  std::shared_ptr<const Bound> watch_bound(std::uint64_t generation, const BoundUpdate& empty_record);
-  [[nodiscard]] Bytes get_record(const Bound& bound) const;
+  std::shared_ptr<WorkerBound> watch_bound(std::uint64_t generation, const BoundUpdate& empty_record);
+  [[nodiscard]] Bytes get_record(std::uint64_t generation, const ObjectAddress& address) const;
+  /// Lets `worker` prune by `record`, which its running task has found.
+  void add_own_record(std::uint64_t generation, const ObjectAddress& address, WorkerBound& worker,
+                      BytesView record);
   /// Returns the call that it has started, or null if the proposal improves nothing.
   CallPointer propose_record(std::uint64_t generation, const BoundUpdate& proposal);
+  /// Asks for a checkpoint soon, which confirms a provisional record.
+  void request_checkpoint();
   std::shared_ptr<Constant> get_constant(const ConstantKey& key);
 
   // For the network thread.
@@ -53,6 +59,13 @@ class ObjectGateway {
   std::vector<CallPointer> take_calls();
   void merge_bound(const BoundUpdate& update);
 
+  /// From now on the proposals of workers with an earlier proposer are ignored.
+  void set_proposer(const Proposer& proposer);
+  void discard_provisional_records(const std::function<bool(const Proposer&)>& is_rolled_back);
+
+  [[nodiscard]] bool has_checkpoint_request() const { return has_checkpoint_request_; }
+  void clear_checkpoint_request() { has_checkpoint_request_ = false; }
+
   /// Returns the proposals since the last call, as deferred updates. Every checkpoint takes them after it has
   /// collected the workers' progress, so no progress commits without the witness of a bound that it used
   /// (R11).
@@ -61,8 +74,8 @@ class ObjectGateway {
   [[nodiscard]] const Disposer& get_disposer() const { return dispose_; }
 
  private:
-  /// Returns the bound, and whether `update` has changed it.
-  std::pair<std::shared_ptr<Bound>, bool> merge_locked(const BoundUpdate& update);
+  /// Returns whether `update` has changed the bound.
+  bool merge_locked(const BoundUpdate& update);
 
   std::function<void()> wake_service_;
   Disposer dispose_;
@@ -71,7 +84,9 @@ class ObjectGateway {
   std::uint64_t phase_index_ = 0;
   std::vector<CallPointer> calls_;
   std::atomic<bool> has_calls_ = false;  ///< Spares the lock in polls; the wake-up orders it.
-  std::map<ObjectAddress, std::shared_ptr<Bound>> bounds_;
+  std::atomic<bool> has_checkpoint_request_ = false;
+  std::optional<Proposer> proposer_;
+  std::map<ObjectAddress, NodeBound> bounds_;
   std::map<ObjectAddress, BoundUpdate> proposals_;
   std::map<ConstantKey, std::shared_ptr<Constant>> constants_;
 };

@@ -34,8 +34,10 @@ constexpr std::array status_texts{
     StatusText{"null_reference", "the reference was constructed without a name"},
     StatusText{"has_home", "the object has a chosen home; use the reference that `create` returned"},
     StatusText{"reply_full", "the reply has no room for the result"},
+    StatusText{"became_provisional", "the task that stored the value has not committed"},
+    StatusText{"still_provisional", "no task that stored the value has committed"},
 };
-static_assert(status_texts.size() == to_number(CallStatus::reply_full) + 1);
+static_assert(status_texts.size() == to_number(CallStatus::still_provisional) + 1);
 
 }  // namespace
 

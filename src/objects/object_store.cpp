@@ -8,9 +8,6 @@
 namespace lifeline::detail {
 namespace {
 
-/// Holds the results of set-up steps. The group of a table is odd.
-constexpr std::uint64_t set_up_group = 2;
-
 /// The type of the record that stands for an object with a chosen home. Its state is the home index.
 constexpr TypeId home_record_type = 1;
 
@@ -114,8 +111,11 @@ CallStatus ObjectStore::store_state(const ObjectKey& key, TypeId type, BytesView
     return CallStatus::too_large;
   }
   StoredObject& object = groups_[key.group].upsert_object(key.address);
-  if (object.is_watched && object.state.get_view() != state) {
-    changed_records_.insert(key.address);
+  if (key.group == 0 && object.state.get_view() != state) {
+    if (object.is_watched) {
+      changed_records_.insert(key.address);
+    }
+    erase_mark(key.address);
   }
   object.type = type;
   object.state.assign(state);
@@ -123,7 +123,7 @@ CallStatus ObjectStore::store_state(const ObjectKey& key, TypeId type, BytesView
 }
 
 OperationResult ObjectStore::execute_operation(const Operation& operation, bool is_read_only) {
-  if (operation.key.address.id_high == 0 || operation.key.group == set_up_group) {
+  if (operation.key.address.id_high == 0 || is_hidden_group(operation.key.group)) {
     return {CallStatus::null_reference};
   }
   const StoredObject* object = find_object(operation.key);
@@ -137,12 +137,20 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
     return {CallStatus::type_mismatch};
   }
   if (operation.opcode == Opcode::read || operation.opcode == Opcode::read_constant) {
-    return object == nullptr ? OperationResult{CallStatus::not_found}
-                             : OperationResult{CallStatus::ok, object->state.get_view()};
+    if (object == nullptr) {
+      return {CallStatus::not_found};
+    }
+    const bool is_marked = operation.key.group == 0 &&
+                           find_object({.address = operation.key.address, .group = mark_group}) != nullptr;
+    return {is_marked ? CallStatus::still_provisional : CallStatus::ok, object->state.get_view()};
   }
   try {
     if (is_registered(operation.opcode)) {
-      return execute_registered(operation, object, is_read_only);
+      const OperationResult result = execute_registered(operation, object, is_read_only);
+      if (operation.opcode == Opcode::combine && result.status == CallStatus::ok) {
+        confirm_value(operation);
+      }
+      return result;
     }
     if (is_read_only || operation.type <= home_record_type) {
       return {CallStatus::unknown_operation};
@@ -158,11 +166,16 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
   return {CallStatus::operation_failed, result_};
 }
 
+CallStatus ObjectStore::create_object(const Operation& operation, const StoredObject* object) {
+  return object != nullptr ? CallStatus::already_exists
+                           : store_state(operation.key, operation.type, operation.argument);
+}
+
 OperationResult ObjectStore::execute_update(const Operation& operation, const StoredObject* object) {
   const auto store = [&](BytesView state) { return store_state(operation.key, operation.type, state); };
   switch (operation.opcode) {
     case Opcode::create:
-      return {object != nullptr ? CallStatus::already_exists : store(operation.argument)};
+      return {create_object(operation, object)};
     case Opcode::write:
       return {object == nullptr ? CallStatus::not_found : store(operation.argument)};
     case Opcode::compare_exchange: {
@@ -184,10 +197,19 @@ OperationResult ObjectStore::execute_update(const Operation& operation, const St
         record.state.assign(operation.argument);
       }
       record.is_watched = true;
-      return {CallStatus::ok, record.state.get_view()};
+      return {CallStatus::ok, get_committed_record(operation, record)};
     }
+    case Opcode::provisional_update:
+      return execute_provisional_update(operation, object);
+    case Opcode::confirm_value:
+      confirm_value(operation);
+      return {};
+    case Opcode::note_provisional_read:
+      note_provisional_read(operation);
+      return {};
     case Opcode::destroy:
       if (object != nullptr) {
+        erase_mark(operation.key.address);
         groups_[operation.key.group].erase_object(operation.key.address);
       }
       return {};
@@ -269,8 +291,11 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
 void ObjectStore::apply_deferred_updates(BytesView batch) {
   prefetch_objects(batch);
   visit_operations(batch, [this](const Operation& operation) {
+    if (operation.type == operation_batch_type) {
+      return apply_deferred_updates(operation.argument);
+    }
     const OperationResult result = execute_operation(operation);
-    if (result.status == CallStatus::ok || !summary_.failure.empty()) {
+    if (is_success(result.status) || !summary_.failure.empty()) {
       return;
     }
     try {
@@ -284,7 +309,7 @@ void ObjectStore::apply_deferred_updates(BytesView batch) {
 std::uint64_t ObjectStore::get_object_count() const {
   std::uint64_t object_count = 0;
   for (const auto& [group, table] : groups_) {
-    object_count += group == set_up_group ? 0 : table.size();
+    object_count += is_hidden_group(group) ? 0 : table.size();
   }
   return object_count - summary_.home_record_count;
 }
@@ -293,8 +318,10 @@ std::vector<BoundUpdate> ObjectStore::take_bound_updates() {
   std::vector<BoundUpdate> updates;
   for (const ObjectAddress& address : std::exchange(changed_records_, {})) {
     if (const StoredObject* record = find_object({.address = address})) {
-      updates.push_back(
-          {.address = address, .type = record->type, .record = Bytes(record->state.get_view())});
+      updates.push_back({.address = address,
+                         .type = record->type,
+                         .record = Bytes(record->state.get_view()),
+                         .mark = find_mark(address)});
     }
   }
   return updates;

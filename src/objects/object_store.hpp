@@ -6,20 +6,13 @@
 #include <string>
 
 #include "objects/object_table.hpp"
-#include "objects/operation.hpp"
+#include "objects/provisional_update.hpp"
 #include "replication/shard_machine.hpp"
 
 namespace lifeline::detail {
 
 /// Frees a large structure away from the network thread. May be empty.
 using Disposer = std::function<void(std::shared_ptr<void>)>;
-
-/// The state of a record, as its home announces it.
-struct BoundUpdate {
-  ObjectAddress address;
-  TypeId type = 0;
-  Bytes record;
-};
 
 /// The objects of one shard, and the deterministic execution of operations on them.
 class ObjectStore {
@@ -44,6 +37,10 @@ class ObjectStore {
   /// Empty unless a deferred update has failed, which fails the job.
   [[nodiscard]] const std::string& get_failure() const { return summary_.failure; }
 
+  /// Returns an error message if a committed task has read a value that is still provisional. Once no task
+  /// remains, the task that stored the value was rolled back (R28).
+  [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
+
   [[nodiscard]] std::uint64_t get_object_count() const;
 
   /// Returns the watched records that have changed since the last call. This is not replicated state.
@@ -54,6 +51,14 @@ class ObjectStore {
   void restore_piece(BytesView piece);
 
  private:
+  // The hidden groups are even, and the group of a table is odd.
+  static constexpr std::uint64_t set_up_group = 2;  ///< The results of set-up steps.
+  static constexpr std::uint64_t mark_group = 4;    ///< The ProvisionalMark of each object that has one.
+  static constexpr std::uint64_t provisional_read_group =
+      6;  ///< The names of the marked objects that were read.
+
+  static bool is_hidden_group(std::uint64_t group) { return group != 0 && group % 2 == 0; }
+
   struct Summary {
     std::uint64_t set_up_phase_index = 0;  ///< The phase whose steps are recorded.
     std::uint64_t home_record_count = 0;
@@ -62,11 +67,23 @@ class ObjectStore {
 
   [[nodiscard]] const StoredObject* find_object(const ObjectKey& key) const;
   CallStatus store_state(const ObjectKey& key, TypeId type, BytesView state);
+  CallStatus create_object(const Operation& operation, const StoredObject* object);
   OperationResult execute_update(const Operation& operation, const StoredObject* object);
   OperationResult execute_registered(const Operation& operation, const StoredObject* object,
                                      bool is_read_only);
   OperationResult bind_home(const Operation& operation, const StoredObject* object);
   void destroy_group(std::uint64_t group);
+
+  [[nodiscard]] std::optional<ProvisionalMark> find_mark(const ObjectAddress& address) const;
+  void store_mark(const ObjectAddress& address, const ProvisionalMark& mark);
+  /// The result of `watch`. An announcement with the mark follows if `record` is provisional.
+  BytesView get_committed_record(const Operation& watch, const StoredObject& record);
+  void erase_mark(const ObjectAddress& address);
+  void announce_if_watched(const ObjectAddress& address);
+  OperationResult execute_provisional_update(const Operation& operation, const StoredObject* object);
+  /// The argument of `operation` is a value that a committed task, set-up code or a client has stored.
+  void confirm_value(const Operation& operation);
+  void note_provisional_read(const Operation& operation);
 
   Disposer dispose_;
   Summary summary_;

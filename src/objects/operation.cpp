@@ -31,8 +31,11 @@ Bytes combine_states(TypeId type, BytesView state, BytesView operand) {
 }
 
 void complete_call(Call& call, CallStatus status, BytesView result) {
-  call.status = status;
+  call.status = is_success(status) ? CallStatus::ok : status;
   call.result = result;
+  if (call.status != status && call.on_provisional) {
+    call.on_provisional(call, status == CallStatus::became_provisional);
+  }
   if (call.on_done) {
     std::exchange(call.on_done, nullptr)(call);
   }

@@ -37,6 +37,11 @@ struct OperationResult {
   BytesView bytes;
 };
 
+inline bool is_success(CallStatus status) {
+  return status == CallStatus::ok || status == CallStatus::became_provisional ||
+         status == CallStatus::still_provisional;
+}
+
 struct AddressHash {
   std::size_t operator()(const ObjectAddress& address) const noexcept { return address.id_high; }
 };

@@ -6,6 +6,19 @@
 #include "lifeline/objects/constant.hpp"
 
 namespace lifeline::detail {
+namespace {
+
+/// Whether a task's `call` stores a value by which other tasks may prune.
+bool stores_bound(const Call& call) {
+  if (call.opcode == Opcode::create) {
+    return is_record_type(call.type) &&
+           get_value_key(call.type, call.argument) != get_value_key(call.type, {});
+  }
+  return call.opcode == Opcode::combine || call.opcode == Opcode::update_min ||
+         call.opcode == Opcode::update_max;
+}
+
+}  // namespace
 
 /// While it exists, another thread may run in place of the worker.
 class WorkerAccess::BlockingScope {
@@ -35,11 +48,49 @@ void WorkerAccess::begin_phase(const Phase& phase) {
   clear_caches();
   bounds_.clear();
   constants_.clear();
-  generation_ = gateway_->get_generation(phase.index);
+  confirmations_.clear();
+  const auto [generation, proposer] = gateway_->get_session(phase.index);
+  generation_ = generation;
+  phase_index_ = phase.index;
+  mark_ = proposer ? std::optional(ProvisionalMark{phase.index, *proposer}) : std::nullopt;
   set_up_step_count_ = wait_ns_ = 0;
 }
 
+Bytes WorkerAccess::take_deferred_updates() {
+  Bytes batch = ObjectAccess::take_deferred_updates();
+  if (confirmations_.take_updates(batch, phase_index_)) {
+    gateway_->request_checkpoint();
+  }
+  return batch;
+}
+
+/// The callbacks cannot outlive this object, because a task waits for its calls.
+void WorkerAccess::track_provisional_value(Call& call) {
+  if (call.is_guarded_read) {
+    call.on_provisional = [this](const Call& read, bool /*has_changed_object*/) {
+      confirmations_.add_read(read.key.address, read.type, read.result);
+    };
+  } else if (stores_bound(call)) {
+    const bool is_record = is_record_type(call.type);
+    if (const auto bound = bounds_.find(remove_home(call.key.address));
+        call.opcode == Opcode::combine && bound != bounds_.end() && bound->second->type == call.type) {
+      gateway_->add_own_record(generation_, call.key.address, *bound->second, call.argument);
+    }
+    make_call_provisional(call, *mark_);
+    call.on_provisional = [this, is_record](const Call& update, bool has_changed_object) {
+      confirmations_.add_update(update.key.address, update.type,
+                                decode<ProvisionalUpdate>(update.argument).operand, has_changed_object);
+      if (is_record) {
+        gateway_->request_checkpoint();
+      }
+    };
+  }
+}
+
 void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
+  if (!is_set_up && mark_) {
+    track_provisional_value(*call);
+  }
   call->set_up_step = is_set_up ? ++set_up_step_count_ : 0;
   const std::size_t argument_bytes = call->argument.size();
   gateway_->submit_call(generation_, call);
@@ -75,7 +126,7 @@ void WorkerAccess::record_wait(std::chrono::steady_clock::time_point start_time)
 
 const BoundCell* WorkerAccess::load_bound(ObjectAddress address, TypeId type,
                                           Bytes (*encode_empty_record)()) {
-  std::shared_ptr<const ObjectGateway::Bound>& bound = bounds_[remove_home(address)];
+  std::shared_ptr<WorkerBound>& bound = bounds_[remove_home(address)];
   if (!bound) {
     bound = gateway_->watch_bound(generation_,
                                   {.address = address, .type = type, .record = encode_empty_record()});
@@ -87,12 +138,22 @@ const BoundCell* WorkerAccess::load_bound(ObjectAddress address, TypeId type,
 }
 
 Bytes WorkerAccess::get_cached_record(ObjectAddress address) {
-  return gateway_->get_record(*bounds_.at(remove_home(address)));
+  return gateway_->get_record(generation_, address);
 }
 
 void WorkerAccess::propose_record(ObjectAddress address, TypeId type, BytesView record) {
-  if (const CallPointer call = gateway_->propose_record(
-          generation_, {.address = address, .type = type, .record = Bytes(record)})) {
+  const bool is_provisional = find_operation(type, Opcode::get_provisional_bound) != nullptr;
+  const BoundUpdate proposal{.address = address,
+                             .type = type,
+                             .record = Bytes(record),
+                             .mark = is_provisional ? mark_ : std::nullopt};
+  const CallPointer call = gateway_->propose_record(generation_, proposal);
+  if (proposal.mark) {
+    gateway_->add_own_record(generation_, address, *bounds_.at(remove_home(address)), record);
+    confirmations_.add_update(address, type, record, false);
+    gateway_->request_checkpoint();
+  }
+  if (call) {
     limit_pending_calls(call, record.size());
   }
 }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "objects/call_window.hpp"
+#include "objects/confirmation_log.hpp"
 #include "objects/gateway.hpp"
 #include "objects/spin_waiter.hpp"
 
@@ -15,6 +16,10 @@ class WorkerAccess : public ObjectAccess {
   explicit WorkerAccess(std::shared_ptr<ObjectGateway> gateway) : gateway_(std::move(gateway)) {}
 
   void begin_phase(const Phase& phase) override;
+  Bytes take_deferred_updates() override;
+  [[nodiscard]] bool may_have_deferred_updates() const override {
+    return ObjectAccess::may_have_deferred_updates() || !confirmations_.is_empty();
+  }
   std::uint64_t take_wait_ns() override { return std::exchange(wait_ns_, 0); }
   void set_wait_listener(WaitListener& listener) override { wait_listener_ = &listener; }
 
@@ -36,6 +41,7 @@ class WorkerAccess : public ObjectAccess {
  private:
   class BlockingScope;
 
+  void track_provisional_value(Call& call);
   void record_wait(std::chrono::steady_clock::time_point start_time);
   void limit_pending_calls(const CallPointer& call, std::size_t argument_bytes);
 
@@ -45,9 +51,12 @@ class WorkerAccess : public ObjectAccess {
   WaitListener* wait_listener_ = nullptr;
   bool is_blocking_ = false;
   std::uint64_t generation_ = 0;
+  std::uint64_t phase_index_ = 0;
+  std::optional<ProvisionalMark> mark_;  ///< For the updates of this worker's tasks.
+  ConfirmationLog confirmations_;
   std::uint64_t set_up_step_count_ = 0;
   std::uint64_t wait_ns_ = 0;
-  std::map<ObjectAddress, std::shared_ptr<const ObjectGateway::Bound>> bounds_;
+  std::map<ObjectAddress, std::shared_ptr<WorkerBound>> bounds_;
   std::map<ObjectGateway::ConstantKey, std::shared_ptr<const void>> constants_;
 };
 

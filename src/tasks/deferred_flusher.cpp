@@ -25,7 +25,8 @@ void DeferredFlusher::poll() {
           context_.get_time() + context_.get_settings().checkpoint_interval * checkpoints_per_flush;
     }
     if (machine.get_deferred_updates().get_byte_count() >= max_deferred_byte_count ||
-        (machine.get_chunks().empty() && context_.is_due(idle_flush_time_)) ||
+        ((machine.get_chunks().empty() || machine.get_deferred_updates().has_record()) &&
+         context_.is_due(idle_flush_time_)) ||
         context_.is_due(busy_flush_time_)) {
       flush_shard(*primary);
     }

@@ -21,6 +21,18 @@ namespace object_history {
 using Entry = lifeline::detail::simulator::HistoryEntry;
 using IntegerRef = lifeline::GlobalRef<lifeline::Register<std::int64_t>>;
 
+using lifeline::detail::Opcode;
+
+/// Returns the previous value to tasks too, since the history checker orders the updates by it.
+struct RecordedRef : IntegerRef {
+  using IntegerRef::IntegerRef;
+
+  template <Opcode Code>
+  lifeline::Future<std::int64_t> start_update(lifeline::detail::Caller caller, std::int64_t operand) const {
+    return start_operation(caller, lifeline::detail::ArithmeticOperation<std::int64_t, Code>{operand});
+  }
+};
+
 using AnyFuture = std::variant<lifeline::Future<std::int64_t>, lifeline::Future<void>>;
 
 /// All processes of a machine share this clock.
@@ -115,7 +127,7 @@ class Recorder {
 
   template <typename Context>
   AnyFuture start_operation(Context& context, const Entry& entry) const {
-    const IntegerRef& reference = references_[entry.object];
+    const RecordedRef& reference = references_[entry.object];
     if constexpr (!lifeline::detail::is_task_context<Context>) {
       if (entry.kind == Entry::Kind::fetch_add) {
         return reference.fetch_add_async(context, entry.operand);
@@ -127,11 +139,12 @@ class Recorder {
         return reference.write_async(context, entry.operand);
       }
     }
-    if (entry.kind == Entry::Kind::update_min) {
-      return reference.update_min_async(context, entry.operand);
+    if (entry.kind == Entry::Kind::read) {
+      return reference.read_uncommitted_async(context);
     }
-    return entry.kind == Entry::Kind::read ? reference.read_async(context)
-                                           : reference.update_max_async(context, entry.operand);
+    return entry.kind == Entry::Kind::update_min
+               ? reference.start_update<Opcode::update_min>(context, entry.operand)
+               : reference.start_update<Opcode::update_max>(context, entry.operand);
   }
 
   // NOLINTNEXTLINE(modernize-use-nodiscard)
@@ -144,7 +157,7 @@ class Recorder {
 
   std::mt19937_64 random_{std::random_device()()};
   std::discrete_distribution<std::uint32_t> zipf_;
-  std::vector<IntegerRef> references_;
+  std::vector<RecordedRef> references_;
   std::vector<std::int64_t> last_values_;
   int descriptor_ = -1;
   off_t file_size_ = 0;

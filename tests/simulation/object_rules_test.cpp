@@ -365,6 +365,7 @@ TEST_P(ObjectRules, CheckerDetectsABoundWithoutWitness) {
   objects.propose_solution(best_value);
   objects.get_gateway()->take_calls();
   objects.get_gateway()->take_proposals();
+  objects.get_access().take_deferred_updates();
   EXPECT_THAT([&] { finish_run(); }, ThrowsMessage<CheckFailure>(HasSubstr("witness")));
 }
 

@@ -6,8 +6,8 @@
 #include <type_traits>
 
 #include "lifeline/detail/object_access.hpp"
+#include "lifeline/detail/search_traits.hpp"
 #include "lifeline/objects/future.hpp"
-#include "lifeline/task_bag.hpp"
 
 namespace lifeline::detail {
 
@@ -26,6 +26,15 @@ inline constexpr bool is_set_up_context = std::is_same_v<std::remove_const_t<Con
 template <typename Context>
 inline constexpr bool is_task_context = WorkerContext<Context> && !is_set_up_context<Context>;
 
+/// Whether the search of a task's `Context` can take its solutions from objects: it has set-up code after the
+/// round, and no solution file.
+template <typename Context>
+inline constexpr bool can_report_objects = false;
+template <template <typename> typename Context, typename Search>
+  requires std::derived_from<Context<Search>, TaskEnvironment<Search>>
+inline constexpr bool can_report_objects<Context<Search>> =
+    (HasNextRound<Search> || HasSetUpReport<Search>) && !EmitsSolutions<Search>;
+
 /// A bag that runs outside a job, for example to estimate the progress, has no service.
 inline ObjectAccess* get_object_access(WorkerService* service) {
   if (service == nullptr) [[unlikely]] {
@@ -41,7 +50,9 @@ class Caller {
  public:
   template <WorkerContext Context>
   Caller(Context& context)
-      : executor_(get_object_access(context.get_service())), is_set_up_(is_set_up_context<Context>) {}
+      : executor_(get_object_access(context.get_service())),
+        is_set_up_(is_set_up_context<Context>),
+        can_report_objects_(detail::can_report_objects<std::remove_const_t<Context>>) {}
 
   template <ClientContext Context>
   Caller(Context& client) : executor_(&client.get_executor()) {}
@@ -52,9 +63,12 @@ class Caller {
     return {*executor_, std::move(call), convert};
   }
 
+  [[nodiscard]] bool can_report_objects() const { return can_report_objects_; }
+
  private:
   CallExecutor* executor_;
   bool is_set_up_ = false;
+  bool can_report_objects_ = false;
 };
 
 /// Set-up code or a client, whose operations take effect once.

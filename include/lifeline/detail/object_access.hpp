@@ -127,12 +127,13 @@ class ObjectAccess : public WorkerService, public CallExecutor {
 
   virtual const BoundCell* load_bound(ObjectAddress address, TypeId type, Bytes (*encode_empty_record)()) = 0;
   virtual Bytes get_cached_record(ObjectAddress address) = 0;
+  /// Requires an earlier load_bound().
   virtual void propose_record(ObjectAddress address, TypeId type, BytesView record) = 0;
   virtual const void* load_constant(ObjectAddress address, TypeId type, std::uint32_t chunk_count,
                                     ConstantDecoder decode_constant) = 0;
 
-  Bytes take_deferred_updates() final;
-  [[nodiscard]] bool may_have_deferred_updates() const final {
+  Bytes take_deferred_updates() override;
+  [[nodiscard]] bool may_have_deferred_updates() const override {
     return has_deferred_updates_.load(std::memory_order_relaxed);
   }
 

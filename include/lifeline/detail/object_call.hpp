@@ -24,6 +24,9 @@ struct ObjectAddress {
 
 ObjectAddress make_address(BytesView name, std::uint64_t seed = 0);
 
+/// Like make_address(), and remembers `name` for error messages.
+ObjectAddress make_named_address(BytesView name);
+
 struct ObjectKey {
   ObjectAddress address;
   std::uint64_t group = 0;  ///< The `id_high` of the table to which the object belongs; otherwise 0.
@@ -48,8 +51,11 @@ enum class Opcode : std::uint32_t {
   get_or_insert = 6,
   destroy = 7,
   destroy_group = 8,
-  bind = 9,    ///< Assigns a home index to an unused id. Returns the id's home index.
-  watch = 10,  ///< A read after which the home announces every change.
+  bind = 9,                    ///< Assigns a home index to an unused id. Returns the id's home index.
+  watch = 10,                  ///< Returns the committed record. The home then announces every change.
+  provisional_update = 11,     ///< Wraps a task's update of a record or a register.
+  confirm_value = 12,          ///< A task that stored this value in a register has committed.
+  note_provisional_read = 13,  ///< A task that read a provisional value has committed.
   // The object's type registers these.
   describe = 32,   ///< Returns the JSON members that `lifeline client` prints.
   get_bound = 33,  ///< Returns the value of a record.
@@ -57,7 +63,8 @@ enum class Opcode : std::uint32_t {
   fetch_add = 35,
   update_min = 36,
   update_max = 37,
-  encode_key = 38,  ///< Returns the encoding that all values equal to the state share.
+  encode_key = 38,             ///< Returns the encoding that all values equal to the state share.
+  get_provisional_bound = 39,  ///< Returns the nearest value that is worse than that of a record.
   first_user_opcode = 256,
 };
 
@@ -80,6 +87,9 @@ enum class CallStatus : std::uint8_t {
   // The router handles these.
   has_home,    ///< The result is the home index of the object.
   reply_full,  ///< The read was not executed.
+  // A caller sees `ok` for these. The object has the value that was stored or read, and it is provisional.
+  became_provisional,
+  still_provisional,
 };
 
 std::string_view get_status_name(CallStatus status);
@@ -98,6 +108,7 @@ struct Call {
   TypeId type = 0;  ///< 0 matches any type.
   Opcode opcode = Opcode::read;
   bool is_read_only = false;
+  bool is_guarded_read = false;    ///< A task's result may depend on which task stored the value (R28).
   std::uint32_t home_node_id = 0;  ///< For `create`; 0 leaves the choice to the id.
   std::uint64_t set_up_step = 0;   ///< Numbers the calls of set-up code from 1; otherwise 0.
   Bytes argument;
@@ -106,6 +117,8 @@ struct Call {
   Bytes result;
   std::atomic<std::uint32_t> is_done = 0;
   std::function<void(Call&)> on_done;  ///< Runs on the thread that completes the call.
+  /// Precedes `on_done` if the object's value is provisional. The parameter is whether this call changed it.
+  std::function<void(const Call&, bool)> on_provisional;
 };
 
 using CallPointer = std::shared_ptr<Call>;

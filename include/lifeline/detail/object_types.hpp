@@ -2,6 +2,7 @@
 // that the program can invoke is registered on every node before `main` starts.
 #pragma once
 
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -57,20 +58,56 @@ consteval Opcode get_opcode() {
   }
 }
 
-/// The OperationFunction of `Operation`. An absent object has the state `State{}`.
-template <typename State, typename Operation>
-bool run_operation(const BytesView* encoded_state, BytesView argument, Bytes& new_state, Bytes& result) {
-  State state = encoded_state == nullptr ? State{} : decode<State>(*encoded_state);
+/// A task's call of an idempotent `Operation`. The home verifies that a repeated task would get the same.
+template <typename Operation>
+struct VerifiedOperation {
+  static constexpr Opcode opcode{static_cast<std::uint32_t>(get_opcode<Operation>()) ^ 1U};
+  Operation operation;
+
+  template <typename State>
+    requires(!std::is_const_v<State>)
+  auto apply(State& state) {
+    return operation.apply(state);
+  }
+};
+
+template <typename Operation, typename State>
+void apply_operation(State& state, BytesView argument, Bytes& result) {
   auto operation = decode<Operation>(argument);
   if constexpr (std::is_void_v<ResultOf<Operation, State>>) {
     operation.apply(state);
   } else {
     Encoder(result).write(operation.apply(state));
   }
+}
+
+/// `state` is the outcome of the first application, and `encoded_state` its encoding.
+template <typename Operation, typename State>
+void verify_idempotence(State& state, BytesView encoded_state, BytesView argument, BytesView result) {
+  Bytes repeated_result;
+  apply_operation<Operation>(state, argument, repeated_result);
+  if (repeated_result != result || encode(state) != encoded_state) {
+    throw std::logic_error(
+        "a task's operation `" + std::string(Operation::name) +
+        "` is not idempotent: applied again, as after a crash, it changes the object or returns another "
+        "result. To find the first task that reaches a key, use `claim` of a Table");
+  }
+}
+
+/// The OperationFunction of `Operation`. An absent object has the state `State{}`.
+template <typename State, typename Operation>
+bool run_operation(const BytesView* encoded_state, BytesView argument, Bytes& new_state, Bytes& result) {
+  State state = encoded_state == nullptr ? State{} : decode<State>(*encoded_state);
+  apply_operation<Operation>(state, argument, result);
   if constexpr (ReadOnlyOperation<Operation, State>) {
     return false;
   } else {
     Encoder(new_state).write(state);
+    if constexpr (is_specialization<Operation, VerifiedOperation>) {
+      if (encoded_state == nullptr || new_state != *encoded_state) {
+        verify_idempotence<decltype(Operation::operation)>(state, new_state, argument, result);
+      }
+    }
     return true;
   }
 }

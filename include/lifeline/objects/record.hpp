@@ -6,11 +6,21 @@
 #include <optional>
 #include <type_traits>
 
+#include "lifeline/detail/numbers.hpp"
 #include "lifeline/objects/reference.hpp"
 
 namespace lifeline {
 
 struct NoWitness {};
+
+namespace detail {
+
+/// Whether every task copies this witness into its own result before it prunes by the value. A rollback then
+/// loses no solution, so a proposal need not be provisional.
+template <typename Witness>
+inline constexpr bool is_copied_before_pruning = requires { typename Witness::CopiedBeforePruning; };
+
+}  // namespace detail
 
 /// Among solutions of equal value, the first one stays. If the witness has a member `get_display_value()`,
 /// the tools print its result as the value.
@@ -82,6 +92,9 @@ inline constexpr detail::TypeId detail::layout_id<Record<Value, Witness, IsMaxim
                                                                         : "lifeline.minimum");
 
 template <typename Value, typename Witness, bool IsMaximum>
+inline constexpr bool detail::holds_witness<Record<Value, Witness, IsMaximum>> = !std::is_empty_v<Witness>;
+
+template <typename Value, typename Witness, bool IsMaximum>
 class GlobalRef<Record<Value, Witness, IsMaximum>>
     : public detail::ObjectRef<Record<Value, Witness, IsMaximum>, Record<Value, Witness, IsMaximum>> {
   using State = Record<Value, Witness, IsMaximum>;
@@ -95,10 +108,11 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
   }
 
   Future<void> update_async(detail::Caller caller, Value value, Witness witness = {}) const {
+    require_record_operations();
     return this->start_operation(caller, detail::CombineOperation<State>{{value, std::move(witness)}});
   }
 
-  /// Like update(), but in a task it returns at once. The node's cached bound improves immediately, and the
+  /// Like update(), but in a task it returns at once. The worker's cached bound improves immediately, and the
   /// record holds this solution or a better one when the round ends.
   template <detail::AnyContext Context>
   void propose(Context& context, Value value, Witness witness = {}) const {
@@ -109,15 +123,15 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
     }
   }
 
-  /// Returns the best value that this node knows, or `worst_value`. It may lag behind the record.
+  /// Returns the best value that this node knows, or `worst_value`. It may lag behind the record. While the
+  /// task of another worker that found the value has not committed, returns the next worse value.
   [[nodiscard]] Value get_cached_bound(detail::TaskCaller caller) const {
     return watch_bound(caller).get_value();
   }
 
   /// For a loop that reads the cached bound many times.
   [[nodiscard]] CachedBound<Value> watch_bound(detail::TaskCaller caller) const {
-    detail::require_operations<State, State, GetBound, detail::CombineOperation<State>,
-                               detail::DescribeOperation<State>>();
+    require_record_operations();
     const void* cell = caller.access->template get_local_copy<State>(this->get_address(), [&] {
       return caller.access->load_bound(this->get_address(), GlobalRef::get_type_id(),
                                        [] { return detail::encode(State{}); });
@@ -136,6 +150,23 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
     static constexpr detail::Opcode opcode = detail::Opcode::get_bound;
     [[nodiscard]] Value apply(const State& state) const { return state.value.value_or(State::worst_value); }
   };
+
+  struct GetProvisionalBound {
+    static constexpr detail::Opcode opcode = detail::Opcode::get_provisional_bound;
+    [[nodiscard]] Value apply(const State& state) const {
+      const Value value = GetBound().apply(state);
+      return detail::get_adjacent_value(value, !IsMaximum).value_or(value);
+    }
+  };
+
+  static void require_record_operations() {
+    detail::require_operations<State, State, GetBound, detail::CombineOperation<State>,
+                               detail::DescribeOperation<State>>();
+    // The runtime makes proposals provisional exactly if their type has this operation.
+    if constexpr (!detail::is_copied_before_pruning<Witness>) {
+      detail::require_operations<State, State, GetProvisionalBound>();
+    }
+  }
 
   void propose_locally(detail::TaskCaller caller, Value value, Witness witness) const {
     if (State::is_better(value, get_cached_bound(caller)) || value == State::worst_value) {

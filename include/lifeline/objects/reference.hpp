@@ -41,7 +41,7 @@ class NamedRef {
  public:
   /// A null reference.
   NamedRef() = default;
-  explicit NamedRef(std::string_view name) : address_(make_address(name)) {}
+  explicit NamedRef(std::string_view name) : address_(make_named_address(name)) {}
 
   /// Refers to one object of the family `name`.
   template <Serializable Key>
@@ -58,6 +58,10 @@ class NamedRef {
  private:
   ObjectAddress address_;
 };
+
+/// Whether an object keeps the solution behind its value, so that a rollback cannot lose it.
+template <typename Kind>
+inline constexpr bool holds_witness = false;
 
 /// A reference to one object. If `IsImplicit`, an object that was never created has the state `State{}`.
 template <typename Kind, typename State, bool IsImplicit = true>
@@ -89,10 +93,15 @@ class ObjectRef : public NamedRef {
   [[nodiscard]] State read(Caller caller) const { return read_async(caller).get_result(); }
 
   Future<State> read_async(Caller caller) const {
-    return caller.start_call<State>(make_object_call(Opcode::read), [](const Call& call) {
-      return IsImplicit && call.status == CallStatus::not_found ? State{} : decode_call_result<State>(call);
-    });
+    return start_read(caller, !(holds_witness<Kind> && caller.can_report_objects()));
   }
+
+  /// Like read(), for a task whose effects do not depend on whether the task that stored the value commits.
+  [[nodiscard]] State read_uncommitted(Caller caller) const {
+    return read_uncommitted_async(caller).get_result();
+  }
+
+  Future<State> read_uncommitted_async(Caller caller) const { return start_read(caller, false); }
 
   void destroy(SetupCaller caller) const { destroy_async(caller).get_result(); }
 
@@ -109,11 +118,26 @@ class ObjectRef : public NamedRef {
   }
 
   template <typename Operation>
-  auto start_operation(Caller caller, const Operation& operation) const {
+  [[nodiscard]] CallPointer make_operation_call(const Operation& operation) const {
     require_operations<Kind, State, Operation>();
     CallPointer call = make_object_call(get_opcode<Operation>(), encode(operation));
     call->is_read_only = ReadOnlyOperation<Operation, State>;
-    return caller.start_call(std::move(call), &decode_call_result<ResultOf<Operation, State>>);
+    return call;
+  }
+
+  template <typename Operation>
+  auto start_operation(Caller caller, const Operation& operation) const {
+    return caller.start_call(make_operation_call(operation), &decode_call_result<ResultOf<Operation, State>>);
+  }
+
+ private:
+  Future<State> start_read(Caller caller, bool is_guarded) const {
+    CallPointer call = make_object_call(Opcode::read);
+    call->is_guarded_read = is_guarded;
+    return caller.start_call<State>(std::move(call), [](const Call& completed) {
+      return IsImplicit && completed.status == CallStatus::not_found ? State{}
+                                                                     : decode_call_result<State>(completed);
+    });
   }
 };
 
@@ -139,20 +163,27 @@ using CallerOf = std::conditional_t<RepeatableOperation<Operation, State>, Calle
 ///   };
 ///
 /// A task may apply an operation that takes `const T&`, or one that is idempotent: applying it again, at any
-/// later time, changes nothing.
+/// later time, changes nothing, and applying it twice in a row gives equal results.
 template <typename T>
 class GlobalRef : public detail::ObjectRef<T, T> {
  public:
   using GlobalRef::ObjectRef::ObjectRef;
 
-  template <Serializable Operation>
-  auto apply(detail::CallerOf<Operation, T> caller, const Operation& operation) const {
-    return this->start_operation(caller, operation).get_result();
+  template <detail::AnyContext Context, Serializable Operation>
+  auto apply(Context& context, const Operation& operation) const {
+    return apply_async(context, operation).get_result();
   }
 
-  template <Serializable Operation>
-  auto apply_async(detail::CallerOf<Operation, T> caller, const Operation& operation) const {
-    return this->start_operation(caller, operation);
+  template <detail::AnyContext Context, Serializable Operation>
+  auto apply_async(Context& context, const Operation& operation) const {
+    const detail::CallerOf<Operation, T> caller(context);
+    // A client can use the operations that the job's tasks use.
+    detail::require_operations<T, T, Operation>();
+    if constexpr (detail::is_task_context<Context> && !detail::ReadOnlyOperation<Operation, T>) {
+      return this->start_operation(caller, detail::VerifiedOperation<Operation>{operation});
+    } else {
+      return this->start_operation(caller, operation);
+    }
   }
 };
 

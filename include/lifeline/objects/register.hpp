@@ -37,6 +37,21 @@ struct ArithmeticOperation {
   }
 };
 
+/// What `update_min` and `update_max` return to a task.
+template <typename T>
+struct NoPreviousValue {
+  operator T() const {  // NOLINT(google-explicit-constructor, hicpp-explicit-conversions)
+    static_assert(sizeof(T) == 0,
+                  "lifeline: in a task, update_min and update_max return no value, because a task that runs "
+                  "again after a crash would get its own update back. Prune by `get_cached_bound` of a "
+                  "record, or remove duplicates with `claim` of a Table");
+    return {};
+  }
+};
+
+template <typename Context, typename T>
+using PreviousValue = std::conditional_t<is_task_context<Context>, NoPreviousValue<T>, T>;
+
 }  // namespace detail
 
 template <typename T>
@@ -75,25 +90,44 @@ class GlobalRef<Register<T>> : public detail::ObjectRef<Register<T>, T, false> {
     return this->start_operation(caller, detail::ArithmeticOperation<T, Opcode::fetch_add>{addend});
   }
 
-  /// Writes `value` if it is less. Returns the previous value.
-  T update_min(detail::Caller caller, const T& value) const {
-    return update_min_async(caller, value).get_result();
+  /// Writes `value` if it is less. Returns the previous value, except to a task.
+  template <detail::AnyContext Context>
+  detail::PreviousValue<Context, T> update_min(Context& context, const T& value) const {
+    return update_min_async(context, value).get_result();
   }
 
-  Future<T> update_min_async(detail::Caller caller, const T& value) const {
-    return this->start_operation(caller, detail::ArithmeticOperation<T, Opcode::update_min>{value});
+  template <detail::AnyContext Context>
+  Future<detail::PreviousValue<Context, T>> update_min_async(Context& context, const T& value) const {
+    return start_extremum_update<Opcode::update_min>(context, value);
   }
 
-  /// Writes `value` if it is greater. Returns the previous value.
-  T update_max(detail::Caller caller, const T& value) const {
-    return update_max_async(caller, value).get_result();
+  /// Writes `value` if it is greater. Returns the previous value, except to a task.
+  template <detail::AnyContext Context>
+  detail::PreviousValue<Context, T> update_max(Context& context, const T& value) const {
+    return update_max_async(context, value).get_result();
   }
 
-  Future<T> update_max_async(detail::Caller caller, const T& value) const {
-    return this->start_operation(caller, detail::ArithmeticOperation<T, Opcode::update_max>{value});
+  template <detail::AnyContext Context>
+  Future<detail::PreviousValue<Context, T>> update_max_async(Context& context, const T& value) const {
+    return start_extremum_update<Opcode::update_max>(context, value);
   }
 
   // NOLINTEND(modernize-use-nodiscard)
+
+ private:
+  template <Opcode Code, typename Context>
+  Future<detail::PreviousValue<Context, T>> start_extremum_update(Context& context, const T& value) const {
+    const detail::ArithmeticOperation<T, Code> operation{value};
+    if constexpr (detail::is_task_context<Context>) {
+      return detail::Caller(context).start_call<detail::NoPreviousValue<T>>(
+          this->make_operation_call(operation), [](const detail::Call& call) {
+            detail::get_call_result(call);
+            return detail::NoPreviousValue<T>();
+          });
+    } else {
+      return this->start_operation(context, operation);
+    }
+  }
 };
 
 }  // namespace lifeline

@@ -63,6 +63,8 @@ struct Objective {
 /// The witness in the record `incumbent`.
 template <typename Witness, typename Output>
 struct IncumbentWitness {
+  using CopiedBeforePruning = void;  ///< See is_copied_before_pruning.
+
   Witness witness{};
   Output display_value{};
 

@@ -36,6 +36,8 @@ struct Search {
     integer.compare_exchange(context, 0, 1);
 #elif defined(APPLY_IN_TASK)
     lifeline::GlobalRef<Counter>("counter").apply(context, Increment{});
+#elif defined(PREVIOUS_VALUE_IN_TASK)
+    context.add(integer.update_min(context, 1) > 1 ? 1 : 0);
 #elif defined(DESTROY_IN_TASK)
     integer.destroy(context);
 #endif

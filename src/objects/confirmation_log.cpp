@@ -1,0 +1,63 @@
+#include "objects/confirmation_log.hpp"
+
+#include <utility>
+
+#include "objects/object_names.hpp"
+
+namespace lifeline::detail {
+
+ConfirmationLog::Entry& ConfirmationLog::get_entry(const ObjectAddress& address, TypeId type) {
+  is_empty_.store(false, std::memory_order_relaxed);
+  return entries_.try_emplace(address, Entry{.type = type}).first->second;
+}
+
+void ConfirmationLog::add_update(const ObjectAddress& address, TypeId type, BytesView operand,
+                                 bool has_changed_object) {
+  const std::scoped_lock lock(mutex_);
+  Entry& entry = get_entry(address, type);
+  // A task that reads a value and then stores it again may be one that found its own update, and did not
+  // repeat the rest of its work.
+  if (has_changed_object || entry.read_value_key != get_value_key(type, operand)) {
+    entry.stored_value =
+        is_record_type(type) ? combine_records(type, entry.stored_value.value_or(""), operand) : operand;
+  }
+}
+
+void ConfirmationLog::add_read(const ObjectAddress& address, TypeId type, BytesView state) {
+  const std::scoped_lock lock(mutex_);
+  get_entry(address, type).read_value_key = get_value_key(type, state);
+}
+
+void ConfirmationLog::clear() {
+  const std::scoped_lock lock(mutex_);
+  entries_.clear();
+  is_empty_.store(true, std::memory_order_relaxed);
+}
+
+bool ConfirmationLog::take_updates(Bytes& batch, std::uint64_t phase_index) {
+  if (is_empty()) {
+    return false;
+  }
+  const std::scoped_lock lock(mutex_);
+  bool confirms_record = false;
+  for (const auto& [address, entry] : std::exchange(entries_, {})) {
+    const auto append = [&](Opcode opcode, BytesView argument) {
+      append_deferred_operation(
+          batch, {{.key = {.address = address}, .type = entry.type, .opcode = opcode}, argument});
+    };
+    if (entry.stored_value) {
+      // A proposal may not have reached the home yet, so the confirmation of a record also stores it.
+      const bool is_record = is_record_type(entry.type);
+      append(is_record ? Opcode::combine : Opcode::confirm_value, *entry.stored_value);
+      confirms_record |= is_record;
+    }
+    if (entry.read_value_key) {
+      append(Opcode::note_provisional_read,
+             encode(ProvisionalRead{phase_index, *entry.read_value_key, describe_object(address.id_high)}));
+    }
+  }
+  is_empty_.store(true, std::memory_order_relaxed);
+  return confirms_record;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,117 @@
+// The part of ObjectStore that tracks provisional updates. Marks are objects of two hidden groups, so
+// captures and snapshots hold them.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "objects/object_store.hpp"
+
+namespace lifeline::detail {
+
+std::optional<ProvisionalMark> ObjectStore::find_mark(const ObjectAddress& address) const {
+  const StoredObject* mark = find_object({.address = address, .group = mark_group});
+  return mark == nullptr ? std::nullopt : std::optional(decode<ProvisionalMark>(mark->state.get_view()));
+}
+
+void ObjectStore::store_mark(const ObjectAddress& address, const ProvisionalMark& mark) {
+  groups_[mark_group].upsert_object(address).state.assign(encode(mark));
+  announce_if_watched(address);
+}
+
+void ObjectStore::erase_mark(const ObjectAddress& address) {
+  for (const std::uint64_t group : {mark_group, provisional_read_group}) {
+    if (find_object({.address = address, .group = group}) == nullptr) {
+      return;
+    }
+    groups_[group].erase_object(address);
+    announce_if_watched(address);
+  }
+}
+
+void ObjectStore::announce_if_watched(const ObjectAddress& address) {
+  if (const StoredObject* record = find_object({.address = address});
+      record != nullptr && record->is_watched) {
+    changed_records_.insert(address);
+  }
+}
+
+BytesView ObjectStore::get_committed_record(const Operation& watch, const StoredObject& record) {
+  const std::optional<ProvisionalMark> mark = find_mark(watch.key.address);
+  if (!mark) {
+    return record.state.get_view();
+  }
+  changed_records_.insert(watch.key.address);
+  result_ = combine_records(watch.type, watch.argument, mark->committed_record);
+  return result_;
+}
+
+OperationResult ObjectStore::execute_provisional_update(const Operation& operation,
+                                                        const StoredObject* object) {
+  const ObjectAddress& address = operation.key.address;
+  auto [mark, opcode, operand] = decode<ProvisionalUpdate>(operation.argument);
+  std::optional<ProvisionalMark> previous_mark = find_mark(address);
+  if (previous_mark && previous_mark->phase_index < mark.phase_index) {
+    previous_mark.reset();
+    erase_mark(address);
+  }
+  const Bytes previous_state(object == nullptr ? BytesView() : object->state.get_view());
+  const Operation update{{.key = operation.key, .type = operation.type, .opcode = opcode}, operand};
+  OperationResult result = opcode == Opcode::create ? OperationResult{create_object(update, object)}
+                                                    : execute_registered(update, object, false);
+  if (result.status != CallStatus::ok && result.status != CallStatus::already_exists) {
+    return result;
+  }
+  const BytesView state = find_object(operation.key)->state.get_view();
+  const bool has_changed = state != previous_state;
+  if (get_value_key(operation.type, state) == get_value_key(operation.type, operand) &&
+      (has_changed || previous_mark)) {
+    if (is_record_type(operation.type)) {
+      mark.committed_record = previous_mark ? previous_mark->committed_record : previous_state;
+    }
+    store_mark(address, mark);
+    result.status = has_changed ? CallStatus::became_provisional : CallStatus::still_provisional;
+  }
+  return result;
+}
+
+void ObjectStore::confirm_value(const Operation& operation) {
+  std::optional<ProvisionalMark> mark = find_mark(operation.key.address);
+  if (!mark) {
+    return;
+  }
+  const BytesView state = find_object(operation.key)->state.get_view();
+  if (get_value_key(operation.type, state) == get_value_key(operation.type, operation.argument)) {
+    erase_mark(operation.key.address);
+  } else if (is_record_type(operation.type)) {
+    mark->committed_record = combine_records(operation.type, mark->committed_record, operation.argument);
+    store_mark(operation.key.address, *mark);
+  }
+}
+
+void ObjectStore::note_provisional_read(const Operation& operation) {
+  const auto read = decode<ProvisionalRead>(operation.argument);
+  const std::optional<ProvisionalMark> mark = find_mark(operation.key.address);
+  if (mark && mark->phase_index == read.phase_index &&
+      get_value_key(operation.type, find_object(operation.key)->state.get_view()) == read.value_key) {
+    groups_[provisional_read_group].upsert_object(operation.key.address).state.assign(read.object_name);
+  }
+}
+
+std::optional<std::string> ObjectStore::describe_provisional_read() const {
+  const auto group = groups_.find(provisional_read_group);
+  if (group == groups_.end() || group->second.size() == 0) {
+    return std::nullopt;
+  }
+  const auto& page = **std::ranges::find_if(
+      group->second.get_pages(), [](const auto& candidate) { return candidate->object_count > 0; });
+  return fmt::format(
+      "rolled_back_update_read: a task was rolled back after it had updated {}, and no repeated task stored "
+      "that value again, although tasks have read it. If they pruned by it, the result lacks a part of the "
+      "search. Prune by `get_cached_bound` of a record, or remove duplicates with `claim` of a Table. If the "
+      "result does not depend on which task stored a value, use `read_uncommitted`",
+      std::ranges::find_if(page.slots, [](const StoredObject& slot) {
+        return slot.id_high != 0;
+      })->state.get_view());
+}
+
+}  // namespace lifeline::detail

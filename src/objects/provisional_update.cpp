@@ -1,0 +1,91 @@
+#include "objects/provisional_update.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/hash.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// Returns the result of a read-only operation on `record`, padded with zeros.
+std::uint64_t compute_bound_bits(TypeId type, Opcode opcode, BytesView record) {
+  Bytes unused_state;
+  Bytes value;
+  if (const OperationFunction get_bound = find_operation(type, opcode)) {
+    get_bound(record.empty() ? nullptr : &record, {}, unused_state, value);
+  }
+  value.resize(sizeof(std::uint64_t));
+  return decode<std::uint64_t>(value);
+}
+
+BytesView get_committed_record(const BoundUpdate& update) {
+  return update.mark ? update.mark->committed_record : update.record;
+}
+
+}  // namespace
+
+bool BoundUpdate::merge(const BoundUpdate& other) {
+  Bytes best_record = combine_records(type, record, other.record);
+  std::optional<ProvisionalMark> best_mark;
+  if (mark || other.mark) {
+    Bytes committed_record = combine_records(type, get_committed_record(*this), get_committed_record(other));
+    const std::uint64_t best_key = get_value_key(type, best_record);
+    // Of two proposers of one value, every node keeps the same, so that the announcements end.
+    for (const BoundUpdate* update : {&std::as_const(*this), &other}) {
+      if (update->mark && get_value_key(type, update->record) == best_key &&
+          (!best_mark || best_mark->proposer < update->mark->proposer)) {
+        best_mark = {update->mark->phase_index, update->mark->proposer};
+      }
+    }
+    if (best_mark && get_value_key(type, committed_record) != best_key) {
+      best_mark->committed_record = std::move(committed_record);
+    } else {
+      best_mark.reset();
+    }
+  }
+  const bool has_changed = best_record != record || best_mark != mark;
+  record = std::move(best_record);
+  mark = std::move(best_mark);
+  return has_changed;
+}
+
+void BoundUpdate::discard_provisional_record() {
+  record = std::move(mark.value().committed_record);
+  mark.reset();
+}
+
+std::uint64_t BoundUpdate::get_bound_bits() const {
+  return compute_bound_bits(type, mark ? Opcode::get_provisional_bound : Opcode::get_bound, record);
+}
+
+bool is_record_type(TypeId type) {
+  return find_operation(type, Opcode::get_bound) != nullptr;
+}
+
+Bytes combine_records(TypeId type, BytesView record, BytesView other) {
+  if (record.empty() || other.empty()) {
+    return Bytes(record.empty() ? other : record);
+  }
+  return combine_states(type, record, other);
+}
+
+std::uint64_t get_value_key(TypeId type, BytesView state) {
+  return is_record_type(type) ? compute_bound_bits(type, Opcode::get_bound, state) : hash_bytes(state);
+}
+
+void append_deferred_operation(Bytes& batch, const Operation& operation) {
+  if (operation.opcode == Opcode::combine) {
+    return append_deferred_update(batch, operation.key.address, operation.type, operation.argument);
+  }
+  Bytes operand;
+  append_operation(operand, operation, operation.argument);
+  append_deferred_update(batch, operation.key.address, operation_batch_type, operand);
+}
+
+void make_call_provisional(Call& call, const ProvisionalMark& mark) {
+  call.argument = encode(ProvisionalUpdate{mark, call.opcode, call.argument});
+  call.opcode = Opcode::provisional_update;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,86 @@
+"""After the rollback of a task that has stored a bound, the result is exact or the job names the cause."""
+
+import json
+import signal
+import time
+
+import pytest
+
+from processes import wait_until
+
+PROGRAM = "lifeline-repeated-search"
+OPTIMUM = [0, 105]
+# Longer than a bound takes to spread, so that the repeated task can find it on any node.
+SPREAD_TIME_S = 0.2
+
+
+def start_blocked_proposer(cluster, pattern):
+    """Return the node whose task has stored the optimum and cannot commit, and the other nodes."""
+    cluster.program = PROGRAM
+    arguments = [pattern, "--control", cluster.directory, "--solutions", cluster.directory / "costs"]
+    nodes = cluster.start_nodes(4, *arguments, "--lease-ms", 1000)
+    cluster.wait_for_stable_members(nodes)
+    (cluster.directory / "start").touch()
+    path = cluster.directory / "proposer"
+    pid = int(wait_until(lambda: path.exists() and path.read_text(), "the first execution of the optimum"))
+    time.sleep(SPREAD_TIME_S)
+    proposer = next(node for node in nodes if node.pid == pid)
+    return proposer, [node for node in nodes if node is not proposer]
+
+
+def assert_optimum_found(cluster, run_count=1):
+    cluster.assert_finished({"optimum": OPTIMUM}, run_count=run_count)
+    assert min(map(json.loads, (cluster.directory / "costs").read_text().splitlines())) == OPTIMUM[0]
+
+
+@pytest.mark.parametrize(
+    "pattern", ["propose", "update", "real", "tolerance", "cached_record", "heuristic", "claim"]
+)
+def test_witness_survives_a_crash(cluster, pattern):
+    proposer, _ = start_blocked_proposer(cluster, pattern)
+    cluster.kill_nodes([proposer])
+    assert_optimum_found(cluster)
+
+
+def test_witness_survives_a_leave(cluster):
+    proposer, _ = start_blocked_proposer(cluster, "tolerance")
+    cluster.signal_nodes([proposer], signal.SIGTERM)
+    assert_optimum_found(cluster)
+
+
+def test_witness_survives_an_eviction(cluster):
+    proposer, _ = start_blocked_proposer(cluster, "tolerance")
+    cluster.signal_nodes([proposer], signal.SIGSTOP)
+    cluster.wait_for_result()
+    proposer.send_signal(signal.SIGCONT)
+    assert_optimum_found(cluster)
+
+
+def restart_from_snapshot(cluster, pattern):
+    proposer, other_nodes = start_blocked_proposer(cluster, pattern)
+    cluster.run_tool("snapshot").assert_exit_code(0)
+    cluster.kill_nodes([proposer, *other_nodes])
+    return cluster.start_node()
+
+
+def test_witness_survives_a_restart_from_a_snapshot(cluster):
+    restart_from_snapshot(cluster, "tolerance")
+    assert_optimum_found(cluster, run_count=2)
+
+
+@pytest.mark.parametrize("pattern", ["read_register", "read_record", "distance"])
+def test_read_of_an_update_that_commits_later_is_accepted(cluster, pattern):
+    start_blocked_proposer(cluster, pattern)
+    (cluster.directory / "proposer").unlink()
+    assert_optimum_found(cluster)
+
+
+@pytest.mark.parametrize("command", ["sequential", "run"])
+@pytest.mark.parametrize(
+    ("pattern", "expected_message"),
+    [("insert_if_new", "is not idempotent")],
+)
+def test_operation_that_cannot_be_repeated_is_refused(cluster, command, pattern, expected_message):
+    process = cluster.run_process(PROGRAM, command, pattern)
+    process.assert_exit_code(1)
+    assert expected_message in process.read_stderr()
