@@ -11,6 +11,7 @@ constexpr Duration work_timeout = 2s;
 constexpr Duration leave_timeout = 2s;
 constexpr Duration placement_timeout = 2s;
 constexpr Duration admission_timeout = 2s;
+constexpr Duration deletion_timeout = 2s;
 
 /// A process that was fenced repeatedly waits up to this many leases before it joins again.
 constexpr int rejoin_backoff_lease_count = 4;
@@ -51,6 +52,13 @@ void LivenessChecker::on_view(const View& view) {
   check_property(std::ranges::count(view.shards, view.epoch, &ShardConfig::version) == 0 ||
                      !is_overdue(last_membership_change_time_, placement_timeout),
                  "liveness", "view {} still moves replicas", view.epoch);
+  last_view_time_ = cluster_->get_time();
+  std::erase_if(retirement_times_, [&](const auto& entry) { return view.is_shard_deleted(entry.first); });
+  for (const ShardConfig& shard : view.shards) {
+    if (shard.is_retiring()) {
+      retirement_times_.try_emplace(shard.id, last_view_time_);
+    }
+  }
 }
 
 void LivenessChecker::check_deadlines() {
@@ -65,6 +73,7 @@ void LivenessChecker::check_deadlines() {
   if (view.has_ended() || budget_->is_exceeded() || view.recovery.suspension) {
     return;
   }
+  check_retiring_shards();
   update_surplus();
   for (const Process* process : cluster_->get_live_processes()) {
     check_process(*process);
@@ -106,6 +115,20 @@ void LivenessChecker::check_process(const Process& process) {
   } else if (process.get_spec().worker_count > 0 && surplus_start_time_ != never) {
     check_property(!is_overdue(std::max(activity.last_busy_time, surplus_start_time_), work_timeout),
                    "liveness", "p{} stays idle while another node has a surplus", process.get_index());
+  }
+}
+
+/// Together with the planner's invariants, this bounds the task shards by the working members plus one.
+void LivenessChecker::check_retiring_shards() {
+  const View& view = cluster_->get_latest_view();
+  const Time now = cluster_->get_time();
+  for (auto& [shard, time] : retirement_times_) {
+    if (view.slots.empty() || view.is_phase_complete) {
+      time = now;  // Its contents cannot move.
+    } else if (!view.recovery.has_running_snapshot() && now - last_view_time_ >= check_interval) {
+      check_property(!is_overdue(time, deletion_timeout), "shard count", "retiring shard {} is not deleted",
+                     to_number(shard));
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "faults/fault_injector.hpp"
@@ -24,6 +25,7 @@ class LivenessChecker final : public Observer {
   void check_deadlines();
   void check_progress();
   void check_process(const Process& process);
+  void check_retiring_shards();
   void update_surplus();
 
   /// Returns the time since `start_time` during which no fault was in effect.
@@ -46,6 +48,8 @@ class LivenessChecker final : public Observer {
   Time last_progress_time_{};
   Time last_membership_change_time_{};
   std::vector<Member> members_;
+  std::map<ShardId, Time> retirement_times_;
+  Time last_view_time_{};
   Time end_time_ = never;  ///< Of the run.
   Time surplus_start_time_ = never;
 };

@@ -84,6 +84,10 @@ void MembershipChecker::check_outcome(const View& view) const {
     case RunState::finished: {
       const std::string expected = cluster_->get_settings().workload.get_expected_result();
       check_property(text == expected, "exact result", "the result is {}, expected {}", text, expected);
+      const std::uint64_t task_count = cluster_->get_settings().workload.get_all_tasks().get_size();
+      check_property(view.outcome.statistics.task_count == task_count, "exact result",
+                     "the statistics count {} tasks, expected {}", view.outcome.statistics.task_count,
+                     task_count);
       return;
     }
     case RunState::lost:

@@ -18,17 +18,19 @@ void ShardChecker::on_step(const Process& process) {
   bool has_committed = false;
   for (const auto& [shard, replica] : store) {
     ReplicaHistory& history = histories[shard];
+    if (!committed_states_.contains(shard)) {
+      continue;  // The node has not learned of the deletion yet.
+    }
     if (history.replica != replica.get() || history.epoch != view->epoch ||
         history.states.back().index != replica->get_last_index()) {
       record_state(process, shard, *replica, history);
       history.epoch = view->epoch;
       changed_shards.push_back(shard);
     }
-    if (LogIndex& commit_index = commit_indices_.at(to_number(shard));
-        replica->get_commit_index() > commit_index) {
+    if (LogIndex& commit_index = commit_indices_.at(shard); replica->get_commit_index() > commit_index) {
       commit_index = replica->get_commit_index();
-      if (commit_index > committed_states_[to_number(shard)].index) {
-        advance_committed_state(*view->find_shard(shard), history, commit_index);
+      if (commit_index > committed_states_.at(shard).index) {
+        advance_committed_state(view->get_shard(shard), history, commit_index);
       }
       changed_shards.push_back(shard);
       has_committed = true;
@@ -41,7 +43,9 @@ void ShardChecker::on_step(const Process& process) {
     });
   }
   for (const ShardId shard : changed_shards) {
-    check_durability(*cluster_->get_latest_view().find_shard(shard));
+    if (const ShardConfig* config = cluster_->get_latest_view().find_shard(shard)) {
+      check_durability(*config);
+    }
   }
   if (has_committed) {
     check_conservation(committed_states_, cluster_->get_settings().workload, phase_index_, "conservation");
@@ -49,8 +53,10 @@ void ShardChecker::on_step(const Process& process) {
 }
 
 void ShardChecker::on_view(const View& view) {
-  commit_indices_.resize(view.shards.size());
-  committed_states_.resize(view.shards.size());
+  for (const ShardConfig& config : view.shards) {
+    commit_indices_.try_emplace(config.id);
+    committed_states_.try_emplace(config.id);
+  }
   if (view.epoch > 1) {
     // The deciding node may have committed entries earlier in this step, and may now delete that replica.
     for (const Process* process : cluster_->get_live_processes()) {
@@ -60,6 +66,7 @@ void ShardChecker::on_view(const View& view) {
   for (const ShardConfig& config : view.shards) {
     check_durability(config);
   }
+  remove_deleted_shards(view);
   if (view.epoch > 1 && (view.phase.index != phase_index_ || view.outcome.state == RunState::finished)) {
     const Workload& workload = cluster_->get_settings().workload;
     const TaskSum completed = check_conservation(committed_states_, workload, phase_index_, "conservation");
@@ -71,10 +78,19 @@ void ShardChecker::on_view(const View& view) {
   phase_index_ = view.phase.index;
 }
 
+void ShardChecker::remove_deleted_shards(const View& view) {
+  const auto is_deleted = [&](const auto& entry) { return view.is_shard_deleted(entry.first); };
+  std::erase_if(commit_indices_, is_deleted);
+  if (std::erase_if(committed_states_, is_deleted) > 0) {
+    check_conservation(committed_states_, cluster_->get_settings().workload, phase_index_, "deletion");
+  }
+}
+
 void ShardChecker::record_state(const Process& process, ShardId shard, const Replica& replica,
                                 ReplicaHistory& history) {
   ShardState current = read_shard_state(replica, cluster_->get_settings().workload, [this](ShardId id) {
-    return cluster_->get_latest_view().find_shard(id)->kind == ShardKind::tasks;
+    const ShardConfig* target = cluster_->get_latest_view().find_shard(id);
+    return target == nullptr || target->kind == ShardKind::tasks;
   });
   // One step can delete a replica and complete a new copy at its address. The old one's last states may never
   // have been committed.
@@ -87,17 +103,16 @@ void ShardChecker::record_state(const Process& process, ShardId shard, const Rep
   if (history.states.empty() || history.states.back().index < current.index) {
     history.states.push_back(std::move(current));
   }
-  while (history.states.size() > 1 &&
-         history.states.front().index < committed_states_.at(to_number(shard)).index) {
+  while (history.states.size() > 1 && history.states.front().index < committed_states_.at(shard).index) {
     history.states.pop_front();
   }
   const ShardState& state = history.states.back();
 
-  const ShardConfig& config = *cluster_->get_latest_view().find_shard(shard);
-  if (!config.has_replica(process.get_id())) {
+  const ShardConfig* config = cluster_->get_latest_view().find_shard(shard);
+  if (config == nullptr || !config->has_replica(process.get_id())) {
     return;
   }
-  for (const NodeId node : config.replicas) {
+  for (const NodeId node : config->replicas) {
     const ReplicaHistory* other_history = find_history(node, shard);
     const ShardState* other = other_history == nullptr ? nullptr : other_history->find_state(state.index);
     check_property(other == nullptr || *other == state, "log agreement",
@@ -123,12 +138,12 @@ void ShardChecker::advance_committed_state(const ShardConfig& config, const Repl
       select_earlier_state(*other);
     }
   }
-  committed_states_[to_number(config.id)] = *state;
+  committed_states_.at(config.id) = *state;
 }
 
 void ShardChecker::check_durability(const ShardConfig& config) {
-  const LogIndex commit_index = commit_indices_[to_number(config.id)];
-  ShardState& committed = committed_states_[to_number(config.id)];
+  const LogIndex commit_index = commit_indices_.at(config.id);
+  ShardState& committed = committed_states_.at(config.id);
   for (const NodeId node : config.replicas) {
     const ReplicaHistory* history = find_history(node, config.id);
     const LogIndex last_index = history == nullptr ? 0 : history->states.back().index;

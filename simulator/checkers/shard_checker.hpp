@@ -13,7 +13,7 @@ namespace lifeline::detail::simulator {
 /// node has claimed. After each step it checks that
 /// - the in-sync replicas of a shard have equal states at equal log indices,
 /// - every in-sync replica holds all that is committed,
-/// - the committed states conserve the tasks, and
+/// - the committed states conserve the tasks, also when a view deletes shards, and
 /// - a phase ends only when all its tasks are completed in committed state.
 class ShardChecker final : public Observer {
  public:
@@ -23,7 +23,7 @@ class ShardChecker final : public Observer {
   void on_view(const View& view) override;
 
   [[nodiscard]] const ShardState& get_committed_state(ShardId shard) const {
-    return committed_states_.at(to_number(shard));
+    return committed_states_.at(shard);
   }
 
  private:
@@ -42,13 +42,14 @@ class ShardChecker final : public Observer {
   void record_state(const Process& process, ShardId shard, const Replica& replica, ReplicaHistory& history);
   void advance_committed_state(const ShardConfig& config, const ReplicaHistory& history,
                                LogIndex commit_index);
+  void remove_deleted_shards(const View& view);
   void check_durability(const ShardConfig& config);
   [[nodiscard]] const ReplicaHistory* find_history(NodeId node, ShardId shard) const;
 
   Cluster* cluster_;
-  std::vector<ProcessReplicas> replicas_;     ///< By process index.
-  std::vector<LogIndex> commit_indices_;      ///< By shard id. The highest that any node has claimed.
-  std::vector<ShardState> committed_states_;  ///< By shard id. The earliest known from the commit index on.
+  std::vector<ProcessReplicas> replicas_;       ///< By process index.
+  std::map<ShardId, LogIndex> commit_indices_;  ///< The highest that any node has claimed.
+  ShardStates committed_states_;                ///< The earliest known from the commit index on.
   std::uint64_t phase_index_ = 0;
 };
 

@@ -2,7 +2,6 @@
 
 #include "core/check.hpp"
 #include "lifeline/detail/codec.hpp"
-#include "model/model_objects.hpp"
 #include "tasks/task_machine.hpp"
 
 namespace lifeline::detail::simulator {
@@ -17,6 +16,43 @@ std::uint64_t find_count(const ShardState::ChannelCounts& counts, ShardId peer) 
   const auto entry =
       std::ranges::lower_bound(counts, peer, {}, &ShardState::ChannelCounts::value_type::first);
   return entry != counts.end() && entry->first == peer ? entry->second : 0;
+}
+
+ShardState::OutboxEntry read_outbox_entry(ShardId target, const OutboxItem& item, const Workload& workload) {
+  ShardState::OutboxEntry entry{.target = target, .sequence = item.sequence};
+  const auto payload = decode<TaskPayload>(item.payload.get_view());
+  if (const auto* chunks = std::get_if<std::vector<Chunk>>(&payload)) {
+    for (const Chunk& chunk : *chunks) {
+      entry.tasks += sum_chunk(chunk, workload);
+    }
+  } else if (const auto* fragment = std::get_if<ResultFragment>(&payload)) {
+    entry.ends_result = fragment->is_last;
+    if (fragment->index == 0) {
+      entry.started_result = decode_task_sum(fragment->bytes.get_view());
+    }
+  }
+  return entry;
+}
+
+/// Adds the chunks and the results that `source` has sent and their targets have not received. A deleted
+/// target has received everything, so a deletion that comes too early shows as a loss.
+void add_undelivered_payloads(const ShardStates& shards, ShardId source, TaskSum& pending,
+                              TaskSum& completed) {
+  std::map<ShardId, TaskSum> started_results;  // By target.
+  for (const ShardState::OutboxEntry& entry : shards.at(source).outbox) {
+    const auto target = shards.find(entry.target);
+    if (target == shards.end() || entry.sequence <= find_count(target->second.received_counts, source)) {
+      continue;
+    }
+    pending += entry.tasks;
+    if (entry.started_result) {
+      started_results[entry.target] = *entry.started_result;
+    }
+    if (entry.ends_result) {
+      completed += started_results.contains(entry.target) ? started_results[entry.target]
+                                                          : target->second.started_results.at(source);
+    }
+  }
 }
 
 }  // namespace
@@ -40,8 +76,14 @@ ShardState read_shard_state(const Replica& replica, const Workload& workload,
     return state;
   }
   state.started_phase_count = machine->get_summary().started_phase_count;
-  state.result_phase_index = machine->get_summary().result_phase_index;
-  state.completed_tasks = decode_task_sum(machine->encode_result(state.result_phase_index));
+  const PartialResult& result = machine->get_result();
+  state.result_phase_index = result.get_phase_index();
+  state.completed_tasks = decode_task_sum(result.encode_value(state.result_phase_index));
+  for (const auto& [source, fragment] : result.list_fragments()) {
+    if (fragment.index == 0) {
+      state.started_results[source] = decode_task_sum(fragment.bytes.get_view());
+    }
+  }
   for (const auto& [id, chunk] : machine->get_chunks()) {
     state.pending_tasks += sum_chunk(chunk, workload);
   }
@@ -50,44 +92,30 @@ ShardState read_shard_state(const Replica& replica, const Workload& workload,
       continue;
     }
     for (const OutboxItem& item : items) {
-      ShardState::OutboxEntry& entry =
-          state.outbox.emplace_back(ShardState::OutboxEntry{target, item.sequence});
-      if (workload.uses_objects && is_deferred_batch(item.payload.get_view())) {
-        continue;
-      }
-      for (const Chunk& chunk : decode<std::vector<Chunk>>(item.payload.get_view())) {
-        entry.tasks += sum_chunk(chunk, workload);
-      }
+      state.outbox.push_back(read_outbox_entry(target, item, workload));
     }
   }
   return state;
 }
 
-TaskSum check_conservation(const std::vector<ShardState>& shards, const Workload& workload,
-                           std::uint64_t phase_index, std::string_view property) {
-  const ShardState empty_state;
-  const auto get_state = [&](ShardId id) -> const ShardState& {
-    return to_number(id) < shards.size() ? shards[to_number(id)] : empty_state;
-  };
+TaskSum check_conservation(const ShardStates& shards, const Workload& workload, std::uint64_t phase_index,
+                           std::string_view property) {
   TaskSum completed;
   TaskSum total;
-  for (std::uint32_t index = 0; index < shards.size(); ++index) {
-    const ShardState& shard = shards[index];
+  for (const auto& [id, shard] : shards) {
     for (const auto& [source, received_count] : shard.received_counts) {
-      check_property(received_count <= find_count(get_state(source).sent_counts, ShardId{index}), property,
-                     "shard {} holds payload {} from shard {}, which has not recorded that it sent it", index,
-                     received_count, to_number(source));
+      const auto sender = shards.find(source);
+      check_property(sender == shards.end() || received_count <= find_count(sender->second.sent_counts, id),
+                     property,
+                     "shard {} holds payload {} from shard {}, which has not recorded that it sent it",
+                     to_number(id), received_count, to_number(source));
     }
     completed += shard.result_phase_index == phase_index ? shard.completed_tasks : TaskSum();
     total += shard.pending_tasks;
-    for (const ShardState::OutboxEntry& entry : shard.outbox) {
-      if (entry.sequence > find_count(get_state(entry.target).received_counts, ShardId{index})) {
-        total += entry.tasks;
-      }
-    }
+    add_undelivered_payloads(shards, id, total, completed);
   }
   total += completed;
-  const bool has_started = get_state(root_shard).started_phase_count > phase_index;
+  const bool has_started = shards.at(root_shard).started_phase_count > phase_index;
   const TaskSum expected = has_started ? compute_task_sum(workload.get_phase_range(phase_index)) : TaskSum();
   check_property(total.count >= expected.count, property, "{} of the {} tasks of phase {} are lost",
                  expected.count - total.count, expected.count, phase_index);
@@ -100,19 +128,20 @@ TaskSum check_conservation(const std::vector<ShardState>& shards, const Workload
 void check_snapshot(const RestoredState& snapshot, const Workload& workload) {
   ModelApplication application;
   application.load_problem(encode(workload));
-  std::vector<ShardState> states;
+  ShardStates states;
   for (const RestoredState::Shard& shard : snapshot.shards) {
     if (shard.kind != ShardKind::tasks) {
-      states.emplace_back();
+      states[shard.id] = {};
       continue;
     }
     Replica replica(std::make_unique<TaskMachine>(application));
     for (const Bytes& piece : shard.pieces) {
       replica.restore_piece(piece);
     }
-    states.push_back(read_shard_state(replica, workload, [&](ShardId id) {
-      return snapshot.shards.at(to_number(id)).kind == ShardKind::tasks;
-    }));
+    states[shard.id] = read_shard_state(replica, workload, [&](ShardId id) {
+      const auto target = std::ranges::find(snapshot.shards, id, &RestoredState::Shard::id);
+      return target == snapshot.shards.end() || target->kind == ShardKind::tasks;
+    });
   }
   check_conservation(states, workload, snapshot.phase.index, "snapshot");
 }

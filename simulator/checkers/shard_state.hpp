@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "model/workload.hpp"
@@ -15,6 +17,8 @@ struct ShardState {
     ShardId target = ShardId::none;
     std::uint64_t sequence = 0;
     TaskSum tasks;
+    std::optional<TaskSum> started_result;  ///< The first fragment of a result holds its whole sum.
+    bool ends_result = false;
 
     friend bool operator==(const OutboxEntry&, const OutboxEntry&) = default;
   };
@@ -30,9 +34,13 @@ struct ShardState {
   std::uint64_t result_phase_index = 0;
   TaskSum completed_tasks;
   TaskSum pending_tasks;
+  std::map<ShardId, TaskSum> started_results;  ///< Of the sources whose last fragment has not arrived.
 
   friend bool operator==(const ShardState&, const ShardState&) = default;
 };
+
+/// The states of all shards that are not deleted.
+using ShardStates = std::map<ShardId, ShardState>;
 
 /// Returns the in-sync replicas and the learners.
 std::vector<NodeId> list_holders(const ShardConfig& config);
@@ -41,11 +49,11 @@ std::vector<NodeId> list_holders(const ShardConfig& config);
 ShardState read_shard_state(const Replica& replica, const Workload& workload,
                             const std::function<bool(ShardId)>& is_task_shard);
 
-/// Checks invariants 1 to 3 on one state of each shard, by id: no shard holds the effect of a message that
+/// Checks invariants 1 to 3 on one state of each shard: no shard holds the effect of a message that
 /// its sender has not recorded, and every task of the phase is completed, pending or in transit exactly once.
 /// Returns the completed tasks. `property` names the check in a failure.
-TaskSum check_conservation(const std::vector<ShardState>& shards, const Workload& workload,
-                           std::uint64_t phase_index, std::string_view property);
+TaskSum check_conservation(const ShardStates& shards, const Workload& workload, std::uint64_t phase_index,
+                           std::string_view property);
 
 /// Checks that `snapshot` can be restored and conserves the tasks (R14).
 void check_snapshot(const RestoredState& snapshot, const Workload& workload);

@@ -98,13 +98,11 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
 void TerminationDetector::on_wave_complete(const Query& query, Summary summary) {
   summary.counters.merge(context_.get_view().deleted_totals.counters);
   summary.statistics.merge(context_.get_view().deleted_totals.statistics);
-  const auto task_shard_count =
-      std::ranges::count(context_.get_view().shards, ShardKind::tasks, &ShardConfig::kind);
   const TransferCounters& counters = summary.counters;
   if (std::exchange(has_completed_wave_, true) && query.collects_results) {
     coordinator_.resume_views();
   }
-  if (std::cmp_not_equal(summary.shard_count, task_shard_count)) {
+  if (summary.shard_count != context_.get_view().count_task_shards()) {
     is_complete_ = true;  // A shard is unavailable until another view.
   } else if (std::exchange(previous_counters_, counters) != counters) {
     context_.trace_branch("wave_repeated");

@@ -15,7 +15,6 @@ Victim::Victim(MemberContext& context, Messenger& messenger, TaskService& tasks,
 }
 
 void Victim::on_view() {
-  requested_worker_count_.reset();  // A view that replaces the task shard also resets the workers.
   std::erase_if(thieves_, [&](const WaitingThief& thief) {
     const Member* member = context_.get_view().find_member(thief.node);
     return member == nullptr || member->task_shard != thief.shard;

@@ -47,7 +47,7 @@ class Victim {
   Workers& workers_;
   std::vector<WaitingThief> thieves_;  ///< Within one hop count, in order of arrival.
   Time serve_time_ = never;            ///< While chunks are collected for the thieves, the time to stop that.
-  std::optional<std::uint32_t> requested_worker_count_;
+  std::uint32_t requested_worker_count_ = 0;
   std::uint64_t request_count_ = 0;
   std::uint64_t transfer_count_ = 0;
 };

@@ -138,6 +138,8 @@ JobStatus StatusCollector::collect_once(Duration timeout) {
       }
     }
   }
+  std::erase_if(shard_statistics_, [&](const auto& entry) { return view.is_shard_deleted(entry.first); });
+  status.work = view.deleted_totals.statistics;
   for (const auto& [shard, statistics] : shard_statistics_) {
     status.work.merge(statistics);
   }

@@ -165,6 +165,7 @@ std::string format_status_json(const JobStatus& status) {
     document["tolerated_crash_count"] = get_tolerated_crash_count(status.run->view);
     document["has_snapshots"] = status.run->view.has_shared_directory();
     document["latest_snapshot"] = status.run->view.recovery.saved_snapshot;
+    document["task_shard_count"] = status.run->view.count_task_shards();
     document["unreported_shard_count"] = status.unreported_shard_count;
     document["granted_worker_seconds"] = to_seconds(Duration(status.work.granted_worker_ns));
     document["busy_worker_seconds"] = to_seconds(Duration(status.work.busy_worker_ns));

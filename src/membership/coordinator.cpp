@@ -97,9 +97,6 @@ void Coordinator::on_report(Report report) {
     }
     needs_plan_ |= requests_.promotions.insert(promotion).second;
   }
-  for (const ShardId id : report.blocked_shards) {
-    needs_plan_ |= requests_.blocked_shards.insert(id).second;
-  }
   needs_plan_ |= report.needs_object_pool && !std::exchange(requests_.needs_object_pool, true);
   for (const NodeId id : report.object_homes) {
     needs_plan_ |= requests_.object_homes.insert(id).second;
@@ -289,7 +286,6 @@ void Coordinator::propose_next_view() {
   if (!outcome_) {
     requests_.voters = select_voters();
     delta = planner_.plan_delta(view, requests_);
-    requests_.blocked_shards.clear();
     delta.completes_phase = completes_phase_;
     delta.phase = next_phase_;
     if (recovery_ != view.recovery) {

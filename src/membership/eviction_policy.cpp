@@ -43,6 +43,7 @@ std::set<NodeId> EvictionPolicy::find_silent_suspects() const {
   for (const NodeId suspect : std::views::keys(suspicion_times_)) {
     // Two coordinators behind a broken link would otherwise move replicas away from each other in a loop.
     if (has_missed_probe(suspect) &&
+        (context_.get_view().voters.size() == 1 || prober_.has_report(suspect)) &&
         prober_.find_answer_time(suspect) < context_.get_time() - context_.get_settings().lease / 4) {
       silent_suspects.insert(suspect);
     }

@@ -25,8 +25,8 @@ class EvictionPolicy {
 
   std::vector<Eviction> find_evictions();
 
-  /// Returns the suspects that do not answer this node, and are not known to answer a voter. An outage of
-  /// this node can put a healthy one among them.
+  /// Returns the suspects that do not answer this node, nor the voters that have reported on them. An outage
+  /// of this node can put a healthy one among them.
   [[nodiscard]] std::set<NodeId> find_silent_suspects() const;
 
  private:

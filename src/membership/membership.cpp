@@ -205,14 +205,6 @@ void Membership::on_install(const View& previous, NodeId source) {
     recipients.insert(neighborhood.tree_root);
     recipients.insert(previous.voters.begin(), previous.voters.end());
     recipients.insert(view.voters.begin(), view.voters.end());
-    for (const Member& member : view.members) {
-      // The silent node that has blocked a joiner's previous shard can also block the tree.
-      const Member* earlier = previous.find_member(member.id);
-      if (earlier != nullptr && member.is_working() && member.task_shard != earlier->task_shard) {
-        recipients.insert(member.id);
-        recipients.insert(view.find_shard(member.task_shard)->get_primary());
-      }
-    }
   }
   for (const NodeId recipient : recipients) {
     // A joiner asks for the whole view when its neighbors ping it.

@@ -146,7 +146,6 @@ struct Report {
   std::vector<NodeId> leaves;
   std::vector<Suspicion> suspicions;
   std::vector<Promotion> promotions;
-  std::vector<ShardId> blocked_shards;  ///< Task shards whose takeover by a joiner lasts too long.
   bool needs_object_pool = false;
   std::vector<NodeId> object_homes;  ///< Members that a creator of objects has chosen.
   std::optional<EndRequest> end;

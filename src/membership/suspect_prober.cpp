@@ -54,6 +54,12 @@ bool SuspectProber::is_replying(NodeId witness) const {
          context_.get_time() - entry->second.last_reply_time < context_.get_settings().get_takeover_timeout();
 }
 
+bool SuspectProber::has_report(NodeId suspect) const {
+  return std::ranges::any_of(witnesses_, [&](const auto& entry) {
+    return entry.second.reply.statuses.contains(suspect) && is_replying(entry.first);
+  });
+}
+
 bool SuspectProber::is_silent_to_majority(NodeId suspect) const {
   const Duration probe_time = context_.get_settings().lease / 4;
   if (detector_.get_silence(suspect) < probe_time) {

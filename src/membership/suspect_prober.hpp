@@ -29,6 +29,9 @@ class SuspectProber {
   /// When `suspect` last answered this node or a witness; nothing if it is responsive to none of them.
   [[nodiscard]] std::optional<Time> find_answer_time(NodeId suspect) const;
 
+  /// Whether a witness that is still replying has reported on `suspect`.
+  [[nodiscard]] bool has_report(NodeId suspect) const;
+
   /// Whether `witness` has replied recently. Requests are counted, so that a short stall of this node is no
   /// outage.
   [[nodiscard]] bool is_replying(NodeId witness) const;

@@ -86,6 +86,10 @@ ShardConfig& View::add_shard(ShardKind kind) {
   return shards.back();
 }
 
+std::size_t View::count_task_shards() const {
+  return static_cast<std::size_t>(std::ranges::count(shards, ShardKind::tasks, &ShardConfig::kind));
+}
+
 bool View::is_voter(NodeId id) const {
   return std::ranges::find(voters, id) != voters.end();
 }

@@ -148,6 +148,7 @@ struct View {
   /// Appends a shard with the next id and no replicas.
   ShardConfig& add_shard(ShardKind kind);
 
+  [[nodiscard]] std::size_t count_task_shards() const;
   [[nodiscard]] bool is_shard_deleted(ShardId id) const {
     return id < next_shard_id && find_shard(id) == nullptr;
   }

@@ -23,7 +23,6 @@ struct ViewRequests {
   std::set<NodeId> leaves;
   std::set<Promotion> promotions;
   std::map<ShardId, ShardTotals> deletions;  ///< Retiring shards that are empty for good (R15).
-  std::set<ShardId> blocked_shards;
   /// Suspects that do not answer the coordinator either. Empty unless a recent joiner may be waiting for
   /// them. They can be healthy, so no replica set may shrink because of them.
   std::set<NodeId> silent_nodes;

@@ -5,6 +5,7 @@
 
 #include "objects/type_registry.hpp"
 #include "replication/replica.hpp"
+#include "tasks/format_1.hpp"
 
 namespace lifeline::detail {
 
@@ -19,9 +20,11 @@ SnapshotManifest upgrade_manifest(const Version1Manifest& manifest) {
   return upgraded;
 }
 
-std::vector<Bytes> upgrade_shard(const Version1Manifest& /*manifest*/, ShardId /*shard*/,
-                                 std::vector<Bytes> pieces) {
+std::vector<Bytes> upgrade_shard(const Version1Manifest& manifest, ShardId shard, std::vector<Bytes> pieces) {
   std::ranges::for_each(pieces, check_version_1_types);
+  if (manifest.shard_kinds.at(to_number(shard)) == ShardKind::tasks) {
+    pieces = upgrade_task_shard(std::move(pieces), manifest.shard_kinds);
+  }
   // This step comes last, because it splits the first piece.
   std::vector<Bytes> upgraded = upgrade_channel_record(pieces.at(0));
   std::ranges::move(pieces | std::views::drop(1), std::back_inserter(upgraded));

@@ -40,6 +40,7 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       victim_(context_, messenger_, tasks_, workers_),
       termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(),
                    replication_, tasks_, solutions_, *dependencies.application),
+      deleter_(context_, messenger_, membership_.get_coordinator(), replication_, tasks_),
       timeline_(context_, messenger_, tasks_, workers_, dependencies.timeline_observer) {
   messenger_.register_handler(this, &MemberStack::on_leave_command);
   membership_.start();
@@ -55,6 +56,7 @@ Neighborhood MemberStack::on_view() {
   thief_.on_view();
   victim_.on_view();
   termination_.on_view(tree);
+  deleter_.on_view(tree);
   timeline_.on_view(tree);
   return {.tree_root = get_tree_root(view),
           .tree_parent = tree.parent,
@@ -139,9 +141,6 @@ void MemberStack::poll_layers(Report report) {
   objects_.poll(report);
   replication_.poll();
   report.promotions = replication_.get_promotions();
-  if (const std::optional<ShardId> shard = tasks_.find_blocked_shard()) {
-    report.blocked_shards = {*shard};
-  }
   const RecoveryState& decided_recovery = context_.get_view().recovery;
   RecoveryState recovery = decided_recovery;
   recovery.merge(report.recovery.value_or(RecoveryState{}));
@@ -152,6 +151,7 @@ void MemberStack::poll_layers(Report report) {
   }
   membership_.poll(std::move(report));
   termination_.poll();
+  deleter_.poll();
   timeline_.poll();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "balancer/shard_deleter.hpp"
 #include "balancer/termination.hpp"
 #include "balancer/thief.hpp"
 #include "balancer/victim.hpp"
@@ -66,6 +67,7 @@ class MemberStack {
   Thief thief_;
   Victim victim_;
   TerminationDetector termination_;
+  ShardDeleter deleter_;
   TimelineSampler timeline_;
   Time leave_report_time_ = never;
   bool has_leave_command_ = false;

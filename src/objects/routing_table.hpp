@@ -18,7 +18,7 @@ struct Route {
   std::vector<NodeId> backups;
 };
 
-/// The object shards of one view: first the pool, then those that serve chosen homes. Shards are never
+/// The object shards of one view: first the pool, then those that serve chosen homes. They are never
 /// deleted or reordered, not even by a restart, so a reference stays valid.
 struct RoutingTable {
   std::uint32_t pool_size = 1;

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <deque>
-#include <memory>
 #include <vector>
 
 #include "replication/shard_machine.hpp"
@@ -18,6 +17,16 @@ struct SolutionCommand {
   std::uint32_t sent_block_count = 0;     ///< Blocks to send to the root shard.
   std::uint32_t written_block_count = 0;  ///< Blocks that are durable in the file of `run_number`.
   std::uint32_t run_number = 0;           ///< 0 unless a write has completed.
+};
+
+/// The payload that carries a block to the root shard.
+struct SolutionLines {
+  SharedBytes lines;
+};
+
+/// The payload that tells a shard how many more of its bytes are written.
+struct SolutionReceipt {
+  std::uint64_t written_size = 0;
 };
 
 /// The part of a task shard's state that concerns solutions.
@@ -36,16 +45,20 @@ class SolutionLog {
     friend bool operator==(const Counters&, const Counters&) = default;
   };
 
+  /// A part of a capture.
+  struct Piece {
+    Counters counters;
+    std::vector<Block> blocks;
+  };
+
   void add_blocks(std::vector<SharedBytes> blocks);
   void apply_command(const SolutionCommand& command, ChannelWriter& channels);
 
-  /// A payload or a piece of a capture belongs to this class if it starts with an empty list of chunks.
-  [[nodiscard]] static bool is_own_encoding(BytesView bytes);
-  void apply_delivery(ShardId source, BytesView payload);
+  void receive_lines(ShardId source, SolutionLines block);
+  void receive_receipt(SolutionReceipt receipt);
 
-  /// Has no piece if no solution file is in use.
-  [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const;
-  void restore_piece(BytesView piece);
+  [[nodiscard]] std::vector<Piece> list_pieces() const;
+  void restore_piece(Piece piece);
 
   [[nodiscard]] const std::deque<Block>& get_unsent_blocks() const { return unsent_blocks_; }
   [[nodiscard]] const std::deque<Block>& get_unwritten_blocks() const { return unwritten_blocks_; }

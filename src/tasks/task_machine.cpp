@@ -4,6 +4,7 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "replication/primary.hpp"
+#include "tasks/task_capture.hpp"
 #include "wire/hash.hpp"
 #include "wire/invariant.hpp"
 
@@ -18,74 +19,20 @@ std::uint64_t hash_chunks(const std::vector<Chunk>& chunks) {
   return sum;
 }
 
-/// The start of a capture's first piece, whose rest holds the deferred updates.
-struct CaptureHeader {
-  TaskMachine::Summary summary;
-  std::uint64_t staged_part_count = 0;
-  std::uint64_t result_size = 0;
-  BytesView result_prefix;
-};
+std::uint64_t hash_last_fragment(const ResultFragment& fragment) {
+  return hash_pair(fragment.index, fragment.bytes.size());
+}
 
-/// After the first piece come the rest of the result, the staged parts, the chunks and the solutions.
-class TaskCapture final : public CopyableCapture<TaskCapture> {
- public:
-  struct State {
-    TaskMachine::Summary summary;
-    PendingValue<SharedBytes> result;
-    Bytes deferred_updates;
-    std::deque<ProgressPart> staged_parts;
-    std::vector<Chunk> chunks;
-    NestedCapture solutions;
-  };
-
-  explicit TaskCapture(State state) : state_(std::move(state)) {}
-
-  [[nodiscard]] bool is_ready() const override { return state_.result().has_value(); }
-
-  std::optional<Bytes> read_piece() override {
-    if (!std::exchange(has_read_header_, true)) {
-      const std::optional<SharedBytes> result = state_.result();
-      check_invariant(result.has_value(), "a capture is read only once it is ready");
-      result_ = result.value_or(SharedBytes());
-      return encode(CaptureHeader{.summary = state_.summary,
-                                  .staged_part_count = state_.staged_parts.size(),
-                                  .result_size = result_.size(),
-                                  .result_prefix = take_result_fragment()}) +
-             state_.deferred_updates;
-    }
-    if (result_offset_ < result_.size()) {
-      return Bytes(take_result_fragment());
-    }
-    if (!state_.staged_parts.empty()) {
-      Bytes piece = encode(state_.staged_parts.front());
-      state_.staged_parts.pop_front();
-      return piece;
-    }
-    return state_.chunks.empty() ? state_.solutions->read_piece() : encode(take_piece(state_.chunks));
-  }
-
- private:
-  BytesView take_result_fragment() {
-    const BytesView fragment = result_.get_view().substr(result_offset_, piece_bytes);
-    result_offset_ += fragment.size();
-    return fragment;
-  }
-
-  State state_;
-  bool has_read_header_ = false;
-  SharedBytes result_;
-  std::size_t result_offset_ = 0;
+template <typename... Handlers>
+struct Overloads : Handlers... {
+  using Handlers::operator()...;
 };
 
 }  // namespace
 
 void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
   auto checkpoint = decode<Checkpoint>(command);
-  if (checkpoint.phase_index > summary_.result_phase_index) {
-    summary_.result_phase_index = checkpoint.phase_index;
-    result_ = application_.make_accumulator();
-    encoded_result_ = {};
-  }
+  result_.advance_phase(checkpoint.phase_index);
   if (checkpoint.staging) {
     apply_staging(std::move(*checkpoint.staging));
   }
@@ -101,10 +48,9 @@ void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
     add_chunk(std::move(chunk));
   }
   for (const Bytes& delta : progress.result_deltas) {
-    result_->merge(delta);
-    encoded_result_ = {};
+    result_.merge_delta(delta);
   }
-  summary_.statistics.merge(progress.statistics);
+  summary_.totals.statistics.merge(progress.statistics);
   solutions_.add_blocks(std::move(progress.solutions));
   solutions_.apply_command(checkpoint.solution_command, channels);
   for (const Bytes& batch : progress.deferred_updates) {
@@ -113,6 +59,9 @@ void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
   deferred_updates_.apply_flush(checkpoint.flush, channels);
   for (const Transfer& transfer : checkpoint.transfers) {
     send_transfer(transfer, channels);
+  }
+  if (checkpoint.result_transfer) {
+    send_result_fragment(*checkpoint.result_transfer, channels);
   }
 }
 
@@ -135,8 +84,7 @@ void TaskMachine::apply_staging(Staging staging) {
       fragments.push_back(std::move(part.delta_fragment));
     }
     if (part.ends_delta) {
-      result_->merge_fragments(std::exchange(fragments, {}));
-      encoded_result_ = {};
+      result_.merge_fragments(std::exchange(fragments, {}));
     }
   }
 }
@@ -147,21 +95,40 @@ void TaskMachine::send_transfer(const Transfer& transfer, ChannelWriter& channel
   for (const ChunkId id : transfer.chunks) {
     chunks.push_back(remove_chunk(id));
   }
-  summary_.counters.sent_hash += hash_chunks(chunks);
+  TransferCounters& counters = summary_.totals.counters;
+  counters.sent_hash += hash_chunks(chunks);
   while (!chunks.empty()) {
-    ++summary_.counters.sent_count;
-    channels.send_payload(transfer.target, SharedBytes(encode(take_piece(chunks))));
+    ++counters.sent_count;
+    channels.send_payload(transfer.target, SharedBytes(encode(TaskPayload(take_piece(chunks)))));
+  }
+}
+
+void TaskMachine::send_result_fragment(const ResultTransfer& transfer, ChannelWriter& channels) {
+  check_invariant(transfer.fragment.phase_index == result_.get_phase_index(),
+                  "a shard sends only the result that it holds");
+  channels.send_payload(transfer.target, SharedBytes(encode(TaskPayload(transfer.fragment))));
+  if (transfer.fragment.is_last) {
+    summary_.totals.counters.merge({.sent_count = 1, .sent_hash = hash_last_fragment(transfer.fragment)});
+    result_.clear_value();
   }
 }
 
 void TaskMachine::apply_delivery(ShardId source, BytesView payload, ChannelWriter& /*channels*/) {
-  if (SolutionLog::is_own_encoding(payload)) {
-    return solutions_.apply_delivery(source, payload);
-  }
-  auto chunks = decode<std::vector<Chunk>>(payload);
-  ++summary_.counters.received_count;
-  summary_.counters.received_hash += hash_chunks(chunks);
-  receive_chunks(source, std::move(chunks));
+  TransferCounters& counters = summary_.totals.counters;
+  std::visit(
+      Overloads{[&](std::vector<Chunk> chunks) {
+                  counters.merge({.received_count = 1, .received_hash = hash_chunks(chunks)});
+                  receive_chunks(source, std::move(chunks));
+                },
+                [&](ResultFragment fragment) {
+                  if (fragment.is_last) {
+                    counters.merge({.received_count = 1, .received_hash = hash_last_fragment(fragment)});
+                  }
+                  result_.receive_fragment(source, std::move(fragment));
+                },
+                [&](SolutionLines block) { solutions_.receive_lines(source, std::move(block)); },
+                [&](SolutionReceipt receipt) { solutions_.receive_receipt(receipt); }},
+      decode<TaskPayload>(payload));
 }
 
 void TaskMachine::receive_chunks(ShardId source, std::vector<Chunk> chunks) {
@@ -185,60 +152,28 @@ Chunk TaskMachine::remove_chunk(ChunkId id) {
 }
 
 std::unique_ptr<StateCapture> TaskMachine::capture_state() const {
-  const auto chunks = std::views::values(chunks_);
-  return std::make_unique<TaskCapture>(
-      TaskCapture::State{.summary = summary_,
-                         .result = result_->start_encoding(),
-                         .deferred_updates = deferred_updates_.encode_batch(),
-                         .staged_parts = {staged_parts_.begin(), staged_parts_.end()},
-                         .chunks = {chunks.begin(), chunks.end()},
-                         .solutions = solutions_.capture_state()});
+  std::deque<TaskPiece> pieces{summary_, DeferredBatch{SharedBytes(deferred_updates_.encode_batch())}};
+  std::ranges::move(result_.list_fragments(), std::back_inserter(pieces));
+  std::ranges::copy(staged_parts_, std::back_inserter(pieces));
+  const auto all_chunks = std::views::values(chunks_);
+  for (std::vector<Chunk> chunks(all_chunks.begin(), all_chunks.end()); !chunks.empty();) {
+    pieces.emplace_back(take_piece(chunks));
+  }
+  std::ranges::move(solutions_.list_pieces(), std::back_inserter(pieces));
+  return std::make_unique<TaskCapture>(result_, std::move(pieces));
 }
 
 void TaskMachine::restore_piece(BytesView piece) {
-  if (!std::exchange(restoration_.has_header, true)) {
-    Decoder decoder(piece);
-    const auto header = decoder.read<CaptureHeader>();
-    summary_ = header.summary;
-    restoration_.missing_part_count = header.staged_part_count;
-    restoration_.missing_result_size = header.result_size;
-    restore_result_fragment(header.result_prefix);
-    deferred_updates_.add_batch(decoder.get_remainder());
-  } else if (restoration_.missing_result_size > 0) {
-    restore_result_fragment(piece);
-  } else if (restoration_.missing_part_count > 0) {
-    --restoration_.missing_part_count;
-    staged_parts_.push_back(decode<ProgressPart>(piece));
-  } else if (SolutionLog::is_own_encoding(piece)) {
-    solutions_.restore_piece(piece);
-  } else {
-    receive_chunks(ShardId::none, decode<std::vector<Chunk>>(piece));
-  }
-}
-
-void TaskMachine::restore_result_fragment(BytesView fragment) {
-  if (fragment.size() > restoration_.missing_result_size) {
-    throw DecodeError("a task shard's result is larger than its header states");
-  }
-  restoration_.result_fragments.emplace_back(Bytes(fragment));
-  restoration_.missing_result_size -= fragment.size();
-  if (restoration_.missing_result_size == 0) {
-    result_->merge_fragments(std::exchange(restoration_.result_fragments, {}));
-  }
-}
-
-std::optional<SharedBytes> TaskMachine::poll_encoded_result(std::uint64_t phase_index) {
-  if (phase_index != summary_.result_phase_index) {
-    return SharedBytes();
-  }
-  if (!encoded_result_) {
-    encoded_result_ = result_->start_encoding();
-  }
-  return encoded_result_();
-}
-
-Bytes TaskMachine::encode_result(std::uint64_t phase_index) const {
-  return phase_index == summary_.result_phase_index ? result_->encode_result() : Bytes();
+  std::visit(
+      Overloads{[this](const TaskSummary& summary) { summary_ = summary; },
+                [this](ReceivedFragment received) {
+                  result_.receive_fragment(received.source, std::move(received.fragment));
+                },
+                [this](const DeferredBatch& batch) { deferred_updates_.add_batch(batch.bytes.get_view()); },
+                [this](ProgressPart part) { staged_parts_.push_back(std::move(part)); },
+                [this](std::vector<Chunk> chunks) { receive_chunks(ShardId::none, std::move(chunks)); },
+                [this](SolutionLog::Piece solutions) { solutions_.restore_piece(std::move(solutions)); }},
+      decode<TaskPiece>(piece));
 }
 
 void TaskMachine::set_arrival_recording(bool is_enabled) {

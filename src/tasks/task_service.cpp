@@ -21,7 +21,8 @@ TaskService::TaskService(MemberContext& context, Replication& replication, Repli
       replicas_(replicas),
       workers_(workers),
       solutions_(solutions),
-      objects_(objects) {
+      objects_(objects),
+      drainer_(context, replication) {
   workers_.reset(context_.draw_number());
 }
 
@@ -32,12 +33,8 @@ TaskService::~TaskService() {
 void TaskService::on_view() {
   const View& view = context_.get_view();
   const ShardId own_shard = view.find_member(context_.get_self())->task_shard;
-  if (active_ != nullptr &&
-      (own_shard != own_shard_ || view.find_shard(own_shard)->term != active_term_ || view.has_ended())) {
+  if (own_shard != own_shard_ || view.has_ended()) {
     deactivate_shard();
-  }
-  if (own_shard != own_shard_) {
-    activation_deadline_ = context_.get_time() + context_.get_settings().lease / 4;
   }
   own_shard_ = view.has_ended() ? ShardId::none : own_shard;
   if (active_ != nullptr && phase_index_ != view.phase.index) {
@@ -46,21 +43,11 @@ void TaskService::on_view() {
   has_transfer_in_phase_ &= std::exchange(phase_index_, view.phase.index) == view.phase.index;
 }
 
-std::optional<ShardId> TaskService::find_blocked_shard() {
-  if (active_ != nullptr || is_stopping_ || own_shard_ == ShardId::none ||
-      !context_.is_due(activation_deadline_)) {
-    return std::nullopt;
-  }
-  context_.trace_branch("task_shard_blocked");
-  return own_shard_;
-}
-
 void TaskService::activate_shard(Primary& primary) {
   active_ = &primary;
-  active_term_ = primary.get_config().term;
   TaskMachine& machine = get_task_machine(primary);
   machine.set_arrival_recording(true);
-  committed_statistics_ = machine.get_summary().statistics;
+  committed_statistics_ = machine.get_summary().totals.statistics;
   workers_.begin_phase(context_.get_view().phase);
   if (const auto chunks = std::views::values(machine.get_chunks()); !chunks.empty()) {
     workers_.add_chunks({chunks.begin(), chunks.end()});
@@ -85,11 +72,6 @@ std::vector<ShardId> TaskService::poll() {
     }
   }
   start_phase();
-  for (Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
-    if (primary->get_config().owner == NodeId::none && primary->is_serving()) {
-      drain_spare_shard(*primary);
-    }
-  }
   std::vector<ShardId> sources;
   if (active_ != nullptr) {
     for (Arrival& arrival : get_task_machine(*active_).take_arrivals()) {
@@ -105,6 +87,7 @@ std::vector<ShardId> TaskService::poll() {
       release_entries();
     }
   }
+  drainer_.poll(is_working() ? active_ : nullptr);
   return sources;
 }
 
@@ -113,21 +96,6 @@ void TaskService::start_phase() {
   if (root != nullptr && get_task_machine(*root).get_summary().started_phase_count <= phase_index_) {
     submit_command(*root, {.adds_root_chunk = true}, Urgency::deferred);
   }
-}
-
-// R7: a spare shard has no workers, so its primary passes its chunks on.
-void TaskService::drain_spare_shard(Primary& primary) {
-  const auto ids = std::views::keys(get_task_machine(primary).get_chunks());
-  const View& view = context_.get_view();
-  if (ids.empty() || view.slots.empty()) {
-    return;
-  }
-  context_.trace_branch("spare_shard_drained");
-  const ShardId target =
-      is_working() ? own_shard_
-                   : view.find_member(view.slots[context_.draw_index(view.slots.size())])->task_shard;
-  submit_command(primary, {.transfers = {{.target = target, .chunks = {ids.begin(), ids.end()}}}},
-                 Urgency::immediate);
 }
 
 void TaskService::poll_checkpoint() {
@@ -163,6 +131,10 @@ void TaskService::poll_checkpoint() {
 }
 
 void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urgency) {
+  for (const Transfer& transfer : transfers) {
+    check_invariant(!context_.get_view().get_shard(transfer.target).is_retiring(),
+                    "no transfer to a retiring shard starts");
+  }
   has_transfer_in_phase_ |= !transfers.empty();
   Checkpoint checkpoint{.progress = workers_.collect_progress(), .transfers = std::move(transfers)};
   if (Bytes proposals = objects_.get_gateway().take_proposals(); !proposals.empty()) {
@@ -179,12 +151,21 @@ void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urg
   append_pending_checkpoint();
 }
 
+std::vector<ShardId> TaskService::list_pending_targets() const {
+  std::vector<ShardId> targets;
+  if (pending_checkpoint_) {
+    std::ranges::transform(pending_checkpoint_->checkpoint.transfers, std::back_inserter(targets),
+                           &Transfer::target);
+  }
+  return targets;
+}
+
 /// Returns false while the workers' deltas are being encoded, or this replica is behind with earlier ones.
 bool TaskService::prepare_splitter(PendingCheckpoint& pending) {
   if (pending.splitter) {
     return true;
   }
-  if (get_task_machine(*active_).is_result_congested()) {
+  if (get_task_machine(*active_).get_result().is_congested()) {
     return false;
   }
   if (pending.pending_deltas) {
@@ -226,7 +207,7 @@ void TaskService::append_pending_checkpoint() {
         std::min(publication_time_, collection_time + std::max(interval - staging_duration, interval / 2));
   }
   pending_checkpoint_.reset();
-  active_->call_after_commit([this, statistics = get_task_machine(*active_).get_summary().statistics] {
+  active_->call_after_commit([this, statistics = get_task_machine(*active_).get_summary().totals.statistics] {
     committed_statistics_ = statistics;
   });
 }
@@ -246,17 +227,24 @@ bool TaskService::is_final_checkpoint_committed() const {
   return active_ == nullptr || (has_final_checkpoint_ && !is_staging() && active_->is_fully_committed());
 }
 
+bool TaskService::is_shard_idle(const Primary& primary) const {
+  const TaskMachine& machine = get_task_machine(primary);
+  // R9: before its root chunk is added, a phase only looks complete.
+  const bool awaits_root =
+      primary.get_config().id == root_shard && machine.get_summary().started_phase_count <= phase_index_;
+  return machine.get_chunks().empty() && primary.is_fully_committed() &&
+         primary.get_replica().get_channels().outboxes.empty() && !awaits_root &&
+         machine.get_deferred_updates().is_empty() && solutions_.is_drained(primary) &&
+         !drainer_.must_move_result(primary);
+}
+
+bool TaskService::is_shard_empty(const Primary& primary) const {
+  return is_shard_idle(primary) && !get_task_machine(primary).get_result().has_value(phase_index_);
+}
+
 std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results) {
   const std::vector<Primary*>& primaries = replication_.get_primaries(ShardKind::tasks);
-  const auto is_idle = [this](const Primary* primary) {
-    const TaskMachine& machine = get_task_machine(*primary);
-    // R9: before its root chunk is added, a phase only looks complete.
-    const bool awaits_root =
-        primary->get_config().id == root_shard && machine.get_summary().started_phase_count <= phase_index_;
-    return machine.get_chunks().empty() && primary->is_fully_committed() &&
-           primary->get_replica().get_channels().outboxes.empty() && !awaits_root &&
-           machine.get_deferred_updates().is_empty() && solutions_.is_drained(*primary);
-  };
+  const auto is_idle = [this](const Primary* primary) { return is_shard_idle(*primary); };
   if (objects_.has_failure() || !std::ranges::all_of(primaries, is_idle)) {
     return std::nullopt;
   }
@@ -270,8 +258,8 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
   IdleSummary summary{.shard_count = primaries.size(), .statistics = idle_statistics_};
   for (const Primary* primary : primaries) {
     TaskMachine& machine = get_task_machine(*primary);
-    summary.counters.merge(machine.get_summary().counters);
-    summary.statistics.merge(machine.get_summary().statistics);
+    summary.counters.merge(machine.get_summary().totals.counters);
+    summary.statistics.merge(machine.get_summary().totals.statistics);
     summary.solution_file_size += machine.get_solutions().get_counters().written_size;
     if (includes_results) {
       std::optional<SharedBytes> result =
@@ -288,9 +276,9 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
 std::vector<std::pair<ShardId, WorkStatistics>> TaskService::get_committed_statistics() const {
   std::vector<std::pair<ShardId, WorkStatistics>> statistics;
   for (const Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
-    statistics.emplace_back(
-        primary->get_config().id,
-        primary == active_ ? committed_statistics_ : get_task_machine(*primary).get_summary().statistics);
+    statistics.emplace_back(primary->get_config().id,
+                            primary == active_ ? committed_statistics_
+                                               : get_task_machine(*primary).get_summary().totals.statistics);
   }
   return statistics;
 }

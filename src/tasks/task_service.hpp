@@ -5,6 +5,7 @@
 
 #include "objects/object_service.hpp"
 #include "replication/replication.hpp"
+#include "tasks/shard_drainer.hpp"
 #include "tasks/solution_service.hpp"
 #include "tasks/task_machine.hpp"
 #include "tasks/workers.hpp"
@@ -21,7 +22,7 @@ struct IdleSummary {
   bool omits_results = false;  ///< A result is too large for a wave, so `results` is empty.
 };
 
-/// Connects this node's workers to its active task shard, and drains the spare shards of which it is primary.
+/// Connects this node's workers to its active task shard, and drains the shards that have no owner.
 class TaskService {
  public:
   TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas, Workers& workers,
@@ -35,14 +36,14 @@ class TaskService {
   /// Returns the shards from which the workers have received chunks since the last call.
   std::vector<ShardId> poll();
 
-  /// Returns this node's task shard if the node has waited too long to become its serving primary.
-  std::optional<ShardId> find_blocked_shard();
-
   /// Whether the workers run and can exchange chunks with other nodes.
   [[nodiscard]] bool is_working() const { return active_ != nullptr && !is_stopping_; }
 
   /// Whether a large checkpoint is still being appended to the log.
   [[nodiscard]] bool is_staging() const { return pending_checkpoint_.has_value(); }
+
+  /// Returns the shards for which that checkpoint has transfers.
+  [[nodiscard]] std::vector<ShardId> list_pending_targets() const;
 
   /// Commits the workers' progress together with `transfers` of chunks that were just withdrawn from them.
   /// Requires !is_staging().
@@ -54,6 +55,9 @@ class TaskService {
   /// Stops the workers and commits what they publish from now on.
   void stop_workers();
   [[nodiscard]] bool is_final_checkpoint_committed() const;
+
+  /// Whether the shard is idle and has no result of the current phase.
+  [[nodiscard]] bool is_shard_empty(const Primary& primary) const;
 
   /// Returns nothing unless every task shard of which this node is primary is idle and fully committed.
   std::optional<IdleSummary> summarize_if_idle(bool includes_results);
@@ -77,7 +81,7 @@ class TaskService {
   void activate_shard(Primary& primary);
   void deactivate_shard();
   void start_phase();
-  void drain_spare_shard(Primary& primary);
+  [[nodiscard]] bool is_shard_idle(const Primary& primary) const;
   void poll_checkpoint();
   void submit_command(Primary& primary, Checkpoint checkpoint, Urgency urgency);
 
@@ -87,10 +91,9 @@ class TaskService {
   Workers& workers_;
   const SolutionService& solutions_;
   const ObjectService& objects_;
+  ShardDrainer drainer_;
   ShardId own_shard_ = ShardId::none;
-  Time activation_deadline_ = never;
   Primary* active_ = nullptr;  ///< The primary of `own_shard_`, once it serves on this node.
-  Epoch active_term_ = 0;
   std::optional<PendingCheckpoint> pending_checkpoint_;
   std::uint64_t phase_index_ = 0;
   bool has_transfer_in_phase_ = false;  ///< The workers have exchanged chunks with another node.

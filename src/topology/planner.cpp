@@ -8,6 +8,7 @@
 #include "topology/failure_domains.hpp"
 #include "topology/object_placement.hpp"
 #include "topology/replica_placement.hpp"
+#include "topology/view_invariants.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -107,79 +108,33 @@ void apply_joins(View& next, const View& view, const std::map<ProcessNonce, Proc
   }
 }
 
-bool is_available_spare(const ShardConfig& shard) {
-  return shard.kind == ShardKind::tasks && shard.owner == NodeId::none && !shard.replicas.empty();
-}
-
-/// A joiner cannot take over a spare shard while one of its replicas is silent. It gets a new one instead, as
-/// long as that keeps the shard count proportional to the node count, or else a spare one with other
-/// replicas.
-void replace_blocked_shards(View& next, const View& view, const ViewRequests& requests) {
-  const auto is_silent = [&](NodeId id) { return requests.silent_nodes.contains(id); };
-  for (Member& member : next.members) {
-    const ShardConfig* previous = view.find_shard(member.task_shard);
-    const ShardConfig* current = next.find_shard(member.task_shard);
-    // A promotion or an eviction in this view may have removed the cause.
-    if (previous == nullptr || current->replicas != previous->replicas || current->is_first_term ||
-        is_silent(member.id) ||
-        !(requests.blocked_shards.contains(current->id) || is_silent(current->get_primary()))) {
-      continue;
-    }
-    const ShardConfig blocked = *current;
-    // Unless the silent replicas are known, any of them may be the cause.
-    const bool is_cause_known = std::ranges::any_of(blocked.replicas, is_silent);
-    const auto spare = std::ranges::find_if(next.shards, [&](const ShardConfig& shard) {
-      return is_available_spare(shard) && std::ranges::none_of(shard.replicas, [&](NodeId id) {
-               return is_silent(id) || (!is_cause_known && blocked.has_replica(id));
-             });
-    });
-    const bool can_add_shard =
-        std::ranges::count(next.shards, ShardKind::tasks, &ShardConfig::kind) < 2 * std::ssize(next.members);
-    if (can_add_shard || spare != next.shards.end()) {
-      ShardConfig& replacement = can_add_shard ? next.add_shard(ShardKind::tasks) : *spare;
-      replacement.owner = member.id;
-      member.task_shard = replacement.id;
-      next.get_shard(blocked.id).owner = NodeId::none;
-    }
+/// R17: a snapshot holds each of its shards either as a capture or in the totals, so none is deleted
+/// meanwhile.
+std::optional<ShardTotals> apply_deletions(View& next, const std::map<ShardId, ShardTotals>& deletions) {
+  if (deletions.empty() || next.recovery.has_running_snapshot()) {
+    return std::nullopt;
   }
-}
-
-/// One long-lived node tends to become the primary of all spare shards. If it is silent, another replica
-/// takes over, so that it can be replaced like a backup.
-void replace_silent_primaries(View& next, const std::set<NodeId>& silent_nodes) {
-  const auto is_answering = [&](NodeId id) {
-    return !silent_nodes.contains(id) && !next.find_member(id)->is_leaving;
-  };
-  for (ShardConfig& shard : next.shards) {
-    if (shard.kind == ShardKind::tasks && silent_nodes.contains(shard.get_primary()) &&
-        !silent_nodes.contains(shard.owner)) {
-      std::ranges::rotate(shard.replicas, std::ranges::find_if(shard.replicas, is_answering));
-    }
-  }
-}
-
-/// Gives each working member without a task shard a spare one, or else a new one.
-void assign_task_shards(View& next) {
-  std::vector<ShardId> spare_shards;
+  ShardTotals totals;
   for (const ShardConfig& shard : next.shards) {
-    if (is_available_spare(shard)) {
-      spare_shards.push_back(shard.id);
+    if (const auto deletion = deletions.find(shard.id); deletion != deletions.end()) {
+      totals.merge(deletion->second);
     }
   }
-  std::ranges::reverse(spare_shards);
-  for (Member& member : next.members) {
-    if (!member.is_working() || member.task_shard != ShardId::none) {
-      continue;
-    }
-    if (spare_shards.empty()) {
-      spare_shards.push_back(next.add_shard(ShardKind::tasks).id);
-    }
-    member.task_shard = spare_shards.back();
-    spare_shards.pop_back();
-    next.get_shard(member.task_shard).owner = member.id;
-  }
+  std::erase_if(next.shards, [&](const ShardConfig& shard) { return deletions.contains(shard.id); });
+  return totals;
+}
+
+/// The founder gets the root shard. A later member gets a new shard, which serves without a copy.
+void assign_task_shards(View& next) {
   if (next.shards.empty()) {
-    next.add_shard(ShardKind::tasks);  // The root shard of a founder without workers.
+    next.add_shard(ShardKind::tasks);
+  }
+  for (Member& member : next.members) {
+    if (member.is_working() && member.task_shard == ShardId::none) {
+      ShardConfig& shard = next.epoch == 1 ? next.get_shard(root_shard) : next.add_shard(ShardKind::tasks);
+      shard.owner = member.id;
+      member.task_shard = shard.id;
+    }
   }
 }
 
@@ -210,6 +165,11 @@ ViewDelta compute_delta(const View& view, const View& next) {
     const Member* previous = view.find_member(member.id);
     if (previous == nullptr || *previous != member) {
       delta.changed_members.push_back(member);
+    }
+  }
+  for (const ShardConfig& shard : view.shards) {
+    if (next.is_shard_deleted(shard.id)) {
+      delta.deleted_shards.push_back(shard.id);
     }
   }
   for (const ShardConfig& shard : next.shards) {
@@ -263,17 +223,19 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   View next = view;
   ++next.epoch;
   next.voters = requests.voters;
+  const std::optional<ShardTotals> deleted_totals = apply_deletions(next, requests.deletions);
   apply_promotions(next, requests, replica_count_);
   apply_evictions(next, requests.evictions);
   apply_leaves(next, requests.leaves);
   apply_joins(next, view, requests.joins);
   assign_task_shards(next);
-  replace_blocked_shards(next, view, requests);
-  replace_silent_primaries(next, requests.silent_nodes);
   assign_object_shards(next, requests, object_shard_count_);
   place_replicas(next, replica_count_, view.next_shard_id, requests);
   remove_finished_leavers(next, view);
-  return compute_delta(view, next);
+  check_planned_view(view, next);
+  ViewDelta delta = compute_delta(view, next);
+  delta.deleted_totals = deleted_totals;
+  return delta;
 }
 
 View Planner::make_first_view(RunId run_id, const ProcessInfo& founder,

@@ -65,27 +65,6 @@ TEST_P(Balancer, NodeInLongTasksRelaysDemand) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(Balancer, VictimWhoseTaskShardIsReplacedServesItsWaitingThief) {
-  get_settings().workload = {.phase_task_counts = {200}, .task_duration = 200ms};
-  start_nodes(1, {.worker_count = 0});
-  Process& victim = get_cluster().start_process({.worker_count = 1});
-  wait_until([&] { return victim.get_workers().get_load().busy_worker_count > 0; });
-  const ShardId shard = get_task_shard(victim);
-  const Process& thief = get_cluster().start_process({.worker_count = 1});
-  wait_for_packet([&thief](const Packet& packet) {
-    const std::optional<StealRequest> request = read_message<StealRequest>(packet);
-    return request && request->is_lifeline && packet.source == thief.get_endpoint();
-  });
-  get_cluster().run_for(5ms);
-
-  // A report that was sent while the takeover of the shard was blocked can arrive this late.
-  inject_message(victim, get_coordinator(), Report{.blocked_shards = {shard}});
-  wait_until([&] { return get_task_shard(victim) != shard; }, 100ms);
-  ASSERT_EQ(thief.get_workers().get_load().busy_worker_count, 0);
-  wait_until([&] { return thief.get_workers().get_load().busy_worker_count > 0; }, 1s);
-  EXPECT_EQ(finish_run(), RunStatus::finished);
-}
-
 TEST_P(Balancer, OrderedSearchMovesEarlierChunksToBusyNodes) {
   get_settings().workload.is_ordered = true;
   start_run(4);

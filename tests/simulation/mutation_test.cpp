@@ -86,6 +86,7 @@ TEST_P(Mutations, EarlyDoneIsCaughtEvenWithTheRightResult) {
     if (request && header.sender == request->initiator && header.recipient == get_tree_root(get_view())) {
       const IdleSummary summary{
           .shard_count = get_view().shards.size(),
+          .statistics = {.task_count = get_settings().workload.get_all_tasks().get_size()},
           .results = {SharedBytes(encode(compute_task_sum(get_settings().workload.get_all_tasks())))}};
       header.type = Wave::Reply::type;
       std::swap(header.sender, header.recipient);
@@ -184,7 +185,8 @@ TEST_P(Mutations, SnapshotWithCapturesFromDifferentTimesIsCaught) {
   wait_until(
       [&] { return get_directory().get_latest_snapshot_id() >= 3 && joiner.get_id() != NodeId::none; });
   RestoredState mixed = get_directory().read_latest_snapshot();
-  mixed.shards.at(to_number(shard)) = earlier.shards.at(to_number(shard));
+  ASSERT_EQ(shard, root_shard);
+  mixed.shards.front() = earlier.shards.front();
   EXPECT_THROW(check_snapshot(mixed, get_settings().workload), CheckFailure);
 }
 

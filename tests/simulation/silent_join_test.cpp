@@ -8,12 +8,13 @@ namespace {
 
 class SilentJoin : public Scenario {
  protected:
-  /// The seed chooses the spare shards, the silent nodes, the kind and time of their fault, and the joiners.
-  void check_joins(std::uint32_t node_count, std::size_t silent_count, std::uint32_t min_spare_count = 0) {
+  /// The seed chooses the earlier leavers, the silent nodes, the kind and time of their fault, and the
+  /// joiners.
+  void check_joins(std::uint32_t node_count, std::size_t silent_count, std::uint32_t min_leaver_count = 0) {
     Random random(GetParam());
-    const auto spare_count = min_spare_count + static_cast<std::uint32_t>(random.draw_integer(0, 3));
-    start_run(node_count + spare_count, 30s);
-    get_faults().reclaim_processes(random.draw_sample(get_cluster().get_live_processes(), spare_count));
+    const auto leaver_count = min_leaver_count + static_cast<std::uint32_t>(random.draw_integer(0, 3));
+    start_run(node_count + leaver_count, 30s);
+    get_faults().reclaim_processes(random.draw_sample(get_cluster().get_live_processes(), leaver_count));
     get_cluster().run_for(random.draw_duration(1s, 4s));
 
     const ProcessList silent = random.draw_sample(get_cluster().get_live_processes(), silent_count);
@@ -47,7 +48,7 @@ TEST_P(SilentJoin, OneOfFourNodes) {
 TEST_P(SilentJoin, TwoOfEightNodes) {
   check_joins(8, 2);
 }
-TEST_P(SilentJoin, TwoOfEightNodesAtTheBoundOfTheShardCount) {
+TEST_P(SilentJoin, TwoOfEightNodesAfterALargeShrink) {
   check_joins(8, 2, 18);
 }
 
@@ -64,10 +65,11 @@ class SilentReplica : public Scenario {
     const Epoch epoch = get_view().epoch;
     Process& suspect = get_cluster().get_process(get_view().voters.at(voter_index));
     get_faults().break_link(get_coordinator(), suspect, 1900ms);
-    get_cluster().run_for(1800ms);
-    EXPECT_GT(get_view().epoch, epoch);
-    get_cluster().run_for(1s);
-    EXPECT_LT(get_view().epoch, epoch + 10);
+    const Time end_time = get_cluster().get_time() + 2800ms;
+    wait_for_packet([](const Packet& packet) { return packet.get_type() == MessageType::probe_request; },
+                    1800ms);
+    get_cluster().run_for(end_time - get_cluster().get_time());
+    EXPECT_LT(get_view().epoch, epoch + 5);
     EXPECT_EQ(finish_run(), RunStatus::finished);
   }
 };
@@ -90,7 +92,7 @@ TEST_P(SilentReplica, ShardSurvivesTwoCrashesDuringAShortPause) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(SilentReplica, JoinerGetsWorkAlthoughThePrimaryOfEverySpareShardIsSilent) {
+TEST_P(SilentReplica, JoinerGetsWorkAlthoughTheOnlySurvivorOfAShrinkIsSilent) {
   start_run(24, 10s);
   Process& founder = get_coordinator();
   ProcessList leavers = get_cluster().get_live_processes();
@@ -108,36 +110,26 @@ TEST_P(SilentReplica, JoinerGetsWorkAlthoughThePrimaryOfEverySpareShardIsSilent)
 }
 
 TEST_P(SilentReplica, IsReplacedDuringATakeoverAndItsDelayedSyncReplyIsIgnored) {
-  start_run(4);
+  start_run(6);
   Process& leaver = get_cluster().get_process(get_view().voters.back());
   const ShardId shard = get_task_shard(leaver);
-  get_faults().announce_leaves({&leaver});
-  get_cluster().run_for(1s);
-
-  // The joiner keeps the spare shard, but one reply is missing for its takeover.
-  Process& joiner = get_cluster().start_process();
+  const ProcessList replicas = get_processes(get_config(shard).replicas);
+  const auto is_sync_reply = [](const Packet& packet) {
+    return packet.get_type() == MessageType::sync_reply;
+  };
   const auto sync_replies = std::make_shared<std::vector<Packet>>();
-  get_cluster().get_network().add_interceptor(
-      [=, endpoint = joiner.get_endpoint(), coordinator = get_coordinator().get_endpoint()](Packet& packet) {
-        if (packet.destination == endpoint && packet.get_type() == MessageType::sync_reply &&
-            (sync_replies->empty() ? packet.source != coordinator
-                                   : packet.source == sync_replies->front().source)) {
-          sync_replies->push_back(packet);
-          packet.is_dropped = true;
-        }
-        if (std::optional<Report> report = read_message<Report>(packet)) {
-          report->blocked_shards.clear();
-          packet.message = encode(read_header(packet), *report);
-        }
-      });
+  get_cluster().get_network().add_interceptor([=, backup = replicas.back()->get_endpoint()](Packet& packet) {
+    if (is_sync_reply(packet) && packet.source == backup) {
+      sync_replies->push_back(packet);
+      packet.is_dropped = true;
+    }
+  });
+  get_faults().announce_leaves({&leaver});
   wait_until([&] { return !sync_replies->empty(); });
-  const NodeId backup = read_header(sync_replies->front()).sender;
-  get_faults().pause_processes(get_processes({backup}), 1900ms);
-  wait_until([&] { return joiner.get_history().all_workers_busy_time != never; }, 1800ms);
-  EXPECT_EQ(get_task_shard(joiner), shard);
-  EXPECT_FALSE(get_config(shard).has_replica(backup));
+  get_faults().pause_processes({replicas.back()}, 1900ms);
+  wait_until([&] { return !get_config(shard).has_replica(replicas.back()->get_id()); }, 1800ms);
 
-  joiner.on_packet(sync_replies->front());
+  replicas.at(1)->on_packet(sync_replies->front());
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

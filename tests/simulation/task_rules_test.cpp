@@ -123,26 +123,20 @@ TEST_P(TaskRules, LearnerHoldsEntriesOfAnEarlierTermThatNoReplicaHas) {
   }
 }
 
-TEST_P(TaskRules, R7RetransmittedTransferToReusedShardIsAppliedOnce) {
+TEST_P(TaskRules, R7RetransmittedTransferToRetiringShardIsAppliedOnce) {
   start_run(5);
   block_packets([](const Packet& packet) { return packet.get_type() == MessageType::channel_reply; }, 1500ms);
   Process& thief = get_cluster().start_process();
   wait_until([&] { return thief.get_workers().get_load().busy_worker_count > 0; });
-  const ShardId shard = get_task_shard(thief);
+  const std::uint64_t duplicate_count = count_branch("duplicate_payload_ignored");
   get_faults().reclaim_processes({&thief});
   wait_until([&] { return !thief.is_alive(); }, 500ms);
-
-  const std::uint64_t duplicate_count = count_branch("duplicate_payload_ignored");
-  const Process& successor = get_cluster().start_process();
-  wait_until([&] {
-    return successor.get_id() != NodeId::none && get_config(shard).get_primary() == successor.get_id();
-  });
   get_cluster().run_for(100ms);
   EXPECT_GT(count_branch("duplicate_payload_ignored"), duplicate_count);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(TaskRules, JoinerGetsWorkWhileAReplicaOfItsSpareShardIsSilent) {
+TEST_P(TaskRules, JoinerGetsWorkWhileAReplicaOfARetiringShardIsSilent) {
   start_run(24);
   Process& leaver = *get_non_voters().back();
   const ShardId shard = get_task_shard(leaver);
@@ -154,11 +148,11 @@ TEST_P(TaskRules, JoinerGetsWorkWhileAReplicaOfItsSpareShardIsSilent) {
   get_faults().crash_processes(get_processes({silent_node}), CloseMode::silent);
   Process& joiner = get_cluster().start_process();
   wait_until([&] { return joiner.get_workers().get_load().busy_worker_count > 0; }, 2s);
-  EXPECT_GT(count_branch("task_shard_blocked"), 0);
+  EXPECT_GT(get_task_shard(joiner), shard);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(TaskRules, R7TransferThatReachesSpareShardIsRun) {
+TEST_P(TaskRules, R7TransferThatReachesRetiringShardIsRun) {
   start_run(5);
   block_packets([](const Packet& packet) { return packet.get_type() == MessageType::channel_data; }, 500ms);
   Process& thief = get_cluster().start_process();

@@ -8,7 +8,7 @@
 
 namespace lifeline::detail {
 
-/// Applies the planner's views to a cluster in which every copy completes at once.
+/// Applies the planner's views to a cluster in which every copy and every drain completes at once.
 class PlannedCluster {
  public:
   /// `get_rack(process_number)` names the failure domain of each process.
@@ -61,12 +61,16 @@ class PlannedCluster {
            view_.voters != previous.voters;
   }
 
-  /// Promotes every learner until the view is stable. Returns the number of views that this took, at most 50.
+  /// Promotes every learner and deletes every retiring shard until the view is stable. Returns the number of
+  /// views that this took, at most 50.
   int settle_view(const std::set<NodeId>& silent_nodes = {}) {
     int view_count = 0;
     for (; view_count < 50; ++view_count) {
       ViewRequests requests{.silent_nodes = silent_nodes};
       for (const ShardConfig& shard : view_.shards) {
+        if (shard.is_retiring()) {
+          requests.deletions[shard.id] = {};
+        }
         for (const Learner& learner : shard.learners) {
           requests.promotions.insert({.shard = shard.id, .version = shard.version, .learner = learner.node});
         }

@@ -7,6 +7,8 @@
 
 #include "planned_cluster.hpp"
 #include "topology/topology.hpp"
+#include "topology/view_invariants.hpp"
+#include "wire/invariant.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -43,10 +45,9 @@ void expect_complete_placement(const View& view) {
   EXPECT_EQ(view.voters.size() % 2, 1U);
 }
 
-TEST(Planner, RandomChurnSettlesWithCompleteSetsAndReusesShards) {
+TEST(Planner, RandomChurnSettlesWithCompleteSetsAndOneShardPerNode) {
   std::mt19937 random(1);
   PlannedCluster cluster([](std::uint32_t number) { return "rack" + std::to_string(number / 7 % 5); });
-  std::size_t peak_node_count = 1;
   for (int step = 0; step < 200; ++step) {
     ViewRequests requests;
     for (const Member& member : std::views::drop(cluster.get_view().members, 1)) {
@@ -58,8 +59,8 @@ TEST(Planner, RandomChurnSettlesWithCompleteSetsAndReusesShards) {
     cluster.join_nodes(random() % 30);
     EXPECT_LT(cluster.settle_view(), 12);
     expect_complete_placement(cluster.get_view());
-    peak_node_count = std::max(peak_node_count, cluster.get_view().members.size());
-    EXPECT_EQ(cluster.get_view().shards.size(), peak_node_count);
+    EXPECT_EQ(cluster.get_view().shards.size(), cluster.get_view().members.size());
+    EXPECT_EQ(to_number(cluster.get_view().next_shard_id), to_number(cluster.get_view().last_node_id));
   }
 }
 
@@ -216,31 +217,81 @@ TEST(Planner, ReplacesSilentRacksWhileEachSetSpansTwo) {
   }
 }
 
-TEST(Planner, JoinerDoesNotAlternateBetweenBlockedSpareShards) {
+/// Returns a view of four members, in which the shard of a fifth one retires.
+View make_view_with_retiring_shard() {
   PlannedCluster cluster;
-  cluster.resize_through_peak(40, 12);
-
-  // Every replica is silent, and the bound on the shard count allows no new shard.
-  ViewRequests silence;
-  for (const Member& member : cluster.get_view().members) {
-    silence.silent_nodes.insert(member.id);
-  }
-  cluster.join_nodes(1);
-  cluster.apply_requests(silence);
-  const ShardId shard = cluster.get_view().members.back().task_shard;
-  cluster.apply_requests(silence);
-  EXPECT_EQ(cluster.get_view().members.back().task_shard, shard);
+  cluster.join_nodes(4);
+  cluster.settle_view();
+  cluster.apply_requests({.evictions = {{.node = NodeId{3}}}});
+  return cluster.get_view();
 }
 
-TEST(Planner, JoinerGetsASpareShardThatSharesAnAnsweringReplicaWithItsBlockedOne) {
-  PlannedCluster cluster;
-  cluster.resize_through_peak(40, 5);
+constexpr ShardId retiring_shard{2};
 
-  // Any two sets of three among five nodes overlap, and the bound on the shard count allows no new shard.
-  cluster.join_nodes(1);
-  const ShardConfig blocked = *cluster.get_view().find_shard(cluster.get_view().members.back().task_shard);
-  cluster.apply_requests({.silent_nodes = {blocked.get_primary()}});
-  EXPECT_NE(cluster.get_view().members.back().task_shard, blocked.id);
+View plan_view(const View& view, ViewRequests requests) {
+  requests.voters = view.voters;
+  return apply_delta(view, Planner(3).plan_delta(view, requests));
+}
+
+TEST(Planner, JoinerIsThePrimaryOfANewShardInOneViewWhileAnotherRetires) {
+  const View view = make_view_with_retiring_shard();
+  const ProcessInfo process{.nonce = ProcessNonce{100}, .worker_count = 1};
+  const View next = plan_view(view, {.joins = {{process.nonce, process}}});
+  const ShardConfig& shard = next.get_shard(next.members.back().task_shard);
+  EXPECT_EQ(shard.id, view.next_shard_id);
+  EXPECT_EQ(shard.get_primary(), next.last_node_id);
+  EXPECT_TRUE(shard.is_first_term);
+  EXPECT_EQ(shard.replicas.size(), 3U);
+  EXPECT_TRUE(next.get_shard(retiring_shard).is_retiring());
+}
+
+TEST(Planner, DeletionAddsTheTotalsOnceAndWaitsForARunningSnapshot) {
+  const ViewRequests requests{.deletions = {{retiring_shard, {.statistics = {.task_count = 7}}}}};
+  View view = make_view_with_retiring_shard();
+  view.recovery.started_snapshot = 1;
+  view = plan_view(view, requests);
+  EXPECT_FALSE(view.is_shard_deleted(retiring_shard));
+  view.recovery.settled_snapshot = 1;
+  view = plan_view(plan_view(view, requests), requests);
+  EXPECT_TRUE(view.is_shard_deleted(retiring_shard));
+  EXPECT_EQ(view.deleted_totals.statistics.task_count, 7U);
+}
+
+TEST(Planner, FounderOwnsTheRootOfRestoredShardsWithSparseIds) {
+  const View view =
+      Planner(3).make_first_view(RunId{1}, {.worker_count = 1},
+                                 {.kinds = {{root_shard, ShardKind::tasks}, {ShardId{70}, ShardKind::tasks}},
+                                  .next_shard_id = ShardId{90}});
+  EXPECT_EQ(view.members.front().task_shard, root_shard);
+  EXPECT_TRUE(view.get_shard(ShardId{70}).is_retiring());
+  EXPECT_TRUE(view.is_shard_deleted(ShardId{89}));
+  EXPECT_FALSE(view.is_shard_deleted(ShardId{90}));
+}
+
+TEST(ViewInvariants, RefuseEachFaultyPlan) {
+  const View view = make_view_with_retiring_shard();
+  check_planned_view(view, view);
+  const std::vector<std::function<void(View&)>> faults{
+      [](View& next) { next.voters.push_back(NodeId{3}); },
+      [](View& next) { next.members.back().task_shard = ShardId::none; },
+      [](View& next) { next.shards.front().replicas.push_back(NodeId{3}); },
+      [](View& next) { next.shards.front().learners.push_back({.node = NodeId{1}}); },
+      [](View& next) { next.shards.front().frozen_holders.push_back(ProcessNonce{3}); },
+      [](View& next) { std::ranges::reverse(next.shards.front().replicas); },
+      [](View& next) { next.get_shard(retiring_shard).kind = ShardKind::objects; },
+      [](View& next) {
+        next.get_shard(retiring_shard).replicas = next.slots;
+        next.get_shard(retiring_shard).learners.clear();
+      },
+      [](View& next) {
+        next.shards.pop_back();
+        next.members.back() = {.id = next.members.back().id, .is_leaving = true};
+      }};
+  for (std::size_t index = 0; index < faults.size(); ++index) {
+    View next = view;
+    faults[index](next);
+    EXPECT_THROW(check_planned_view(view, next), InvariantViolation) << "fault " << index;
+  }
 }
 
 }  // namespace

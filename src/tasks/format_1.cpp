@@ -1,0 +1,104 @@
+#include "tasks/format_1.hpp"
+
+#include "lifeline/detail/codec.hpp"
+#include "replication/replica.hpp"
+#include "tasks/task_payload.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// The start of the first record, whose rest holds the deferred updates.
+struct Version1Header {
+  std::uint64_t result_phase_index = 0;
+  std::uint64_t started_phase_count = 0;
+  ShardTotals totals;
+  std::uint64_t staged_part_count = 0;
+  std::uint64_t result_size = 0;
+  SharedBytes result_prefix;
+};
+
+/// A payload or record concerns solutions if it starts with an empty list of chunks.
+bool is_solution_encoding(BytesView bytes) {
+  return Decoder(bytes).read_length() == 0;
+}
+
+struct Version1SolutionPayload {
+  std::vector<Chunk> no_chunks;
+  SharedBytes lines;
+  std::uint64_t written_size = 0;
+};
+
+struct Version1SolutionRecord {
+  std::vector<Chunk> no_chunks;
+  std::uint64_t in_transit_size = 0;
+  std::uint64_t written_size = 0;
+  std::uint32_t file_run_number = 0;
+  std::vector<SolutionLog::Block> blocks;
+};
+
+TaskPiece convert_record(BytesView record) {
+  if (!is_solution_encoding(record)) {
+    return decode<std::vector<Chunk>>(record);
+  }
+  auto solutions = decode<Version1SolutionRecord>(record);
+  return SolutionLog::Piece{.counters = {.in_transit_size = solutions.in_transit_size,
+                                         .written_size = solutions.written_size,
+                                         .file_run_number = solutions.file_run_number},
+                            .blocks = std::move(solutions.blocks)};
+}
+
+Bytes convert_payload(BytesView payload) {
+  if (!is_solution_encoding(payload)) {
+    return encode(TaskPayload(decode<std::vector<Chunk>>(payload)));
+  }
+  const auto solutions = decode<Version1SolutionPayload>(payload);
+  return encode(solutions.written_size == 0 ? TaskPayload(SolutionLines{solutions.lines})
+                                            : TaskPayload(SolutionReceipt{solutions.written_size}));
+}
+
+Bytes convert_channel_record(BytesView record, const std::vector<ShardKind>& shard_kinds) {
+  auto [last_index, channels] = decode<std::pair<LogIndex, ChannelState>>(record);
+  for (auto& [target, outbox] : channels.outboxes) {
+    for (OutboxItem& item : outbox) {
+      if (shard_kinds.at(to_number(target)) == ShardKind::tasks) {
+        item.payload = SharedBytes(convert_payload(item.payload.get_view()));
+      }
+    }
+  }
+  return encode(last_index, channels);
+}
+
+}  // namespace
+
+std::vector<Bytes> upgrade_task_shard(std::vector<Bytes> records, const std::vector<ShardKind>& shard_kinds) {
+  std::size_t record_index = 0;
+  // Each record is freed once it is converted, so that a large shard is not in memory twice.
+  const auto take_record = [&] {
+    if (record_index == records.size()) {
+      throw DecodeError("a task shard has fewer records than its header states");
+    }
+    return std::move(records[record_index++]);
+  };
+  std::vector<Bytes> pieces{convert_channel_record(take_record(), shard_kinds)};
+  const Bytes first_record = take_record();
+  Decoder decoder(first_record);
+  const auto header = decoder.read<Version1Header>();
+  pieces.push_back(encode(TaskPiece(TaskSummary{header.started_phase_count, header.totals})));
+  pieces.push_back(encode(TaskPiece(DeferredBatch{SharedBytes(Bytes(decoder.get_remainder()))})));
+  ResultFragment fragment{.phase_index = header.result_phase_index};
+  for (std::uint64_t size = 0; !fragment.is_last; ++fragment.index) {
+    fragment.bytes = fragment.index == 0 ? header.result_prefix : SharedBytes(take_record());
+    size += fragment.bytes.size();
+    fragment.is_last = size >= header.result_size;
+    pieces.push_back(encode(TaskPiece(ReceivedFragment{.fragment = fragment})));
+  }
+  for (std::uint64_t index = 0; index < header.staged_part_count; ++index) {
+    take_record();  // It belongs to a checkpoint that no later run completes.
+  }
+  while (record_index < records.size()) {
+    pieces.push_back(encode(convert_record(take_record())));
+  }
+  return pieces;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <deque>
+
+#include "replication/shard_machine.hpp"
+#include "tasks/task_payload.hpp"
+
+namespace lifeline::detail {
+
+/// Yields the fragments of a task shard's result, and then its other pieces.
+class TaskCapture final : public CopyableCapture<TaskCapture> {
+ public:
+  TaskCapture(const PartialResult& result, std::deque<TaskPiece> pieces)
+      : phase_index_(result.get_phase_index()),
+        result_(result.start_encoding()),
+        pieces_(std::move(pieces)) {}
+
+  [[nodiscard]] bool is_ready() const override { return !result_ || result_().has_value(); }
+  std::optional<Bytes> read_piece() override;
+
+ private:
+  std::uint64_t phase_index_;
+  PendingValue<SharedBytes> result_;  ///< Empty once its last fragment is read.
+  std::uint64_t fragment_count_ = 0;
+  std::deque<TaskPiece> pieces_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,31 @@
+// The encodings that hold the contents of task shards: channel payloads and the pieces of captures.
+// Snapshots store both, so a new alternative goes last.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "membership/shard_totals.hpp"
+#include "tasks/partial_result.hpp"
+#include "tasks/progress_parts.hpp"
+#include "tasks/solution_log.hpp"
+
+namespace lifeline::detail {
+
+/// What one task shard sends to another.
+using TaskPayload = std::variant<std::vector<Chunk>, ResultFragment, SolutionLines, SolutionReceipt>;
+
+/// The part of a task shard's state whose size is constant.
+struct TaskSummary {
+  std::uint64_t started_phase_count = 0;  ///< Root chunks added so far. 0 except in the root shard.
+  ShardTotals totals;
+};
+
+struct DeferredBatch {
+  SharedBytes bytes;
+};
+
+using TaskPiece = std::variant<TaskSummary, ReceivedFragment, DeferredBatch, ProgressPart, std::vector<Chunk>,
+                               SolutionLog::Piece>;
+
+}  // namespace lifeline::detail

@@ -1,0 +1,68 @@
+#include "topology/view_invariants.hpp"
+
+#include <algorithm>
+#include <functional>
+
+#include "wire/invariant.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+void check_holders(const View& next, const ShardConfig& shard) {
+  std::vector<NodeId> holders = shard.replicas;
+  std::ranges::transform(shard.learners, std::back_inserter(holders), &Learner::node);
+  for (const NodeId id : holders) {
+    check_invariant(next.find_member(id) != nullptr && std::ranges::count(holders, id) == 1,
+                    "the replicas and learners of a shard are distinct members");
+  }
+  check_invariant(shard.replicas.empty() || shard.frozen_holders.empty(),
+                  "only an unavailable shard has frozen holders");
+  if (shard.kind == ShardKind::tasks && shard.owner != NodeId::none) {
+    check_invariant(
+        shard.get_primary() == shard.owner && next.find_member(shard.owner)->task_shard == shard.id,
+        "the owner of a task shard is its primary, and has no other");
+  }
+}
+
+void check_successor(const ShardConfig& previous, const ShardConfig& shard) {
+  check_invariant(shard.kind == previous.kind, "a shard keeps its kind");
+  check_invariant(!previous.is_retiring() || shard.is_retiring(), "a retiring shard never gets an owner");
+  check_invariant(previous.replicas.empty() || std::ranges::all_of(shard.replicas,
+                                                                   [&](NodeId id) {
+                                                                     return previous.has_replica(id) ||
+                                                                            previous.find_learner(id) !=
+                                                                                nullptr;
+                                                                   }),
+                  "a new replica of an available shard was its learner");
+}
+
+}  // namespace
+
+void check_planned_view(const View& view, const View& next) {
+  check_invariant(
+      std::ranges::adjacent_find(next.shards, std::greater_equal(), &ShardConfig::id) == next.shards.end(),
+      "shards are in order of id");
+  for (const NodeId voter : next.voters) {
+    check_invariant(next.find_member(voter) != nullptr, "a voter is a member");
+  }
+  for (const Member& member : next.members) {
+    const ShardConfig* shard = next.find_shard(member.task_shard);
+    check_invariant(shard != nullptr ? shard->owner == member.id : !member.is_working(),
+                    "a working member owns its task shard");
+  }
+  for (const ShardConfig& shard : next.shards) {
+    check_holders(next, shard);
+    if (const ShardConfig* previous = view.find_shard(shard.id)) {
+      check_successor(*previous, shard);
+    } else {
+      check_invariant(shard.id >= view.next_shard_id, "a shard id is never reused");
+    }
+  }
+  for (const ShardConfig& shard : view.shards) {
+    check_invariant(next.find_shard(shard.id) != nullptr ||
+                        (shard.is_retiring() && !view.recovery.has_running_snapshot()),
+                    "only a retiring shard is deleted, and none during a snapshot");
+  }
+}
+
+}  // namespace lifeline::detail
