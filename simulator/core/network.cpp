@@ -11,7 +11,44 @@ constexpr int handshake_delay_count = 4;
 /// The CPU time of a handshake at each end, in messages.
 constexpr int handshake_message_count = 5;
 
+/// A control message overtakes the data lane, but not what the kernel and the switches have queued.
+constexpr Duration maximum_control_queueing_delay = 200ms;
+
+/// The kernel resets the connections of an ended process that have unread data, and closes the others.
+constexpr double unread_data_probability = 0.2;
+
 }  // namespace
+
+Time Network::Link::pass_packet(const Packet& packet, Time time) {
+  byte_count += packet.message.size();
+  if (time >= limit_end_time) {
+    return time;
+  }
+  free_time =
+      std::max(free_time, time) + from_seconds(static_cast<double>(packet.message.size()) / bytes_per_second);
+  return std::min({free_time, limit_end_time,
+                   packet.lane == Lane::control ? time + maximum_control_queueing_delay : never});
+}
+
+std::uint64_t Network::Link::count_passed_bytes(Time now) const {
+  const Duration backlog = now < limit_end_time ? std::max(free_time - now, Duration{}) : Duration{};
+  return byte_count -
+         std::min(byte_count, static_cast<std::uint64_t>(to_seconds(backlog) * bytes_per_second));
+}
+
+void Network::limit_link(EndpointIndex endpoint, double bytes_per_second, Time end_time) {
+  for (Link* link : {&endpoints_[endpoint].outbound_link, &endpoints_[endpoint].inbound_link}) {
+    if (events_->get_time() >= link->limit_end_time) {
+      *link = {
+          .bytes_per_second = bytes_per_second, .limit_end_time = end_time, .byte_count = link->byte_count};
+    }
+  }
+}
+
+ResourceUsage Network::get_link_usage(EndpointIndex endpoint) const {
+  return {.sent_bytes = endpoints_[endpoint].outbound_link.count_passed_bytes(events_->get_time()),
+          .received_bytes = endpoints_[endpoint].inbound_link.count_passed_bytes(events_->get_time())};
+}
 
 EndpointIndex Network::add_endpoint() {
   const auto index = static_cast<EndpointIndex>(endpoints_.size());
@@ -35,7 +72,10 @@ void Network::close_endpoint(EndpointIndex endpoint, CloseMode mode) {
       events_->schedule_at(std::ranges::max(connection.last_arrival_times),
                            [this, endpoint, destination = peer] {
                              endpoints_[destination].connections.erase(endpoint);
-                             notify_listener(endpoint, destination, &NetworkListener::on_connection_lost);
+                             notify_listener(endpoint, destination,
+                                             random_->draw_boolean(unread_data_probability)
+                                                 ? &NetworkListener::on_connection_lost
+                                                 : &NetworkListener::on_connection_closed);
                            });
     }
   }
@@ -130,6 +170,7 @@ Time Network::compute_arrival_time(Packet& packet) {
         from_seconds(static_cast<double>(packet.message.size()) / conditions_.bytes_per_second);
     departure_time = std::max(departure_time, source.data_lane_free_time);
   }
+  departure_time = std::max(departure_time, source.outbound_link.pass_packet(packet, now));
   Time& arrival_time = connection.last_arrival_times.at(to_number(packet.lane));
   arrival_time = std::max(arrival_time, departure_time + draw_delay());
   return arrival_time;
@@ -152,12 +193,21 @@ void Network::schedule_arrival(Time time, Packet packet) {
 
 void Network::deliver_packet(Packet packet) {
   if (ActiveBlock* active = find_block(packet)) {
-    if (active->block.retains_packets) {
+    if (active->block.rejects_packets) {
+      reject_packet(packet);
+    } else if (active->block.retains_packets) {
       active->retained_packets.push_back(std::move(packet));
     }
     return;
   }
   Endpoint& destination = endpoints_[packet.destination];
+  if (!std::exchange(packet.has_passed_link, true)) {
+    if (const Time time = destination.inbound_link.pass_packet(packet, events_->get_time());
+        time > events_->get_time()) {
+      schedule_arrival(time, std::move(packet));
+      return;
+    }
+  }
   if (destination.listener != nullptr && conditions_.message_cpu_time > 0ns &&
       !std::exchange(packet.is_cpu_charged, true)) {
     Connection& connection = destination.connections[packet.source];
@@ -174,6 +224,16 @@ void Network::deliver_packet(Packet packet) {
     endpoints_[packet.source].connections.erase(packet.destination);
     notify_listener(packet.destination, packet.source, &NetworkListener::on_connection_refused);
   }
+}
+
+void Network::reject_packet(const Packet& packet) {
+  endpoints_[packet.source].connections.erase(packet.destination);
+  events_->schedule_after(draw_delay(), [this, source = packet.source, destination = packet.destination,
+                                         is_dial = packet.opens_connection] {
+    if (NetworkListener* listener = endpoints_[source].listener) {
+      is_dial ? listener->on_connection_refused(destination) : listener->on_connection_lost(destination);
+    }
+  });
 }
 
 Network::ActiveBlock* Network::find_block(const Packet& packet) {

@@ -10,6 +10,7 @@
 #include "core/event_queue.hpp"
 #include "core/random.hpp"
 #include "wire/message.hpp"
+#include "wire/resource_usage.hpp"
 
 namespace lifeline::detail::simulator {
 
@@ -37,7 +38,8 @@ struct Packet {
   bool is_dropped = false;  ///< Set by an interceptor.
   Duration extra_delay{};   ///< Set by an interceptor. Later packets overtake this one.
   bool opens_connection = false;
-  bool is_cpu_charged = false;  ///< The destination has spent the CPU time of receiving it.
+  bool has_passed_link = false;  ///< That of the destination.
+  bool is_cpu_charged = false;   ///< The destination has spent the CPU time of receiving it.
 
   [[nodiscard]] MessageType get_type() const { return static_cast<MessageType>(message.front()); }
 };
@@ -47,13 +49,15 @@ class NetworkListener {
  public:
   virtual ~NetworkListener() = default;
   virtual void on_packet(const Packet& packet) = 0;
+  /// A loss in which the peer has sent a FIN.
+  virtual void on_connection_closed(EndpointIndex peer) { on_connection_lost(peer); }
   virtual void on_connection_lost(EndpointIndex peer) = 0;
   virtual void on_connection_refused(EndpointIndex peer) = 0;
 };
 
 /// How peers perceive an endpoint whose process has ended.
 enum class CloseMode : std::uint8_t {
-  reset,   ///< The host is up: it resets open connections and refuses new ones.
+  reset,   ///< The host is up: it closes or resets open connections, and refuses new ones.
   silent,  ///< The host is down.
 };
 
@@ -62,6 +66,7 @@ struct PacketBlock {
   std::function<bool(const Packet&)> matches;
   /// The packets arrive when the block is removed, as after TCP retransmission. Otherwise they are lost.
   bool retains_packets = false;
+  bool rejects_packets = false;  ///< A firewall answers each packet with a TCP reset.
 };
 
 class Network {
@@ -92,6 +97,12 @@ class Network {
   /// Closes the connection between two running processes, and tells both.
   void reset_connection(EndpointIndex first, EndpointIndex second);
 
+  /// Limits both directions of the link of `endpoint` until `end_time`.
+  void limit_link(EndpointIndex endpoint, double bytes_per_second, Time end_time);
+
+  /// Returns the bytes that have passed the link of `endpoint`.
+  [[nodiscard]] ResourceUsage get_link_usage(EndpointIndex endpoint) const;
+
   BlockId add_block(PacketBlock block);
   void remove_block(BlockId id);
 
@@ -112,10 +123,24 @@ class Network {
     Time receive_completion_time{};
   };
 
+  /// One direction of an endpoint's link.
+  struct Link {
+    double bytes_per_second = 0;
+    Time limit_end_time{};
+    Time free_time{};
+    std::uint64_t byte_count = 0;  ///< Includes the bytes that are still queued.
+
+    /// Returns when `packet`, which reaches the link at `time`, has passed it.
+    Time pass_packet(const Packet& packet, Time time);
+    [[nodiscard]] std::uint64_t count_passed_bytes(Time now) const;
+  };
+
   struct Endpoint {
     Address address;
     NetworkListener* listener = nullptr;
     CloseMode close_mode = CloseMode::silent;
+    Link outbound_link;
+    Link inbound_link;
     Time data_lane_free_time{};
     Time cpu_free_time{};
     boost::unordered_flat_map<EndpointIndex, Connection> connections;
@@ -137,6 +162,7 @@ class Network {
   /// Calls `notification` on the listener of `destination` after one delay, unless the link is blocked.
   void notify_listener(EndpointIndex source, EndpointIndex destination,
                        void (NetworkListener::*notification)(EndpointIndex));
+  void reject_packet(const Packet& packet);
 
   EventQueue* events_;
   Random* random_;

@@ -66,17 +66,51 @@ void Process::announce_leave() {
 
 void Process::pause() {
   if (state_ == ProcessState::running) {
+    pause_workers();
     state_ = ProcessState::paused;
+  }
+}
+
+void Process::pause_workers() {
+  update_thread_times();
+  if (is_alive() && worker_pause_count_++ == 0) {
     workers_->pause();
   }
+}
+
+void Process::resume_workers() {
+  update_thread_times();
+  if (is_alive() && --worker_pause_count_ == 0) {
+    workers_->resume();
+    schedule_timer();
+  }
+}
+
+void Process::update_thread_times() {
+  const Time now = cluster_->get_time();
+  const Duration elapsed_time = now - std::exchange(thread_times_update_time_, now);
+  if (state_ == ProcessState::running) {
+    (worker_pause_count_ == 0 ? thread_times_.running : thread_times_.runnable) += elapsed_time;
+  }
+}
+
+ResourceUsage Process::read_usage() {
+  update_thread_times();
+  ResourceUsage usage = cluster_->get_network().get_link_usage(get_endpoint());
+  usage.all_threads = thread_times_;
+  return usage;
+}
+
+Time Process::get_worker_event_time() const {
+  return worker_pause_count_ == 0 ? workers_->get_next_event_time() : never;
 }
 
 void Process::resume() {
   if (state_ != ProcessState::paused) {
     return;
   }
+  resume_workers();
   state_ = ProcessState::running;
-  workers_->resume();
   // An expired timer may run before or after the sockets are read.
   if (cluster_->get_random().draw_boolean(0.5)) {
     poll_node();
@@ -155,6 +189,10 @@ void Process::on_packet(const Packet& packet) {
   finish_input();
 }
 
+void Process::on_connection_closed(EndpointIndex peer) {
+  on_connection_lost(peer);
+}
+
 void Process::on_connection_lost(EndpointIndex peer) {
   apply_input(
       [this, peer](Node& node) { node.on_connection_lost(cluster_->get_network().get_address(peer)); });
@@ -198,7 +236,7 @@ void Process::finish_step() {
 }
 
 void Process::schedule_timer() {
-  const Time due_time = std::min(poll_time_, workers_->get_next_event_time());
+  const Time due_time = std::min(poll_time_, get_worker_event_time());
   if (due_time < timer_time_) {
     timer_time_ = std::max(due_time, cluster_->get_time());
     cluster_->get_events().schedule_at(timer_time_, [this, time = timer_time_] { on_timer(time); });
@@ -216,7 +254,7 @@ void Process::on_timer(Time scheduled_time) {
   }
   const Time now = cluster_->get_time();
   bool must_poll = poll_time_ <= now;
-  if (workers_->get_next_event_time() <= now) {
+  if (get_worker_event_time() <= now) {
     must_poll = workers_->advance_tasks() || must_poll;
     if (workers_->get_load().busy_worker_count == spec_.worker_count) {
       history_.all_workers_busy_time = std::min(history_.all_workers_busy_time, now);

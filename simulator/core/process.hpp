@@ -73,15 +73,21 @@ class Process final : public Environment, public NetworkListener {
   void pause();
   void resume();
 
+  /// Models workers that wait for a CPU while the network thread runs. The calls nest.
+  void pause_workers();
+  void resume_workers();
+
   /// Ends the process at once. Does nothing if it has ended.
   void terminate(ProcessState final_state, CloseMode mode);
 
   [[nodiscard]] Time get_time() const override;
   void send(const Address& address, Bytes message, Lane lane) override;
+  ResourceUsage read_usage() override;
   void log_event(std::string_view event, std::string_view detail) override;
   void trace_branch(std::string_view branch) override;
 
   void on_packet(const Packet& packet) override;
+  void on_connection_closed(EndpointIndex peer) override;
   void on_connection_lost(EndpointIndex peer) override;
   void on_connection_refused(EndpointIndex peer) override;
 
@@ -90,6 +96,8 @@ class Process final : public Environment, public NetworkListener {
   void finish_input();
   void poll_node();
   void finish_step();
+  void update_thread_times();
+  [[nodiscard]] Time get_worker_event_time() const;
   void schedule_timer();
   void on_timer(Time scheduled_time);
   [[nodiscard]] Time to_simulation_time(Time local_time) const;
@@ -107,6 +115,9 @@ class Process final : public Environment, public NetworkListener {
   ModelStore store_;
   std::unique_ptr<Node> node_;
   std::vector<std::function<void(Node&)>> deferred_inputs_;
+  std::uint32_t worker_pause_count_ = 0;  ///< Includes a pause of the process.
+  ThreadTimes thread_times_;              ///< Of one thread that is always runnable.
+  Time thread_times_update_time_{};
   Time poll_time_ = never;   ///< In simulation time.
   Time timer_time_ = never;  ///< Of the one timer event that is valid.
 };

@@ -25,13 +25,15 @@ PacketBlock make_cut(const auto& is_inside, const auto& is_outside, CutOptions o
                 return (is_inbound && options.direction != Direction::outbound) ||
                        (is_outbound && options.direction != Direction::inbound);
               },
-          .retains_packets = options.retains_packets};
+          .retains_packets = options.retains_packets,
+          .rejects_packets = options.rejects_packets};
 }
 
 std::string describe_cut(std::string_view name, CutOptions options) {
   constexpr std::array direction_names{"both ways", "inbound", "outbound"};
+  const char* effect = options.retains_packets ? "retained" : "lost";
   return fmt::format("{} ({}, packets {})", name, direction_names.at(to_number(options.direction)),
-                     options.retains_packets ? "retained" : "lost");
+                     options.rejects_packets ? "rejected" : effect);
 }
 
 }  // namespace
@@ -86,6 +88,30 @@ void FaultInjector::stall_repeatedly(Process& process, Time end_time, Duration m
     cluster_->get_events().schedule_at(next_stall_time, [this, &process, end_time, maximum_stall] {
       stall_repeatedly(process, end_time, maximum_stall);
     });
+  }
+}
+
+void FaultInjector::throttle_workers(const ProcessList& processes, Duration duration, double cpu_share) {
+  constexpr Duration period = 100ms;
+  if (!admit_fault(fmt::format("workers at {:.3f} of a CPU", cpu_share), processes, duration)) {
+    return;
+  }
+  EventQueue& events = cluster_->get_events();
+  for (Process* process : processes) {
+    for (Duration delay{}; delay + period <= duration; delay += period) {
+      events.schedule_after(delay, [process] { process->pause_workers(); });
+      events.schedule_after(delay + from_seconds(to_seconds(period) * (1 - cpu_share)),
+                            [process] { process->resume_workers(); });
+    }
+  }
+}
+
+void FaultInjector::limit_links(const ProcessList& processes, Duration duration, double bytes_per_second) {
+  if (admit_fault(fmt::format("link of {:.0f} bytes/s", bytes_per_second), processes, duration)) {
+    for (const Process* process : processes) {
+      cluster_->get_network().limit_link(process->get_endpoint(), bytes_per_second,
+                                         cluster_->get_time() + duration);
+    }
   }
 }
 

@@ -14,6 +14,7 @@ enum class Direction : std::uint8_t { both, inbound, outbound };
 struct CutOptions {
   Direction direction = Direction::both;  ///< As seen from the first group of processes.
   bool retains_packets = false;           ///< See PacketBlock.
+  bool rejects_packets = false;
 };
 
 /// Starts faults, ends them after their duration, and records them in the budget. If `respects_budget` is
@@ -34,6 +35,11 @@ class FaultInjector final : public Observer {
   /// Models a saturated CPU: for `duration`, each process alternates between a stall of up to `maximum_stall`
   /// and a time slice of up to 3 ms.
   void starve_processes(const ProcessList& processes, Duration duration, Duration maximum_stall);
+
+  /// For `duration`, the workers get `cpu_share` of the time, and the network thread all that it needs.
+  void throttle_workers(const ProcessList& processes, Duration duration, double cpu_share);
+
+  void limit_links(const ProcessList& processes, Duration duration, double bytes_per_second);
 
   /// Returns false if the leave was skipped.
   bool announce_leaves(const ProcessList& processes);

@@ -43,7 +43,7 @@ void FailureDetector::set_neighbors(const WatchedNodes& neighbors) {
 
 void FailureDetector::watch_node(NodeId node) {
   if (node != context_.get_self() && context_.get_view().find_member(node) != nullptr) {
-    increase_frequency(peers_[node], context_.get_time() + context_.get_settings().lease / 2);
+    increase_frequency(peers_[node], context_.get_time() + context_.get_settings().get_watch_duration());
   }
 }
 
@@ -60,7 +60,7 @@ void FailureDetector::increase_frequency(Peer& peer, Time end_time) {
 Duration FailureDetector::get_ping_interval(const Peer& peer) const {
   const JobSettings& settings = context_.get_settings();
   return peer.frequent_end_time > context_.get_time() ? settings.get_heartbeat_interval()
-                                                      : settings.lease / 2;
+                                                      : settings.get_idle_ping_interval();
 }
 
 void FailureDetector::record_answer(Peer& peer) {
@@ -248,11 +248,12 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
   const bool has_allowance =
       !peer.has_answered && !peer.is_dead && peer.first_unanswered_time >= allowance_start_time_;
   const Duration silence = get_silence(node) - (has_allowance ? get_first_contact_allowance() : Duration{});
-  if (silence >= settings.lease / 2) {
+  if (silence >= settings.get_suspicion_timeout()) {
     suspicions_.push_back(
         {.observer = context_.get_self(), .suspect = node, .is_accusation = silence >= settings.lease});
   }
-  for (const Duration threshold : {settings.get_takeover_timeout(), settings.lease / 2, settings.lease}) {
+  for (const Duration threshold :
+       {settings.get_takeover_timeout(), settings.get_suspicion_timeout(), settings.lease}) {
     if (silence < threshold) {
       schedule_check(now + (threshold - silence));
     }

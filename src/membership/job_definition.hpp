@@ -25,10 +25,50 @@ struct JobSettings {
   /// With more members, reports travel up the tree instead of directly to the coordinator.
   std::uint32_t max_direct_reporter_count = 32;
 
-  [[nodiscard]] Duration get_heartbeat_interval() const { return lease / 6; }
-  [[nodiscard]] Duration get_retry_interval() const { return lease / 16; }
-  [[nodiscard]] Duration get_takeover_timeout() const { return lease * 3 / 8; }
+  // The timeouts of failure detection. A silence of `lease` is an accusation.
+
+  /// Of requests, reports and the coordinator's probes.
+  [[nodiscard]] constexpr Duration get_retry_interval() const { return lease / 16; }
+  [[nodiscard]] constexpr Duration get_max_report_interval() const { return get_retry_interval() * 3; }
+  [[nodiscard]] constexpr Duration get_heartbeat_interval() const { return lease / 6; }
+  /// How long voters must find a suspect silent, and an accuser must confirm a broken link.
+  [[nodiscard]] constexpr Duration get_probe_duration() const { return lease / 4; }
+  /// The silence after which a voter counts as unreachable, and the stall that voids a node's observations.
+  [[nodiscard]] constexpr Duration get_takeover_timeout() const { return lease * 3 / 8; }
+  /// The silence that starts the coordinator's probe.
+  [[nodiscard]] constexpr Duration get_suspicion_timeout() const { return lease / 2; }
+  /// Of the pings on a replication link without traffic.
+  [[nodiscard]] constexpr Duration get_idle_ping_interval() const { return lease / 2; }
+  /// How long a request to watch a node, and a reported suspicion, stay in force unless they are repeated.
+  [[nodiscard]] constexpr Duration get_watch_duration() const { return lease / 2; }
+  /// The gap in the quorum reports that a node counts as its own outage.
+  [[nodiscard]] constexpr Duration get_outage_timeout() const { return lease / 2; }
+  /// A connection without acknowledgements is replaced after this time.
+  [[nodiscard]] constexpr Duration get_connection_stall_timeout() const { return lease / 2; }
 };
+
+// All timeouts are proportional to the lease, so the default stands for every lease.
+namespace timeout_relations {
+inline constexpr JobSettings settings;
+static_assert(2 * settings.get_heartbeat_interval() < settings.get_takeover_timeout(),
+              "one lost ping causes no takeover, and the gap between two heartbeats is no stall");
+static_assert(settings.get_takeover_timeout() < settings.get_suspicion_timeout(),
+              "a silent coordinator has a successor before it is suspected");
+static_assert(settings.get_heartbeat_interval() < settings.get_probe_duration(), "a probe repeats its ping");
+static_assert(settings.get_suspicion_timeout() + 3 * settings.get_retry_interval() +
+                      settings.get_probe_duration() <
+                  settings.lease,
+              "the voters' probes are complete before the accusation");
+static_assert(2 * settings.get_max_report_interval() < settings.get_watch_duration(),
+              "a suspicion stays in force when every second report goes to a silent voter");
+static_assert(2 * settings.get_heartbeat_interval() < settings.get_outage_timeout(),
+              "one lost ping is no outage");
+static_assert(settings.get_connection_stall_timeout() + 2 * settings.get_heartbeat_interval() <
+                  settings.lease,
+              "a ping on a new connection is answered before the accusation");
+static_assert(settings.get_idle_ping_interval() + settings.lease < 2 * settings.lease,
+              "a node that only replication links watch is accused within two leases");
+}  // namespace timeout_relations
 
 /// What a timeout adds for the transfer of a large value, such as the result of a phase: its time at 10 MB/s.
 inline Duration get_transfer_allowance(std::size_t byte_count) {

@@ -14,6 +14,34 @@ std::optional<std::pair<MessageHeader, BytesView>> split_message(BytesView messa
   }
 }
 
+Messenger::Messenger(MemberContext& context) : context_(context) {
+  register_handler(this, &Messenger::on_echo_request);
+  register_handler(this, &Messenger::on_echo_reply);
+}
+
+void Messenger::send_echo(NodeId recipient, std::size_t padding_size) {
+  send(recipient,
+       EchoRequest{.send_time = context_.get_time(), .padding = SharedBytes(Bytes(padding_size, '\0'))});
+}
+
+void Messenger::on_echo_request(const Sender& sender, EchoRequest request) {
+  send(sender.id, EchoReply{.send_time = request.send_time, .padding = std::move(request.padding)});
+}
+
+void Messenger::on_echo_reply(const Sender& sender, const EchoReply& reply) {
+  if (!echoed_times_.contains(sender.id)) {
+    std::erase_if(echoed_times_, [this](const auto& entry) {
+      return context_.get_view().find_member(entry.first) == nullptr;
+    });
+  }
+  echoed_times_[sender.id] = std::max(get_echoed_time(sender.id), reply.send_time);
+}
+
+Time Messenger::get_echoed_time(NodeId node) const {
+  const auto entry = echoed_times_.find(node);
+  return entry == echoed_times_.end() ? Time::min() : entry->second;
+}
+
 void Messenger::dispatch_message(MessageType type, const Sender& sender, const Decoder& body) {
   const auto handler = handlers_.find(type);
   if (handler == handlers_.end() || !handler->second(sender, body)) {

@@ -47,10 +47,21 @@ std::optional<T> try_decode(const Input& input) {
 /// Splits `message` into its header and its body. Returns nothing if it is truncated.
 std::optional<std::pair<MessageHeader, BytesView>> split_message(BytesView message);
 
+/// The recipient returns it. Both take the data lane, so the reply follows all earlier traffic of the link.
+template <MessageType Type>
+struct Echo {
+  static constexpr MessageType type = Type;
+  static constexpr Lane lane = Lane::data;
+  Time send_time{};
+  SharedBytes padding;
+};
+using EchoRequest = Echo<MessageType::echo_request>;
+using EchoReply = Echo<MessageType::echo_reply>;
+
 /// Sends typed messages to members, and passes received ones to their handlers.
 class Messenger {
  public:
-  explicit Messenger(MemberContext& context) : context_(context) {}
+  explicit Messenger(MemberContext& context);
 
   /// Sends to a member, which may be this node. Does nothing if the view does not contain `recipient`.
   template <typename Message>
@@ -61,6 +72,26 @@ class Messenger {
       reply(Sender{.id = recipient, .address = member->process.address}, message);
     }
   }
+
+  /// Answers a request that its sender repeats on a timer. `send_time` is that of the previous answer, or
+  /// `never`, and is updated. A large answer is sent again only once an echo shows that the previous one is
+  /// no longer in transit, so a slow connection is never loaded with duplicates.
+  template <typename Message>
+  void send_unless_in_transit(NodeId recipient, const Message& message, Time& send_time) {
+    if (send_time == never || get_echoed_time(recipient) > send_time ||
+        encode(message).size() <= max_repeated_size) {
+      send_time = context_.get_time();
+      send(recipient, message);
+    } else {
+      context_.trace_branch("answer_in_transit_not_repeated");
+      send_echo(recipient, 0);
+    }
+  }
+
+  void send_echo(NodeId recipient, std::size_t padding_size);
+
+  /// Returns the send time of the latest echo that `node` has returned, or Time::min().
+  [[nodiscard]] Time get_echoed_time(NodeId node) const;
 
   /// Sends to another process, whether or not the view contains it.
   template <typename Message>
@@ -94,11 +125,17 @@ class Messenger {
   [[nodiscard]] bool has_local_messages() const { return !local_messages_.empty(); }
 
  private:
+  /// A smaller message takes one packet, as an echo does.
+  static constexpr std::size_t max_repeated_size = 1400;
+
+  void on_echo_request(const Sender& sender, EchoRequest request);
+  void on_echo_reply(const Sender& sender, const EchoReply& reply);
   [[nodiscard]] MessageHeader make_header(MessageType type, NodeId recipient) const;
 
   MemberContext& context_;
   std::unordered_map<MessageType, std::function<bool(const Sender&, const Decoder&)>> handlers_;
   std::deque<SplicedBytes> local_messages_;
+  std::unordered_map<NodeId, Time> echoed_times_;
   std::uint64_t rejected_message_count_ = 0;
 };
 

@@ -43,12 +43,12 @@ bool QuorumTracker::is_expired() const {
 /// broken links to all its neighbors. That is no outage.
 bool QuorumTracker::is_in_outage() const {
   return last_update_.arrival_time > start_time_ &&
-         context_.get_time() - last_update_.arrival_time >= context_.get_settings().lease / 2;
+         context_.get_time() - last_update_.arrival_time >= context_.get_settings().get_outage_timeout();
 }
 
 bool QuorumTracker::has_recent_outage() const {
-  return is_in_outage() || (outage_end_time_ != never &&
-                            context_.get_time() - outage_end_time_ < context_.get_settings().lease / 2);
+  return is_in_outage() || (outage_end_time_ != never && context_.get_time() - outage_end_time_ <
+                                                             context_.get_settings().get_outage_timeout());
 }
 
 }  // namespace lifeline::detail

@@ -27,6 +27,10 @@ void FollowerService::on_view() {
     const ShardConfig* config = view.find_shard(entry.first);
     return config == nullptr || (!config->has_replica(self) && !copies_.contains(entry.first));
   });
+  std::erase_if(sync_reply_times_, [&](const auto& entry) {
+    const ShardConfig* config = view.find_shard(entry.first.first);
+    return config == nullptr || config->term != entry.first.second;
+  });
   std::erase_if(append_times_, [&](const auto& entry) { return !replicas_.contains(entry.first); });
   for (const ShardConfig& config : view.shards) {
     // A node is in sync without a replica only if it has been since the shard was empty.
@@ -58,9 +62,13 @@ void FollowerService::on_sync_request(const Sender& sender, const SyncRequest& r
   const Replica& replica = *replicas_.at(config->id);
   // An index below the discarded entries marks a delayed duplicate: the primary is serving by now.
   if (request.last_index >= replica.get_discarded_index()) {
-    messenger_.send(sender.id, SyncReply{.target = request.target,
-                                         .last_index = replica.get_last_index(),
-                                         .entries = replica.get_entries_after(request.last_index, SIZE_MAX)});
+    Time& reply_time = sync_reply_times_.try_emplace({config->id, config->term}, never).first->second;
+    messenger_.send_unless_in_transit(
+        sender.id,
+        SyncReply{.target = request.target,
+                  .last_index = replica.get_last_index(),
+                  .entries = replica.get_entries_after(request.last_index, SIZE_MAX)},
+        reply_time);
   }
 }
 

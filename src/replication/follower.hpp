@@ -42,7 +42,8 @@ class FollowerService {
   ReplicaStore& replicas_;
   const MachineFactory& make_machine_;
   std::map<ShardId, Copy> copies_;
-  std::map<ShardId, Time> append_times_;  ///< The arrival of the latest Append.
+  std::map<std::pair<ShardId, Epoch>, Time> sync_reply_times_;  ///< By term.
+  std::map<ShardId, Time> append_times_;                        ///< The arrival of the latest Append.
 };
 
 }  // namespace lifeline::detail

@@ -102,6 +102,7 @@ class TreeWave {
     PendingValue<Summary> combination;
     RetryTimer retry;
     std::optional<Reply> reply;
+    Time reply_time = never;
   };
 
   void on_request(const Sender& sender, const Request& request) {
@@ -113,7 +114,7 @@ class TreeWave {
     if (request.number > wave.request.number) {
       wave = {.request = request, .pending_children = {position_.children.begin(), position_.children.end()}};
     } else if (request.number == wave.request.number && wave.reply) {
-      send_reply(*wave.reply);
+      send_reply(*wave.reply, wave.reply_time);
     }
   }
 
@@ -157,16 +158,17 @@ class TreeWave {
                          .number = wave.request.number,
                          .is_from_root = position_.parent == NodeId::none,
                          .summary = std::move(*summary)};
-      send_reply(*wave.reply);
+      send_reply(*wave.reply, wave.reply_time);
     }
   }
 
-  void send_reply(const Reply& reply) {
+  void send_reply(const Reply& reply, Time& send_time) {
     if (reply.is_from_root && reply.initiator == context_.get_self()) {
       complete_wave(reply);  // A message would copy the job's whole result twice.
       context_.wake_at(context_.get_time());
     } else {
-      messenger_.send(reply.is_from_root ? reply.initiator : position_.parent, reply);
+      messenger_.send_unless_in_transit(reply.is_from_root ? reply.initiator : position_.parent, reply,
+                                        send_time);
     }
   }
 

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <string_view>
 
+#include "wire/resource_usage.hpp"
 #include "wire/types.hpp"
 
 namespace lifeline::detail {
@@ -25,6 +26,11 @@ class Environment {
     }
     send(address, std::move(message), lane);
   }
+
+  virtual ResourceUsage read_usage() { return {}; }
+
+  /// Keeps one thread runnable for `duration`, so that read_usage() shows the CPU share of an idle process.
+  virtual void start_cpu_load(Duration /*duration*/) {}
 
   /// Records an entry of the event log, such as "joined". `detail` is free text and may be empty.
   virtual void log_event(std::string_view event, std::string_view detail) = 0;

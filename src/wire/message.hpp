@@ -27,6 +27,11 @@ enum class MessageType : std::uint8_t {
   acceptance_notice,
   decision,
   input_piece,
+  // the speed of members
+  echo_request = 28,
+  echo_reply,
+  speed_request,
+  speed_reply,
   // replication
   sync_request = 32,
   sync_reply,

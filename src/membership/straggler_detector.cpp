@@ -1,0 +1,186 @@
+#include "membership/straggler_detector.hpp"
+
+#include <fmt/format.h>
+
+namespace lifeline::detail {
+namespace {
+
+constexpr double max_slow_cpu_ratio = 0.1;
+/// Higher than the CPU's, because a short test underestimates a fast link, and not a saturated one.
+constexpr double max_slow_link_ratio = 0.25;
+
+constexpr std::size_t max_peer_count = 3;
+
+/// One long pause is one sample, and says nothing about the speed afterwards.
+constexpr std::uint32_t min_slow_sample_count = 3;
+constexpr int max_comparison_period_count = 3;
+constexpr int max_interval_period_count = 30;
+
+/// Returns the value that a majority of `neighbor_count` neighbors reach, if that many have replied.
+template <typename Value, typename Compare>
+std::optional<Value> find_median(std::vector<Value> values, std::size_t neighbor_count, Compare is_faster) {
+  if (values.size() <= neighbor_count / 2) {
+    return std::nullopt;
+  }
+  std::ranges::sort(values, is_faster);
+  return values[neighbor_count / 2];
+}
+
+}  // namespace
+
+StragglerDetector::StragglerDetector(MemberContext& context, Messenger& messenger,
+                                     const FailureDetector& detector)
+    : context_(context), messenger_(messenger), detector_(detector), meter_(context, messenger) {
+  messenger.register_handler(this, &StragglerDetector::on_request);
+  messenger.register_handler(this, &StragglerDetector::on_reply);
+}
+
+/// A pause below the lease is tolerated, and so is slowness. A short lease does not shorten the noise.
+Duration StragglerDetector::get_period() const {
+  return std::max(context_.get_settings().lease, JobSettings().lease);
+}
+
+void StragglerDetector::Streak::add_sample(const SpeedSample& sample, std::optional<double> slow_speed) {
+  *this = slow_speed ? Streak{sample_count + 1, duration + sample.duration, std::max(best_speed, *slow_speed)}
+                     : Streak();
+}
+
+/// Returns random working neighbors, responsive ones first. Connections to them exist already.
+std::vector<NodeId> StragglerDetector::choose_peers(NodeId excluded_node) const {
+  std::vector<NodeId> peers = detector_.get_watched_nodes();
+  std::erase_if(peers, [&](NodeId id) {
+    const Member* member = context_.get_view().find_member(id);
+    return id == excluded_node || member == nullptr || !member->is_working();
+  });
+  for (std::size_t count = peers.size(); count > 1; --count) {
+    std::swap(peers[count - 1], peers[context_.draw_index(count)]);
+  }
+  std::ranges::stable_partition(peers, [this](NodeId id) { return detector_.is_responsive(id); });
+  peers.resize(std::min(peers.size(), max_peer_count));
+  return peers;
+}
+
+void StragglerDetector::on_request(const Sender& sender, const SpeedRequest& request) {
+  requesters_.insert(sender.id);
+  if (request.tests_cpu) {
+    meter_.start_cpu_test();
+  }
+  if (request.tests_link) {
+    meter_.start_link_test(choose_peers(sender.id));
+  }
+}
+
+void StragglerDetector::on_reply(const Sender& sender, const SpeedReply& reply) {
+  if (!comparison_ || !comparison_->replies.contains(sender.id)) {
+    return;
+  }
+  SpeedReply& known = comparison_->replies[sender.id];
+  known.cpu_share = reply.cpu_share ? reply.cpu_share : known.cpu_share;
+  // Noise only slows a link test, so the best one counts.
+  if (reply.link && (!known.link || reply.link->bytes_per_second > known.link->bytes_per_second)) {
+    known.link = reply.link;
+  }
+}
+
+void StragglerDetector::poll() {
+  const std::optional<SpeedSample> sample = meter_.poll([this] { return choose_peers(); });
+  if (!sample || cause_) {
+    return;
+  }
+  for (const NodeId requester : std::exchange(requesters_, {})) {
+    messenger_.send(requester,
+                    SpeedReply{.cpu_share = sample->cpu_share, .link = sample->completed_link_test});
+  }
+  const Time now = context_.get_time();
+  if (!comparison_ && sample->link.value_or(LinkSpeed{.echo_time = never}).echo_time >= get_period()) {
+    meter_.cancel_link_test();  // Its echoes may be lost.
+  }
+  if (now < next_comparison_time_) {
+    return;
+  }
+  continue_comparison(*sample);
+  if (sample->has_late_echo && now >= next_link_test_time_) {
+    next_link_test_time_ = now + get_period();
+    meter_.start_link_test(choose_peers());
+  }
+}
+
+void StragglerDetector::continue_comparison(const SpeedSample& sample) {
+  const bool is_cpu_slow = sample.cpu_share && *sample.cpu_share < max_slow_cpu_ratio;
+  const bool is_link_slow = sample.link && sample.link->echo_time >= SpeedMeter::min_slow_echo_time;
+  if (!is_cpu_slow && !is_link_slow) {
+    comparison_.reset();
+    return;
+  }
+  if (!comparison_) {
+    comparison_.emplace();
+  }
+  std::erase_if(comparison_->replies, [this](const auto& entry) {
+    return context_.get_view().find_member(entry.first) == nullptr;
+  });
+  for (const NodeId peer : choose_peers()) {
+    if (comparison_->replies.size() < max_peer_count) {
+      comparison_->replies.try_emplace(peer);
+    }
+  }
+  comparison_->cpu.add_sample(sample, is_cpu_slow ? sample.cpu_share : std::nullopt);
+  comparison_->link.add_sample(sample,
+                               is_link_slow ? std::optional(sample.link->bytes_per_second) : std::nullopt);
+  cause_ = find_cause(sample);
+  if (cause_) {
+    return;
+  }
+  if (has_lasted(comparison_->cpu, max_comparison_period_count) ||
+      has_lasted(comparison_->link, max_comparison_period_count)) {
+    context_.trace_branch("slow_node_has_slow_neighbors");
+    comparison_interval_ =
+        std::clamp(2 * comparison_interval_, get_period(), get_period() * max_interval_period_count);
+    next_comparison_time_ = context_.get_time() + comparison_interval_;
+    comparison_.reset();
+    return;
+  }
+  for (const NodeId peer : std::views::keys(comparison_->replies)) {
+    messenger_.send(peer, SpeedRequest{.tests_cpu = is_cpu_slow, .tests_link = is_link_slow});
+  }
+  if (is_link_slow) {
+    meter_.start_link_test(choose_peers());
+  }
+}
+
+bool StragglerDetector::has_lasted(const Streak& streak, int period_count) const {
+  return streak.sample_count >= min_slow_sample_count && streak.duration >= get_period() * period_count;
+}
+
+std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& sample) const {
+  std::vector<double> cpu_shares;
+  std::vector<double> link_speeds;
+  std::vector<Duration> echo_times;
+  for (const SpeedReply& reply : std::views::values(comparison_->replies)) {
+    if (reply.cpu_share) {
+      cpu_shares.push_back(*reply.cpu_share);
+    }
+    if (reply.link) {
+      link_speeds.push_back(reply.link->bytes_per_second);
+      echo_times.push_back(reply.link->echo_time);
+    }
+  }
+  const auto& [replies, cpu, link] = *comparison_;
+  const double cpu_share = find_median(cpu_shares, replies.size(), std::greater()).value_or(0);
+  if (has_lasted(cpu, 1) && cpu.best_speed < max_slow_cpu_ratio * cpu_share) {
+    return fmt::format("it got {:.1f}% of the CPU time that it needed, and its neighbors {:.0f}%",
+                       100 * cpu.best_speed, 100 * cpu_share);
+  }
+  // A busy node's link has a long echo time, and an idle node's link among busy ones has little traffic.
+  const double link_speed = find_median(link_speeds, replies.size(), std::greater()).value_or(0);
+  const Duration echo_time = find_median(echo_times, replies.size(), std::less()).value_or(never);
+  if (has_lasted(link, 1) && sample.link &&
+      sample.link->bytes_per_second < max_slow_link_ratio * link_speed &&
+      max_slow_link_ratio * sample.link->echo_time > echo_time) {
+    constexpr double megabits_per_byte = 8e-6;
+    return fmt::format("its link carried {:.1f} Mbit/s, and those of its neighbors {:.0f} Mbit/s",
+                       sample.link->bytes_per_second * megabits_per_byte, link_speed * megabits_per_byte);
+  }
+  return std::nullopt;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "membership/failure_detector.hpp"
+#include "membership/speed_meter.hpp"
+
+namespace lifeline::detail {
+
+/// Asks a member to measure its own speed. It replies at the end of its current sample.
+struct SpeedRequest {
+  static constexpr MessageType type = MessageType::speed_request;
+  static constexpr Lane lane = Lane::control;
+  bool tests_cpu = false;
+  bool tests_link = false;
+};
+
+struct SpeedReply {
+  static constexpr MessageType type = MessageType::speed_reply;
+  static constexpr Lane lane = Lane::control;
+  std::optional<double> cpu_share;
+  std::optional<LinkSpeed> link;
+};
+
+/// Decides whether this node stays far behind its neighbors. A node whose own measurement looks slow asks
+/// some neighbors to make the same one at the same time, so a cluster that is slow as a whole has no
+/// straggler. See journal/stragglers.md.
+class StragglerDetector {
+ public:
+  StragglerDetector(MemberContext& context, Messenger& messenger, const FailureDetector& detector);
+
+  void poll();
+
+  /// Has a value, for good, once this node is a straggler.
+  [[nodiscard]] const std::optional<std::string>& get_cause() const { return cause_; }
+
+ private:
+  /// Consecutive samples that look slow.
+  struct Streak {
+    std::uint32_t sample_count = 0;
+    Duration duration{};
+    double best_speed = 0;
+
+    void add_sample(const SpeedSample& sample, std::optional<double> slow_speed);
+  };
+
+  struct Comparison {
+    std::map<NodeId, SpeedReply> replies;  ///< Has a key for each neighbor that is asked.
+    Streak cpu;
+    Streak link;
+  };
+
+  void on_request(const Sender& sender, const SpeedRequest& request);
+  void on_reply(const Sender& sender, const SpeedReply& reply);
+  [[nodiscard]] std::vector<NodeId> choose_peers(NodeId excluded_node = NodeId::none) const;
+  void continue_comparison(const SpeedSample& sample);
+  [[nodiscard]] bool has_lasted(const Streak& streak, int period_count) const;
+  [[nodiscard]] std::optional<std::string> find_cause(const SpeedSample& sample) const;
+  [[nodiscard]] Duration get_period() const;
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  const FailureDetector& detector_;
+  SpeedMeter meter_;
+  std::set<NodeId> requesters_;
+  std::optional<Comparison> comparison_;
+  Time next_comparison_time_{};
+  Time next_link_test_time_{};
+  Duration comparison_interval_{};  ///< Grows while this node is slow, and so are its neighbors.
+  std::optional<std::string> cause_;
+};
+
+}  // namespace lifeline::detail
