@@ -52,7 +52,9 @@ struct ModelReferences {
 class ModelObjects {
  public:
   explicit ModelObjects(std::function<void()> wake_node)
-      : gateway_(std::make_shared<ObjectGateway>(std::move(wake_node))), access_(gateway_) {}
+      : ModelObjects(std::make_shared<ObjectGateway>(std::move(wake_node))) {}
+  explicit ModelObjects(std::shared_ptr<ObjectGateway> gateway)
+      : gateway_(std::move(gateway)), access_(gateway_) {}
 
   /// Runs the tasks of `completed`, and returns their deferred updates. Some find a solution that no other
   /// execution finds again.

@@ -75,6 +75,7 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
     total.statistics.merge(summary.statistics);
     std::ranges::move(summary.results, std::back_inserter(total.results));
     total.omits_results |= summary.omits_results;
+    total.provisional_read = std::max(total.provisional_read, summary.provisional_read);
   }
   omit_large_results(total);
   if (total.results.size() <= 1) {
@@ -99,12 +100,15 @@ void TerminationDetector::on_wave_complete(const Query& query, Summary summary) 
   summary.counters.merge(context_.get_view().deleted_totals.counters);
   summary.statistics.merge(context_.get_view().deleted_totals.statistics);
   const TransferCounters& counters = summary.counters;
-  if (std::exchange(has_completed_wave_, true) && query.collects_results) {
+  const bool is_first_wave = !std::exchange(has_completed_wave_, true);
+  if (!is_first_wave && query.collects_results) {
     coordinator_.resume_views();
   }
   if (summary.shard_count != context_.get_view().count_task_shards()) {
     is_complete_ = true;  // A shard is unavailable until another view.
-  } else if (std::exchange(previous_counters_, counters) != counters) {
+  } else if (std::exchange(previous_counters_, counters) != counters ||
+             (is_first_wave && summary.provisional_read)) {
+    // The first wave may have visited a home before the confirmation of a task that ended during it.
     context_.trace_branch("wave_repeated");
   } else if (counters.sent_count != counters.received_count || counters.sent_hash != counters.received_hash) {
     is_complete_ = true;
@@ -114,6 +118,10 @@ void TerminationDetector::on_wave_complete(const Query& query, Summary summary) 
                                          "sent, and {} with hash {:016x} received",
                                          counters.sent_count, counters.sent_hash, counters.received_count,
                                          counters.received_hash))});
+  } else if (summary.provisional_read) {
+    // R28: no task remains that could confirm the value.
+    is_complete_ = true;
+    coordinator_.propose_outcome({.state = RunState::failed, .text = SharedBytes(*summary.provisional_read)});
   } else if (summary.omits_results && !context_.get_view().is_phase_complete) {
     // R18: a collection outlives views, and any later view could make a result move past it.
     is_complete_ = true;

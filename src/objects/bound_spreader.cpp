@@ -25,25 +25,20 @@ void BoundSpreader::on_view(const TreePosition& tree) {
                             ? Proposer{}
                             : Proposer{context_.get_job().run_number, own_shard->term, own_shard->id});
   for (auto& [address, entry] : entries_) {
-    resolve_mark(entry.update);
+    entry.update.resolve_mark(phase_index_, is_rolled_back_);
   }
-  gateway_.discard_provisional_records([this](const Proposer& proposer) { return is_rolled_back(proposer); });
+  gateway_.discard_provisional_records(is_rolled_back_);
 }
 
 // R28: the view that lets other workers repeat a proposer's tasks also ends its proposals.
 bool BoundSpreader::is_rolled_back(const Proposer& proposer) const {
   const ShardConfig* shard = context_.get_view().find_shard(proposer.shard);
-  return proposer.run_number != context_.get_job().run_number || shard == nullptr ||
-         shard->term != proposer.term || shard->owner != shard->get_primary();
-}
-
-void BoundSpreader::resolve_mark(BoundUpdate& update) const {
-  if (update.mark && update.mark->phase_index != phase_index_) {
-    update.mark.reset();
-  } else if (update.mark && is_rolled_back(update.mark->proposer)) {
-    context_.trace_branch("provisional_record_discarded");
-    update.discard_provisional_record();
+  if (proposer.run_number == context_.get_job().run_number && shard != nullptr &&
+      shard->term == proposer.term && shard->owner == shard->get_primary()) {
+    return false;
   }
+  context_.trace_branch("provisional_record_discarded");
+  return true;
 }
 
 void BoundSpreader::on_announcement(const Sender& sender, const BoundAnnouncement& announcement) {
@@ -60,7 +55,7 @@ void BoundSpreader::merge_updates(std::uint64_t phase_index, const std::vector<B
     return;
   }
   for (BoundUpdate update : updates) {
-    resolve_mark(update);
+    update.resolve_mark(phase_index_, is_rolled_back_);
     const auto [position, is_new] =
         entries_.try_emplace(remove_home(update.address), Entry{.update = update});
     Entry& entry = position->second;

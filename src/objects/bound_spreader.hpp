@@ -32,13 +32,13 @@ class BoundSpreader {
 
   void on_announcement(const Sender& sender, const BoundAnnouncement& announcement);
   [[nodiscard]] bool is_rolled_back(const Proposer& proposer) const;
-  /// Removes the mark of `update` unless its proposer may still commit.
-  void resolve_mark(BoundUpdate& update) const;
   void send_entries(NodeId node, bool includes_sent_entries);
 
   MemberContext& context_;
   Messenger& messenger_;
   ObjectGateway& gateway_;
+  std::function<bool(const Proposer&)> is_rolled_back_ =
+      std::bind_front(&BoundSpreader::is_rolled_back, this);
   std::uint64_t phase_index_ = 0;
   std::map<ObjectAddress, Entry> entries_;
   bool has_unsent_entries_ = false;

@@ -181,6 +181,15 @@ std::uint64_t HomeService::get_object_count() const {
   return object_count;
 }
 
+std::optional<std::string> HomeService::describe_provisional_read() const {
+  for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
+    if (std::optional<std::string> text = get_machine(*primary).get_store().describe_provisional_read()) {
+      return text;
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<double> HomeService::read_display_value(const ObjectAddress& address) const {
   for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     const OperationResult result = get_machine(*primary).get_store().execute_operation(

@@ -55,6 +55,15 @@ void BoundUpdate::discard_provisional_record() {
   mark.reset();
 }
 
+void BoundUpdate::resolve_mark(std::uint64_t phase_index,
+                               const std::function<bool(const Proposer&)>& is_rolled_back) {
+  if (mark && mark->phase_index != phase_index) {
+    mark.reset();
+  } else if (mark && is_rolled_back(mark->proposer)) {
+    discard_provisional_record();
+  }
+}
+
 std::uint64_t BoundUpdate::get_bound_bits() const {
   return compute_bound_bits(type, mark ? Opcode::get_provisional_bound : Opcode::get_bound, record);
 }

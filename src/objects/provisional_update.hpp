@@ -3,6 +3,7 @@
 #pragma once
 
 #include <compare>
+#include <functional>
 #include <optional>
 
 #include "objects/operation.hpp"
@@ -54,6 +55,9 @@ struct BoundUpdate {
 
   /// Replaces a provisional record by the committed one (R28).
   void discard_provisional_record();
+
+  /// Removes the mark unless its proposer may still commit in the phase `phase_index`.
+  void resolve_mark(std::uint64_t phase_index, const std::function<bool(const Proposer&)>& is_rolled_back);
 
   /// Returns the contents of a BoundCell. Ties with a provisional value must not be pruned (R27).
   [[nodiscard]] std::uint64_t get_bound_bits() const;

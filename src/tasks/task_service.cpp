@@ -9,6 +9,9 @@ namespace {
 /// How long a checkpoint waits for the workers' running tasks (R8).
 constexpr Duration publication_timeout = std::chrono::milliseconds(20);
 
+/// Limits the checkpoints of a search that improves its bound in every task.
+constexpr Duration min_confirmation_interval = std::chrono::milliseconds(20);
+
 /// No further part of a checkpoint is staged while this many bytes are uncommitted.
 constexpr std::size_t staging_window_size = 8 * piece_bytes;
 
@@ -121,13 +124,23 @@ void TaskService::poll_checkpoint() {
       checkpoint_deadline_ = never;
       has_final_checkpoint_ = is_stopping_;
     }
-  } else if (publication_time_ == never) {
-    publication_time_ = context_.schedule_after(context_.get_settings().checkpoint_interval);
-  } else if (context_.is_due(publication_time_)) {
+  } else if (const bool confirms_record = is_confirmation_due();
+             confirms_record || context_.is_due(publication_time_)) {
+    if (confirms_record) {
+      objects_.get_gateway().clear_checkpoint_request();
+      confirmation_time_ = context_.get_time() + min_confirmation_interval;
+    }
     workers_.request_publication();
     publication_time_ = context_.schedule_after(context_.get_settings().checkpoint_interval);
     checkpoint_deadline_ = context_.schedule_after(publication_timeout);
+  } else if (publication_time_ == never) {
+    publication_time_ = context_.schedule_after(context_.get_settings().checkpoint_interval);
   }
+}
+
+// R27: until a provisional record is confirmed, other workers cannot prune its ties.
+bool TaskService::is_confirmation_due() {
+  return objects_.get_gateway().has_checkpoint_request() && context_.is_due(confirmation_time_);
 }
 
 void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urgency) {
@@ -255,7 +268,9 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
     idle_statistics_.merge(progress.statistics);
     own_statistics_.merge(progress.statistics);
   }
-  IdleSummary summary{.shard_count = primaries.size(), .statistics = idle_statistics_};
+  IdleSummary summary{.shard_count = primaries.size(),
+                      .statistics = idle_statistics_,
+                      .provisional_read = objects_.get_home().describe_provisional_read()};
   for (const Primary* primary : primaries) {
     TaskMachine& machine = get_task_machine(*primary);
     summary.counters.merge(machine.get_summary().totals.counters);

@@ -19,7 +19,8 @@ struct IdleSummary {
   WorkStatistics statistics;
   std::uint64_t solution_file_size = 0;
   std::vector<SharedBytes> results;
-  bool omits_results = false;  ///< A result is too large for a wave, so `results` is empty.
+  bool omits_results = false;                   ///< A result is too large for a wave, so `results` is empty.
+  std::optional<std::string> provisional_read;  ///< From ObjectStore::describe_provisional_read.
 };
 
 /// Connects this node's workers to its active task shard, and drains the shards that have no owner.
@@ -83,6 +84,7 @@ class TaskService {
   void start_phase();
   [[nodiscard]] bool is_shard_idle(const Primary& primary) const;
   void poll_checkpoint();
+  bool is_confirmation_due();
   void submit_command(Primary& primary, Checkpoint checkpoint, Urgency urgency);
 
   MemberContext& context_;
@@ -100,6 +102,8 @@ class TaskService {
   bool is_stopping_ = false;
   bool has_final_checkpoint_ = false;
   Time publication_time_ = never;
+  Time
+      confirmation_time_{};  ///< The earliest time of the next checkpoint that confirms a provisional record.
   Time checkpoint_deadline_ = never;     ///< While a publication is requested, the time to commit without it.
   WorkStatistics idle_statistics_;       ///< Collected from idle workers and not committed.
   WorkStatistics committed_statistics_;  ///< Of the active shard.

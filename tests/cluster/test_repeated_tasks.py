@@ -68,6 +68,27 @@ def test_witness_survives_a_restart_from_a_snapshot(cluster):
     assert_optimum_found(cluster, run_count=2)
 
 
+def assert_failed_for_object(cluster, name):
+    result = cluster.wait_for_result()
+    assert result["state"] == "failed", result
+    assert result["error"].startswith("rolled_back_update_read: ")
+    assert f'"{name}' in result["error"]
+
+
+@pytest.mark.parametrize(
+    ("pattern", "name"), [("read_register", "integer"), ("read_record", "record"), ("distance", "distance/")]
+)
+def test_read_of_a_rolled_back_update_fails_the_job(cluster, pattern, name):
+    proposer, _ = start_blocked_proposer(cluster, pattern)
+    cluster.kill_nodes([proposer])
+    assert_failed_for_object(cluster, name)
+
+
+def test_read_of_a_rolled_back_update_is_detected_after_a_restart(cluster):
+    restart_from_snapshot(cluster, "read_register")
+    assert_failed_for_object(cluster, "integer")
+
+
 @pytest.mark.parametrize("pattern", ["read_register", "read_record", "distance"])
 def test_read_of_an_update_that_commits_later_is_accepted(cluster, pattern):
     start_blocked_proposer(cluster, pattern)
