@@ -5,6 +5,9 @@ add_library(lifeline::lifeline ALIAS lifeline_library)
 set_target_properties(lifeline_library PROPERTIES EXPORT_NAME lifeline)
 # LINK_ONLY keeps the internal headers and the I/O libraries off the program's include path.
 target_link_libraries(lifeline_library INTERFACE lifeline_headers $<LINK_ONLY:lifeline_launcher>)
+# src/launcher/thread_binding.cpp explains this.
+target_link_options(lifeline_library INTERFACE
+                    "$<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:LINKER:-u,lifeline_disable_thread_binding>")
 
 if(NOT PROJECT_IS_TOP_LEVEL)
   return()

@@ -27,6 +27,7 @@ enum class ToolMessageType : std::uint8_t {
   cancel_request,
   snapshot_request,
   memory_alert,
+  crash_report,
 };
 
 struct ToolHeader {
@@ -115,6 +116,16 @@ struct MemoryAlert {
 
   RunId run_id = RunId::none;
   NodeId node_id = NodeId::none;
+};
+
+/// Sent by a node whose user code has crashed it.
+struct CrashReport {
+  static constexpr ToolMessageType type = ToolMessageType::crash_report;
+  using Reply = Acknowledgement;
+
+  RunId run_id = RunId::none;
+  std::set<ProcessNonce> crashed_processes;  ///< The sender, and all others that it knows.
+  std::string description;                   ///< Where and how the sender crashed.
 };
 
 inline bool is_tool_message(BytesView message) {

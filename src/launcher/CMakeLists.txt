@@ -2,9 +2,14 @@ lifeline_add_layer(launcher
   SOURCES
     child_processes.cpp
     command_line.cpp
+    crash_printer.cpp
     job_monitors.cpp
     launcher.cpp
+    libc_overrides.cpp
+    problem_options.cpp
     program_main.cpp
+    replay.cpp
     result_comparison.cpp
     search_check.cpp
-  DEPENDS lifeline_runtime lifeline_schedule CLI11::CLI11)
+    thread_binding.cpp
+  DEPENDS lifeline_runtime lifeline_schedule CLI11::CLI11 ${CMAKE_DL_LIBS})

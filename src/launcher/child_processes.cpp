@@ -12,6 +12,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "os/descendants.hpp"
 #include "os/exit_code.hpp"
 #include "os/json_text.hpp"
 #include "os/signals.hpp"
@@ -42,13 +43,14 @@ constexpr int exec_failure_exit_code = 127;
 }  // namespace
 
 ChildProcesses::ChildProcesses(const std::filesystem::path& log_path, std::uint32_t worker_count)
-    : executable_path_(get_executable_path()), worker_count_(worker_count) {
+    : executable_path_(get_executable_path()), worker_count_(worker_count), earlier_pids_(list_children()) {
   try {
     log_file_.emplace(log_path, O_WRONLY | O_CREAT | O_APPEND);
   } catch (const std::system_error& error) {
     throw ArgumentError(fmt::format("--process-log: {}", error.what()));
   }
   install_child_signal_handler();
+  adopt_orphans();
 }
 
 ChildProcesses::~ChildProcesses() {
@@ -58,6 +60,7 @@ ChildProcesses::~ChildProcesses() {
     ::waitpid(child.pid, &wait_status, 0);
     record_event(child, "exit", get_unix_time_ns(), wait_status);
   }
+  kill_children(earlier_pids_);
 }
 
 void ChildProcesses::start_child(NodeInstance instance, std::vector<std::string> arguments,
@@ -110,6 +113,14 @@ std::vector<ChildExit> ChildProcesses::reap_children() {
       exits.push_back({.child = entry->second, .wait_status = wait_status});
       children_.erase(entry);
     }
+  }
+  // A node that exits kills the child processes of its tasks itself.
+  if (std::ranges::any_of(exits, [](const ChildExit& exit) { return WIFSIGNALED(exit.wait_status); })) {
+    std::vector<pid_t> spared_pids = earlier_pids_;
+    for (const auto& [number, child] : children_) {
+      spared_pids.push_back(child.pid);
+    }
+    kill_children(spared_pids);
   }
   return exits;
 }

@@ -31,7 +31,7 @@ class ChildProcesses {
   /// Throws ArgumentError if the log cannot be opened.
   ChildProcesses(const std::filesystem::path& log_path, std::uint32_t worker_count);
 
-  /// Kills and reaps the remaining processes.
+  /// Kills and reaps the remaining processes, and their descendants.
   ~ChildProcesses();
   ChildProcesses(const ChildProcesses&) = delete;
   ChildProcesses& operator=(const ChildProcesses&) = delete;
@@ -57,6 +57,7 @@ class ChildProcesses {
   std::filesystem::path executable_path_;
   std::optional<FileDescriptor> log_file_;
   std::uint32_t worker_count_;
+  std::vector<pid_t> earlier_pids_;  ///< The children that are neither nodes nor orphans of theirs.
   std::map<std::uint32_t, ChildProcess> children_;
 };
 

@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <sstream>
 #include <utility>
 
+#include "launcher/problem_options.hpp"
 #include "os/console.hpp"
+#include "os/process_setup.hpp"
 #include "storage/job_directory.hpp"
 #include "transport/address.hpp"
 
@@ -19,8 +22,8 @@ int report_error(std::string_view message, ExitCode exit_code) {
 
 }  // namespace
 
-CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const std::string& type_name,
-                               const std::string& help, std::function<void(const std::string&)> parse_text) {
+CLI::Option* add_text_parser(CLI::App& command, const std::string& name, const std::string& type_name,
+                             const std::string& help, std::function<void(const std::string&)> parse_text) {
   const auto parse_values = [name, parse_text = std::move(parse_text)](const CLI::results_t& values) {
     try {
       std::ranges::for_each(values, parse_text);
@@ -30,6 +33,16 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const
     return true;
   };
   return command.add_option(name, parse_values, help)->type_name(type_name)->take_last();
+}
+
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const std::string& type_name,
+                               const std::string& help, std::function<void(const std::string&)> parse_text) {
+  return add_text_parser(command, get_runtime_name(command, name), type_name, help, std::move(parse_text));
+}
+
+CLI::Option* add_flag_option(CLI::App& command, const std::string& name, const std::string& help,
+                             bool& target) {
+  return command.add_flag(get_runtime_name(command, name), target, help);
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, const std::string& help,
@@ -61,23 +74,9 @@ CLI::Option* add_seed_option(CLI::App& command, std::vector<Address>& seeds, CLI
       ->needs(token_option);
 }
 
-int run_command_line(CLI::App& application, int argc, const char* const* argv,
-                     const std::function<ExitCode(const CLI::App& subcommand)>& run_command) {
-  const auto report_missing_subcommand = [&application] {
-    return report_error(fmt::format("a subcommand is required\n{}", application.help()), ExitCode::bad_input);
-  };
+int run_reporting_errors(const std::function<int()>& run_command) {
   try {
-    application.require_subcommand(0, 1);
-    application.parse(argc, argv);
-    if (application.get_subcommands().empty()) {
-      return report_missing_subcommand();
-    }
-    return to_number(run_command(*application.get_subcommands().front()));
-  } catch (const CLI::Success& request) {
-    return application.exit(request);
-  } catch (const CLI::ParseError& error) {
-    const int exit_code = report_error(fmt::format("{}; see --help", error.what()), ExitCode::bad_input);
-    return application.get_subcommands().empty() ? report_missing_subcommand() : exit_code;
+    return run_command();
   } catch (const InputError& error) {
     return report_error(error.what(), ExitCode::bad_input);
   } catch (const ArgumentError& error) {
@@ -85,6 +84,32 @@ int run_command_line(CLI::App& application, int argc, const char* const* argv,
   } catch (const std::exception& error) {
     return report_error(error.what(), ExitCode::failure);
   }
+}
+
+int run_command_line(CLI::App& application, int argc, const char* const* argv,
+                     const std::function<ExitCode(const CLI::App& subcommand)>& run_command) {
+  reserve_standard_descriptors();
+  const auto report_missing_subcommand = [&application] {
+    return report_error(fmt::format("a subcommand is required\n{}", application.help()), ExitCode::bad_input);
+  };
+  return run_reporting_errors([&]() -> int {
+    try {
+      application.require_subcommand(0, 1);
+      application.parse(argc, argv);
+      if (application.get_subcommands().empty()) {
+        return report_missing_subcommand();
+      }
+      return to_number(run_command(*application.get_subcommands().front()));
+    } catch (const CLI::Success& request) {
+      std::ostringstream help;
+      const int exit_code = application.exit(request, help);
+      print_output(help.str());
+      return exit_code;
+    } catch (const CLI::ParseError& error) {
+      const int exit_code = report_error(fmt::format("{}; see --help", error.what()), ExitCode::bad_input);
+      return application.get_subcommands().empty() ? report_missing_subcommand() : exit_code;
+    }
+  });
 }
 
 }  // namespace lifeline::detail

@@ -17,8 +17,16 @@ inline constexpr Duration max_option_duration = std::chrono::hours(24 * 365);
 
 /// Adds an option whose text `parse_text` consumes. The message of a std::runtime_error that it throws
 /// becomes an ArgumentError that starts with `name`.
+CLI::Option* add_text_parser(CLI::App& command, const std::string& name, const std::string& type_name,
+                             const std::string& help, std::function<void(const std::string&)> parse_text);
+
+// The functions below add options of the runtime, under get_runtime_name().
+
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, const std::string& type_name,
                                const std::string& help, std::function<void(const std::string&)> parse_text);
+
+CLI::Option* add_flag_option(CLI::App& command, const std::string& name, const std::string& help,
+                             bool& target);
 
 template <typename Integer>
 CLI::Option* add_integer_option(CLI::App& command, const std::string& name, const std::string& help,
@@ -39,8 +47,10 @@ CLI::Option* add_token_option(CLI::App& command, std::optional<std::string>& tok
 /// Adds --seed, which requires `token_option`.
 CLI::Option* add_seed_option(CLI::App& command, std::vector<Address>& seeds, CLI::Option* token_option);
 
-/// Parses the arguments, calls `run_command` with the one subcommand that they select, and turns exceptions
-/// into a message and an exit code.
+/// Turns an exception of `run_command` into a message and an exit code.
+int run_reporting_errors(const std::function<int()>& run_command);
+
+/// Parses the arguments, and calls `run_command` with the one subcommand that they select, as above.
 int run_command_line(CLI::App& application, int argc, const char* const* argv,
                      const std::function<ExitCode(const CLI::App& subcommand)>& run_command);
 

@@ -14,12 +14,14 @@
 #include "client/job_status.hpp"
 #include "launcher/child_processes.hpp"
 #include "launcher/job_monitors.hpp"
+#include "launcher/problem_options.hpp"
 #include "os/console.hpp"
 #include "os/files.hpp"
 #include "os/program_fingerprint.hpp"
 #include "os/shell_quoting.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "storage/failure_file.hpp"
 #include "storage/recovery_files.hpp"
 #include "workers/mapped_files.hpp"
 
@@ -38,8 +40,9 @@ constexpr std::uint32_t initial_seed_fan_out = 10;
 
 std::string format_resume_command(const LauncherSettings& settings, const JobDirectory& directory) {
   std::string command =
-      fmt::format("{} run --nodes {} --workers {} --job-dir {}", quote_for_shell(settings.program_name),
-                  settings.node_count, settings.node.worker_count, quote_for_shell(directory.get_path()));
+      fmt::format("{} run {} {} --workers {} --job-dir {}", quote_for_shell(settings.program_name),
+                  settings.node_count_option, settings.node_count, settings.node.worker_count,
+                  quote_for_shell(directory.get_path()));
   for (const std::string& argument : settings.node_arguments) {
     command += ' ' + quote_for_shell(argument);
   }
@@ -260,6 +263,7 @@ class Launcher {
         arguments.insert(arguments.end(), {"--seed", seed});
       }
     }
+    std::ranges::transform(arguments, arguments.begin(), add_runtime_prefix);
     std::vector<unsigned> cpus;
     const std::size_t cpu_count = settings_.pins_nodes ? std::max(settings_.node.worker_count, 1U) : 0;
     cpus.reserve(cpu_count);
@@ -401,7 +405,8 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   return ExitCode::suspended;
 }
 
-/// Keeps a temporary directory that holds the only copy of a result or of the search's progress.
+/// Keeps a temporary directory that holds the only copy of a result, of the search's progress or of a failed
+/// task.
 void keep_if_needed(const LauncherSettings& settings, TemporaryDirectory& temporary_directory,
                     bool has_reported_end) {
   const JobDirectory directory(temporary_directory.get_path());
@@ -415,6 +420,8 @@ void keep_if_needed(const LauncherSettings& settings, TemporaryDirectory& tempor
     print_diagnostic(
         fmt::format("the job has a snapshot; to resume it, run:\n  lifeline restart --job-dir {}\n  {}",
                     quote_for_shell(directory.get_path()), format_resume_command(settings, directory)));
+  } else if ((!state.result || state.result->state == RunState::failed) && read_failure_record(directory)) {
+    temporary_directory.keep_directory();  // The node has printed the command for `replay`.
   }
 }
 

@@ -31,6 +31,7 @@ struct LauncherSettings {
   NodeSettings node;  ///< Has a problem. An empty job directory stands for a temporary one.
   std::vector<std::string> node_arguments;  ///< The options that every node receives unchanged.
   std::uint32_t node_count = 1;
+  std::string node_count_option;  ///< The name of --nodes in this program.
   Schedule schedule;
   std::optional<double> start_unix_time_s;
   std::optional<MachineShare> machine;

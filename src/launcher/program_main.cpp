@@ -5,11 +5,17 @@
 #include <map>
 
 #include "launcher/command_line.hpp"
+#include "launcher/crash_printer.hpp"
 #include "launcher/launcher.hpp"
+#include "launcher/libc_overrides.hpp"
+#include "launcher/problem_options.hpp"
+#include "launcher/replay.hpp"
 #include "launcher/search_check.hpp"
 #include "lifeline/detail/program.hpp"
 #include "objects/type_registry.hpp"
+#include "os/console.hpp"
 #include "os/files.hpp"
+#include "os/process_setup.hpp"
 #include "os/program_fingerprint.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
@@ -41,6 +47,10 @@ std::string parse_host(const std::string& text) {
   return host;
 }
 
+bool is_given(const CLI::App& command, const std::string& name) {
+  return command.count(get_runtime_name(command, name)) > 0;
+}
+
 class ProgramCommands {
  public:
   ProgramCommands(std::shared_ptr<Program> program, std::string program_name, Time start_time)
@@ -50,30 +60,44 @@ class ProgramCommands {
     node_.failure_domain = get_default_failure_domain();
   }
 
-  /// Only the selected subcommand gets its options, since adding them takes time at every start.
-  void add_subcommands(CLI::App& application, std::string_view selected_name) {
+  /// Only the selected subcommand gets its options, since adding them takes time at every start. Returns it,
+  /// or else `application`.
+  const CLI::App& add_subcommands(CLI::App& application, std::string_view selected_name) {
     CLI::App* sequential =
         application.add_subcommand("sequential", "Run the search in one thread, with no runtime");
     CLI::App* run = application.add_subcommand("run", "Run the search on node processes of this machine");
     CLI::App* node = application.add_subcommand("node", "Run one node, which founds, joins or resumes a job");
     CLI::App* check =
         application.add_subcommand("check", "Compare runs under random crashes and leaves with `sequential`");
+    CLI::App* replay =
+        application.add_subcommand("replay", "Run only the task that failed a job, in one thread");
     if (selected_name == "sequential") {
       add_common_options(*sequential);
     } else if (selected_name == "check") {
+      add_problem_options(*check, program_->describe_arguments(), problem_values_);
       add_check_options(*check, check_);
-      add_problem_options(*check);
     } else if (selected_name == "run") {
       add_run_options(*run);
     } else if (selected_name == "node") {
       add_node_options(*node);
+    } else if (selected_name == "replay") {
+      add_text_option(*replay, "--job-dir", "DIR", "The job directory", node_.job_directory)->required();
+    } else {
+      return application;
     }
+    return *application.get_subcommand(std::string(selected_name));
   }
+
+  /// Present after run_command() for `replay`.
+  [[nodiscard]] const std::optional<SavedBag>& get_failed_task() const { return failed_task_; }
 
   ExitCode run_command(const CLI::App& command) {
     if (command.get_name() == "sequential") {
-      return report_result(run_sequential_search(program_->parse_problem(problem_values_)),
-                           node_.prints_json);
+      return report_only_result(run_sequential_search(program_->parse_problem(problem_values_)));
+    }
+    if (command.get_name() == "replay") {
+      failed_task_ = load_failed_task(*program_, JobDirectory(node_.job_directory));
+      return ExitCode::success;
     }
     if (command.get_name() == "check") {
       return run_check(check_, *program_, problem_values_,
@@ -95,24 +119,8 @@ class ProgramCommands {
 
  private:
   void add_common_options(CLI::App& command) {
-    command.add_flag("--json", node_.prints_json, "Print the result document on standard output");
-    add_problem_options(command);
-  }
-
-  void add_problem_options(CLI::App& command) {
-    const std::vector<ArgumentDescription> arguments = program_->describe_arguments();
-    problem_values_.resize(arguments.size());
-    for (std::size_t index = 0; index < arguments.size(); ++index) {
-      const ArgumentDescription& argument = arguments[index];
-      std::optional<std::string>& value = problem_values_[index];
-      CLI::Option* option =
-          argument.is_flag
-              ? command.add_flag_callback(
-                    argument.name, [&value] { value = ""; }, argument.help)
-              : add_parsed_option(command, argument.name, argument.is_positional() ? "" : "VALUE",
-                                  argument.help, [&value](const std::string& text) { value = text; });
-      option->group("Problem options");
-    }
+    add_problem_options(command, program_->describe_arguments(), problem_values_);
+    add_flag_option(command, "--json", "Print the result document on standard output", node_.prints_json);
   }
 
   CLI::Option* add_text_option(CLI::App& command, const std::string& name, const std::string& type_name,
@@ -184,11 +192,12 @@ class ProgramCommands {
   void add_node_options(CLI::App& command) {
     add_runtime_options(command);
     command.get_option("--job-dir")->required();
-    add_seed_option(command, node_.seeds, command.get_option("--token-file"));
-    command.add_flag("--default-problem", uses_default_problem_,
-                     "Found the job with the default problem if no problem argument is given");
-    command.add_flag("--quiet", node_.is_quiet, "Do not print how the job ended");
-    command.add_flag("--temporary-job-dir", node_.is_job_directory_temporary)
+    add_seed_option(command, node_.seeds, command.get_option(get_runtime_name(command, "--token-file")));
+    add_flag_option(command, "--default-problem",
+                    "Found the job with the default problem if no problem argument is given",
+                    uses_default_problem_);
+    add_flag_option(command, "--quiet", "Do not print how the job ended", node_.is_quiet);
+    add_flag_option(command, "--temporary-job-dir", "", node_.is_job_directory_temporary)
         ->group("");  // For the launcher.
   }
 
@@ -200,7 +209,8 @@ class ProgramCommands {
                       [this](const std::string& path) {
                         launcher_.schedule = parse_schedule(read_file(path, max_schedule_size));
                       });
-    command.add_flag("--pin", launcher_.pins_nodes, "Pin each node to as many CPUs as it has workers");
+    add_flag_option(command, "--pin", "Pin each node to as many CPUs as it has workers",
+                    launcher_.pins_nodes);
     add_text_option(command, "--process-log", "FILE",
                     "Append each start, signal and exit to FILE (default: DIR/processes.jsonl)",
                     launcher_.process_log_path);
@@ -222,8 +232,8 @@ class ProgramCommands {
                        fmt::format("Port of a machine's first node (default: {})", default_base_port),
                        machine_.base_port, 1, 60000)
         ->needs(hosts)
-        ->excludes("--listen");
-    hosts->needs(start_time, machine_index, command.get_option("--token-file"));
+        ->excludes(get_runtime_name(command, "--listen"));
+    hosts->needs(start_time, machine_index, command.get_option(get_runtime_name(command, "--token-file")));
     machine_index->needs(hosts);
   }
 
@@ -232,7 +242,7 @@ class ProgramCommands {
   }
 
   void set_default_worker_count(const CLI::App& command, std::size_t local_node_count) {
-    if (command.count("--workers") == 0) {
+    if (!is_given(command, "--workers")) {
       node_.worker_count =
           std::clamp<std::size_t>(get_allowed_cpus().size() / local_node_count, 1, max_worker_count);
     }
@@ -242,6 +252,7 @@ class ProgramCommands {
     const JobDefinition job{.fingerprints = {get_program_fingerprint(), compute_fingerprint(problem)},
                             .start_unix_time_ns = get_unix_time_ns()};
     program_->load_problem(problem);
+    const CrashHandler crash_handler(print_crash);
     View view;
     try {
       SequentialOutcome outcome = run_sequential_with_solutions(*program_, job);
@@ -258,8 +269,23 @@ class ProgramCommands {
     return make_result_document(view, job, statistics.last_task_unix_time_ns);
   }
 
+  /// Prints a result that has no other copy, or else stores it.
+  ExitCode report_only_result(const ResultDocument& result) const {
+    disarm_write_signals();
+    try {
+      return report_result(result, node_.prints_json);
+    } catch (const std::system_error& error) {
+      print_diagnostic(error.what());
+    }
+    TemporaryDirectory directory("lifeline-job-");
+    JobDirectory(directory.get_path()).record_result(result);
+    directory.keep_directory();
+    print_diagnostic(fmt::format("the result is in {}", (directory.get_path() / "result.json").string()));
+    return ExitCode::failure;
+  }
+
   ExitCode run_launcher_command(const CLI::App& command) {
-    if (command.count("--workers") > 0 && node_.worker_count == 0) {
+    if (is_given(command, "--workers") && node_.worker_count == 0) {
       throw ArgumentError("--workers: a job needs at least 1 worker");
     }
     // Without problem arguments, `run` resumes the job that its directory holds.
@@ -280,11 +306,12 @@ class ProgramCommands {
       }
     }
     std::size_t local_node_count = launcher_.node_count;
-    if (command.count("--hosts") > 0) {
+    if (is_given(command, "--hosts")) {
       configure_machine();
       local_node_count = machine_.get_local_index(launcher_.node_count - 1) + 1;
     }
     set_default_worker_count(command, local_node_count);
+    launcher_.node_count_option = get_runtime_name(command, "--nodes");
     launcher_.node = node_;
     launcher_.node.listen_address = node_.listen_address.value_or(HostAndPort{.host = "127.0.0.1"});
     install_signal_handlers();
@@ -308,7 +335,7 @@ class ProgramCommands {
     }
     launcher_.machine = machine_;
     if (node_.advertised_host.empty()) {
-      launcher_.node_arguments.push_back("--advertise=" + host);
+      launcher_.node_arguments.push_back(add_runtime_prefix("--advertise=" + host));
     }
   }
 
@@ -319,6 +346,7 @@ class ProgramCommands {
   NodeSettings node_;
   LauncherSettings launcher_;
   CheckSettings check_;
+  std::optional<SavedBag> failed_task_;
   MachineShare machine_{.base_port = default_base_port};
 };
 
@@ -330,15 +358,27 @@ int run_program(std::shared_ptr<Program> program, int argc, const char* const* a
   if (command_name == "node") {
     install_signal_handlers();
   }
+  link_libc_overrides();
+  set_default_stack_size();
   CLI::App application("A search that runs on an elastic cluster. Each subcommand has its own --help.");
-  ProgramCommands commands(std::move(program), argv[0], start_time);
-  commands.add_subcommands(application, command_name);
-  return run_command_line(application, argc, argv, [&commands](const CLI::App& command) {
+  ProgramCommands commands(program, argv[0], start_time);
+  const auto run_command = [&commands](const CLI::App& command) {
     check_registered_types();
     // Before the problem's parsers, which run only on some nodes and may load libraries.
     get_program_fingerprint(command.get_name() == "run" || command.get_name() == "node");
     return commands.run_command(command);
+  };
+  const int exit_code = run_reporting_errors([&] {
+    const std::vector<std::string> words =
+        remove_runtime_prefixes(commands.add_subcommands(application, command_name), {argv, argv + argc});
+    std::vector<const char*> word_pointers(words.size());
+    std::ranges::transform(words, word_pointers.begin(),
+                           [](const std::string& word) { return word.c_str(); });
+    return run_command_line(application, argc, word_pointers.data(), run_command);
   });
+  // Outside of the exception handlers above.
+  return commands.get_failed_task() ? to_number(replay_failed_task(*program, *commands.get_failed_task()))
+                                    : exit_code;
 }
 
 }  // namespace lifeline::detail

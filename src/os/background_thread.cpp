@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "wire/user_code.hpp"
+
 namespace lifeline::detail {
 
 BackgroundThread::~BackgroundThread() {
@@ -36,6 +38,7 @@ bool BackgroundThread::wait_until_idle(Duration timeout) {
 }
 
 void BackgroundThread::run_operations() {
+  mark_runtime_thread();
   std::unique_lock lock(mutex_);
   while (true) {
     has_changed_.wait(lock, [this] { return is_stopping_ || !operations_.empty(); });

@@ -1,25 +1,19 @@
 #include "os/program_fingerprint.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <fnmatch.h>
 #include <link.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
-#include <cerrno>
 #include <cstdlib>
 #include <cstring>
 #include <future>
-#include <memory>
 #include <set>
 #include <span>
-#include <system_error>
 
-#include "os/files.hpp"
+#include "os/elf_file.hpp"
 #include "os/system.hpp"
 
 namespace lifeline::detail {
@@ -71,44 +65,6 @@ BytesView find_build_id(const dl_phdr_info& library) {
   return {};
 }
 
-/// Maps a file for reading.
-std::shared_ptr<const char> map_file(const std::filesystem::path& path, std::size_t& size) {
-  const FileDescriptor file(path, O_RDONLY);
-  size = static_cast<std::size_t>(::lseek(file.get_number(), 0, SEEK_END));
-  void* const contents = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get_number(), 0);
-  if (contents == MAP_FAILED) {
-    throw std::system_error(errno, std::generic_category(), "mmap of " + path.string());
-  }
-  return {static_cast<const char*>(contents),
-          [contents, size](const char* /*data*/) { ::munmap(contents, size); }};
-}
-
-/// Returns the code and data that the loader maps from `file`, and any data appended to it; or all of it if
-/// it has no section headers. Unlike segments, sections exclude the headers and the padding, which `strip`
-/// rewrites.
-std::vector<BytesView> list_loaded_sections(BytesView file) {
-  std::vector<BytesView> sections;
-  ElfW(Ehdr) header{};
-  file.copy(reinterpret_cast<char*>(&header), sizeof(header));
-  const auto get_tail = [file](std::size_t offset) { return file.substr(std::min(offset, file.size())); };
-  std::size_t end_offset = header.e_shoff + (header.e_shnum * sizeof(ElfW(Shdr)));
-  for (std::size_t index = 0; index < header.e_shnum; ++index) {
-    ElfW(Shdr) section{};
-    get_tail(header.e_shoff + (index * sizeof(section)))
-        .copy(reinterpret_cast<char*>(&section), sizeof(section));
-    if (section.sh_type == SHT_NOBITS || section.sh_size == 0) {
-      continue;
-    }
-    end_offset = std::max<std::size_t>(end_offset, section.sh_offset + section.sh_size);
-    // The symbol table holds section indices, which `strip` may change.
-    if ((section.sh_flags & SHF_ALLOC) != 0 && section.sh_type != SHT_DYNSYM) {
-      sections.push_back(get_tail(section.sh_offset).substr(0, section.sh_size));
-    }
-  }
-  sections.push_back(sections.empty() ? file : get_tail(end_offset));
-  return sections;
-}
-
 /// Returns the concatenated fingerprints of `blocks`, which do not depend on `thread_count`.
 std::string hash_blocks(const std::vector<BytesView>& blocks, std::size_t thread_count) {
   std::vector<std::string> fingerprints(blocks.size());
@@ -131,13 +87,12 @@ std::string hash_blocks(const std::vector<BytesView>& blocks, std::size_t thread
 /// that of the loaded code, so a file that was replaced after loading matches neither build.
 std::string compute_object_fingerprint(const dl_phdr_info& object, const std::filesystem::path& path,
                                        bool may_use_threads) {
-  std::size_t file_size = 0;
-  const std::shared_ptr<const char> contents = map_file(path, file_size);
+  const ElfFile file(path);
   const BytesView build_id = find_build_id(object);
   std::string description(build_id);
   std::vector<BytesView> blocks;
   std::size_t hashed_size = 0;
-  for (const BytesView section : list_loaded_sections({contents.get(), file_size})) {
+  for (const BytesView section : file.list_loaded_sections()) {
     description += fmt::format(",{}", section.size());
     if (build_id.empty() || section.size() <= max_hashed_section_size) {
       for (std::size_t offset = 0; offset < section.size(); offset += block_size) {
@@ -154,13 +109,7 @@ std::string compute_object_fingerprint(const dl_phdr_info& object, const std::fi
 }
 
 std::string compute_program_fingerprint(bool may_use_threads) {
-  std::vector<dl_phdr_info> libraries;
-  ::dl_iterate_phdr(
-      [](dl_phdr_info* library, std::size_t /*size*/, void* list) {
-        static_cast<std::vector<dl_phdr_info>*>(list)->push_back(*library);
-        return 0;
-      },
-      &libraries);
+  const std::vector<dl_phdr_info> libraries = list_loaded_objects();
   std::set<std::string> library_fingerprints;
   for (const dl_phdr_info& library : libraries) {
     if (*library.dlpi_name != '\0' && !is_ignored_library(library.dlpi_name)) {

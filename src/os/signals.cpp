@@ -1,12 +1,14 @@
 #include "os/signals.hpp"
 
 #include <poll.h>
+#include <pthread.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <optional>
 #include <system_error>
 
 #include "os/system.hpp"
@@ -19,9 +21,34 @@ constexpr std::array handled_signals{SIGTERM, SIGUSR1, SIGINT};
 std::atomic<int> notification_descriptor = -1;
 std::atomic<bool> has_leave_signal = false;
 std::atomic<unsigned> interrupt_count = 0;
+std::atomic<Time> notice_time = never;
+std::array<std::optional<struct sigaction>, NSIG> original_actions;
+
+thread_local sigset_t mask_before_fork;
+
+/// A signal can reach a child before fork() returns in it, and must wait for the original action.
+void block_signals() {
+  sigset_t signals;
+  ::sigfillset(&signals);
+  ::pthread_sigmask(SIG_BLOCK, &signals, &mask_before_fork);
+}
+
+void unblock_signals() {
+  ::pthread_sigmask(SIG_SETMASK, &mask_before_fork, nullptr);
+}
+
+void restore_child_signals() {
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+    restore_signal_action(signal_number);
+  }
+  unblock_signals();
+}
 
 void on_signal(int signal_number) {
   const int saved_errno = errno;
+  if (Time no_time = never; signal_number != SIGCHLD) {
+    notice_time.compare_exchange_strong(no_time, get_monotonic_time());
+  }
   if (signal_number == SIGINT) {
     ++interrupt_count;
   } else if (signal_number != SIGCHLD) {
@@ -35,7 +62,7 @@ void install_handler(int signal_number) {
   struct sigaction action{};
   action.sa_handler = on_signal;
   action.sa_flags = SA_RESTART | SA_NOCLDSTOP;
-  ::sigaction(signal_number, &action, nullptr);
+  replace_signal_action(signal_number, action);
   sigset_t signals;
   ::sigemptyset(&signals);
   ::sigaddset(&signals, signal_number);
@@ -53,15 +80,37 @@ sigset_t get_handled_signals() {
   return signals;
 }
 
+void replace_signal_action(int signal_number, const struct sigaction& action) {
+  [[maybe_unused]] static const int registration =
+      ::pthread_atfork(block_signals, unblock_signals, restore_child_signals);
+  std::optional<struct sigaction>& original_action = original_actions.at(signal_number);
+  if (!original_action) {
+    ::sigaction(signal_number, nullptr, &original_action.emplace());
+  }
+  ::sigaction(signal_number, &action, nullptr);
+}
+
+void restore_signal_action(int signal_number) {
+  if (const std::optional<struct sigaction>& action = original_actions[signal_number]) {
+    ::sigaction(signal_number, &*action, nullptr);
+  }
+}
+
+void disarm_write_signals() {
+  struct sigaction action{};
+  action.sa_handler = [](int /*signal_number*/) {};  // The programs that tasks start would inherit SIG_IGN.
+  action.sa_flags = SA_RESTART;
+  replace_signal_action(SIGPIPE, action);
+  replace_signal_action(SIGXFSZ, action);
+}
+
 void install_signal_handlers() {
   notification_descriptor = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   if (notification_descriptor < 0) {
     throw std::system_error(errno, std::generic_category(), "eventfd");
   }
   std::ranges::for_each(handled_signals, install_handler);
-  // A closed pipe or RLIMIT_FSIZE must fail the write, not end the process.
-  std::signal(SIGPIPE, SIG_IGN);
-  std::signal(SIGXFSZ, SIG_IGN);
+  disarm_write_signals();
 }
 
 void install_child_signal_handler() {
@@ -78,6 +127,10 @@ void request_leave() {
 
 unsigned get_interrupt_count() {
   return interrupt_count;
+}
+
+Time get_notice_time() {
+  return notice_time;
 }
 
 int get_notification_descriptor() {

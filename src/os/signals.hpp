@@ -10,7 +10,16 @@ namespace lifeline::detail {
 /// SIGTERM, SIGUSR1 and SIGINT.
 sigset_t get_handled_signals();
 
-/// Handles and unblocks get_handled_signals(), and ignores SIGPIPE. Precedes all calls below.
+/// Like sigaction(), but a forked child has the previous action again.
+void replace_signal_action(int signal_number, const struct sigaction& action);
+
+/// Does nothing unless the action was replaced. Async-signal-safe.
+void restore_signal_action(int signal_number);
+
+/// Makes a closed pipe or RLIMIT_FSIZE fail the write, in place of ending the process.
+void disarm_write_signals();
+
+/// Handles and unblocks get_handled_signals(), and calls disarm_write_signals(). Precedes all calls below.
 void install_signal_handlers();
 
 /// Makes the exit of a child process a notification too.
@@ -22,6 +31,9 @@ void request_leave();
 
 /// The number of SIGINTs so far.
 unsigned get_interrupt_count();
+
+/// The monotonic time of the first SIGINT or request to leave, or `never`.
+Time get_notice_time();
 
 /// Readable from a signal or send_notification() until clear_notifications().
 int get_notification_descriptor();

@@ -1,7 +1,10 @@
 lifeline_add_layer(runtime
   SOURCES
     contact_prober.cpp
+    crash_tally.cpp
+    delayed_worker_access.cpp
     directory_agent.cpp
+    failure_reporter.cpp
     guarded_application.cpp
     listen_address.cpp
     memory_alerts.cpp
@@ -11,7 +14,6 @@ lifeline_add_layer(runtime
     progress_sampler.cpp
     run_session.cpp
     run_storage.cpp
-    task_crash.cpp
     timeline_recorder.cpp
     tool_server.cpp
   DEPENDS lifeline_client)

@@ -4,12 +4,12 @@
 
 #include <utility>
 
-#include "objects/worker_access.hpp"
 #include "os/memory.hpp"
 #include "os/program_fingerprint.hpp"
+#include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
-#include "runtime/task_crash.hpp"
+#include "runtime/delayed_worker_access.hpp"
 #include "workers/mapped_files.hpp"
 
 namespace lifeline::detail {
@@ -19,7 +19,6 @@ namespace {
 /// four workers on one core gets a fifth of it. See journal/many-machines.md.
 void prepare_worker_thread(std::uint32_t worker_count) {
   constexpr int nice_increment = 10;
-  watch_thread_for_crashes();
   if (worker_count > get_allowed_cpus().size()) {
     // On Linux this affects the calling thread only. After a failure, its priority is merely unchanged.
     [[maybe_unused]] const int nice_value = ::nice(nice_increment);
@@ -49,8 +48,9 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
                 .callbacks = make_worker_callbacks(),
                 .make_service =
                     [this](std::uint32_t /*worker_index*/) {
-                      return std::make_unique<WorkerAccess>(object_gateway_);
+                      return std::make_unique<DelayedWorkerAccess>(object_gateway_);
                     },
+                .get_release_time = get_release_time,
                 .prepare_thread = [count = settings_.worker_count] { prepare_worker_thread(count); },
                 .get_resident_bytes = get_resident_bytes}) {}
 
@@ -59,27 +59,21 @@ WorkerPoolCallbacks NodeContext::make_worker_callbacks() {
           .on_first_task = [this] { log_event("first_task"); },
           .on_all_workers_busy = [this] { log_event("all_workers_busy"); },
           .on_task_exception =
-              [this](std::string message) {
-                const std::lock_guard lock(task_exception_mutex_);
-                if (!task_exception_) {
-                  task_exception_ = std::move(message);
-                }
-                send_notification();
-              }};
+              [this](TaskFailure failure) { failure_reporter_.report_exception(std::move(failure)); }};
 }
 
 void NodeContext::map_input_files(const std::vector<MappedFileInfo>& files) {
   map_job_files(files);
   fingerprints_.mapped_files = list_mapped_files();
   watch_mapped_files([this](std::string cause) {
-    const std::lock_guard lock(task_exception_mutex_);
+    const std::lock_guard lock(input_file_mutex_);
     input_file_failure_ = std::move(cause);
     send_notification();
   });
 }
 
 std::optional<std::string> NodeContext::get_input_file_failure() {
-  const std::lock_guard lock(task_exception_mutex_);
+  const std::lock_guard lock(input_file_mutex_);
   return input_file_failure_;
 }
 
@@ -96,11 +90,6 @@ void NodeContext::log_event(std::string_view name, std::string_view detail,
                     .epoch = epoch_,
                     .unix_time_ns = get_unix_time_ns(),
                     .statistics = std::move(statistics)});
-}
-
-std::optional<std::string> NodeContext::take_task_exception() {
-  const std::lock_guard lock(task_exception_mutex_);
-  return std::exchange(task_exception_, std::nullopt);
 }
 
 }  // namespace lifeline::detail

@@ -8,6 +8,7 @@
 
 #include "objects/gateway.hpp"
 #include "os/background_thread.hpp"
+#include "runtime/failure_reporter.hpp"
 #include "runtime/node_log.hpp"
 #include "runtime/node_settings.hpp"
 #include "runtime/progress_sampler.hpp"
@@ -31,6 +32,7 @@ class NodeContext {
   WorkerPool& get_workers() { return workers_; }
   [[nodiscard]] const std::shared_ptr<ObjectGateway>& get_object_gateway() const { return object_gateway_; }
   NodeLog& get_log() { return log_; }
+  FailureReporter& get_failure_reporter() { return failure_reporter_; }
   SolutionStore& get_solution_store() { return solution_store_; }
   ProgressSampler& get_progress_sampler() { return progress_sampler_; }
   TimelineRecorder& get_timeline_recorder() { return timeline_recorder_; }
@@ -53,9 +55,6 @@ class NodeContext {
   void log_event(std::string_view name, std::string_view detail = {},
                  std::optional<NodeStatistics> statistics = std::nullopt);
 
-  /// Returns the message of the first exception that a task threw since the last call.
-  std::optional<std::string> take_task_exception();
-
  private:
   WorkerPoolCallbacks make_worker_callbacks();
 
@@ -71,10 +70,10 @@ class NodeContext {
   BackgroundThread lock_thread_;
   std::atomic<NodeId> node_id_ = NodeId::none;
   std::atomic<Epoch> epoch_ = 0;
-  std::mutex task_exception_mutex_;
-  std::optional<std::string> task_exception_;
-  std::optional<std::string> input_file_failure_;  ///< Guarded by the same mutex.
-  BackgroundThread deallocation_thread_;           ///< Frees large object shards.
+  FailureReporter failure_reporter_{*this};
+  std::mutex input_file_mutex_;
+  std::optional<std::string> input_file_failure_;
+  BackgroundThread deallocation_thread_;  ///< Frees large object shards.
   std::shared_ptr<ObjectGateway> object_gateway_;
   ProgressSampler progress_sampler_{*program_, object_gateway_, settings_.worker_count};
   WorkerPool workers_;

@@ -8,13 +8,17 @@
 #include <cstdlib>
 #include <future>
 #include <system_error>
+#include <thread>
 #include <utility>
 
 #include "client/job_client.hpp"
+#include "os/descendants.hpp"
+#include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "runtime/run_session.hpp"
 #include "runtime/run_storage.hpp"
+#include "storage/failure_file.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -36,6 +40,17 @@ void check_result_is_current(const JobDirectory& directory, JobLocation seeds) {
     }
   } catch (const JobUnreachableError&) {  // NOLINT(bugprone-empty-catch): the job has ended.
   }
+}
+
+/// A task that reads from a stream holds its lock. If it reads from a child, killing that releases the lock.
+void flush_streams() {
+  constexpr Duration timeout = 1s;
+  std::fflush(stdout);
+  kill_current_descendants();
+  std::packaged_task<void()> flush_all([] { std::fflush(nullptr); });
+  const std::future<void> completion = flush_all.get_future();
+  std::thread(std::move(flush_all)).detach();
+  completion.wait_for(timeout);
 }
 
 class NodeProcess {
@@ -194,10 +209,13 @@ class NodeProcess {
       report_event("snapshot_damaged", warning);
     }
     if (const std::size_t count = point.state.crashed_processes.size(); count >= max_task_crash_count) {
-      const View view{.outcome = {.state = RunState::failed,
-                                  .text = SharedBytes(fmt::format(
-                                      "task_crashed: tasks have crashed {} node processes{}", count,
-                                      point.has_memory_crash ? "; at least one ran out of memory" : ""))}};
+      const std::optional<FailureRecord> record = read_failure_record(directory_);
+      const std::string error =
+          point.has_memory_crash || !record
+              ? format_crash_error(count, "") +
+                    (point.has_memory_crash ? "; at least one ran out of memory" : "")
+              : format_crash_error(count, "with " + record->failure.cause + record->failure.format_details());
+      const View view{.outcome = {.state = RunState::failed, .text = SharedBytes(error)}};
       directory_.record_result(make_result_document(view, job, get_unix_time_ns()));
       return;
     }
@@ -417,12 +435,15 @@ class NodeProcess {
 }  // namespace
 
 void run_node_process(std::shared_ptr<Program> program, NodeSettings settings, Time start_time) {
+  mark_runtime_thread();
+  adopt_orphans();
+  get_release_time();  // The child processes that have ended by now delay nothing.
   NodeProcess process(std::move(program), std::move(settings), start_time);
   // After the workers have started, since threads inherit it. They keep every CPU of the node busy.
   request_short_time_slice();
   const ExitCode exit_code = process.run_until_exit();
-  std::fflush(nullptr);
-  std::_Exit(to_number(exit_code));
+  flush_streams();
+  exit_process(to_number(exit_code));
 }
 
 }  // namespace lifeline::detail

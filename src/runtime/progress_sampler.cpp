@@ -5,7 +5,6 @@
 
 #include "objects/worker_access.hpp"
 #include "os/system.hpp"
-#include "runtime/task_crash.hpp"
 #include "tasks/task_machine.hpp"
 
 namespace lifeline::detail {
@@ -77,7 +76,6 @@ std::optional<double> ProgressSampler::request_estimate(const Node& node) {
 }
 
 void ProgressSampler::run_sample(TreeSample sample, Estimate estimate) {
-  watch_thread_for_crashes();
   sample.population_size = static_cast<std::size_t>(population_size_);
   const Duration start_cpu_time = get_thread_cpu_time();
   std::optional<double> task_count;

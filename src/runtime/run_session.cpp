@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/descendants.hpp"
 #include "os/memory.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "runtime/listen_address.hpp"
-#include "runtime/task_crash.hpp"
 #include "workers/mapped_files.hpp"
 
 namespace lifeline::detail {
@@ -62,7 +62,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .timeline_observer = &context.get_timeline_recorder(),
              .object_gateway = context.get_object_gateway(),
              .solution_store = &context.get_solution_store()}),
-      tool_server_(node_, transport_, context),
+      tool_server_(node_, transport_, context, crash_tally_),
       memory_alerts_(
           node_, transport_, context,
           context.get_settings().has_shared_directory()
@@ -84,8 +84,8 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
       run_lock_->acquire_lock();
     }
     run_lock_->start_verification();
-    set_crash_record_path(RecoveryFiles(context.get_directory()).get_crash_path(options_.run_number, nonce_));
   }
+  publish_membership();
   context.set_identity(NodeId::none, 0);
   context.log_event("listening", address_);
 }
@@ -145,13 +145,19 @@ SessionEnd RunSession::run_node() {
     loop_.run_handlers();
   } catch (const UserCodeError& error) {
     // The exception has left the node in an unknown state, so it cannot ask for a view that ends the run.
-    View view = *node_.get_view();
-    view.outcome = {.state = RunState::failed, .text = SharedBytes(describe_task_exception(error.what()))};
-    end_ = {.last_node_id = last_node_id_,
-            .view = view_factory_.adopt_view(std::move(view)),
-            .job = *node_.get_job()};
+    fail_without_view(describe_task_exception(error.what()));
   }
   return *end_;
+}
+
+/// The other members learn of the failure from the job directory, or find it themselves.
+void RunSession::fail_without_view(std::string error) {
+  View view = *node_.get_view();
+  view.outcome = {.state = RunState::failed, .text = SharedBytes(std::move(error))};
+  end_ = {.last_node_id = last_node_id_,
+          .view = view_factory_.adopt_view(std::move(view)),
+          .job = *node_.get_job()};
+  loop_.stop_running();
 }
 
 void RunSession::close_session() {
@@ -193,7 +199,11 @@ NodeStatistics RunSession::collect_statistics() const {
 void RunSession::update_identity() {
   if (node_.get_id() != NodeId::none) {
     last_node_id_ = node_.get_id();
-    context_->set_identity(last_node_id_, node_.get_view()->epoch);
+    const Epoch epoch = node_.get_view()->epoch;
+    context_->set_identity(last_node_id_, epoch);
+    if (std::exchange(identity_epoch_, epoch) != epoch) {
+      publish_membership();
+    }
   }
 }
 
@@ -307,6 +317,8 @@ Time RunSession::poll() {
     end_session(SessionEnd::Reason::superseded);  // The contact went on to its next run during the join.
   } else if (view && view->has_ended()) {
     end_session(SessionEnd::Reason::run_ended);
+  } else if (std::optional<std::string> error = crash_tally_.get_undecided_error(now)) {
+    fail_without_view(std::move(*error));
   } else if (const std::optional<NodeExit>& exit = node_.get_exit()) {
     end_session(get_end_reason(exit->reason), exit->message);
   } else if (node_.get_id() == NodeId::none) {
@@ -314,7 +326,9 @@ Time RunSession::poll() {
   } else if (std::exchange(published_epoch_, view->epoch) != view->epoch) {
     on_view_change(*view);
   }
-  next_time = std::min({next_time, tool_server_.poll(now), memory_alerts_.poll(now)});
+  next_time = std::min({next_time, tool_server_.poll(now), memory_alerts_.poll(now), crash_tally_.poll(now),
+                        context_->get_workers().poll(now)});
+  reap_orphans(now);
   transport_.flush();
   if (now >= next_connection_sample_time_) {
     next_connection_sample_time_ = now + connection_sample_interval;
@@ -334,15 +348,19 @@ void RunSession::report_task_failures() {
   if (std::optional<std::string> cause = context_->get_input_file_failure()) {
     node_.request_end(RunState::failed, std::move(*cause));
   }
-  if (std::optional<std::string> message = context_->take_task_exception()) {
+  if (std::optional<std::string> message = context_->get_failure_reporter().take_exception_message()) {
     node_.request_end(RunState::failed, describe_task_exception(*message));
   }
-  if (std::optional<std::string> cause = has_reported_crash_ ? std::nullopt : get_task_crash()) {
-    has_reported_crash_ = true;
-    context_->log_event("task_crashed", *cause);
-    context_->get_log().write_diagnostic(fmt::format("a task crashed this node with {}", *cause));
-    node_.report_task_crash(std::move(*cause));
-  }
+}
+
+void RunSession::publish_membership() {
+  context_->get_failure_reporter().set_membership(
+      {.run_number = options_.run_number,
+       .nonce = nonce_,
+       .address = address_,
+       .token = options_.token,
+       .view = node_.get_view(),
+       .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{}});
 }
 
 void RunSession::on_view_change(const View& view) {
@@ -350,12 +368,6 @@ void RunSession::on_view_change(const View& view) {
   tool_server_.on_view_change();
   if (memory_alerts_.on_view_change(view)) {
     loop_.schedule_poll();
-  }
-  // At the limit, this node ends the run instead, and exits normally.
-  const std::set<ProcessNonce>& crashed_processes = view.recovery.crashed_processes;
-  if (crashed_processes.contains(nonce_) && crashed_processes.size() < max_task_crash_count) {
-    context_->get_log().flush_lines();  // The process is about to die.
-    release_crashed_thread();
   }
 }
 

@@ -86,6 +86,8 @@ class RunSession final : private Environment {
   void on_contact_reply(const Address& source, const std::optional<RunSummary>& summary);
   void on_view_change(const View& view);
   void report_task_failures();
+  void publish_membership();
+  void fail_without_view(std::string error);
   void on_observation(const DirectoryObservation& observation, Time now);
   Time poll();
   Time poll_lingering_node();
@@ -105,6 +107,7 @@ class RunSession final : private Environment {
   ViewFactory view_factory_;
   GuardedApplication application_;
   Node node_;
+  CrashTally crash_tally_{node_};
   ToolServer tool_server_;
   MemoryAlerts memory_alerts_;
   ContactProber prober_;
@@ -114,13 +117,13 @@ class RunSession final : private Environment {
   std::optional<RunLock> run_lock_;      ///< Present with `directory_agent_`.
   std::optional<Address> found_member_;  ///< Has answered, and is not yet asked for admission.
   NodeId last_node_id_ = NodeId::none;
+  Epoch identity_epoch_ = 0;  ///< Of the latest publish_membership().
   Epoch published_epoch_ = 0;
   std::uint64_t peak_connection_count_ = 0;
   Time next_connection_sample_time_{};
   bool has_started_node_ = false;  ///< Node::found or Node::join was called.
   bool has_requested_leave_ = false;
   bool has_requested_suspension_ = false;
-  bool has_reported_crash_ = false;
   bool has_contacts_of_last_view_ = false;
   Time suspension_deadline_ = never;
   std::optional<SessionEnd> end_;

@@ -9,8 +9,12 @@
 
 namespace lifeline::detail {
 
-ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context)
-    : node_(&node), transport_(&transport), context_(&context), random_generator_(generate_random_number()) {}
+ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context, CrashTally& crash_tally)
+    : node_(&node),
+      transport_(&transport),
+      context_(&context),
+      crash_tally_(&crash_tally),
+      random_generator_(generate_random_number()) {}
 
 template <typename Reply>
 void ToolServer::send_reply(const Address& address, std::uint64_t request_id, Reply reply) {
@@ -51,6 +55,9 @@ void ToolServer::on_request(const Address& source, const ToolHeader& header, Byt
       return send_reply(source, header.request_id, Acknowledgement{});
     case ToolMessageType::cancel_request:
       node_->request_end(RunState::cancelled, decode<CancelRequest>(body).cause);
+      return send_reply(source, header.request_id, Acknowledgement{});
+    case ToolMessageType::crash_report:
+      crash_tally_->on_report(decode<CrashReport>(body));
       return send_reply(source, header.request_id, Acknowledgement{});
     case ToolMessageType::timeline_request:
       return send_reply(source, header.request_id, context_->get_timeline_recorder().get_timeline());

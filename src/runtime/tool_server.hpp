@@ -4,6 +4,7 @@
 #include <random>
 
 #include "client/tool_messages.hpp"
+#include "runtime/crash_tally.hpp"
 #include "runtime/node_context.hpp"
 #include "transport/transport.hpp"
 
@@ -12,7 +13,7 @@ namespace lifeline::detail {
 /// Answers the requests of tool_messages.hpp for one node.
 class ToolServer {
  public:
-  ToolServer(Node& node, Transport& transport, NodeContext& context);
+  ToolServer(Node& node, Transport& transport, NodeContext& context, CrashTally& crash_tally);
 
   /// Throws DecodeError if `body` is malformed or the type is unknown.
   void on_request(const Address& source, const ToolHeader& header, BytesView body);
@@ -38,6 +39,7 @@ class ToolServer {
   Node* node_;
   Transport* transport_;
   NodeContext* context_;
+  CrashTally* crash_tally_;
   std::mt19937_64 random_generator_;
   std::map<Address, std::uint64_t> subscriptions_;  ///< The request id of each subscribed client.
   /// Evicted nodes without the job directory. One that is paused reads the run's end from its socket when it

@@ -1,6 +1,7 @@
 lifeline_add_layer(storage
   SOURCES
     disk_snapshot_store.cpp
+    failure_file.cpp
     job_directory.cpp
     json_members.cpp
     record_file.cpp

@@ -65,7 +65,7 @@ const Chunk& ChunkLedger::take_chunk(std::uint32_t worker_index) {
   check_invariant(!worker.held_chunk && available_count_ > 0, "an idle worker takes an available chunk");
   ++held_count_;
   if (!prioritized_chunks_.empty() || worker.released_chunks.empty()) {
-    return worker.held_chunk.emplace(remove_for_thief());
+    return worker.held_chunk.emplace(remove_for_thief(UINT64_MAX).value());
   }
   --available_count_;
   return worker.held_chunk.emplace(remove_back(worker.released_chunks));
@@ -131,7 +131,8 @@ void ChunkLedger::publish(std::uint32_t worker_index, Publication publication) {
 }
 
 std::vector<ChunkId> ChunkLedger::withdraw_chunks(std::uint32_t thief_worker_count,
-                                                  std::uint32_t waiting_worker_count) {
+                                                  std::uint32_t waiting_worker_count,
+                                                  std::uint64_t max_sequence) {
   // The busy workers have a bag each, so a held chunk counts as one share.
   const std::uint64_t thief_weight = std::max(thief_worker_count, 1U);
   const std::uint64_t waiting_weight = std::max<std::uint64_t>(waiting_worker_count, thief_weight);
@@ -143,21 +144,25 @@ std::vector<ChunkId> ChunkLedger::withdraw_chunks(std::uint32_t thief_worker_cou
 
   std::vector<ChunkId> ids;
   for (std::size_t size = 0; ids.size() < chunk_count && size < max_withdrawal_size;) {
-    const Chunk chunk = remove_for_thief();
-    size += chunk.bytes.size() + sizeof(Chunk);
-    ids.push_back(chunk.id);
+    const std::optional<Chunk> chunk = remove_for_thief(max_sequence);
+    if (!chunk) {
+      break;
+    }
+    size += chunk->bytes.size() + sizeof(Chunk);
+    ids.push_back(chunk->id);
   }
   return ids;
 }
 
-std::vector<ChunkId> ChunkLedger::withdraw_earlier_chunks(std::uint64_t priority) {
+std::vector<ChunkId> ChunkLedger::withdraw_earlier_chunks(std::uint64_t priority,
+                                                          std::uint64_t max_sequence) {
   std::vector<ChunkId> ids;
   std::size_t size = 0;
   bool is_withdrawn = true;
   for (auto entry = prioritized_chunks_.begin();
        entry != prioritized_chunks_.end() && entry->first < priority && size < max_withdrawal_size;
        is_withdrawn = !is_withdrawn) {
-    if (is_withdrawn) {
+    if (is_withdrawn && may_withdraw(entry->second, max_sequence)) {
       size += entry->second.bytes.size() + sizeof(Chunk);
       ids.push_back(entry->second.id);
       --available_count_;
@@ -209,23 +214,30 @@ void ChunkLedger::make_available(Chunk chunk, std::deque<Chunk>& queue) {
   }
 }
 
-Chunk ChunkLedger::remove_for_thief() {
-  --available_count_;
-  if (!prioritized_chunks_.empty()) {
-    return std::move(prioritized_chunks_.extract(prioritized_chunks_.begin()).mapped());
+std::optional<Chunk> ChunkLedger::remove_for_thief(std::uint64_t max_sequence) {
+  const auto count_removal = [this](Chunk chunk) {
+    --available_count_;
+    return chunk;
+  };
+  if (const auto entry = std::ranges::find_if(
+          prioritized_chunks_, [&](const auto& other) { return may_withdraw(other.second, max_sequence); });
+      entry != prioritized_chunks_.end()) {
+    return count_removal(std::move(prioritized_chunks_.extract(entry).mapped()));
   }
   if (!backlog_.empty()) {
-    return remove_newest(backlog_);
+    return count_removal(remove_newest(backlog_));
   }
   if (!received_chunks_.empty()) {
-    return remove_front(received_chunks_);
+    return count_removal(remove_front(received_chunks_));
   }
-  while (true) {
+  for (std::size_t attempt = 0; attempt < workers_.size(); ++attempt) {
     next_victim_index_ = next_victim_index_ + 1 < workers_.size() ? next_victim_index_ + 1 : 0;
-    if (std::deque<Chunk>& queue = workers_[next_victim_index_].released_chunks; !queue.empty()) {
-      return remove_front(queue);
+    if (std::deque<Chunk>& queue = workers_[next_victim_index_].released_chunks;
+        !queue.empty() && may_withdraw(queue.front(), max_sequence)) {
+      return count_removal(remove_front(queue));
     }
   }
+  return std::nullopt;
 }
 
 }  // namespace lifeline::detail

@@ -62,11 +62,14 @@ class ChunkLedger {
   /// Replaces the chunk that `worker_index` holds.
   void publish(std::uint32_t worker_index, Publication publication);
 
-  /// See Workers::withdraw_chunks. Idle workers should have taken their chunks before.
-  std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count, std::uint32_t waiting_worker_count);
+  /// See Workers::withdraw_chunks. Idle workers should have taken their chunks before. Of the chunks that
+  /// this ledger has created, those with a sequence number above `max_sequence` stay.
+  std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count, std::uint32_t waiting_worker_count,
+                                       std::uint64_t max_sequence = UINT64_MAX);
 
   /// See Workers::withdraw_earlier_chunks.
-  std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority);
+  std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority,
+                                               std::uint64_t max_sequence = UINT64_MAX);
 
   /// See Workers::get_latest_priority.
   [[nodiscard]] std::uint64_t get_latest_priority() const;
@@ -92,7 +95,10 @@ class ChunkLedger {
 
   void record_new_chunk(Chunk& chunk);
   void make_available(Chunk chunk, std::deque<Chunk>& queue);
-  Chunk remove_for_thief();
+  [[nodiscard]] bool may_withdraw(const Chunk& chunk, std::uint64_t max_sequence) const {
+    return chunk.id.origin != next_id_.origin || chunk.id.sequence <= max_sequence;
+  }
+  std::optional<Chunk> remove_for_thief(std::uint64_t max_sequence);
 
   std::vector<WorkerRecord> workers_;
   std::deque<Chunk> received_chunks_;  ///< Empty while there is a backlog.

@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "wire/user_code.hpp"
 #include "workers/pending_future.hpp"
 
 namespace lifeline::detail {
@@ -52,6 +53,7 @@ std::vector<Bytes> ResultBuffer::take_deltas() {
   if (error_) {
     std::rethrow_exception(error_);
   }
+  const UserCodeScope scope;
   return std::exchange(table_, nullptr)->take_deltas();
 }
 

@@ -2,6 +2,7 @@
 
 #include "lifeline/detail/program.hpp"
 #include "objects/worker_access.hpp"
+#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 
@@ -16,13 +17,18 @@ SequentialOutcome run_sequential(const Program& program, WorkerService* service,
       .signal = &signal,
       .task_limit = write_solutions ? tasks_per_write : std::numeric_limits<std::uint64_t>::max(),
       .inspection_mutex = &inspection_mutex};
+  static thread_local TaskOrigin origin;
+  origin = {};
+  const UserCodeScope scope(origin);
   std::uint64_t task_count = 0;
   for (Phase phase;; ++phase.index) {
     service->begin_phase(phase);
     const std::unique_ptr<WorkerBag> bag = program.make_bag(phase, service);
     bag->load_chunk({});
     while (!bag->is_empty()) {
+      origin.running_bag = bag.get();
       task_count += bag->process_tasks(condition);
+      origin.running_bag = nullptr;
       if (write_solutions && bag->get_solution_size() > 0) {
         write_solutions(bag->take_solutions());
       }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "wire/user_code.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -49,6 +51,9 @@ std::optional<double> estimate_task_count(const Program& program, const TreeSamp
   const std::atomic<std::uint32_t> signal = 0;
   std::mutex inspection_mutex;
   const YieldCondition one_task{.signal = &signal, .task_limit = 1, .inspection_mutex = &inspection_mutex};
+  static thread_local TaskOrigin origin;
+  origin = {};
+  const UserCodeScope scope(origin);
   std::vector<WeightedBag> population;
   for (const SharedBytes& chunk : sample.chunks) {
     population.push_back({.bytes = chunk});
@@ -65,12 +70,15 @@ std::optional<double> estimate_task_count(const Program& program, const TreeSamp
       if (!should_continue()) {
         return std::nullopt;
       }
+      origin = {.phase = &sample.phase, .chunk = parent.bytes, .max_task_count = 1};
       const std::unique_ptr<WorkerBag> bag = program.make_bag(sample.phase, sample.service);
       bag->load_chunk(parent.bytes.get_view());
       std::vector<EncodedBag> parts;
       bag->split_shares(max_share_count, parts);
       if (parts.empty()) {
+        origin.running_bag = bag.get();
         task_count += parent.weight * static_cast<double>(bag->process_tasks(one_task));
+        origin.running_bag = nullptr;
         if (bag->is_empty()) {
           continue;
         }

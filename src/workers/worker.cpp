@@ -26,6 +26,7 @@ Worker::Worker(std::uint32_t index, std::shared_ptr<WorkerCoordinator> coordinat
     : index_(index), coordinator_(std::move(coordinator)), program_(std::move(program)) {}
 
 void Worker::run_assignments(std::unique_ptr<WorkerService> service) {
+  const UserCodeScope scope(origin_);
   service_ = std::move(service);
   if (service_) {
     service_->set_wait_listener(*this);
@@ -37,6 +38,7 @@ void Worker::run_assignments(std::unique_ptr<WorkerService> service) {
     } catch (...) {
       fail_assignment(describe_current_exception());
     }
+    origin_ = {};
     inspection_lock_.unlock();
   }
   phase_.reset();
@@ -99,6 +101,7 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
 
 void Worker::run_assignment(const Assignment& assignment) {
   advance_time();
+  origin_ = {.phase = assignment.phase.get(), .chunk = assignment.chunk};
   if (phase_ != assignment.phase) {
     statistics_ = {};
     if (service_) {
@@ -171,11 +174,13 @@ void Worker::fail_assignment(std::string message) {
   if (!inspection_lock_) {
     inspection_lock_.lock();
   }
+  TaskFailure failure = make_task_failure(std::move(message), &origin_);
+  add_running_task(failure, &origin_);
   batch_state_ = BatchState::uninspectable;
   phase_.reset();
   released_bags_.clear();
   coordinator_->release_shares(std::exchange(claimed_share_count_, 0));
-  coordinator_->report_exception(index_, std::move(message));
+  coordinator_->report_exception(index_, std::move(failure));
 }
 
 void Worker::serve_requests() {
@@ -208,13 +213,17 @@ void Worker::run_batch(std::uint32_t signal) {
       .signal = &coordinator_->get_signal(),
       .expected_signal = signal,
       .task_limit = is_isolated_ ? 1 : pacing_.get_task_limit(coordinator_->has_demand()),
-      .inspection_mutex = &inspection_mutex_};
+      .inspection_mutex = &inspection_mutex_,
+      .is_halted = &coordinator_->get_halt_flag()};
   if (!is_isolated_ && bag_->allows_inspection()) {
     batch_state_ = BatchState::running;
   }
   released_duration_ = {};
+  origin_.max_task_count += condition.task_limit;
+  origin_.running_bag = bag_.get();
   inspection_lock_.unlock();
   const std::uint64_t task_count = bag_->process_tasks(condition);
+  origin_.running_bag = nullptr;
   inspection_lock_.lock();
 
   const WorkerClock::duration duration = advance_time();
@@ -250,7 +259,7 @@ void Worker::publish_bag(NextStep next_step) {
     held_chunk = make_chunk(bag_->spill_and_encode(released_bags_));
   }
   Publication publication = start_publication();
-  publication.held_chunk = std::move(held_chunk);
+  publication.held_chunk = held_chunk;
   const std::size_t entry_count = bag_->count_result_entries();
   if (entry_count >= min_detached_entry_count) {
     bag_->detach_result_entries();
@@ -272,6 +281,9 @@ void Worker::publish_bag(NextStep next_step) {
   if (const auto collection_count = coordinator_->publish(index_, std::move(publication), next_step,
                                                           std::exchange(claimed_share_count_, 0))) {
     compactor_.confirm_publication(*collection_count);
+  }
+  if (held_chunk) {
+    origin_ = {.phase = origin_.phase, .chunk = std::move(held_chunk->bytes)};
   }
   is_isolated_ = next_step == NextStep::run_isolated_task;
   const WorkerClock::duration cost = park_cost.value_or(advance_time());

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "lifeline/detail/program.hpp"
+#include "wire/user_code.hpp"
 #include "workers/result_compactor.hpp"
 #include "workers/worker_coordinator.hpp"
 #include "workers/worker_pacing.hpp"
@@ -62,6 +63,7 @@ class Worker final : private WaitListener {
   std::unique_ptr<WorkerService> service_;
   std::shared_ptr<const Phase> phase_;  ///< The phase of `bag_`, or null if `bag_` must not be used again.
   std::unique_ptr<WorkerBag> bag_;
+  TaskOrigin origin_;  ///< Only the worker's thread writes it.
   std::vector<EncodedBag> released_bags_;
   std::uint32_t claimed_share_count_ = 0;
   bool is_isolated_ = false;

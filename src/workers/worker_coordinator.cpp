@@ -76,14 +76,16 @@ void WorkerCoordinator::request_chunks(std::uint32_t thief_worker_count) {
 }
 
 std::vector<ChunkId> WorkerCoordinator::withdraw_chunks(std::uint32_t thief_worker_count,
-                                                        std::uint32_t waiting_worker_count) {
+                                                        std::uint32_t waiting_worker_count,
+                                                        std::uint64_t max_sequence) {
   const Transaction transaction(*this);
-  return ledger_.withdraw_chunks(thief_worker_count, waiting_worker_count);
+  return ledger_.withdraw_chunks(thief_worker_count, waiting_worker_count, max_sequence);
 }
 
-std::vector<ChunkId> WorkerCoordinator::withdraw_earlier_chunks(std::uint64_t priority) {
+std::vector<ChunkId> WorkerCoordinator::withdraw_earlier_chunks(std::uint64_t priority,
+                                                                std::uint64_t max_sequence) {
   const Transaction transaction(*this);
-  return ledger_.withdraw_earlier_chunks(priority);
+  return ledger_.withdraw_earlier_chunks(priority, max_sequence);
 }
 
 std::uint64_t WorkerCoordinator::get_latest_priority() const {
@@ -112,7 +114,8 @@ PendingValue<std::vector<Bytes>> WorkerCoordinator::take_pending_deltas() {
       return has_failed ? std::nullopt : poll_deltas();
     } catch (...) {  // The checkpoint never commits, so the job cannot finish.
       has_failed = true;
-      invoke_callback(&WorkerPoolCallbacks::on_task_exception, describe_current_exception());
+      invoke_callback(&WorkerPoolCallbacks::on_task_exception,
+                      TaskFailure{.cause = describe_current_exception()});
       return std::nullopt;
     }
   };
@@ -160,7 +163,7 @@ std::optional<std::uint64_t> WorkerCoordinator::publish(std::uint32_t worker_ind
   return collection_count;
 }
 
-void WorkerCoordinator::report_exception(std::uint32_t worker_index, std::string message) {
+void WorkerCoordinator::report_exception(std::uint32_t worker_index, TaskFailure failure) {
   bool is_current = false;
   {
     const Transaction transaction(*this);
@@ -173,7 +176,7 @@ void WorkerCoordinator::report_exception(std::uint32_t worker_index, std::string
     make_idle(worker_index);
   }
   if (is_current) {
-    invoke_callback(&WorkerPoolCallbacks::on_task_exception, std::move(message));
+    invoke_callback(&WorkerPoolCallbacks::on_task_exception, std::move(failure));
   }
 }
 

@@ -55,24 +55,25 @@ struct SpareSlot {
 ///
 /// A worker index identifies a thread. There are more threads than workers after tasks have blocked on shared
 /// objects, and any of them may be the next to run, park or end.
-class WorkerCoordinator final : public Workers {
+class WorkerCoordinator final {
  public:
   explicit WorkerCoordinator(const WorkerPoolOptions& options);
 
-  void reset(std::uint64_t chunk_origin) override;
-  void begin_phase(const Phase& phase) override;
-  void add_chunks(std::vector<Chunk> chunks) override;
-  void request_publication() override;
-  void request_chunks(std::uint32_t thief_worker_count) override;
-  std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count,
-                                       std::uint32_t waiting_worker_count) override;
-  std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority) override;
-  [[nodiscard]] std::uint64_t get_latest_priority() const override;
-  Progress collect_progress() override;
-  PendingValue<std::vector<Bytes>> take_pending_deltas() override;
-  void stop() override;
-  void set_paused(bool is_paused) override { is_paused_.store(is_paused, std::memory_order_relaxed); }
-  [[nodiscard]] WorkerLoad get_load() const override;
+  // For the network thread. Workers and ChunkLedger describe these.
+  void reset(std::uint64_t chunk_origin);
+  void begin_phase(const Phase& phase);
+  void add_chunks(std::vector<Chunk> chunks);
+  void request_publication();
+  void request_chunks(std::uint32_t thief_worker_count);
+  std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count, std::uint32_t waiting_worker_count,
+                                       std::uint64_t max_sequence);
+  std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority, std::uint64_t max_sequence);
+  [[nodiscard]] std::uint64_t get_latest_priority() const;
+  Progress collect_progress();
+  PendingValue<std::vector<Bytes>> take_pending_deltas();
+  void stop();
+  void set_paused(bool is_paused) { is_paused_.store(is_paused, std::memory_order_relaxed); }
+  [[nodiscard]] WorkerLoad get_load() const;
 
   /// Ends the callbacks and tells the workers to exit. Returns, for each worker, whether it has left user
   /// code within `timeout`.
@@ -110,7 +111,7 @@ class WorkerCoordinator final : public Workers {
   }
 
   /// Makes the worker idle without a publication. It still holds its chunk, so the job cannot finish.
-  void report_exception(std::uint32_t worker_index, std::string message);
+  void report_exception(std::uint32_t worker_index, TaskFailure failure);
 
   /// From now on, running workers keep one chunk per worker available. A blocked task's bag cannot be split,
   /// so the chunk for the thread that takes over must exist in advance.
@@ -144,6 +145,7 @@ class WorkerCoordinator final : public Workers {
     return slots_[worker_index].has_publication_request.load(std::memory_order_relaxed);
   }
   [[nodiscard]] bool is_halted() const { return is_halted_.load(std::memory_order_relaxed); }
+  [[nodiscard]] const std::atomic<bool>& get_halt_flag() const { return is_halted_; }
   [[nodiscard]] bool is_paused() const {
     return is_paused_.load(std::memory_order_relaxed) || is_backlog_full_.load(std::memory_order_relaxed);
   }

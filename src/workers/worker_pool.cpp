@@ -1,19 +1,30 @@
 #include "workers/worker_pool.hpp"
 
+#include <algorithm>
 #include <utility>
 
+#include "os/reclaim_delay.hpp"
 #include "workers/worker_threads.hpp"
 
 namespace lifeline::detail {
+namespace {
+
+/// While progress is held, it is collected this often, since its delay starts with the collection.
+constexpr Duration collection_interval = reclaim_delay / 10;
+
+}  // namespace
 
 WorkerPool::WorkerPool(std::shared_ptr<const Program> program, const WorkerPoolOptions& options)
-    : coordinator_(std::make_shared<WorkerCoordinator>(options)),
+    : get_release_time_(options.get_release_time ? options.get_release_time : [] { return Time{}; }),
+      coordinator_(std::make_shared<WorkerCoordinator>(options)),
       threads_(std::make_unique<WorkerThreads>(coordinator_, std::move(program), options)) {}
 
 WorkerPool::~WorkerPool() = default;
 
 void WorkerPool::reset(std::uint64_t chunk_origin) {
   coordinator_->reset(chunk_origin);
+  queue_ = {};
+  has_withdrawal_ = false;
 }
 
 void WorkerPool::begin_phase(const Phase& phase) {
@@ -32,13 +43,27 @@ void WorkerPool::request_chunks(std::uint32_t thief_worker_count) {
   coordinator_->request_chunks(thief_worker_count);
 }
 
+template <typename Withdraw>
+std::vector<ChunkId> WorkerPool::withdraw_released_chunks(const Withdraw& withdraw) {
+  if (!has_withdrawal_) {
+    queue_progress();
+  }
+  std::vector<ChunkId> ids = withdraw(queue_.get_released_sequence());
+  has_withdrawal_ |= !ids.empty();
+  return ids;
+}
+
 std::vector<ChunkId> WorkerPool::withdraw_chunks(std::uint32_t thief_worker_count,
                                                  std::uint32_t waiting_worker_count) {
-  return coordinator_->withdraw_chunks(thief_worker_count, waiting_worker_count);
+  return withdraw_released_chunks([&](std::uint64_t max_sequence) {
+    return coordinator_->withdraw_chunks(thief_worker_count, waiting_worker_count, max_sequence);
+  });
 }
 
 std::vector<ChunkId> WorkerPool::withdraw_earlier_chunks(std::uint64_t priority) {
-  return coordinator_->withdraw_earlier_chunks(priority);
+  return withdraw_released_chunks([&](std::uint64_t max_sequence) {
+    return coordinator_->withdraw_earlier_chunks(priority, max_sequence);
+  });
 }
 
 std::uint64_t WorkerPool::get_latest_priority() const {
@@ -46,11 +71,14 @@ std::uint64_t WorkerPool::get_latest_priority() const {
 }
 
 Progress WorkerPool::collect_progress() {
-  return coordinator_->collect_progress();
+  if (!std::exchange(has_withdrawal_, false)) {
+    queue_progress();
+  }
+  return queue_.take_progress();
 }
 
 PendingValue<std::vector<Bytes>> WorkerPool::take_pending_deltas() {
-  return coordinator_->take_pending_deltas();
+  return queue_.take_pending_deltas();
 }
 
 void WorkerPool::stop() {
@@ -62,7 +90,43 @@ void WorkerPool::set_paused(bool is_paused) {
 }
 
 WorkerLoad WorkerPool::get_load() const {
-  return coordinator_->get_load();
+  WorkerLoad load = coordinator_->get_load();
+  if (load.is_idle() && queue_.get_next_release_time() != never) {
+    load.busy_worker_count = 1;  // The shard still has the chunks that the held progress removes.
+  }
+  return load;
+}
+
+Time WorkerPool::poll(Time now) {
+  if (now >= next_collection_time_) {
+    next_collection_time_ = now + collection_interval;
+    if (get_release_time_() > now) {
+      queue_progress();
+    }
+  }
+  if (release_progress()) {
+    return now;
+  }
+  const Time release_time = queue_.get_next_release_time();
+  return release_time == never || is_discarded(release_time) ? never
+                                                             : std::min(release_time, next_collection_time_);
+}
+
+void WorkerPool::queue_progress() {
+  Progress progress = coordinator_->collect_progress();
+  // After the collection, so that it covers the child processes of all collected tasks.
+  const Time release_time = get_release_time_();
+  queue_.add_progress(std::move(progress), coordinator_->take_pending_deltas(), release_time);
+  release_progress();
+}
+
+bool WorkerPool::release_progress() {
+  bool has_released = false;
+  for (; queue_.get_next_release_time() != never && is_released(queue_.get_next_release_time());
+       has_released = true) {
+    queue_.release_next();
+  }
+  return has_released;
 }
 
 }  // namespace lifeline::detail

@@ -9,6 +9,8 @@
 
 #include "lifeline/detail/program.hpp"
 #include "tasks/workers.hpp"
+#include "workers/progress_queue.hpp"
+#include "workers/task_failure.hpp"
 
 namespace lifeline::detail {
 
@@ -18,8 +20,8 @@ struct WorkerPoolCallbacks {
   std::function<void()> wake_network_thread;  ///< Node::poll is due.
   std::function<void()> on_first_task;        ///< Called once after each reset().
   std::function<void()> on_all_workers_busy;  ///< Every worker has had work. Called once after each reset().
-  /// User code threw an exception with this message. The pool starts no further task until reset().
-  std::function<void(std::string)> on_task_exception;
+  /// User code threw an exception. The pool starts no further task until reset().
+  std::function<void(TaskFailure)> on_task_exception;
 };
 
 struct WorkerPoolOptions {
@@ -29,6 +31,8 @@ struct WorkerPoolOptions {
   WorkerPoolCallbacks callbacks;
   /// Called before each start of a worker thread, if set: by the constructor, or by the monitor thread.
   std::function<std::unique_ptr<WorkerService>(std::uint32_t worker_index)> make_service;
+  /// If set, returns the release time of the progress so far. See os/reclaim_delay.hpp.
+  std::function<Time()> get_release_time;
   /// Called on each worker thread before its first task, if set.
   std::function<void()> prepare_thread;
   /// Returns the memory use of the process, which limits the spare threads if this is set.
@@ -66,7 +70,22 @@ class WorkerPool final : public Workers {
   void set_paused(bool is_paused) override;
   [[nodiscard]] WorkerLoad get_load() const override;
 
+  /// Releases held progress. Returns the time at which it and the node are to be polled next.
+  Time poll(Time now);
+
  private:
+  /// Passes the workers' publications to `queue_`.
+  void queue_progress();
+  bool release_progress();
+
+  /// Only chunks of released progress may leave the node, so a collection precedes a withdrawal.
+  template <typename Withdraw>
+  std::vector<ChunkId> withdraw_released_chunks(const Withdraw& withdraw);
+
+  std::function<Time()> get_release_time_;
+  ProgressQueue queue_;
+  bool has_withdrawal_ = false;  ///< Since the last collect_progress(), which then need not collect again.
+  Time next_collection_time_{};
   std::shared_ptr<WorkerCoordinator> coordinator_;
   std::unique_ptr<WorkerThreads> threads_;
 };

@@ -26,3 +26,7 @@ foreach(value 1 2)
     add_dependencies(lifeline-library-search ${library})
   endforeach()
 endforeach()
+lifeline_add_program(lifeline-long-task-search NO_INSTALL SOURCES long_task_search.cpp DEPENDS lifeline::lifeline)
+find_package(OpenMP QUIET)
+lifeline_add_program(lifeline-user-code-search NO_INSTALL SOURCES user_code_search.cpp
+                     DEPENDS lifeline::lifeline $<TARGET_NAME_IF_EXISTS:OpenMP::OpenMP_CXX>)

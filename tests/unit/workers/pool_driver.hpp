@@ -31,7 +31,8 @@ class PoolDriver {
         .wake_network_thread = [this] { record_event(""); },
         .on_first_task = [this] { record_event("first_task"); },
         .on_all_workers_busy = [this] { record_event("all_workers_busy"); },
-        .on_task_exception = [this](const std::string& message) { record_event("exception: " + message); }};
+        .on_task_exception =
+            [this](const TaskFailure& failure) { record_event("exception: " + failure.cause); }};
     pool_ = std::make_unique<WorkerPool>(program_, options);
     pool_->reset(next_origin_++);
   }

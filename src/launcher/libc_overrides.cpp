@@ -1,0 +1,147 @@
+// Replaces the functions of the C library whose effect no handler can observe. A definition in the executable
+// also serves its shared libraries, such as the Fortran runtime. The definitions are weak, so those of the
+// program, of a sanitizer or of a static C library take precedence. See journal/user-code-crashes.md.
+#include "launcher/libc_overrides.hpp"
+
+#include <dlfcn.h>
+#include <pthread.h>
+#include <spawn.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <threads.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <csignal>
+#include <cstdlib>
+#include <memory>
+#include <new>
+
+#include "os/crash_handler.hpp"
+
+// NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name): the names
+// are those of the C library.
+
+/// Defined only in a static executable, which has no dlsym().
+extern "C" [[gnu::weak]] decltype(pthread_create) __pthread_create_2_1;
+
+extern "C" void lifeline_disable_thread_binding(int argc, char** argv, char** environment);
+
+namespace lifeline::detail {
+namespace {
+
+#if !defined(__PIC__) || defined(__PIE__)  // See thread_binding.cpp.
+[[gnu::used]] const auto thread_binding_reference = &lifeline_disable_thread_binding;
+#endif
+
+/// A weak reference loads no member of an archive. This one loads the definition of __pthread_create_2_1.
+[[gnu::used]] const auto static_thread_library_reference = &::thrd_create;
+
+template <typename Function>
+Function* find_library_function(const char* name) {
+  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
+}
+
+[[noreturn]] void exit_immediately(const char* function_name, int exit_code) {
+  on_exit_call(function_name);
+  while (true) {
+    ::syscall(SYS_exit_group, exit_code);
+  }
+}
+
+struct ThreadStart {
+  void* (*function)(void*);
+  void* argument;
+  const TaskOrigin* origin;
+};
+
+void* run_thread(void* start_pointer) {
+  const ThreadStart start = *std::unique_ptr<ThreadStart>(static_cast<ThreadStart*>(start_pointer));
+  const SignalStack signal_stack;
+  get_thread_role().origin = start.origin;
+  return start.function(start.argument);
+}
+
+}  // namespace
+
+void link_libc_overrides() {}
+
+}  // namespace lifeline::detail
+
+using namespace lifeline::detail;
+
+extern "C" {
+
+/// An atexit() handler would run after destructors of static objects that other tasks still use.
+[[gnu::weak]] void exit(int exit_code) noexcept {
+  on_exit_call("exit");
+  find_library_function<void(int)>("exit")(exit_code);
+  std::abort();
+}
+
+[[gnu::weak]] void _exit(int exit_code) {
+  exit_immediately("_exit", exit_code);
+}
+
+[[gnu::weak]] void _Exit(int exit_code) noexcept {
+  exit_immediately("_Exit", exit_code);
+}
+
+/// SIGKILL has no handler.
+[[gnu::weak]] int raise(int signal_number) noexcept {
+  if (signal_number == SIGKILL) {
+    on_kill_signal();
+  }
+  const int error = ::pthread_kill(::pthread_self(), signal_number);
+  if (error != 0) {
+    errno = error;
+  }
+  return error == 0 ? 0 : -1;
+}
+
+/// Another thread could get the signal, and would not know the task that sent it.
+[[gnu::weak]] int kill(pid_t pid, int signal_number) noexcept {
+  if (pid == ::getpid() && is_fatal_signal(signal_number)) {
+    ::raise(signal_number);
+  } else if (signal_number == SIGKILL && (pid == 0 || pid == -::getpgrp())) {
+    on_kill_signal();
+  }
+  return static_cast<int>(::syscall(SYS_kill, pid, signal_number));
+}
+
+/// Without a signal stack, a thread that overflows its stack ends the process before any handler runs.
+[[gnu::weak]] int pthread_create(pthread_t* thread, const pthread_attr_t* attributes,
+                                 void* (*function)(void*), void* argument) noexcept {
+  static const auto create_thread = &__pthread_create_2_1 != nullptr
+                                        ? &__pthread_create_2_1
+                                        : find_library_function<decltype(pthread_create)>("pthread_create");
+  auto* const start = new (std::nothrow) ThreadStart{function, argument, get_thread_role().origin};
+  const int error = start == nullptr ? EAGAIN : create_thread(thread, attributes, run_thread, start);
+  if (error != 0) {
+    delete start;
+  }
+  return error;
+}
+
+/// The original makes the whole process ignore SIGINT while it waits. Ctrl-C would then kill only the
+/// children, and their tasks would count.
+[[gnu::weak]] int system(const char* command) {
+  constexpr int spawn_failure_status = W_EXITCODE(127, 0);
+  if (command == nullptr) {
+    return 1;
+  }
+  const std::array<const char*, 4> arguments{"sh", "-c", command, nullptr};
+  pid_t pid = 0;
+  if (const int error =
+          ::posix_spawn(&pid, "/bin/sh", nullptr, nullptr, const_cast<char**>(arguments.data()), environ)) {
+    errno = error;
+    return spawn_failure_status;
+  }
+  int wait_status = 0;
+  return TEMP_FAILURE_RETRY(::waitpid(pid, &wait_status, 0)) == pid ? wait_status : -1;
+}
+
+}  // extern "C"
+
+// NOLINTEND(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)

@@ -1,0 +1,84 @@
+#include "os/elf_file.hpp"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+
+#include "os/files.hpp"
+
+namespace lifeline::detail {
+
+std::vector<dl_phdr_info> list_loaded_objects() {
+  std::vector<dl_phdr_info> objects;
+  ::dl_iterate_phdr(
+      [](dl_phdr_info* object, std::size_t /*size*/, void* list) {
+        static_cast<std::vector<dl_phdr_info>*>(list)->push_back(*object);
+        return 0;
+      },
+      &objects);
+  return objects;
+}
+
+template <typename Record>
+Record ElfFile::read_record(std::size_t offset) const {
+  Record record{};
+  get_tail(offset).copy(reinterpret_cast<char*>(&record), sizeof(record));
+  return record;
+}
+
+ElfFile::ElfFile(const std::filesystem::path& path) {
+  const FileDescriptor file(path, O_RDONLY);
+  const auto size = static_cast<std::size_t>(::lseek(file.get_number(), 0, SEEK_END));
+  void* const address = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get_number(), 0);
+  if (address == MAP_FAILED) {
+    throw std::system_error(errno, std::generic_category(), "mmap of " + path.string());
+  }
+  mapping_ = {static_cast<const char*>(address),
+              [address, size](const char* /*data*/) { ::munmap(address, size); }};
+  contents_ = {mapping_.get(), size};
+  header_ = read_record<ElfW(Ehdr)>(0);
+  for (std::size_t index = 0; index < header_.e_shnum; ++index) {
+    sections_.push_back(read_record<ElfW(Shdr)>(header_.e_shoff + (index * sizeof(ElfW(Shdr)))));
+  }
+}
+
+BytesView ElfFile::get_tail(std::size_t offset) const {
+  return contents_.substr(std::min(offset, contents_.size()));
+}
+
+std::vector<BytesView> ElfFile::list_loaded_sections() const {
+  std::vector<BytesView> loaded_sections;
+  std::size_t end_offset = header_.e_shoff + (sections_.size() * sizeof(ElfW(Shdr)));
+  for (const auto& section : sections_) {
+    if (section.sh_type == SHT_NOBITS || section.sh_size == 0) {
+      continue;
+    }
+    end_offset = std::max<std::size_t>(end_offset, section.sh_offset + section.sh_size);
+    // The symbol table holds section indices, which `strip` may change.
+    if ((section.sh_flags & SHF_ALLOC) != 0 && section.sh_type != SHT_DYNSYM) {
+      loaded_sections.push_back(get_tail(section.sh_offset).substr(0, section.sh_size));
+    }
+  }
+  loaded_sections.push_back(loaded_sections.empty() ? contents_ : get_tail(end_offset));
+  return loaded_sections;
+}
+
+std::optional<std::string> ElfFile::find_function_name(std::uintptr_t address) const {
+  for (const auto& table : sections_) {
+    const bool has_symbols = table.sh_type == SHT_SYMTAB || table.sh_type == SHT_DYNSYM;
+    for (std::size_t offset = 0; has_symbols && offset < table.sh_size; offset += sizeof(ElfW(Sym))) {
+      const auto symbol = read_record<ElfW(Sym)>(table.sh_offset + offset);
+      if (ELF64_ST_TYPE(symbol.st_info) == STT_FUNC && address - symbol.st_value < symbol.st_size) {
+        const BytesView name = get_tail(sections_.at(table.sh_link).sh_offset + symbol.st_name);
+        return std::string(name.substr(0, name.find('\0')));
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <link.h>
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lifeline/detail/bytes.hpp"
+
+namespace lifeline::detail {
+
+/// Returns the executable, whose name is empty, and then its shared libraries.
+std::vector<dl_phdr_info> list_loaded_objects();
+
+/// An executable or a shared library, mapped for reading. What lies past the end of the file reads as empty.
+class ElfFile {
+ public:
+  /// Throws std::system_error.
+  explicit ElfFile(const std::filesystem::path& path);
+
+  /// Returns the code and data that the loader maps, and any data appended to the file; or all of it if it
+  /// has no section headers. Unlike segments, sections exclude the headers and the padding, which `strip`
+  /// rewrites.
+  [[nodiscard]] std::vector<BytesView> list_loaded_sections() const;
+
+  /// Returns the mangled name of the function that contains `address`, which is relative to the load address.
+  [[nodiscard]] std::optional<std::string> find_function_name(std::uintptr_t address) const;
+
+ private:
+  [[nodiscard]] BytesView get_tail(std::size_t offset) const;
+
+  template <typename Record>
+  [[nodiscard]] Record read_record(std::size_t offset) const;
+
+  std::shared_ptr<const char> mapping_;
+  BytesView contents_;
+  ElfW(Ehdr) header_ {};
+  std::vector<ElfW(Shdr)> sections_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,81 @@
+#include "os/process_setup.hpp"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <span>
+
+#include "os/elf_file.hpp"
+#include "os/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t min_unlimited_stack_bytes = std::size_t{8} << 20U;
+constexpr std::size_t max_unlimited_stack_bytes = std::size_t{1} << 30U;
+/// For the frames of the runtime below a task.
+constexpr std::size_t runtime_stack_bytes = std::size_t{64} << 10U;
+
+std::size_t get_soft_limit(int resource) {
+  rlimit limit{};
+  ::getrlimit(resource, &limit);
+  return limit.rlim_cur;
+}
+
+/// An unused stack takes no memory, but counts toward the limits on the address space. Where there is one,
+/// the stacks get an eighth of it.
+std::size_t choose_unlimited_stack_size() {
+  constexpr int strict_overcommit_mode = 2;
+  constexpr std::size_t other_thread_count = 16;
+  const auto physical_bytes = static_cast<std::size_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
+  int overcommit_mode = 0;
+  std::ifstream("/proc/sys/vm/overcommit_memory") >> overcommit_mode;
+  const std::size_t address_space_bytes =
+      std::min({get_soft_limit(RLIMIT_AS), get_soft_limit(RLIMIT_DATA),
+                overcommit_mode == strict_overcommit_mode ? physical_bytes : SIZE_MAX});
+  const std::size_t share_bytes = address_space_bytes / 8 / (get_allowed_cpus().size() + other_thread_count);
+  return std::clamp(std::min(share_bytes, physical_bytes / 2), min_unlimited_stack_bytes,
+                    max_unlimited_stack_bytes);
+}
+
+std::size_t count_thread_local_bytes() {
+  std::size_t byte_count = 0;
+  for (const dl_phdr_info& object : list_loaded_objects()) {
+    for (const auto& segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
+      byte_count += segment.p_type == PT_TLS ? segment.p_memsz : 0;
+    }
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+void set_default_stack_size() {
+  const std::size_t limit = get_soft_limit(RLIMIT_STACK);
+  const std::size_t size = (limit == RLIM_INFINITY ? choose_unlimited_stack_size() : limit) +
+                           count_thread_local_bytes() + runtime_stack_bytes;
+  pthread_attr_t attributes;
+  if (::pthread_getattr_default_np(&attributes) == 0) {
+    std::size_t default_size = 0;
+    ::pthread_attr_getstacksize(&attributes, &default_size);
+    ::pthread_attr_setstacksize(&attributes, std::max(size, default_size));
+    ::pthread_setattr_default_np(&attributes);
+    ::pthread_attr_destroy(&attributes);
+  }
+}
+
+/// Also runs before the constructors of the program, which may open files.
+[[gnu::constructor(101)]] void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETFD) < 0) {
+      ::open("/dev/null",
+             descriptor == STDERR_FILENO ? O_WRONLY : O_RDONLY);  // Takes the lowest free number.
+    }
+  }
+}
+
+}  // namespace lifeline::detail

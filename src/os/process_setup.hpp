@@ -1,0 +1,14 @@
+// Makes what a process inherits harmless to the runtime and to tasks.
+#pragma once
+
+namespace lifeline::detail {
+
+/// Gives later threads as much stack as the main thread has. By default they get 2 MiB if its limit is
+/// `unlimited`, and thread-local variables take a part of it.
+void set_default_stack_size();
+
+/// Occupies the standard descriptors that are closed, so that no file or socket takes their numbers. Writes
+/// to standard output then fail.
+void reserve_standard_descriptors();
+
+}  // namespace lifeline::detail

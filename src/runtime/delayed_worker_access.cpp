@@ -1,0 +1,38 @@
+#include "runtime/delayed_worker_access.hpp"
+
+#include "os/reclaim_delay.hpp"
+
+namespace lifeline::detail {
+
+void DelayedWorkerAccess::set_wait_listener(WaitListener& listener) {
+  listener_ = &listener;
+  WorkerAccess::set_wait_listener(listener);
+}
+
+void DelayedWorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
+  if (!call->is_read_only) {
+    wait_until_released();
+  }
+  WorkerAccess::start_call(call, is_set_up);
+}
+
+void DelayedWorkerAccess::propose_record(ObjectAddress address, TypeId type, BytesView record) {
+  wait_until_released();
+  WorkerAccess::propose_record(address, type, record);
+}
+
+void DelayedWorkerAccess::wait_until_released() {
+  const Time release_time = get_release_time();
+  if (is_released(release_time)) {
+    return;
+  }
+  listener_->on_wait();
+  listener_->begin_blocking();
+  const bool has_release = wait_for_release(release_time);
+  listener_->end_blocking();
+  if (!has_release) {
+    throw_object_error(CallStatus::cancelled);
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "objects/worker_access.hpp"
+
+namespace lifeline::detail {
+
+/// Makes a task wait for the release time (os/reclaim_delay.hpp) before it changes a shared object, because
+/// such a change takes effect without a checkpoint.
+class DelayedWorkerAccess final : public WorkerAccess {
+ public:
+  using WorkerAccess::WorkerAccess;
+
+  void set_wait_listener(WaitListener& listener) override;
+  void start_call(const CallPointer& call, bool is_set_up) override;
+  void propose_record(ObjectAddress address, TypeId type, BytesView record) override;
+
+ private:
+  /// Throws ObjectError if the task's output is discarded.
+  void wait_until_released();
+
+  WaitListener* listener_ = nullptr;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "membership/job_definition.hpp"
+#include "membership/view.hpp"
+#include "os/background_thread.hpp"
+#include "os/crash_handler.hpp"
+#include "workers/task_failure.hpp"
+
+namespace lifeline::detail {
+
+class NodeContext;
+
+/// Saves and reports the exceptions and crashes of a node's user code. The network thread runs user code too,
+/// so a crash is reported by a thread and a connection of its own. A failure that a reclaim may have caused
+/// is not reported: the node leaves, and the task runs elsewhere.
+///
+/// The process has one instance, which is never destroyed. All functions are thread-safe.
+class FailureReporter {
+ public:
+  /// The part of this process in a run.
+  struct Membership {
+    std::uint32_t run_number = 0;  ///< In the shared job directory; 0 without one.
+    ProcessNonce nonce = ProcessNonce::none;
+    Address address;
+    std::string token;
+    ViewPointer view;  ///< Null, and `job` is empty, until the process has been admitted.
+    JobDefinition job;
+  };
+
+  explicit FailureReporter(NodeContext& context);
+
+  void set_membership(Membership membership);
+
+  /// Does not block.
+  void report_exception(TaskFailure failure);
+
+  /// Returns the message of the first exception that has been saved since the last call.
+  std::optional<std::string> take_exception_message();
+
+ private:
+  void report_crash(const Crash& crash);
+  void record_crash(const Membership& membership) const;
+  [[nodiscard]] std::set<ProcessNonce> list_crashed_processes(const Membership& membership) const;
+  void fail_job(const Membership& membership, std::string error) const;
+
+  /// Returns the line that tells how to repeat the failure, or why that is impossible.
+  [[nodiscard]] std::string save_failure(const TaskFailure& failure, const Membership& membership) const;
+  Membership get_membership();
+
+  NodeContext* context_;
+  std::mutex mutex_;
+  Membership membership_;
+  bool has_exception_ = false;  ///< From report_exception() until take_exception_message() returns it.
+  std::optional<std::string> exception_message_;
+  BackgroundThread exception_thread_;
+  CrashHandler crash_handler_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,48 @@
+// Tells a crash handler whether its thread is in user code, and for which task. A thread counts as user code
+// unless it is marked, because user code starts threads of its own.
+#pragma once
+
+#include <cstdint>
+
+#include "lifeline/detail/program.hpp"
+
+namespace lifeline::detail {
+
+/// The state from which a thread's current work can be repeated.
+struct TaskOrigin {
+  const Phase* phase = nullptr;            ///< Null while the thread has no bag.
+  SharedBytes chunk;                       ///< An earlier state of the bag.
+  std::uint64_t max_task_count = 0;        ///< Bounds the tasks that have started since that state.
+  const WorkerBag* running_bag = nullptr;  ///< Set during WorkerBag::process_tasks, and after it has thrown.
+};
+
+struct ThreadRole {
+  bool is_user_code = true;
+  const TaskOrigin* origin = nullptr;
+};
+
+/// Async-signal-safe.
+ThreadRole& get_thread_role();
+
+/// From now on, the calling thread runs user code only inside a UserCodeScope.
+inline void mark_runtime_thread() {
+  get_thread_role() = {.is_user_code = false};
+}
+
+class UserCodeScope {
+ public:
+  /// Keeps the origin of an enclosing scope.
+  UserCodeScope() { get_thread_role().is_user_code = true; }
+
+  /// The threads that user code starts inherit `origin`, so it should outlive them.
+  explicit UserCodeScope(const TaskOrigin& origin) { get_thread_role() = {.origin = &origin}; }
+
+  ~UserCodeScope() { get_thread_role() = previous_role_; }
+  UserCodeScope(const UserCodeScope&) = delete;
+  UserCodeScope& operator=(const UserCodeScope&) = delete;
+
+ private:
+  ThreadRole previous_role_ = get_thread_role();
+};
+
+}  // namespace lifeline::detail

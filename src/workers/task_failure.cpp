@@ -1,0 +1,55 @@
+#include "workers/task_failure.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "os/backtrace.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t max_printed_task_size = 2000;
+
+}  // namespace
+
+std::string TaskFailure::format_details() const {
+  std::string text;
+  if (!task_json.empty()) {
+    text += fmt::format("\ntask: {}{}", std::string_view(task_json).substr(0, max_printed_task_size),
+                        task_json.size() > max_printed_task_size ? "..." : "");
+  }
+  return backtrace.empty() ? text : fmt::format("{}\nbacktrace:{}", text, backtrace);
+}
+
+TaskFailure make_task_failure(std::string cause, const TaskOrigin* origin) {
+  TaskFailure failure{.cause = std::move(cause)};
+  if (origin != nullptr && origin->phase != nullptr) {
+    failure.bag = {.phase = *origin->phase, .chunk = origin->chunk, .max_task_count = origin->max_task_count};
+  }
+  return failure;
+}
+
+TaskFailure make_task_failure(const Crash& crash) {
+  TaskFailure failure = make_task_failure(describe_crash(crash), crash.origin);
+  failure.backtrace = format_backtrace(crash.frames);
+  return failure;
+}
+
+void add_running_task(TaskFailure& failure, const TaskOrigin* origin) {
+  const WorkerBag* const running_bag = origin == nullptr ? nullptr : origin->running_bag;
+  if (running_bag == nullptr) {
+    return;
+  }
+  try {
+    TaskDescription description = running_bag->describe_running_task();
+    failure.task_json = std::move(description.json);
+    if (failure.bag && !description.chunk.empty()) {
+      failure.bag->chunk = SharedBytes(std::move(description.chunk));
+      failure.bag->max_task_count = 1;
+    }
+  } catch (...) {  // NOLINT(bugprone-empty-catch): the earlier state of the bag still leads to the task.
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,36 @@
+// What is kept of a task that has crashed or thrown.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "os/crash_handler.hpp"
+
+namespace lifeline::detail {
+
+/// A bag from which the failure can be repeated.
+struct SavedBag {
+  Phase phase;
+  SharedBytes chunk;
+  /// The failing task is among this many first tasks of the bag. It is 1 unless tasks change in place.
+  std::uint64_t max_task_count = 0;
+};
+
+struct TaskFailure {
+  std::string cause;      ///< The message of an exception, or describe_crash().
+  std::string task_json;  ///< Empty if the task is unknown or not printable.
+  std::string backtrace;  ///< Empty for an exception.
+  std::optional<SavedBag> bag;
+
+  /// Returns the lines that follow the cause in a message. Each starts with a line break.
+  [[nodiscard]] std::string format_details() const;
+};
+
+/// Runs no user code, and so omits what add_running_task() provides. `origin` may be null.
+TaskFailure make_task_failure(std::string cause, const TaskOrigin* origin);
+TaskFailure make_task_failure(const Crash& crash);
+
+/// Runs the user's serializers on the state that the failure has left.
+void add_running_task(TaskFailure& failure, const TaskOrigin* origin);
+
+}  // namespace lifeline::detail
