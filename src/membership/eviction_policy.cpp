@@ -6,6 +6,7 @@ namespace lifeline::detail {
 namespace {
 
 constexpr int link_history_lease_count = 30;
+constexpr int outage_history_lease_count = 3;
 
 /// Fewer confirmations could come from an endpoint that is connected for a moment between two outages.
 constexpr std::uint32_t required_confirmation_count = 3;
@@ -21,6 +22,7 @@ EvictionPolicy::EvictionPolicy(MemberContext& context, Messenger& messenger, Fai
 void EvictionPolicy::record_suspicion(const Suspicion& suspicion) {
   detector_.watch_node(suspicion.suspect);
   suspicion_times_[suspicion.suspect] = context_.get_time();
+  suspected_link_times_[std::minmax(suspicion.observer, suspicion.suspect)] = context_.get_time();
   if (suspicion.is_accusation) {
     accusations_[Link(suspicion.observer, suspicion.suspect)].last_report_time = context_.get_time();
   }
@@ -44,7 +46,8 @@ std::set<NodeId> EvictionPolicy::find_silent_suspects() const {
     // Two coordinators behind a broken link would otherwise move replicas away from each other in a loop.
     if (has_missed_probe(suspect) &&
         (context_.get_view().voters.size() == 1 || prober_.has_report(suspect)) &&
-        prober_.find_answer_time(suspect) < context_.get_time() - context_.get_settings().lease / 4) {
+        prober_.find_answer_time(suspect) <
+            context_.get_time() - context_.get_settings().get_probe_duration()) {
       silent_suspects.insert(suspect);
     }
   }
@@ -89,7 +92,7 @@ void EvictionPolicy::on_probe_reply(NodeId observer, const ProbeReply& reply) {
     Accusation& accusation = entry->second;
     if (status.answer_age) {
       accusations_.erase(entry);  // The report may have waited in a paused node for seconds.
-    } else if (status.silence >= context_.get_settings().lease / 2 &&
+    } else if (status.silence >= context_.get_settings().get_suspicion_timeout() &&
                reply.request_time > accusation.last_confirmation_time &&
                prober_.find_answer_time(suspect) > accusation.last_confirmation_time) {
       accusation.last_confirmation_time = now;
@@ -131,7 +134,7 @@ bool EvictionPolicy::keeps_voter_majority(const std::vector<Eviction>& evictions
 
 void EvictionPolicy::remove_obsolete_entries() {
   const View& view = context_.get_view();
-  const Time oldest_time = context_.get_time() - context_.get_settings().lease / 2;
+  const Time oldest_time = context_.get_time() - context_.get_settings().get_watch_duration();
   std::erase_if(accusations_, [&](const auto& entry) {
     const auto& [link, accusation] = entry;
     return accusation.last_report_time < oldest_time || view.find_member(link.first) == nullptr ||
@@ -140,6 +143,10 @@ void EvictionPolicy::remove_obsolete_entries() {
   std::erase_if(suspicion_times_, [&](const auto& entry) {
     return entry.second < oldest_time || view.find_member(entry.first) == nullptr;
   });
+  std::erase_if(suspected_link_times_, [&](const auto& entry) {
+    return context_.get_time() - entry.second > context_.get_settings().lease * outage_history_lease_count ||
+           view.find_member(entry.first.first) == nullptr || view.find_member(entry.first.second) == nullptr;
+  });
   std::erase_if(broken_link_times_, [&](const auto& entry) {
     return context_.get_time() - entry.second > context_.get_settings().lease * link_history_lease_count;
   });
@@ -147,13 +154,14 @@ void EvictionPolicy::remove_obsolete_entries() {
 
 /// Once a link has been confirmed as broken for a quarter of a lease, chooses the endpoint with broken links
 /// to the most processes, now and recently. So one faulty node cannot get its peers evicted one by one and
-/// remain as the only replica, and it is recognized when it joins again.
+/// remain as the only replica, and it is recognized when it joins again. Among equals it chooses the one with
+/// more links that were silent a moment ago: the link may be the last one to recover from that node's outage.
 std::optional<Eviction> EvictionPolicy::choose_endpoint() {
   const Time now = context_.get_time();
   std::vector<Eviction> candidates;
   for (const auto& [link, accusation] : accusations_) {
     if (accusation.confirmation_count >= required_confirmation_count &&
-        now - accusation.first_confirmation_time >= context_.get_settings().lease / 4) {
+        now - accusation.first_confirmation_time >= context_.get_settings().get_probe_duration()) {
       candidates.push_back({.node = link.first, .broken_link_peer = link.second});
       candidates.push_back({.node = link.second, .broken_link_peer = link.first});
     }
@@ -173,8 +181,11 @@ std::optional<Eviction> EvictionPolicy::choose_endpoint() {
     const NodeId node = candidate.node;
     const auto peer_count =
         std::ranges::count(broken_link_times_ | std::views::keys | std::views::keys, get_nonce(node));
-    return std::tuple(peer_count, node != context_.get_self(), !leaves_single_replica(node),
-                      !view.is_voter(node), node);
+    const auto suspected_link_count =
+        std::ranges::count_if(std::views::keys(suspected_link_times_),
+                              [node](const Link& link) { return link.first == node || link.second == node; });
+    return std::tuple(peer_count, suspected_link_count, node != context_.get_self(),
+                      !leaves_single_replica(node), !view.is_voter(node), node);
   });
 }
 

@@ -54,6 +54,7 @@ class EvictionPolicy {
   SuspectProber prober_;
   std::map<NodeId, Time> suspicion_times_;  ///< When each suspect was last reported.
   std::map<Link, Accusation> accusations_;
+  std::map<Link, Time> suspected_link_times_;  ///< The lower id comes first.
   Time next_probe_time_{};
   /// When each link last led to an eviction, in both directions. A process keeps its nonce when it joins
   /// again.

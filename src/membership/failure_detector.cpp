@@ -64,6 +64,7 @@ Duration FailureDetector::get_ping_interval(const Peer& peer) const {
 }
 
 void FailureDetector::record_answer(Peer& peer) {
+  discount_own_outage(peer);
   peer.first_unanswered_time = never;
   peer.last_answer_time = context_.get_time();
   peer.has_answered = true;
@@ -224,6 +225,27 @@ void FailureDetector::discount_own_stall() {
   for (auto& [node, peer] : peers_) {
     peer.first_unanswered_time = never;
   }
+}
+
+// R3: if all peers were silent, the outage was this node's own. Each connection then needs time to recover.
+void FailureDetector::discount_own_outage(const Peer& answering_peer) {
+  const Time now = context_.get_time();
+  const Duration outage_timeout = context_.get_settings().get_outage_timeout();
+  if (answering_peer.first_unanswered_time > now - outage_timeout ||
+      std::ranges::any_of(std::views::values(peers_), [&](const Peer& peer) {
+        return peer.has_answered && peer.last_answer_time > now - outage_timeout;
+      })) {
+    return;
+  }
+  context_.trace_branch("own_outage_discounted");
+  for (Peer& peer : std::views::values(peers_)) {
+    peer.first_unanswered_time =
+        peer.first_unanswered_time == never
+            ? never
+            : std::max(peer.first_unanswered_time, now - context_.get_settings().get_takeover_timeout());
+    peer.next_ping_time = {};
+  }
+  schedule_check(now);
 }
 
 void FailureDetector::poll_peer(NodeId node, Peer& peer) {

@@ -95,6 +95,7 @@ class FailureDetector {
   void record_answer(Peer& peer);
   [[nodiscard]] Duration get_ping_interval(const Peer& peer) const;
   void increase_frequency(Peer& peer, Time end_time);
+  void discount_own_outage(const Peer& answering_peer);
   void replace_dead_neighbors();
   void poll_peer(NodeId node, Peer& peer);
   void schedule_check(Time time) { next_check_time_ = std::min(next_check_time_, time); }

@@ -61,7 +61,7 @@ bool SuspectProber::has_report(NodeId suspect) const {
 }
 
 bool SuspectProber::is_silent_to_majority(NodeId suspect) const {
-  const Duration probe_time = context_.get_settings().lease / 4;
+  const Duration probe_time = context_.get_settings().get_probe_duration();
   if (detector_.get_silence(suspect) < probe_time) {
     return false;
   }

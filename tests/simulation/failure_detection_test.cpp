@@ -47,6 +47,12 @@ class FailureDetection : public Scenario {
     });
   }
 
+  /// Drops the packets of `impaired` for 1.5 s. Its connection to `peer` needs `reconnection_time` more.
+  void lose_outbound_packets(Process& impaired, Process& peer, Duration reconnection_time) {
+    get_faults().isolate_processes({&impaired}, 1500ms, {.direction = Direction::outbound});
+    get_faults().break_link(impaired, peer, 1500ms + reconnection_time, {.direction = Direction::outbound});
+  }
+
   void expect_no_fencing(const Process& process) {
     EXPECT_EQ(finish_run(), RunStatus::finished);
     EXPECT_EQ(process.get_history().fencing_count, 0);
@@ -266,6 +272,30 @@ TEST_P(FailureDetection, RepeatedStallsOfAllNodesEvictNobody) {
   get_faults().starve_processes(get_cluster().get_live_processes(), 120s, get_lease() * 9 / 10);
   EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_EQ(count_fencings(), 0);
+}
+
+TEST_P(FailureDetection, OnlyVoterLosesItsOutboundPacketsAfterACrashAndDuringAJoin) {
+  start_run(3, 8s);
+  const ProcessList voters = get_processes(get_view().voters);
+  get_faults().crash_processes({voters.at(2)}, CloseMode::reset);
+  wait_until([&] { return get_view().voters.size() == 1; });
+  const Process& joiner = get_cluster().start_process();
+  wait_until([&] { return get_view().find_process(joiner.get_nonce()) != nullptr; });
+  lose_outbound_packets(*voters.at(0), *voters.at(1), 900ms);
+  expect_no_fencing(*voters.at(1));
+  EXPECT_GT(count_branch("own_outage_discounted"), 0);
+}
+
+TEST_P(FailureDetection, LastLinkToRecoverFromAnOutageDoesNotEvictItsOtherEndpoint) {
+  start_run(12, 8s);
+  // Between two voters with one broken link each, the higher id would be evicted.
+  const auto [lowest_id, highest_id] = std::ranges::minmax(get_view().voters | std::views::drop(1));
+  Process& healthy = get_cluster().get_process(highest_id);
+  get_faults().crash_processes({get_non_voters().front()}, CloseMode::silent);
+  get_cluster().start_process();
+  lose_outbound_packets(get_cluster().get_process(lowest_id), healthy, 2s);
+  expect_no_fencing(healthy);
+  EXPECT_GT(count_branch("link_endpoint_evicted"), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FailureDetection, get_scenario_seeds());
