@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include <mutex>
 #include "lifeline/detail/flat_result.hpp"
 #include "lifeline/detail/object_types.hpp"
 #include "lifeline/detail/search_traits.hpp"
@@ -16,6 +17,13 @@ enum class ChunkKind : std::uint8_t { bag, bag_and_result };
 
 /// A private bag is cut into chunks of about this size once it is twice as large (journal/worker-pool.md).
 inline constexpr std::size_t target_chunk_size = 8192;
+
+/// A chunk holds a few entries even if they exceed the target size, but not beyond this size. A thief then
+/// waits only for the task that it is about to run (journal/large-tasks.md).
+inline constexpr std::size_t max_shared_chunk_size = std::size_t{256} << 10U;
+
+/// Several threads encode a bag of this size, since no other worker gets its tasks until that is done.
+inline constexpr std::size_t min_parallel_bag_size = std::size_t{16} << 20U;
 
 /// The WorkerBag of a search phase.
 template <typename Search>
@@ -172,10 +180,15 @@ class SearchBag final : public WorkerBag {
   }
 
   EncodedBag encode_bag(const Bag& bag) {
+    EncodedBag encoded = encode_chunk(bag);
+    entry_size_ = std::max<std::size_t>(1, encoded.bytes.size() / bag.size());
+    return encoded;
+  }
+
+  [[nodiscard]] EncodedBag encode_chunk(const Bag& bag) const {
     EncodedBag encoded;
     encoded.bytes.reserve((bag.size() * entry_size_) + 16);
     Encoder(encoded.bytes).write(std::tuple<ChunkKind, const Bag&>(ChunkKind::bag, bag));
-    entry_size_ = std::max<std::size_t>(1, encoded.bytes.size() / bag.size());
     if constexpr (has_priority) {
       encoded.priority =
           std::min<std::uint64_t>(bag.get_priority(), std::numeric_limits<std::uint64_t>::max() - 1) + 1;
@@ -211,14 +224,23 @@ class SearchBag final : public WorkerBag {
   }
 
   [[nodiscard]] std::size_t get_chunk_entry_count() const {
-    return std::max<std::size_t>(4, target_chunk_size / entry_size_);
+    return std::max(std::clamp<std::size_t>(max_shared_chunk_size / entry_size_, 1, 4),
+                    target_chunk_size / entry_size_);
   }
 
   void spill_bag(Bag& bag, std::vector<EncodedBag>& output) {
+    // The children of a task may be far larger than the entries that were encoded last.
+    if constexpr (requires { bag.sample_entry_size(); }) {
+      entry_size_ = bag.size() > 1 ? bag.sample_entry_size() : entry_size_;
+    }
     const std::size_t entry_count = get_chunk_entry_count();
     while (bag.size() > 2 * entry_count) {
       if constexpr (can_split_top) {
-        keep_top(bag, entry_count, 1, output);
+        if (bag.size() * entry_size_ >= min_parallel_bag_size) {
+          spill_in_parallel(bag, entry_count, output);
+        } else {
+          keep_top(bag, entry_count, 1, output);
+        }
       } else {
         const std::size_t size = bag.size();
         Bag share = bag.split();
@@ -243,6 +265,30 @@ class SearchBag final : public WorkerBag {
     }
     output.push_back(encode_bag(bag));
     std::reverse(output.begin() + first_index, output.end());
+    bag = std::move(top);
+  }
+
+  /// Like keep_top() without growth. The threads take turns to cut a part off the top, and each frees its
+  /// parts.
+  void spill_in_parallel(Bag& bag, std::size_t count, std::vector<EncodedBag>& output) {
+    Bag top = bag.split_top(count);
+    const std::size_t first_index = output.size();
+    output.resize(first_index + ((bag.size() + count - 1) / count));
+    const std::size_t chunks_per_iteration =
+        std::max<std::size_t>(1, max_shared_chunk_size / (count * entry_size_));
+    std::size_t end_index = output.size();
+    std::mutex mutex;
+    run_parallel_loop(((end_index - first_index) / chunks_per_iteration) + 1, [&](std::size_t /*iteration*/) {
+      std::vector<std::pair<std::size_t, Bag>> parts;
+      for (const std::scoped_lock lock(mutex);
+           parts.size() < chunks_per_iteration && end_index > first_index;) {
+        parts.emplace_back(--end_index,
+                           bag.size() > count ? bag.split_top(count) : std::exchange(bag, Bag{}));
+      }
+      for (const auto& [index, part] : parts) {
+        output[index] = encode_chunk(part);
+      }
+    });
     bag = std::move(top);
   }
 

@@ -85,6 +85,20 @@ class TaskStack {
     return storage_.slots[size_ - 1].get_priority();
   }
 
+  /// Returns the largest encoded size of the bottom, middle and top task. Requires a stack that is not empty.
+  [[nodiscard]] std::size_t sample_entry_size() const
+    requires(!std::is_trivially_copyable_v<Task>)
+  {
+    thread_local Bytes encoding;
+    std::size_t entry_size = 1;
+    for (const std::size_t index : {std::size_t{0}, size_ / 2, size_ - 1}) {
+      encoding.clear();
+      Encoder(encoding).write(storage_.slots[index]);
+      entry_size = std::max(entry_size, encoding.size());
+    }
+    return entry_size;
+  }
+
   void encode(Encoder& encoder) const { encoder.write_elements(std::span(storage_.slots.data(), size_)); }
 
   void decode(Decoder& decoder) {

@@ -33,6 +33,44 @@ TEST(Program, RunsChildrenInTheDeclaredOrder) {
             R"({"order":"r r0 r00 r01 r1 r10 r11 "})");
 }
 
+/// The root has 200 children of 200 kB, which append their number to the result.
+struct LargeChildren {
+  static constexpr std::size_t child_size = 200'000;
+  using Task = std::string;
+  using Result = Traversal<false>::Result;
+
+  static Task make_root() { return {}; }
+
+  static void execute(const Task& task, Context<LargeChildren>& context) {
+    context.add({task.substr(0, 1)});
+    for (int number = 0; number < 200 && task.empty(); ++number) {
+      context.spawn(std::string(child_size, static_cast<char>(number)));
+    }
+  }
+};
+
+TEST(Program, CutsLargeChildrenIntoChunksOfOneTaskInOrder) {
+  const auto program = load_program(LargeChildren());
+  const std::atomic<std::uint32_t> signal = 0;
+  std::mutex inspection_mutex;
+  const YieldCondition one_task{.signal = &signal, .task_limit = 1, .inspection_mutex = &inspection_mutex};
+  const std::unique_ptr<WorkerBag> bag = program->make_bag({}, nullptr);
+  std::vector<EncodedBag> chunks;
+  bag->load_chunk({});
+  bag->spill_and_encode(chunks);  // The only entry so far is small.
+  bag->process_tasks(one_task);
+  bag->release_all_tasks(chunks);
+  std::string expected_order;
+  for (const EncodedBag& chunk : chunks) {
+    EXPECT_LT(chunk.bytes.size(), 2 * LargeChildren::child_size);
+    bag->load_chunk(chunk.bytes);
+    bag->process_tasks(one_task);
+    expected_order += static_cast<char>(expected_order.size());
+  }
+  EXPECT_EQ(chunks.size(), 200);
+  EXPECT_EQ(bag->take_result(), encode(ResultKind::search, expected_order));
+}
+
 template <int Value>
 struct Constant {
   struct Task {};
