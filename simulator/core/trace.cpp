@@ -46,6 +46,9 @@ std::string get_name(MessageType type) {
        {"steal_request", "steal_refusal", "wave_request", "wave_reply", "earlier_chunk_request",
         "result_request", "result_reply"}},
       {MessageType::timeline_request, {"timeline_request", "timeline_reply"}},
+      {MessageType::value_request,
+       {"value_request", "value_status", "value_pieces", "output_request", "output_reply", "result_query",
+        "result_status"}},
       {MessageType::object_request,
        {"object_request", "object_reply", "client_request", "client_routes", "bound_announcement",
         "chunk_request", "chunk_reply", "term_query", "term_confirmation"}}};

@@ -17,7 +17,8 @@ std::optional<Bytes> TaskCapture::read_piece() {
     return encode(TaskPiece(ReceivedFragment{.fragment = fragment}));
   }
   if (pieces_.empty()) {
-    return std::nullopt;
+    const std::optional<ValuePart> part = values_.read_part();
+    return part ? std::optional(encode(TaskPiece(*part))) : std::nullopt;
   }
   Bytes piece = encode(pieces_.front());
   pieces_.pop_front();

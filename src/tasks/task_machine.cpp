@@ -63,6 +63,9 @@ void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
   if (checkpoint.result_transfer) {
     send_result_fragment(*checkpoint.result_transfer, channels);
   }
+  if (checkpoint.value_command) {
+    values_.apply_command(*checkpoint.value_command);
+  }
 }
 
 void TaskMachine::apply_staging(Staging staging) {
@@ -160,7 +163,7 @@ std::unique_ptr<StateCapture> TaskMachine::capture_state() const {
     pieces.emplace_back(take_piece(chunks));
   }
   std::ranges::move(solutions_.list_pieces(), std::back_inserter(pieces));
-  return std::make_unique<TaskCapture>(result_, std::move(pieces));
+  return std::make_unique<TaskCapture>(result_, std::move(pieces), values_.make_reader());
 }
 
 void TaskMachine::restore_piece(BytesView piece) {
@@ -172,7 +175,8 @@ void TaskMachine::restore_piece(BytesView piece) {
                 [this](const DeferredBatch& batch) { deferred_updates_.add_batch(batch.bytes.get_view()); },
                 [this](ProgressPart part) { staged_parts_.push_back(std::move(part)); },
                 [this](std::vector<Chunk> chunks) { receive_chunks(ShardId::none, std::move(chunks)); },
-                [this](SolutionLog::Piece solutions) { solutions_.restore_piece(std::move(solutions)); }},
+                [this](SolutionLog::Piece solutions) { solutions_.restore_piece(std::move(solutions)); },
+                [this](const ValuePart& part) { values_.add_part(part); }},
       decode<TaskPiece>(piece));
 }
 

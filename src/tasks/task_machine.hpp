@@ -39,6 +39,7 @@ struct Checkpoint {
   std::optional<ResultTransfer> result_transfer;
   SolutionCommand solution_command;
   DeferredFlush flush;
+  std::optional<ValueCommand> value_command;  ///< Only for the root shard.
 };
 
 /// Chunks that another shard has transferred to this one.
@@ -50,7 +51,9 @@ struct Arrival {
 /// The state of a task shard: pending chunks, and the partial result of the tasks that were completed for it.
 class TaskMachine final : public ShardMachine {
  public:
-  explicit TaskMachine(const Application& application) : result_(application) {}
+  explicit TaskMachine(const Application& application,
+                       std::shared_ptr<ValueStore> value_store = std::make_shared<ValueStore>())
+      : result_(application), values_(std::move(value_store)) {}
 
   void apply_command(BytesView command, ChannelWriter& channels) override;
   void apply_delivery(ShardId source, BytesView payload, ChannelWriter& channels) override;
@@ -66,6 +69,7 @@ class TaskMachine final : public ShardMachine {
   [[nodiscard]] const DeferredUpdates& get_deferred_updates() const { return deferred_updates_; }
   [[nodiscard]] const SolutionLog& get_solutions() const { return solutions_; }
   [[nodiscard]] const PartialResult& get_result() const { return result_; }
+  [[nodiscard]] const CommittedValues& get_values() const { return values_; }
 
   /// Returns the partial result of phase `phase_index`, or nothing while another thread encodes it.
   std::optional<SharedBytes> poll_encoded_result(std::uint64_t phase_index) {
@@ -89,6 +93,7 @@ class TaskMachine final : public ShardMachine {
   TaskSummary summary_;
   SolutionLog solutions_;
   DeferredUpdates deferred_updates_;
+  CommittedValues values_;
   std::vector<ProgressPart> staged_parts_;
   std::optional<std::vector<Arrival>> arrivals_;
 };

@@ -9,6 +9,7 @@
 #include "tasks/partial_result.hpp"
 #include "tasks/progress_parts.hpp"
 #include "tasks/solution_log.hpp"
+#include "values/committed_values.hpp"
 
 namespace lifeline::detail {
 
@@ -26,6 +27,6 @@ struct DeferredBatch {
 };
 
 using TaskPiece = std::variant<TaskSummary, ReceivedFragment, DeferredBatch, ProgressPart, std::vector<Chunk>,
-                               SolutionLog::Piece>;
+                               SolutionLog::Piece, ValuePart>;
 
 }  // namespace lifeline::detail

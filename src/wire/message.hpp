@@ -57,6 +57,14 @@ enum class MessageType : std::uint8_t {
   // node
   timeline_request = 80,
   timeline_reply,
+  // large values
+  value_request = 88,
+  value_status,
+  value_pieces,
+  output_request,
+  output_reply,
+  result_query,
+  result_status,
   // objects
   object_request = 96,
   object_reply,

@@ -1,0 +1,1 @@
+lifeline_add_test(values_test SOURCES values_test.cpp DEPENDS lifeline_values)
