@@ -48,6 +48,8 @@ function(lifeline_add_layer name)
   add_library(lifeline_${name} STATIC ${LAYER_SOURCES})
   target_include_directories(lifeline_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_compile_definitions(lifeline_${name} PUBLIC ${LIFELINE_PRIVATE_NAMES})
+  # The library handles NaN and infinities, also if a parent project or CXXFLAGS has -Ofast.
+  target_compile_options(lifeline_${name} PRIVATE -fno-fast-math)
   lifeline_set_warnings(lifeline_${name})
   lifeline_enforce_layer_order(lifeline_${name} ${LAYER_DEPENDS})
   # Users of the installed library do not need the header-only libraries that were compiled into it.

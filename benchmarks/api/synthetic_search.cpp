@@ -45,7 +45,7 @@ struct SyntheticSearch {
     }
   };
   struct Result {
-    lifeline::Sum<> index_sum;
+    lifeline::WrappingSum<> index_sum;
     std::unordered_map<std::uint64_t, std::uint64_t> counts;
     std::map<std::string, std::uint64_t> string_counts;
     IndexList indices;

@@ -40,7 +40,7 @@ struct ReferenceTraffic {
   };
   struct Result {
     lifeline::Sum<> task_count;
-    lifeline::Sum<> key_sum;
+    lifeline::WrappingSum<> key_sum;
   };
   using Round = bool;
 

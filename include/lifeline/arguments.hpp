@@ -37,14 +37,6 @@ struct ArgumentDescription {
 /// The text given for each declared argument, in declaration order. A flag that is present has any text.
 using ArgumentValues = std::vector<std::optional<std::string>>;
 
-template <Number T>
-std::string format_number(T value) {
-  std::string text(64, '\0');
-  text.resize(static_cast<std::size_t>(std::to_chars(text.data(), text.data() + text.size(), value).ptr -
-                                       text.data()));
-  return text;
-}
-
 }  // namespace detail
 
 /// Returns the decimal number that spans all of `text`. Throws InputError unless it is in [minimum, maximum].
@@ -57,7 +49,7 @@ T parse_number(std::string_view text, T minimum = std::numeric_limits<T>::lowest
   const bool is_in_range = !detail::is_nan(value) && value >= minimum && value <= maximum;
   if (error != std::errc() || end != digits.data() + digits.size() || !is_in_range) {
     throw InputError(std::string("expected ") + (std::is_integral_v<T> ? "an integer" : "a number") +
-                     " from " + detail::format_number(minimum) + " to " + detail::format_number(maximum) +
+                     " from " + detail::format_decimal(minimum) + " to " + detail::format_decimal(maximum) +
                      ", got '" + std::string(text) + "'");
   }
   return value;

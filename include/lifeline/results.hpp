@@ -6,9 +6,10 @@
 //   std::set, std::multiset, unordered the union
 //   std::array                         the elements at equal indices are combined
 //   Sum, Minimum, Maximum, Histogram   see below
-//   struct                             its member `void combine(const T& other)`. A struct without this
-//   member
-//                                      is combined by field, unless a field is a bare number.
+//   struct                             its member `void combine(const T& other)`. Without that, it is
+//                                      combined by field, unless a field is a bare number.
+//
+// A sum that overflows, a number that its parameter cannot hold, and a NaN that would be ordered throw.
 #pragma once
 
 #include <algorithm>
@@ -19,7 +20,8 @@
 #include <utility>
 
 #include "lifeline/arguments.hpp"
-#include "lifeline/detail/encoding.hpp"
+#include "lifeline/detail/codec.hpp"
+#include "lifeline/detail/exact.hpp"
 
 namespace lifeline {
 
@@ -33,14 +35,20 @@ concept HasCombine = requires(T& target) {
 };
 
 template <typename T>
+concept InheritsPartialCombine =
+    AddsFields<T, std::remove_pointer_t<decltype(detail::find_declaring_class(&T::combine))>>;
+
+template <typename T>
 concept SetLike = std::ranges::range<T> && !MapLike<T> && requires { typename T::key_type; };
 
 template <typename T>
 consteval bool is_combinable() {
-  if constexpr (HasCombine<T> || Number<T> || SetLike<T>) {
-    return true;
-  } else if constexpr (requires { &T::combine; }) {
+  if constexpr (HasCombine<T>) {
+    return !InheritsPartialCombine<T>;
+  } else if constexpr (ExtendedContainer<T> || requires { &T::combine; }) {
     return false;
+  } else if constexpr (Number<T> || SetLike<T>) {
+    return true;
   } else if constexpr (MapLike<T>) {
     return requires(T map) { map[map.begin()->first]; } && is_combinable<typename T::mapped_type>();
   } else if constexpr (FixedArray<T>) {
@@ -55,6 +63,20 @@ consteval bool is_combinable() {
   }
 }
 
+/// Whether `left` precedes `right`, which contains no NaN. Throws for a `left` that would break the order.
+template <typename Compare, typename T>
+[[gnu::always_inline]] inline bool precedes_checked(const T& left, const T& right, const char* role) {
+  if constexpr (std::is_floating_point_v<T>) {
+    check_comparable(left, role);
+  } else if constexpr (may_contain_float<T>) {
+    if (Compare()(right, left)) {  // No NaN has decided this, and most values need no further check.
+      return false;
+    }
+    check_comparable(left, role);
+  }
+  return Compare()(left, right);
+}
+
 }  // namespace detail
 
 template <typename T>
@@ -66,11 +88,12 @@ void combine(T& target, std::type_identity_t<T>&& source) {
   if constexpr (detail::HasCombine<T>) {
     target.combine(std::move(source));
   } else if constexpr (detail::Number<T>) {
-    target += source;
+    detail::add_exactly(target, source);
   } else if constexpr (detail::SetLike<T> || detail::MapLike<T>) {
     if (target.size() < source.size()) {
       target.swap(source);
     }
+    detail::check_container_keys(source);
     target.merge(source);
     if constexpr (detail::MapLike<T>) {
       for (auto& [key, value] : source) {
@@ -96,24 +119,60 @@ void combine(T& target, const std::type_identity_t<T>& source) {
   lifeline::combine(target, T(source));
 }
 
-/// A number that is combined by addition.
+/// Adds a number of another type, which `target` must be able to hold.
+template <detail::Integer T, detail::Number Source>
+  requires(!std::is_same_v<T, Source>)
+void combine(T& target, Source source) {
+  detail::add_exactly(target, detail::convert_exactly<T>(source));
+}
+
+/// A number that is combined by addition. Throws std::overflow_error.
 template <typename T = std::uint64_t>
 struct Sum {
   T value{};
 
-  void add(const T& addend) { value += addend; }
+  void add(detail::Addend<T> addend) {
+    if constexpr (detail::Number<T>) {
+      detail::add_exactly<T>(value, addend);
+    } else {
+      value += addend;
+    }
+  }
   void combine(const Sum& other) { add(other.value); }
   [[nodiscard]] const T& report() const { return value; }
   friend bool operator==(const Sum&, const Sum&) = default;
 };
 
-/// The first of all added values in the order `Compare`, or no value.
+using Sum128 = Sum<UInt128>;
+
+/// A sum modulo 2 to the width of T, such as a checksum.
+template <detail::Integer T = std::uint64_t>
+struct WrappingSum {
+  T value{};
+
+  void add(detail::Exact<T, detail::Narrowing::wrap> addend) {
+    static_cast<void>(__builtin_add_overflow(value, static_cast<T>(addend), &value));
+  }
+  void combine(const WrappingSum& other) { add(other.value); }
+  [[nodiscard]] const T& report() const { return value; }
+  friend bool operator==(const WrappingSum&, const WrappingSum&) = default;
+};
+
+/// The first of all added values in the order `Compare`, or no value. Throws std::domain_error for a NaN.
 template <typename T, typename Compare>
 struct Extremum {
+  static_assert(std::is_class_v<Compare>, "lifeline: `Compare` must be a struct with `operator()`");
   std::optional<T> value;
 
-  void add(const T& candidate) {
-    if (!value || Compare()(candidate, *value)) {
+  void add(detail::ExactParameter<T> candidate) { add<T>(candidate); }
+
+  template <std::same_as<T> Same>
+  void add(const Same& candidate) {
+    constexpr const char* role = "the value of a Minimum or Maximum";
+    if (!value) {
+      detail::check_comparable(candidate, role);
+      value = candidate;
+    } else if (detail::precedes_checked<Compare>(candidate, *value, role)) {
       value = candidate;
     }
   }
@@ -132,12 +191,17 @@ using Minimum = Extremum<T, std::less<>>;
 template <typename T>
 using Maximum = Extremum<T, std::greater<>>;
 
-/// The number of occurrences of each key.
+/// The number of occurrences of each key. Throws std::domain_error for a NaN.
 template <typename Key = std::int64_t>
 struct Histogram {
   std::map<Key, std::uint64_t> counts;
 
-  void add(const Key& key, std::uint64_t count = 1) { counts[key] += count; }
+  void add(detail::ExactParameter<Key> key, detail::Exact<std::uint64_t> count = 1) { add<Key>(key, count); }
+
+  template <std::same_as<Key> Same>
+  void add(const Same& key, detail::Exact<std::uint64_t> count = 1) {
+    detail::add_exactly<std::uint64_t>(counts[detail::normalize_key(key, "the key of a Histogram")], count);
+  }
   void combine(Histogram other) { lifeline::combine(counts, std::move(other.counts)); }
   [[nodiscard]] const std::map<Key, std::uint64_t>& report() const { return counts; }
   friend bool operator==(const Histogram&, const Histogram&) = default;

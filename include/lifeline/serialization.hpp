@@ -1,7 +1,8 @@
 // Problems, tasks, bags, rounds and results travel between nodes, so they must be serializable. These are,
 // with no code: numbers, enums, strings, standard containers, C arrays, `std::bitset`, `std::optional`,
-// `std::variant`, pairs, tuples, aggregates of serializable types, and trivially copyable classes. Any other
-// class needs a default constructor and these members, or a specialization of lifeline::Serializer:
+// `std::variant`, pairs, tuples, aggregates of serializable types, and trivially copyable classes without
+// pointers. Any other class needs a default constructor and these members, or a specialization of
+// lifeline::Serializer:
 //
 //   void encode(lifeline::Encoder& encoder) const { encoder.write(first_); encoder.write(second_); }
 //   void decode(lifeline::Decoder& decoder) { decoder.read_into(first_); decoder.read_into(second_); }
@@ -14,8 +15,5 @@ namespace lifeline {
 using Encoder = detail::Encoder;
 using Decoder = detail::Decoder;
 using DecodeError = detail::DecodeError;
-
-template <typename T>
-concept Serializable = !detail::contains_pointer<T> && !detail::contains_unsupported_type<T>;
 
 }  // namespace lifeline

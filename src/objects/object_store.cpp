@@ -1,6 +1,7 @@
 #include "objects/object_store.hpp"
 
 #include <algorithm>
+#include <stdexcept>
 #include <utility>
 
 #include "wire/hash.hpp"
@@ -80,6 +81,23 @@ class StoreCapture final : public CopyableCapture<StoreCapture> {
   std::size_t slot_index_ = 0;
   Disposer dispose_;
 };
+
+bool are_states_equal(TypeId type, BytesView left, BytesView right) {
+  const OperationFunction encode_key = left == right ? nullptr : find_operation(type, Opcode::encode_key);
+  if (encode_key == nullptr) {
+    return left == right;
+  }
+  Bytes unused_state;
+  Bytes left_key;
+  Bytes right_key;
+  try {
+    encode_key(&left, {}, unused_state, left_key);
+    encode_key(&right, {}, unused_state, right_key);
+  } catch (const std::domain_error&) {
+    return false;  // One state contains a NaN.
+  }
+  return left_key == right_key;
+}
 
 bool is_registered(Opcode opcode) {
   return opcode >= Opcode::describe;
@@ -184,8 +202,8 @@ OperationResult ObjectStore::execute_update(const Operation& operation, const St
       }
       result_ = object->state.get_view();
       Decoder argument(operation.argument);
-      return {argument.read<BytesView>() == result_ ? store(argument.get_remainder()) : CallStatus::ok,
-              result_};
+      const bool is_equal = are_states_equal(operation.type, argument.read<BytesView>(), result_);
+      return {is_equal ? store(argument.get_remainder()) : CallStatus::ok, result_};
     }
     case Opcode::get_or_insert:
       return object != nullptr ? OperationResult{CallStatus::ok, object->state.get_view()}

@@ -1,6 +1,10 @@
 #include "lifeline/detail/json.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <boost/locale/utf.hpp>
+#include <cmath>
 #include <cstdint>
 #include <nlohmann/json.hpp>
 
@@ -52,18 +56,57 @@ void partition_items(std::span<SortItem> items) {
   }
 }
 
+/// Strict parsers refuse every other way to keep such bytes, such as a lone surrogate.
+std::string escape_invalid_bytes(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  constexpr utf::code_point replacement_character = 0xFFFD;
+  std::string escaped;
+  while (!text.empty()) {
+    const char* end = text.data();
+    const utf::code_point code = utf::utf_traits<char>::decode(end, text.data() + text.size());
+    if (utf::is_valid_codepoint(code) && code != replacement_character) {
+      escaped.append(text.data(), end);
+    } else {
+      end = text.data() + 1;
+      escaped += fmt::format("\xEF\xBF\xBD{:02x}", static_cast<unsigned char>(text.front()));
+    }
+    text.remove_prefix(static_cast<std::size_t>(end - text.data()));
+  }
+  return escaped;
+}
+
+template <typename T>
+void append_special_number(std::string& output, T number) {
+  output += is_nan(number) ? R"("NaN")" : (number < 0 ? R"("-Infinity")" : R"("Infinity")");
+}
+
 }  // namespace
 
 void append_json_string(std::string& output, std::string_view text) {
   if (std::ranges::all_of(text, is_plain_json_character)) {
     ((output += '"') += text) += '"';
   } else {
-    output += dump_json(text);
+    output += dump_json(escape_invalid_bytes(text));
   }
 }
 
 void append_json_number(std::string& output, double number) {
+  if (!is_finite(number)) {
+    return append_special_number(output, number);
+  }
   output += dump_json(number);
+}
+
+void append_json_number(std::string& output, long double number) {
+  if (!is_finite(number)) {
+    return append_special_number(output, number);
+  }
+  const std::size_t offset = output.size();
+  append_decimal(output, number);
+  // Parsers round a number with a fraction to a double, and many keep a large integer.
+  if (std::abs(number) < 0x1p53L && output.find_first_of(".e", offset) == std::string::npos) {
+    output += ".0";
+  }
 }
 
 void append_sorted_items(std::string& output, std::string_view text, std::span<const std::size_t> item_ends) {

@@ -37,7 +37,7 @@ struct ControlledSearch {
 
   struct Result {
     lifeline::Sum<> task_count;
-    lifeline::Sum<> square_sum;
+    lifeline::WrappingSum<> square_sum;
   };
 
   std::string control_directory;

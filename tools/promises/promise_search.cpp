@@ -32,7 +32,7 @@ struct PromiseSearch {
 
   struct Result {
     lifeline::Sum<> task_count;
-    lifeline::Sum<> square_sum;
+    lifeline::WrappingSum<> square_sum;
     lifeline::Sum<> claim_count;
     lifeline::Sum<> claimed_key_sum;
     lifeline::Sum<> stale_read_count;          ///< Reads that contradict the claim before them.

@@ -1,7 +1,9 @@
 // The binary codec of messages, tasks and results. Integers are little-endian with fixed width, and lengths
-// are LEB128. Decoding is bounds-checked and allocates memory in proportion to the input size.
+// are LEB128. Decoding is bounds-checked and allocates memory in proportion to the input size, apart from the
+// buckets of an unordered container.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -10,6 +12,7 @@
 
 #include "lifeline/detail/bytes.hpp"
 #include "lifeline/detail/encoding.hpp"
+#include "lifeline/detail/key_form.hpp"
 
 namespace lifeline::detail {
 
@@ -20,11 +23,46 @@ class DecodeError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// Precedes the length of an unordered container that is not empty, with the following BucketLayout. No
+/// length has this encoding, so a container without a layout, as in a key or in a snapshot of version 1, is
+/// valid too.
+inline constexpr BytesView bucket_layout_marker("\x80\x00", 2);
+
+/// Inserting the elements in reverse order into the same buckets reproduces the order of iteration.
+struct BucketLayout {
+  std::uint32_t bucket_count = 0;
+  float max_load_factor = 0;
+};
+
+template <typename T>
+void check_comparable(const T& value, const char* role);
+
+/// Throws std::domain_error if a key of `container` contains a NaN, which has then broken its order.
+template <typename Container>
+void check_container_keys(const Container& container) {
+  if constexpr (requires { requires contains_float<typename Container::key_type>; }) {
+    for (const auto& element : container) {
+      if constexpr (MapLike<Container>) {
+        check_comparable(element.first, "the key of a map");
+      } else {
+        check_comparable(element, "the element of a set");
+      }
+    }
+  }
+}
+
 /// Appends encoded values to a byte string.
 class Encoder {
  public:
   /// With `splices`, a large SharedBytes is added to that list instead of `output`.
   explicit Encoder(Bytes& output, Splices* splices = nullptr) : output_(&output), splices_(splices) {}
+
+  /// Gives equal values equal encodings. Throws std::domain_error, which names `role`, for a NaN.
+  static Encoder make_key_encoder(Bytes& output, const char* role) {
+    Encoder encoder(output);
+    encoder.key_role_ = role;
+    return encoder;
+  }
 
   void write_raw(const void* data, std::size_t size) {
     output_->append(static_cast<const char*>(data), size);
@@ -40,26 +78,28 @@ class Encoder {
   /// Writes `count` values without their count.
   template <typename T>
   void write_array(const T* values, std::size_t count) {
-    if constexpr (is_raw<T>()) {
-      write_raw(values, count * sizeof(T));
-    } else {
-      for (std::size_t index = 0; index < count; ++index) {
-        write(values[index]);
-      }
+    if (can_write_raw<T>()) {
+      return write_raw(values, count * sizeof(T));
+    }
+    for (std::size_t index = 0; index < count; ++index) {
+      write(values[index]);
     }
   }
 
   template <typename T>
   void write(const T& value) {  // NOLINT(readability-function-cognitive-complexity): one case per Encoding.
     constexpr Encoding encoding = get_encoding<T>();
-    if constexpr (is_raw<T>() || encoding == Encoding::boolean) {
+    if constexpr (requires { requires is_raw<T>() && !contains_float<T>; } || encoding == Encoding::boolean) {
+      write_raw(&value, sizeof(T));
+    } else if (can_write_raw<T>()) {
       write_raw(&value, sizeof(T));
     } else if constexpr (encoding == Encoding::serializer) {
       Serializer<T>::encode(*this, value);
     } else if constexpr (encoding == Encoding::member) {
       value.encode(*this);
-    } else if constexpr (encoding == Encoding::extended) {
-      write_raw(&value, extended_float_size);
+    } else if constexpr (encoding == Encoding::scalar || encoding == Encoding::extended ||
+                         encoding == Encoding::opaque) {
+      write_leaf(value);
     } else if constexpr (encoding == Encoding::shared_bytes) {
       write_shared_bytes(value);
     } else if constexpr (encoding == Encoding::optional) {
@@ -74,19 +114,15 @@ class Encoder {
       write_array(std::data(value), std::size(value));
     } else if constexpr (encoding == Encoding::tuple) {
       std::apply([&](const auto&... elements) { (this->write(elements), ...); }, value);
+    } else if constexpr (encoding == Encoding::container && UnorderedContainer<T>) {
+      write_unordered_container(value);
     } else if constexpr (encoding == Encoding::container || encoding == Encoding::bytes_view) {
+      check_container_keys(value);
       write_elements(value);
     } else if constexpr (encoding == Encoding::aggregate) {
       write(tie_fields(value));
     } else {
-      static_assert(encoding == Encoding::opaque,
-                    "lifeline: this type needs the members `void encode(lifeline::Encoder&) const` and "
-                    "`void decode(lifeline::Decoder&)`");
-      T copy = value;
-#if __has_builtin(__builtin_clear_padding)
-      __builtin_clear_padding(&copy);
-#endif
-      write_raw(&copy, sizeof(T));
+      LIFELINE_ASSERT_SERIALIZABLE("an encoded value", T);
     }
   }
 
@@ -104,16 +140,74 @@ class Encoder {
       write_array(range.data(), range.size());
     } else {
       for (const Element& element : range) {
-        const std::size_t offset = output_->size();
-        write(element);
-        if (output_->size() == offset) {
-          output_->push_back(0);  // One byte or more per element lets the decoder bound the length.
-        }
+        write_element(element);
       }
     }
   }
 
  private:
+  template <typename T>
+  [[nodiscard]] bool can_write_raw() const {
+    if constexpr (is_raw<T>()) {
+      return !contains_float<T> || key_role_ == nullptr;
+    } else {
+      return false;
+    }
+  }
+
+  template <typename T>
+  void write_leaf(const T& value) {
+    T copy = value;
+    if constexpr (is_float_leaf<T>) {
+      if (key_role_ != nullptr) {
+        normalize_leaf(copy, key_role_);
+      }
+    }
+    clear_padding(copy);
+    write_raw(&copy, ExtendedFloat<T> ? extended_float_size : sizeof(T));
+  }
+
+  template <typename Element>
+  void write_element(const Element& element) {
+    const std::size_t offset = output_->size();
+    write(element);
+    if (output_->size() == offset) {
+      output_->push_back(0);  // One byte or more per element lets the decoder bound the length.
+    }
+  }
+
+  template <typename Container>
+  void write_unordered_container(const Container& container) {
+    if (key_role_ != nullptr || container.empty()) {
+      return write_sorted_elements(container);
+    }
+    check_container_keys(container);
+    output_->append(bucket_layout_marker);
+    write(BucketLayout{static_cast<std::uint32_t>(container.bucket_count()), container.max_load_factor()});
+    write_length(container.size());
+    std::vector<const typename Container::value_type*> elements;
+    elements.reserve(container.size());
+    for (const auto& element : container) {
+      elements.push_back(&element);
+    }
+    for (std::size_t index = elements.size(); index > 0; --index) {
+      write_element(*elements[index - 1]);
+    }
+  }
+
+  template <typename Container>
+  void write_sorted_elements(const Container& container) {
+    std::vector<Bytes> encodings;
+    for (const auto& element : container) {
+      make_key_encoder(encodings.emplace_back(), key_role_).write_element(element);
+    }
+    std::sort(encodings.begin(), encodings.end());
+    write_length(encodings.size());
+    for (const Bytes& encoding : encodings) {
+      output_->append(encoding);
+    }
+  }
+
   void write_shared_bytes(const SharedBytes& value) {
     write_length(value.size());
     if (splices_ != nullptr && value.size() >= min_zero_copy_size) {
@@ -125,6 +219,7 @@ class Encoder {
 
   Bytes* output_;
   Splices* splices_;
+  const char* key_role_ = nullptr;  ///< Null unless this is a key encoder.
 };
 
 /// Reads values from a byte string. Throws DecodeError on malformed input.
@@ -210,13 +305,25 @@ class Decoder {
       read_array(std::data(value), std::size(value));
     } else if constexpr (encoding == Encoding::tuple) {
       std::apply([&](auto&... elements) { (this->read_into(elements), ...); }, value);
+    } else if constexpr (encoding == Encoding::container && UnorderedContainer<T>) {
+      read_unordered_container(value);
     } else if constexpr (encoding == Encoding::container) {
       read_elements(value);
-    } else {
-      static_assert(encoding == Encoding::aggregate, "lifeline: this type cannot be decoded");
+    } else if constexpr (encoding == Encoding::aggregate) {
       auto fields = tie_fields(value);
       read_into(fields);
+    } else {
+      LIFELINE_ASSERT_SERIALIZABLE("a decoded value", T);
     }
+  }
+
+  /// Reads what precedes the length of an unordered container.
+  std::optional<BucketLayout> read_bucket_layout() {
+    if (!input_.starts_with(bucket_layout_marker)) {
+      return std::nullopt;
+    }
+    input_.remove_prefix(bucket_layout_marker.size());
+    return read<BucketLayout>();
   }
 
   /// Reads the length of a container, whose elements read_element() then returns.
@@ -262,13 +369,44 @@ class Decoder {
     } else {
       container.clear();
       for (std::size_t remaining = read_element_count(1); remaining > 0; --remaining) {
-        if constexpr (MapLike<Container>) {
-          using Entry = std::pair<typename Container::key_type, typename Container::mapped_type>;
-          container.insert(container.end(), read_element<Entry>());
-        } else {
-          container.insert(container.end(), read_element<Element>());
-        }
+        container.insert(container.end(), read_entry<Container>());
       }
+    }
+  }
+
+  template <typename Container>
+  auto read_entry() {
+    if constexpr (MapLike<Container>) {
+      return read_element<std::pair<typename Container::key_type, typename Container::mapped_type>>();
+    } else {
+      return read_element<std::ranges::range_value_t<Container>>();
+    }
+  }
+
+  template <typename Container>
+  void read_unordered_container(Container& container) {
+    const std::optional<BucketLayout> layout = read_bucket_layout();
+    if (!layout) {
+      return read_elements(container);
+    }
+    container = Container();
+    if (layout->max_load_factor != container.max_load_factor()) {
+      container.max_load_factor(layout->max_load_factor);
+    }
+    container.rehash(layout->bucket_count);
+    bool is_reproduced = true;
+    for (std::size_t remaining = read_element_count(1); remaining > 0; --remaining) {
+      const auto* const element = &*container.insert(container.begin(), read_entry<Container>());
+      if (element != &*container.begin()) {  // libstdc++ inserts after an equal key.
+        auto node = container.extract(container.begin());
+        container.insert(container.begin(), std::move(node));
+      }
+      is_reproduced = is_reproduced && element == &*container.begin();
+    }
+    if (!is_reproduced || container.bucket_count() != layout->bucket_count) {
+      throw DecodeError(
+          "the order of an unordered container cannot be reproduced; its hash function must give the same "
+          "values in every process");
     }
   }
 
@@ -295,6 +433,41 @@ Bytes encode(const Values&... values) {
   Encoder encoder(bytes);
   (encoder.write(values), ...);
   return bytes;
+}
+
+/// Returns the encoding that all values equal to `key` share. Throws std::domain_error for a NaN.
+template <typename T>
+Bytes encode_key(const T& key, const char* role) {
+  static_assert(
+      has_key_form<T>,
+      "lifeline: this key contains a class with padding or floating-point fields, so equal keys may have "
+      "different bytes; give the class `operator==` and a constexpr default constructor, or make it a struct "
+      "without constructors");
+  Bytes bytes;
+  Encoder::make_key_encoder(bytes, role).write(key);
+  return bytes;
+}
+
+/// Throws std::domain_error, which names `role`, if `value` contains a NaN.
+template <typename T>
+void check_comparable(const T& value, const char* role) {
+  if constexpr (std::is_floating_point_v<T>) {
+    normalize_float(value, role);
+  } else if constexpr (requires { requires Serializable<T> && may_contain_float<T>; }) {
+    Bytes bytes;
+    Encoder::make_key_encoder(bytes, role).write(value);
+  }
+}
+
+/// Like check_comparable(), and returns `value`, or 0.0 in place of -0.0.
+template <typename T>
+std::conditional_t<std::is_floating_point_v<T>, T, const T&> normalize_key(const T& value, const char* role) {
+  if constexpr (std::is_floating_point_v<T>) {
+    return normalize_float(value, role);
+  } else {
+    check_comparable(value, role);
+    return value;  // NOLINT(bugprone-return-const-ref-from-parameter): callers use it in one expression.
+  }
 }
 
 /// Like encode(), but copies no large SharedBytes.

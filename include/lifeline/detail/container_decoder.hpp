@@ -19,7 +19,7 @@ template <typename T>
 concept NodeContainer =
     std::allocator_traits<typename T::allocator_type>::is_always_equal::value && requires(T container) {
       container.insert(container.end(), container.extract(container.begin()));
-    } && (!HashedContainer<T> || requires(T container) { container.reserve(container.bucket_count()); });
+    } && (!UnorderedContainer<T> || requires(T container) { container.reserve(container.bucket_count()); });
 
 inline constexpr std::size_t entries_per_group = std::size_t{1} << 14U;
 
@@ -122,11 +122,11 @@ class ContainerDecoder {
   using Entry = FlatEntry<Container>;
   using Slice = GroupedEntries<Container>;
   using Grouping =
-      std::conditional_t<HashedContainer<Container>, BucketGrouping<Container>, KeyGrouping<Container>>;
+      std::conditional_t<UnorderedContainer<Container>, BucketGrouping<Container>, KeyGrouping<Container>>;
 
   /// Requires an empty `container`.
   static void insert_entries(std::span<Entry> entries, Container& container) {
-    if constexpr (!HashedContainer<Container>) {
+    if constexpr (!UnorderedContainer<Container>) {
       if (!std::ranges::is_sorted(entries, container.key_comp(), &Entry::key)) {
         std::ranges::sort(entries, container.key_comp(), &Entry::key);
       }
@@ -149,7 +149,7 @@ class ContainerDecoder {
     EntrySlices<Entry> encoded_slices(decoder, entry_count);
     std::vector<Slice> slices(EntrySlices<Entry>::slice_count);
     run_parallel_loop(slices.size(), [&](std::size_t index) {
-      if constexpr (HashedContainer<Container>) {
+      if constexpr (UnorderedContainer<Container>) {
         if (index == 0) {
           container.reserve(entry_count);
         }

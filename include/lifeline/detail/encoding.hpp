@@ -1,6 +1,7 @@
 // Decides at compile time how the codec represents each type.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <chrono>
@@ -17,6 +18,7 @@
 #include <variant>
 
 #include "lifeline/detail/bytes.hpp"
+#include "lifeline/detail/class_traits.hpp"
 #include "lifeline/detail/fields.hpp"
 #include "lifeline/detail/numbers.hpp"
 
@@ -26,6 +28,11 @@ namespace lifeline {
 /// `static void encode(Encoder&, const T&)` and `static void decode(Decoder&, T&)`.
 template <typename T>
 struct Serializer {};
+
+/// Specialize this as true for a trivially copyable class that holds no address, if the compiler cannot prove
+/// it.
+template <typename T>
+inline constexpr bool is_pointer_free = false;
 
 namespace detail {
 
@@ -43,10 +50,15 @@ template <std::size_t Size>
 inline constexpr bool is_bitset<std::bitset<Size>> = true;
 
 template <typename T>
-concept TupleLike = requires { std::tuple_size<T>::value; };
+concept TupleLike = is_specialization<T, std::pair> || is_specialization<T, std::tuple>;
 
 template <typename T>
-concept FixedArray = std::is_bounded_array_v<T> || (TupleLike<T> && std::ranges::contiguous_range<T>);
+inline constexpr bool is_std_array = false;
+template <typename Element, std::size_t Size>
+inline constexpr bool is_std_array<std::array<Element, Size>> = true;
+
+template <typename T>
+concept FixedArray = std::is_bounded_array_v<T> || is_std_array<T>;
 
 template <typename T>
 concept MapLike = std::ranges::range<T> && requires { typename T::mapped_type; };
@@ -61,10 +73,19 @@ concept PointerLike =
 
 #if __has_builtin(__builtin_clear_padding)
 inline constexpr bool can_clear_padding = true;
+void clear_padding(auto& value) {
+  __builtin_clear_padding(&value);
+}
 #else
 inline constexpr bool can_clear_padding = false;
+void clear_padding(auto& /*value*/) {}
 #endif
 
+template <typename T>
+concept InheritsPartialEncode =
+    AddsFields<T, std::remove_pointer_t<decltype(detail::find_declaring_class<Encoder&>(&T::encode))>>;
+
+/// Snapshots store hashes of these numbers.
 enum class Encoding : std::uint8_t {
   serializer,    ///< A specialization of Serializer.
   member,        ///< The members `encode` and `decode`.
@@ -80,16 +101,24 @@ enum class Encoding : std::uint8_t {
   container,     ///< A length, then the elements.
   aggregate,     ///< The fields.
   opaque,        ///< The bytes of a trivially copyable class, with zeroed padding.
-  pointer,       ///< Not serializable.
-  unsupported,   ///< Not serializable.
+  // The causes for which a type is not serializable.
+  pointer,
+  hidden_pointer,
+  added_fields,
+  stateful_function,
+  unsupported,
 };
+
+constexpr bool is_user_encoding(Encoding encoding) {
+  return encoding == Encoding::serializer || encoding == Encoding::member;
+}
 
 template <typename T>
 consteval Encoding get_encoding() {  // NOLINT(readability-function-cognitive-complexity): a flat table.
   if constexpr (requires(Encoder& encoder, const T& value) { Serializer<T>::encode(encoder, value); }) {
     return Encoding::serializer;
   } else if constexpr (requires(Encoder& encoder, const T& value) { value.encode(encoder); }) {
-    return Encoding::member;
+    return InheritsPartialEncode<T> ? Encoding::added_fields : Encoding::member;
   } else if constexpr (std::is_same_v<T, bool>) {
     return Encoding::boolean;
   } else if constexpr (ExtendedFloat<T>) {
@@ -112,14 +141,15 @@ consteval Encoding get_encoding() {  // NOLINT(readability-function-cognitive-co
     return Encoding::tuple;
   } else if constexpr (PointerLike<T>) {
     return Encoding::pointer;
-  } else if constexpr (std::ranges::sized_range<T> &&
-                       requires(T value) { value.insert(value.end(), std::move(*value.begin())); }) {
-    return Encoding::container;
+  } else if constexpr (requires { requires HasContainerBase<T> && !is_std_array<ContainerBase<T>>; }) {
+    return ExtendedContainer<T>
+               ? Encoding::added_fields
+               : (HasStatelessFunctions<T> ? Encoding::container : Encoding::stateful_function);
   } else if constexpr (Aggregate<T>) {
     return Encoding::aggregate;
   } else if constexpr (std::is_trivially_copyable_v<T> && std::is_default_constructible_v<T> &&
                        (can_clear_padding || std::has_unique_object_representations_v<T>)) {
-    return Encoding::opaque;
+    return is_pointer_free<T> || PointerFree<T> ? Encoding::opaque : Encoding::hidden_pointer;
   } else {
     return Encoding::unsupported;
   }
@@ -165,26 +195,74 @@ consteval bool is_raw() {
   }
 }
 
-/// True if T, or a type inside it, has the encoding `Target`. `Ancestors` ends the descent into a recursive
+/// True if `is_match` holds for T or for a type inside it. `Ancestors` ends the descent into a recursive
 /// type.
-template <Encoding Target, typename T, typename... Ancestors>
-consteval bool contains_encoding() {
+template <typename T, typename... Ancestors, typename Predicate>
+constexpr bool contains_type(Predicate is_match) {
   if constexpr ((std::is_same_v<T, Ancestors> || ...)) {
     return false;
   } else {
-    return get_encoding<T>() == Target || []<typename... Parts>(TypeList<Parts...>) {
-      return (contains_encoding<Target, Parts, T, Ancestors...>() || ...);
+    return is_match.template operator()<T>() || [&]<typename... Parts>(TypeList<Parts...>) {
+      return (contains_type<Parts, T, Ancestors...>(is_match) || ...);
     }(list_parts<T>());
   }
 }
 
+/// Returns the cause for which T, or the first type inside it, is not serializable.
 template <typename T>
-inline constexpr bool contains_pointer =
-    contains_encoding<Encoding::pointer, T>() || contains_encoding<Encoding::bytes_view, T>();
+consteval std::optional<Encoding> find_refusal() {
+  std::optional<Encoding> refusal;
+  contains_type<T>([&]<typename Part>() {
+    constexpr Encoding encoding = get_encoding<Part>();
+    if (encoding >= Encoding::pointer || encoding == Encoding::bytes_view) {
+      refusal = std::max(encoding, Encoding::pointer);
+    }
+    return refusal.has_value();
+  });
+  return refusal || std::is_default_constructible_v<T> ? refusal : Encoding::unsupported;
+}
 
 template <typename T>
-inline constexpr bool contains_unsupported_type =
-    !std::is_default_constructible_v<T> || contains_encoding<Encoding::unsupported, T>();
+inline constexpr std::optional<Encoding> refusal = find_refusal<T>();
 
 }  // namespace detail
+
+template <typename T>
+concept Serializable = !detail::refusal<T>.has_value();
+
 }  // namespace lifeline
+
+/// Fails with the cause and the remedy unless the type is serializable. `name` is a string literal.
+#define LIFELINE_ASSERT_SERIALIZABLE(name, ...)                                                              \
+  LIFELINE_REFUSE(                                                                                           \
+      pointer,                                                                                               \
+      name " contains a pointer or a view, which is invalid on another node; store a value or an index",     \
+      __VA_ARGS__);                                                                                          \
+  LIFELINE_REFUSE(hidden_pointer,                                                                            \
+                  name                                                                                       \
+                  " contains a class that may hide a pointer; make it a struct without constructors, give "  \
+                  "it " LIFELINE_CODEC_MEMBERS ", or specialize `lifeline::is_pointer_free` if it has none", \
+                  __VA_ARGS__);                                                                              \
+  LIFELINE_REFUSE(added_fields,                                                                              \
+                  name                                                                                       \
+                  " contains a class that adds fields to a container or to a class with `encode`; make the " \
+                  "base class a field, or give the class " LIFELINE_CODEC_MEMBERS,                           \
+                  __VA_ARGS__);                                                                              \
+  LIFELINE_REFUSE(                                                                                           \
+      stateful_function,                                                                                     \
+      name                                                                                                   \
+      " contains a map or set whose comparator or hasher has state, which another node would lack; use an "  \
+      "empty struct, or wrap the container in a class with " LIFELINE_CODEC_MEMBERS,                         \
+      __VA_ARGS__);                                                                                          \
+  LIFELINE_REFUSE(unsupported,                                                                               \
+                  name                                                                                       \
+                  " is not serializable; each class in it needs a default constructor, and public fields "   \
+                  "without a base class or " LIFELINE_CODEC_MEMBERS,                                         \
+                  __VA_ARGS__)
+
+#define LIFELINE_REFUSE(cause, message, ...)                                                     \
+  static_assert(::lifeline::detail::refusal<__VA_ARGS__> != ::lifeline::detail::Encoding::cause, \
+                "lifeline: " message)
+
+#define LIFELINE_CODEC_MEMBERS \
+  "the members `void encode(lifeline::Encoder&) const` and `void decode(lifeline::Decoder&)`"

@@ -51,10 +51,25 @@ consteval std::size_t count_fields() {
   }
 }
 
+template <typename T>
+struct AnyBase {
+  template <typename Base>
+    requires(std::is_base_of_v<Base, T> && !std::is_same_v<Base, T>)
+  operator Base() const;  // NOLINT(google-explicit-constructor, hicpp-explicit-conversions)
+};
+
+/// Converts to a field only through a constructor that accepts any type.
+struct Unrelated {};
+
+/// The fields of a class and of its base cannot be bound together.
+template <typename T>
+concept HasBaseAndFields =
+    count_fields<T>() > 1 && requires { T{AnyBase<T>()}; } && !requires { T{Unrelated()}; };
+
 /// A struct with public fields, no constructor, and no field that is a reference.
 template <typename T>
 concept Aggregate = std::is_class_v<T> && std::is_aggregate_v<T> && std::is_default_constructible_v<T> &&
-                    (std::is_empty_v<T> || count_fields<T>() > 0);
+                    (std::is_empty_v<T> || (count_fields<T>() > 0 && !HasBaseAndFields<T>));
 
 /// Returns a tuple of references to the fields of `value`.
 template <typename T>

@@ -1,4 +1,4 @@
-// The entries of a map or set as plain values. A vector of them has the same encoding as the container.
+// The entries of a map or set as plain values. A vector of them has an encoding of the container.
 #pragma once
 
 #include <algorithm>
@@ -11,16 +11,12 @@
 
 namespace lifeline::detail {
 
-template <typename T>
-concept HashedContainer = std::is_empty_v<typename T::key_equal>;
-
-/// A map or set with unique keys and a stateless comparison.
+/// A map or set with unique keys.
 template <typename T>
 concept FlattenableContainer =
-    get_encoding<T>() == Encoding::container && !HasCombine<T> &&
-    (HashedContainer<T> || std::is_empty_v<typename T::key_compare>) &&
-    requires(T container) { container.insert(*container.begin()).second; } &&
-    (!MapLike<T> || requires(T map) { map.try_emplace(map.end(), map.begin()->first); });
+    get_encoding<T>() == Encoding::container && !HasCombine<T> && KeyedContainer<T> && requires(T container) {
+      container.insert(*container.begin()).second;
+    } && (!MapLike<T> || requires(T map) { map.try_emplace(map.end(), map.begin()->first); });
 
 template <typename Container>
 struct FlatEntry {
@@ -52,6 +48,7 @@ std::vector<std::size_t> sort_by_group(std::vector<Item>& items, std::vector<Ite
 
 template <typename Entry>
 std::size_t read_entry_count(Decoder& decoder) {
+  decoder.read_bucket_layout();  // The order of a result's entries is irrelevant.
   return decoder.read_element_count(is_raw<Entry>() ? sizeof(Entry) : 1);
 }
 

@@ -1,8 +1,8 @@
 // The form in which the runtime combines the maps and sets of a result: a hash table in flat arrays, divided
 // into partitions that fit in a cache and have a lock each (journal/large-results.md).
 //
-// Equivalent keys with different encodings, such as 0.0 and -0.0, may stay separate entries. They are
-// combined when the entries return to the user's container.
+// Equivalent keys with different encodings, as a comparator that ignores letter case has, may stay separate
+// entries. They are combined when the entries return to the user's container.
 #pragma once
 
 #include <algorithm>
@@ -148,7 +148,7 @@ class FlatTable {
     } else {
       thread_local Bytes encoding;
       encoding.clear();
-      Encoder(encoding).write(key);
+      Encoder::make_key_encoder(encoding, "a key in the result").write(key);
       hash = std::hash<BytesView>()(encoding);
     }
     hash = (hash ^ (hash >> 32U)) * 0x9E3779B97F4A7C15U;
@@ -161,7 +161,7 @@ class FlatTable {
   static bool are_equivalent(const Key& left, const Key& right) {
     if constexpr (has_plain_key) {
       return left == right;
-    } else if constexpr (HashedContainer<Container>) {
+    } else if constexpr (UnorderedContainer<Container>) {
       return typename Container::key_equal()(left, right);
     } else {
       const typename Container::key_compare precedes{};

@@ -1,10 +1,8 @@
 // Converts a result to JSON text. An aggregate becomes an object with the names of its fields, a map with
 // string or integer keys an object, and any other container an array. A type with a member `report()` is
-// replaced by the value that it returns.
+// replaced by the value that it returns. Different values of one type have different texts.
 #pragma once
 
-#include <array>
-#include <charconv>
 #include <functional>
 #include <span>
 #include <string>
@@ -12,16 +10,17 @@
 #include <vector>
 
 #include "lifeline/arguments.hpp"
-#include "lifeline/detail/encoding.hpp"
+#include "lifeline/detail/json_form.hpp"
 #include "lifeline/detail/parallel_loop.hpp"
 
 namespace lifeline::detail {
 
-/// Replaces invalid UTF-8 by U+FFFD.
+/// A byte that is not valid UTF-8, or is part of a U+FFFD, becomes U+FFFD and two hexadecimal digits.
 void append_json_string(std::string& output, std::string_view text);
 
-/// Appends "null" if `number` is not finite.
+/// A `number` that is not finite becomes the string "Infinity", "-Infinity" or "NaN".
 void append_json_number(std::string& output, double number);
+void append_json_number(std::string& output, long double number);
 
 /// Appends the items in `text`, which end at `item_ends`, in lexicographic order and separated by commas.
 void append_sorted_items(std::string& output, std::string_view text, std::span<const std::size_t> item_ends);
@@ -46,17 +45,12 @@ inline std::string format_json_string(std::string_view text) {
   return format_json(text);
 }
 
-template <typename T>
-concept JsonObjectMap = MapLike<T> && requires(T map) { map[map.begin()->first]; } &&
-                        (std::is_integral_v<typename T::key_type> ||
-                         std::is_convertible_v<typename T::key_type, std::string_view>);
-
 template <typename Range>
 void append_json_element(std::string& output, const std::ranges::range_value_t<Range>& element) {
   if constexpr (!JsonObjectMap<Range>) {
     append_json(output, element);
   } else {
-    if constexpr (std::is_integral_v<typename Range::key_type>) {
+    if constexpr (!std::is_convertible_v<typename Range::key_type, std::string_view>) {
       append_json(output += '"', element.first);
       output += '"';
     } else {
@@ -94,7 +88,7 @@ void append_json_numbers(std::string& output, std::span<const T> numbers) {
 template <typename Range>
 void append_json_range(std::string& output, const Range& range) {
   output += JsonObjectMap<Range> ? '{' : '[';
-  if constexpr (requires { typename Range::hasher; }) {
+  if constexpr (UnorderedContainer<Range>) {
     // The iteration order of a hash table differs between runs.
     std::string items;
     std::vector<std::size_t> item_ends;
@@ -133,43 +127,70 @@ void append_json_tuple(std::string& output, const T& tuple) {
   output += ']';
 }
 
+/// Returns `characters` without the null characters at its end.
+inline std::string_view trim_null_characters(std::span<const char> characters) {
+  const std::string_view text(characters.data(), characters.size());
+  return text.substr(0, text.find_last_not_of('\0') + 1);
+}
+
 template <typename T>
-// NOLINTNEXTLINE(readability-function-cognitive-complexity): a flat table.
+void append_json_optional(std::string& output, const T& value) {
+  if (!value) {
+    output += "null";
+  } else if constexpr (needs_json_wrapper<T>()) {
+    append_json(output += '[', *value);
+    output += ']';
+  } else {
+    append_json(output, *value);
+  }
+}
+
+template <typename T>
+void append_json_variant(std::string& output, const T& value) {
+  if constexpr (needs_json_wrapper<T>()) {
+    append_decimal(output += R"({"index":)", value.index());
+    output += R"(,"value":)";
+  }
+  std::visit([&](const auto& alternative) { append_json(output, alternative); }, value);
+  output += needs_json_wrapper<T>() ? "}" : "";
+}
+
+template <typename T>
+// NOLINTNEXTLINE(readability-function-cognitive-complexity): one case per JsonForm.
 void append_json(std::string& output, const T& value) {
-  if constexpr (requires { value.report(); }) {
+  constexpr JsonForm form = get_json_form<T>();
+  if constexpr (form == JsonForm::report) {
     append_json(output, value.report());
-  } else if constexpr (std::is_same_v<T, bool>) {
+  } else if constexpr (form == JsonForm::boolean) {
     output += value ? "true" : "false";
-  } else if constexpr (std::is_integral_v<T>) {
-    std::array<char, 40> digits{};  // Enough for 128 bits and a sign.
-    const char* const end = std::to_chars(digits.data(), digits.data() + digits.size(), +value).ptr;
-    output.append(digits.data(), static_cast<std::size_t>(end - digits.data()));
-  } else if constexpr (std::is_floating_point_v<T>) {
-    append_json_number(output, static_cast<double>(value));
   } else if constexpr (std::is_enum_v<T>) {
     append_json(output, static_cast<std::underlying_type_t<T>>(value));
-  } else if constexpr (std::is_convertible_v<T, std::string_view>) {
+  } else if constexpr (form == JsonForm::integer) {
+    append_decimal(output, value);
+  } else if constexpr (form == JsonForm::floating) {
+    append_json_number(output, static_cast<std::common_type_t<T, double>>(value));
+  } else if constexpr (form == JsonForm::characters) {
+    append_json_string(output, trim_null_characters(value));
+  } else if constexpr (form == JsonForm::string) {
     append_json_string(output, value);
-  } else if constexpr (is_bitset<T>) {
+  } else if constexpr (form == JsonForm::bitset) {
     append_json_string(output, value.to_string());
-  } else if constexpr (is_specialization<T, std::optional>) {
-    if (value) {
-      append_json(output, *value);
-    } else {
-      output += "null";
-    }
-  } else if constexpr (is_specialization<T, std::variant>) {
-    std::visit([&](const auto& alternative) { append_json(output, alternative); }, value);
-  } else if constexpr (std::ranges::range<T>) {
+  } else if constexpr (form == JsonForm::complex) {
+    append_json_tuple(output, std::pair(value.real(), value.imag()));
+  } else if constexpr (form == JsonForm::optional) {
+    append_json_optional(output, value);
+  } else if constexpr (form == JsonForm::variant) {
+    append_json_variant(output, value);
+  } else if constexpr (form == JsonForm::range) {
     append_json_range(output, value);
-  } else if constexpr (TupleLike<T>) {
+  } else if constexpr (form == JsonForm::tuple) {
     append_json_tuple(output, value);
-  } else if constexpr (Aggregate<T>) {
+  } else if constexpr (form == JsonForm::fields) {
     append_json_fields(output, value, std::make_index_sequence<count_fields<T>()>());
   } else {
-    static_assert(
-        Aggregate<T>,
-        "lifeline: a class in the Result needs a member `report() const` that returns a printable value");
+    static_assert(form != JsonForm::unsupported,
+                  "lifeline: a class in the Result needs its own member `report() const` that returns a "
+                  "printable value");
   }
 }
 

@@ -1,10 +1,12 @@
-// Arithmetic that is exact or throws (journal/exact-numbers.md).
+// The number types, their special values and their text (journal/exact-numbers.md).
 //
 // The user's compiler options apply to this code. With -ffinite-math-only, which -Ofast implies, a compiler
 // removes every comparison with a NaN or an infinity that it can see, so these values are handled as bits.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <charconv>
 #include <cmath>
 #include <cstdint>
 #include <cstring>
@@ -53,7 +55,8 @@ struct FloatBits {
   static constexpr int exponent_width = sizeof(T) == 4 ? 8 : (sizeof(T) == 8 ? 11 : 15);
   static constexpr Bits sign_bit = Bits{1} << ((8 * size) - 1);
   /// The x87 format stores the leading bit of the significand.
-  static constexpr Bits infinity = sign_bit - (sign_bit >> (exponent_width + (ExtendedFloat<T> ? 1 : 0)));
+  static constexpr int digit_count = static_cast<int>(8 * size) - exponent_width - (ExtendedFloat<T> ? 1 : 0);
+  static constexpr Bits infinity = sign_bit - (Bits{1} << (digit_count - 1));
 
   static Bits get_magnitude(const T& value) {
     Bits bits = 0;
@@ -112,6 +115,40 @@ std::optional<T> get_adjacent_value(T value, bool is_upward) {
   } else {
     return static_cast<T>(is_upward ? value + 1 : value - 1);
   }
+}
+
+template <Integer T>
+UInt128 get_absolute_value(T value) {
+  return value > 0 ? static_cast<UInt128>(value) : -static_cast<UInt128>(static_cast<Int128>(value));
+}
+
+/// Appends the shortest decimal text from which `value` can be parsed.
+template <Number T>
+void append_decimal(std::string& output, T value) {
+  if constexpr (Integer<T> && sizeof(T) > sizeof(std::uint64_t)) {
+    // std::to_chars accepts these only with -std=gnu++20.
+    output += value < 1 && value != 0 ? "-" : "";
+    const auto offset = static_cast<std::ptrdiff_t>(output.size());
+    UInt128 magnitude = get_absolute_value(value);
+    do {
+      output += static_cast<char>('0' + static_cast<int>(magnitude % 10));
+      magnitude /= 10;
+    } while (magnitude > 0);
+    std::reverse(output.begin() + offset, output.end());
+  } else {
+    using Printed = std::conditional_t<(sizeof(T) > sizeof(double)), long double, decltype(+value)>;
+    std::array<char, 48> text{};
+    const char* const end =
+        std::to_chars(text.data(), text.data() + text.size(), static_cast<Printed>(value)).ptr;
+    output.append(text.data(), static_cast<std::size_t>(end - text.data()));
+  }
+}
+
+template <Number T>
+std::string format_decimal(T value) {
+  std::string text;
+  append_decimal(text, value);
+  return text;
 }
 
 }  // namespace detail

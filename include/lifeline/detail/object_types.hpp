@@ -1,5 +1,5 @@
-// Registers the operations of object types. Every node runs the same program, so an operation
-// that the program can invoke is registered on every node before `main` starts.
+// Registers the operations of object types. Every node runs the same program, so an operation that the
+// program can invoke is registered on every node before `main` starts.
 #pragma once
 
 #include <stdexcept>
@@ -19,9 +19,10 @@ template <typename T, typename... Ancestors>
 consteval bool is_printable() {
   constexpr Encoding encoding = get_encoding<T>();
   if constexpr (requires(const T& value) { value.report(); }) {
-    return is_printable<std::remove_cvref_t<decltype(std::declval<const T&>().report())>>();
-  } else if constexpr (std::is_arithmetic_v<T> || std::is_enum_v<T> || is_bitset<T> ||
-                       (std::is_same_v<T, Ancestors> || ...)) {
+    return !InheritsPartialReport<T> && is_printable<ReportOf<T>>();
+  } else if constexpr (encoding >= Encoding::boolean && encoding <= Encoding::extended) {
+    return get_json_form<T>() != JsonForm::unsupported;
+  } else if constexpr (Number<T> || std::is_enum_v<T> || (std::is_same_v<T, Ancestors> || ...)) {
     return true;
   } else if constexpr (encoding >= Encoding::optional && encoding <= Encoding::aggregate) {
     return []<typename... Parts>(TypeList<Parts...>) {
@@ -136,6 +137,18 @@ struct DescribeOperation {
     } else {
       return std::string(value_member_prefix) + format_json_if_printable(state);
     }
+  }
+};
+
+/// Lets `compare_exchange` recognize equal states whose encodings differ.
+template <typename State>
+struct EncodeKeyOperation {
+  static constexpr Opcode opcode = Opcode::encode_key;
+
+  [[nodiscard]] Bytes apply(const State& state) const {
+    Bytes key;
+    Encoder::make_key_encoder(key, "the value of a Register").write(state);
+    return key;
   }
 };
 

@@ -61,16 +61,11 @@ using BagOf = decltype(make_root_bag(std::declval<const Search&>(), std::declval
     return false;                                       \
   } else
 
-#define LIFELINE_REQUIRE_SERIALIZABLE(name, Type)                                                           \
-  LIFELINE_REQUIRE(name                                                                                     \
-                   " contains a pointer or a view, which is invalid on another node; store a value or an "  \
-                   "index",                                                                                 \
-                   !contains_pointer<Type>)                                                                 \
-  LIFELINE_REQUIRE(name                                                                                     \
-                   " is not serializable; each class in it needs a default constructor, and public fields " \
-                   "or the members `void encode(lifeline::Encoder&) const` and "                            \
-                   "`void decode(lifeline::Decoder&)`",                                                     \
-                   !contains_unsupported_type<Type>)
+#define LIFELINE_REQUIRE_SERIALIZABLE(name, Type) \
+  if constexpr (!Serializable<Type>) {            \
+    LIFELINE_ASSERT_SERIALIZABLE(name, Type);     \
+    return false;                                 \
+  } else
 
 // clang-format off
 // NOLINTBEGIN(readability-function-cognitive-complexity, readability-else-after-return): flat lists of checks.

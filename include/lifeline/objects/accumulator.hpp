@@ -13,18 +13,28 @@ namespace lifeline {
 template <typename T>
 struct Accumulator;
 
-/// The first `Count` of all added items in the order `Compare`, with duplicates.
+/// The first `Count` of all added items in the order `Compare`, with duplicates: by default the greatest.
 template <typename T, std::size_t Count, typename Compare = std::greater<>>
 struct TopK {
   static_assert(Count > 0);
+  static_assert(std::is_class_v<Compare>, "lifeline: `Compare` must be a struct with `operator()`");
   std::vector<T> items;  ///< Sorted.
 
-  void add(T item) {
-    if (items.size() < Count || Compare()(item, items.back())) {
-      const auto position = std::upper_bound(items.begin(), items.end(), item, Compare());
-      items.insert(position, std::move(item));
-      items.resize(std::min(items.size(), Count));
+  /// Throws std::domain_error for a NaN.
+  void add(detail::ExactParameter<T> item) { add<const T&>(item); }
+
+  template <typename Item>
+    requires std::same_as<std::remove_cvref_t<Item>, T>
+  void add(Item&& item) {
+    constexpr const char* role = "the item of a TopK";
+    if (items.size() < Count) {
+      detail::check_comparable(item, role);
+    } else if (!detail::precedes_checked<Compare>(item, items.back(), role)) {
+      return;
     }
+    const auto position = std::upper_bound(items.begin(), items.end(), item, Compare());
+    items.insert(position, std::forward<Item>(item));
+    items.resize(std::min(items.size(), Count));
   }
   void combine(const TopK& other) {
     for (const T& item : other.items) {
@@ -73,6 +83,8 @@ class GlobalRef<Accumulator<T>> : public detail::ObjectRef<Accumulator<T>, T> {
   static void add_to(T& value, Arguments&&... arguments) {
     if constexpr (requires { value.add(std::forward<Arguments>(arguments)...); }) {
       value.add(std::forward<Arguments>(arguments)...);
+    } else if constexpr (detail::Integer<T>) {
+      detail::add_exactly<T>(value, detail::Exact<T>(arguments...));
     } else {
       lifeline::combine(value, T(std::forward<Arguments>(arguments)...));
     }

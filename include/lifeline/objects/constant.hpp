@@ -32,16 +32,16 @@ void destroy_constant(Caller caller, ConstantHandle handle);
 
 template <typename T>
 class GlobalRef<Constant<T>> {
-  static_assert(Serializable<T>, "lifeline: the value of a Constant must be serializable");
+  LIFELINE_ASSERT_SERIALIZABLE("the value of a Constant", T);
 
  public:
   /// A null reference.
   GlobalRef() = default;
 
   /// Stores `value`. Equal values are one constant.
-  GlobalRef(detail::SetupCaller caller, const T& value)
-      : handle_(
-            detail::store_constant(caller, detail::get_object_type<Constant<T>>(), detail::encode(value))) {
+  GlobalRef(detail::SetupCaller caller, detail::ExactParameter<T> value)
+      : handle_(detail::store_constant(caller, detail::get_object_type<Constant<T>>(),
+                                       detail::encode<T>(value))) {
     static_cast<void>(&detail::type_registration<Constant<T>>);
   }
 

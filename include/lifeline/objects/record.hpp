@@ -20,6 +20,8 @@ namespace detail {
 template <typename Witness>
 inline constexpr bool is_copied_before_pruning = requires { typename Witness::CopiedBeforePruning; };
 
+inline constexpr const char* record_value_role = "the value of a record";
+
 }  // namespace detail
 
 /// Among solutions of equal value, the first one stays. If the witness has a member `get_display_value()`,
@@ -44,11 +46,13 @@ struct Record {
 
   static constexpr bool is_better(Value left, Value right) { return IsMaximum ? left > right : left < right; }
 
-  /// Ignores a NaN.
+  /// Throws std::domain_error for a NaN.
   void combine(Record other) {
-    if (other.value &&
-        (is_better(*other.value, value.value_or(worst_value)) || (!value && other.value == worst_value))) {
-      *this = std::move(other);
+    if (other.value) {
+      detail::check_comparable(*other.value, detail::record_value_role);
+      if (!value || is_better(*other.value, *value)) {
+        *this = std::move(other);
+      }
     }
   }
 
@@ -98,26 +102,28 @@ template <typename Value, typename Witness, bool IsMaximum>
 class GlobalRef<Record<Value, Witness, IsMaximum>>
     : public detail::ObjectRef<Record<Value, Witness, IsMaximum>, Record<Value, Witness, IsMaximum>> {
   using State = Record<Value, Witness, IsMaximum>;
+  using ValueParameter = detail::ExactParameter<Value>;
 
  public:
   using GlobalRef::ObjectRef::ObjectRef;
 
-  /// Stores the solution if it is better. Returns once that is committed.
-  void update(detail::Caller caller, Value value, Witness witness = {}) const {
+  /// Stores the solution if it is better. Returns once that is committed. Throws std::domain_error for a NaN.
+  void update(detail::Caller caller, ValueParameter value, Witness witness = {}) const {
     update_async(caller, value, std::move(witness)).get_result();
   }
 
-  Future<void> update_async(detail::Caller caller, Value value, Witness witness = {}) const {
+  Future<void> update_async(detail::Caller caller, ValueParameter value, Witness witness = {}) const {
     require_record_operations();
-    return this->start_operation(caller, detail::CombineOperation<State>{{value, std::move(witness)}});
+    return this->start_operation(
+        caller, detail::CombineOperation<State>{{normalize_value(value), std::move(witness)}});
   }
 
   /// Like update(), but in a task it returns at once. The worker's cached bound improves immediately, and the
   /// record holds this solution or a better one when the round ends.
   template <detail::AnyContext Context>
-  void propose(Context& context, Value value, Witness witness = {}) const {
+  void propose(Context& context, ValueParameter value, Witness witness = {}) const {
     if constexpr (detail::is_task_context<Context>) {
-      propose_locally(context, value, std::move(witness));
+      propose_locally(context, normalize_value(value), std::move(witness));
     } else {
       update(context, value, std::move(witness));
     }
@@ -146,9 +152,17 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
   }
 
  private:
+  /// Unlike the constant `worst_value`, this stays infinite with -Ofast.
+  static Value get_worst_value() { return detail::get_extreme_value<Value>(!IsMaximum); }
+
+  /// The runtime compares values by their bytes.
+  static Value normalize_value(Value value) {
+    return detail::normalize_key(value, detail::record_value_role);
+  }
+
   struct GetBound {
     static constexpr detail::Opcode opcode = detail::Opcode::get_bound;
-    [[nodiscard]] Value apply(const State& state) const { return state.value.value_or(State::worst_value); }
+    [[nodiscard]] Value apply(const State& state) const { return state.value.value_or(get_worst_value()); }
   };
 
   struct GetProvisionalBound {
@@ -169,7 +183,7 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
   }
 
   void propose_locally(detail::TaskCaller caller, Value value, Witness witness) const {
-    if (State::is_better(value, get_cached_bound(caller)) || value == State::worst_value) {
+    if (State::is_better(value, get_cached_bound(caller)) || value == get_worst_value()) {
       caller.access->propose_record(this->get_address(), GlobalRef::get_type_id(),
                                     detail::encode(State{value, std::move(witness)}));
     }

@@ -27,12 +27,20 @@ namespace detail {
 template <typename Key>
 std::string make_keyed_name(std::string_view name, const Key& key) {
   std::string text = std::string(name) + '/';
-  if constexpr (std::integral<Key>) {
-    return text.append(std::to_string(key));
-  } else if constexpr (std::convertible_to<Key, std::string_view>) {
+  if constexpr (Integer<Key> || std::is_same_v<Key, bool>) {
+    return text.append(format_decimal(+key));
+  } else if constexpr (CharacterArray<Key>) {
+    const std::string_view characters = trim_null_characters(key);
+    if (characters.find('\0') != std::string_view::npos) {
+      throw std::invalid_argument(
+          "the key of the object family `" + std::string(name) +
+          "` is a char array with data after a null character; pass a std::string or a std::array");
+    }
+    return text.append(characters);
+  } else if constexpr (std::convertible_to<Key, std::string_view> && !ExtendedContainer<Key>) {
     return text.append(key);
   } else {
-    return text.append(encode(key));
+    return text.append(encode_key(key, "the key of an object family"));
   }
 }
 
@@ -66,19 +74,20 @@ inline constexpr bool holds_witness = false;
 /// A reference to one object. If `IsImplicit`, an object that was never created has the state `State{}`.
 template <typename Kind, typename State, bool IsImplicit = true>
 class ObjectRef : public NamedRef {
-  static_assert(Serializable<State>, "lifeline: the state of an object must be serializable");
+  LIFELINE_ASSERT_SERIALIZABLE("the state of an object", State);
   using Ref = GlobalRef<Kind>;
 
  public:
   using NamedRef::NamedRef;
 
   /// Creates the object unless it exists, and returns a reference that leads to its home directly.
-  Ref create(Caller caller, const State& state, Home home = {}) const {  // NOLINT(modernize-use-nodiscard)
+  Ref create(Caller caller, ExactParameter<State> state,
+             Home home = {}) const {  // NOLINT(modernize-use-nodiscard)
     return create_async(caller, state, home).get_result();
   }
 
-  Future<Ref> create_async(Caller caller, const State& state, Home home = {}) const {
-    CallPointer call = make_object_call(Opcode::create, encode(state));
+  Future<Ref> create_async(Caller caller, ExactParameter<State> state, Home home = {}) const {
+    CallPointer call = make_object_call(Opcode::create, encode<State>(state));
     call->home_node_id = home.node_id;
     return caller.start_call<Ref>(std::move(call), [](const Call& completed) {
       if (completed.status != CallStatus::already_exists) {
@@ -114,6 +123,9 @@ class ObjectRef : public NamedRef {
 
   [[nodiscard]] CallPointer make_object_call(Opcode opcode, Bytes argument = {}) const {
     require_operations<Kind, State, DescribeOperation<State>>();
+    if constexpr (!IsImplicit && (!is_raw<State>() || contains_float<State>)) {
+      require_operations<Kind, State, EncodeKeyOperation<State>>();
+    }
     return make_call({.address = get_address()}, get_type_id(), opcode, std::move(argument));
   }
 

@@ -16,6 +16,8 @@ namespace detail {
 template <typename T>
 inline constexpr TypeId layout_id<Register<T>> = make_layout_id<T>("lifeline.register");
 
+inline constexpr const char* register_value_role = "a value in update_min or update_max";
+
 /// Returns the previous value.
 template <typename T, Opcode Code>
 struct ArithmeticOperation {
@@ -24,11 +26,14 @@ struct ArithmeticOperation {
 
   T apply(T& value) const {
     const T previous = value;
+    if constexpr (Code != Opcode::fetch_add) {
+      check_comparable(value, register_value_role);
+    }
     if constexpr (Code == Opcode::update_min) {
       value = std::min(value, operand);
     } else if constexpr (Code == Opcode::update_max) {
       value = std::max(value, operand);
-    } else if constexpr (std::is_integral_v<T>) {
+    } else if constexpr (Integer<T>) {
       static_cast<void>(__builtin_add_overflow(previous, operand, &value));
     } else {
       value += operand;
@@ -57,58 +62,61 @@ using PreviousValue = std::conditional_t<is_task_context<Context>, NoPreviousVal
 template <typename T>
 class GlobalRef<Register<T>> : public detail::ObjectRef<Register<T>, T, false> {
   using Opcode = detail::Opcode;
+  using Parameter = detail::ExactParameter<T>;
+  using Addend = detail::Addend<T, const T&, detail::Narrowing::wrap>;
 
  public:
   using GlobalRef::ObjectRef::ObjectRef;
 
   // NOLINTBEGIN(modernize-use-nodiscard): the previous value is often of no interest.
 
-  void write(detail::OnceCaller caller, const T& value) const { write_async(caller, value).get_result(); }
+  void write(detail::OnceCaller caller, Parameter value) const { write_async(caller, value).get_result(); }
 
-  Future<void> write_async(detail::OnceCaller caller, const T& value) const {
-    return caller.start_call(this->make_object_call(Opcode::write, detail::encode(value)),
+  Future<void> write_async(detail::OnceCaller caller, Parameter value) const {
+    return caller.start_call(this->make_object_call(Opcode::write, detail::encode<T>(value)),
                              &detail::decode_call_result<void>);
   }
 
-  /// Writes `desired` if the encoding of the value equals that of `expected`. Returns the previous value.
-  T compare_exchange(detail::OnceCaller caller, const T& expected, const T& desired) const {
+  /// Writes `desired` if the value has the bytes of `expected` or equals it. Returns the previous value.
+  T compare_exchange(detail::OnceCaller caller, Parameter expected, Parameter desired) const {
     return compare_exchange_async(caller, expected, desired).get_result();
   }
 
-  Future<T> compare_exchange_async(detail::OnceCaller caller, const T& expected, const T& desired) const {
+  Future<T> compare_exchange_async(detail::OnceCaller caller, Parameter expected, Parameter desired) const {
     return caller.start_call(
-        this->make_object_call(Opcode::compare_exchange, detail::encode(detail::encode(expected), desired)),
+        this->make_object_call(Opcode::compare_exchange,
+                               detail::encode<detail::Bytes, T>(detail::encode<T>(expected), desired)),
         &detail::decode_call_result<T>);
   }
 
   /// Returns the previous value. Integers wrap around.
-  T fetch_add(detail::OnceCaller caller, const T& addend) const {
+  T fetch_add(detail::OnceCaller caller, Addend addend) const {
     return fetch_add_async(caller, addend).get_result();
   }
 
-  Future<T> fetch_add_async(detail::OnceCaller caller, const T& addend) const {
+  Future<T> fetch_add_async(detail::OnceCaller caller, Addend addend) const {
     return this->start_operation(caller, detail::ArithmeticOperation<T, Opcode::fetch_add>{addend});
   }
 
   /// Writes `value` if it is less. Returns the previous value, except to a task.
   template <detail::AnyContext Context>
-  detail::PreviousValue<Context, T> update_min(Context& context, const T& value) const {
+  detail::PreviousValue<Context, T> update_min(Context& context, Parameter value) const {
     return update_min_async(context, value).get_result();
   }
 
   template <detail::AnyContext Context>
-  Future<detail::PreviousValue<Context, T>> update_min_async(Context& context, const T& value) const {
+  Future<detail::PreviousValue<Context, T>> update_min_async(Context& context, Parameter value) const {
     return start_extremum_update<Opcode::update_min>(context, value);
   }
 
   /// Writes `value` if it is greater. Returns the previous value, except to a task.
   template <detail::AnyContext Context>
-  detail::PreviousValue<Context, T> update_max(Context& context, const T& value) const {
+  detail::PreviousValue<Context, T> update_max(Context& context, Parameter value) const {
     return update_max_async(context, value).get_result();
   }
 
   template <detail::AnyContext Context>
-  Future<detail::PreviousValue<Context, T>> update_max_async(Context& context, const T& value) const {
+  Future<detail::PreviousValue<Context, T>> update_max_async(Context& context, Parameter value) const {
     return start_extremum_update<Opcode::update_max>(context, value);
   }
 
@@ -117,7 +125,8 @@ class GlobalRef<Register<T>> : public detail::ObjectRef<Register<T>, T, false> {
  private:
   template <Opcode Code, typename Context>
   Future<detail::PreviousValue<Context, T>> start_extremum_update(Context& context, const T& value) const {
-    const detail::ArithmeticOperation<T, Code> operation{value};
+    const detail::ArithmeticOperation<T, Code> operation{
+        detail::normalize_key(value, detail::register_value_role)};
     if constexpr (detail::is_task_context<Context>) {
       return detail::Caller(context).start_call<detail::NoPreviousValue<T>>(
           this->make_operation_call(operation), [](const detail::Call& call) {

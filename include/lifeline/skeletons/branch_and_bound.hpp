@@ -36,6 +36,14 @@ concept OptimizationSpace =
 
 namespace detail {
 
+/// A braced argument converts like a plain one, except that it forbids narrowing and template parameters.
+template <typename Space, typename State = typename Space::State, typename Value = typename Space::Value>
+concept NarrowsValue =
+    (requires(const Space& space, State& state) { space.make_next_child(state, state, {}); } &&
+     !requires(const Space& space, State& state, Value value) { space.make_next_child(state, state, {value}); }) ||
+    (requires(const Space& space) { space.get_display_value({}); } &&
+     !requires(const Space& space, Value value) { space.get_display_value({value}); });
+
 template <typename Space>
 auto get_display_value(const Space& space, typename Space::Value value) {
   if constexpr (requires { space.get_display_value(value); }) {
@@ -50,7 +58,11 @@ auto get_display_value(const Space& space, typename Space::Value value) {
 /// The search for an optimal solution of `Space`.
 template <typename Space>
 class BranchAndBound {
+  LIFELINE_ASSERT_SERIALIZABLE("State", typename Space::State);
   static_assert(OptimizationSpace<Space>);
+  static_assert(!detail::NarrowsValue<Space>,
+                "lifeline: the threshold of `make_next_child` and the parameter of `get_display_value` must "
+                "have the type `Value`");
 
  public:
   using State = typename Space::State;
@@ -114,7 +126,7 @@ class BranchAndBound {
   /// can stop.
   [[nodiscard]] std::optional<Value> get_threshold(std::optional<Value> best_value) const {
     if (!best_value) {
-      return options_.target.value_or(Objective::worst_value);
+      return options_.target.value_or(Objective::get_worst_value());
     }
     if (options_.target) {
       return std::nullopt;
@@ -140,7 +152,7 @@ class BranchAndBound {
       if (is_root) [[unlikely]] {
         add_initial_solution();
       }
-      const std::optional<Value> value = space_.get_value(state);
+      const auto value = detail::convert_exactly<std::optional<Value>>(space_.get_value(state));
       if (value && is_relevant(*value)) [[unlikely]] {
         propose_solution({*value, space_.get_witness(state)});
       }
@@ -161,12 +173,13 @@ class BranchAndBound {
     }
 
    private:
+    /// A NaN prunes nothing as a bound, and fails in propose_solution() as a value.
     [[nodiscard]] bool is_relevant(Value value) const {
-      return threshold_ && !Objective::is_better(*threshold_, value);
+      return threshold_ && (detail::is_nan(value) || !Objective::is_better(*threshold_, value));
     }
 
     [[nodiscard]] bool is_improvement(Value value) const {
-      return Objective::is_better(value, best_value_.value.value_or(Objective::worst_value));
+      return Objective::is_better(value, best_value_.value.value_or(Objective::get_worst_value()));
     }
 
     void add_initial_solution() {
@@ -179,6 +192,8 @@ class BranchAndBound {
     }
 
     [[gnu::noinline]] void propose_solution(Solution<Value, Witness> solution) {
+      detail::check_comparable(solution.value, "the objective value of a solution");
+      detail::check_comparable(solution.witness, "the witness of a solution");
       if (is_improvement(solution.value)) {
         search_.incumbent_.propose(context_, solution.value,
                                    {solution.witness, detail::get_display_value(space_, solution.value)});

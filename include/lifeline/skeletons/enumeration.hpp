@@ -27,6 +27,7 @@ concept EnumerationSpace =
 /// The search that counts every state of `Space` in the result exactly once.
 template <typename Space>
 class Enumeration {
+  LIFELINE_ASSERT_SERIALIZABLE("State", typename Space::State);
   static_assert(EnumerationSpace<Space>);
 
  public:

@@ -43,7 +43,10 @@ struct BranchAndBoundOptions {
 
   /// Throws InputError.
   void check_values() const {
-    if (window && !(*window >= 0)) {
+    if ((window && detail::is_nan(*window)) || (target && detail::is_nan(*target))) {
+      throw InputError("the window and the target must not be NaN");
+    }
+    if (window && *window < 0) {
       throw InputError("the window must not be negative");
     }
     if (target && (window || is_deterministic)) {

@@ -1,14 +1,14 @@
 // Objective values and solutions of an optimization.
 #pragma once
 
-#include <cmath>
 #include <compare>
 #include <cstdint>
 #include <functional>
-#include <limits>
 #include <optional>
 #include <set>
 #include <vector>
+
+#include "lifeline/detail/numbers.hpp"
 
 namespace lifeline {
 
@@ -29,33 +29,23 @@ template <typename Value, Goal SearchGoal>
 struct Objective {
   static constexpr bool is_maximized = SearchGoal == Goal::maximize;
   using IsBetter = std::conditional_t<is_maximized, std::greater<>, std::less<>>;
-  using Limits = std::numeric_limits<Value>;
 
-  static constexpr Value highest = Limits::has_infinity ? Limits::infinity() : Limits::max();
-  static constexpr Value lowest = Limits::has_infinity ? -Limits::infinity() : Limits::lowest();
-  static constexpr Value best_value = is_maximized ? highest : lowest;
-  static constexpr Value worst_value = is_maximized ? lowest : highest;
+  static Value get_worst_value() { return get_extreme_value<Value>(!is_maximized); }
 
   static bool is_better(Value left, Value right) { return IsBetter()(left, right); }
 
   /// Returns the nearest value that is better than `value`, if there is one.
-  static std::optional<Value> get_next_better(Value value) {
-    if (value == best_value) {
-      return std::nullopt;
-    }
-    if constexpr (std::is_integral_v<Value>) {
-      return static_cast<Value>(is_maximized ? value + 1 : value - 1);
-    } else {
-      return std::nextafter(value, best_value);
-    }
-  }
+  static std::optional<Value> get_next_better(Value value) { return get_adjacent_value(value, is_maximized); }
 
   /// Returns the worst value that is within `window` >= 0 of `value`.
   static Value get_window_end(Value value, Value window) {
-    if constexpr (is_maximized) {
-      return value < lowest + window ? lowest : static_cast<Value>(value - window);
+    const Value worst_value = get_worst_value();
+    if constexpr (!Integer<Value>) {
+      return is_finite(window) ? value + (is_maximized ? -window : window) : worst_value;
+    } else if constexpr (is_maximized) {
+      return value < worst_value + window ? worst_value : static_cast<Value>(value - window);
     } else {
-      return value > highest - window ? highest : static_cast<Value>(value + window);
+      return value > worst_value - window ? worst_value : static_cast<Value>(value + window);
     }
   }
 };

@@ -1,6 +1,7 @@
 lifeline_add_test(api_test
-  SOURCES arguments_test.cpp codec_test.cpp program_test.cpp results_test.cpp
-  DEPENDS lifeline_workers)
+  SOURCES arguments_test.cpp codec_test.cpp exact_codec_test.cpp json_test.cpp numbers_test.cpp program_test.cpp
+          results_test.cpp
+  DEPENDS lifeline_workers nlohmann_json::nlohmann_json)
 
 # Each mistake in mistakes.cpp must give exactly one compile error, which matches the pattern.
 function(lifeline_add_mistake_test mistake pattern)
@@ -17,6 +18,9 @@ endfunction()
 lifeline_add_mistake_test(POINTER_IN_TASK "Task contains a pointer or a view")
 lifeline_add_mistake_test(VIEW_IN_TASK "Task contains a pointer or a view")
 lifeline_add_mistake_test(OPAQUE_TASK "Task is not serializable")
+lifeline_add_mistake_test(HIDDEN_POINTER_IN_TASK "Task contains a class that may hide a pointer")
+lifeline_add_mistake_test(DERIVED_CONTAINER_IN_TASK "Task contains a class that adds fields to a container")
+lifeline_add_mistake_test(FRACTIONAL_COUNT "this floating-point value would be rounded")
 lifeline_add_mistake_test(NO_RESULT "the search needs a member type `Result`")
 lifeline_add_mistake_test(NO_COMBINE "Result needs `void combine")
 lifeline_add_mistake_test(COMBINE_RETURNS_A_COPY "Result needs `void combine")

@@ -11,6 +11,15 @@ struct Search {
     class Label {
       std::string text_;
     } label;
+#elif defined(HIDDEN_POINTER_IN_TASK)
+    struct Cursor {
+      Cursor() : position(nullptr) {}
+      const int* position;
+    } cursor;
+#elif defined(DERIVED_CONTAINER_IN_TASK)
+    struct Path : std::vector<int> {
+      int length;
+    } path;
 #endif
   };
 
@@ -33,6 +42,8 @@ struct Search {
 
 #ifdef MUTATING_EXECUTE
   void execute(const Task& /*task*/, lifeline::Context<Search>& /*context*/) {}
+#elif defined(FRACTIONAL_COUNT)
+  static void execute(const Task& /*task*/, lifeline::Context<Search>& context) { context.add(0.75); }
 #else
   static void execute(const Task& /*task*/, lifeline::Context<Search>& /*context*/) {}
 #endif

@@ -191,14 +191,5 @@ TEST(Results, LargeContainersPrintLikeSmallOnes) {
   EXPECT_TRUE(format_json(std::unordered_set(numbers.begin(), numbers.end())) == join_items(items));
 }
 
-TEST(Results, PrintAsValidJson) {
-  EXPECT_EQ(format_json(std::string("a\"\\\n\xFF")), "\"a\\\"\\\\\\n\xEF\xBF\xBD\"");
-  EXPECT_EQ(format_json(std::tuple(true, 0.5, std::numeric_limits<double>::infinity(), std::uint8_t{7})),
-            "[true,0.5,null,7]");
-  EXPECT_EQ(format_json(std::numeric_limits<std::uint64_t>::max()), "18446744073709551615");
-  EXPECT_EQ(format_json(std::map<std::pair<int, int>, int>{{{1, 2}, 3}}), "[[[1,2],3]]");
-  EXPECT_EQ(format_json(std::vector<BareNumbers>{{4}}), R"([{"max_depth":4}])");
-}
-
 }  // namespace
 }  // namespace lifeline::detail

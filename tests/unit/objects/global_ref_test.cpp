@@ -52,10 +52,11 @@ TEST_F(GlobalRefs, RegisterExistsFromCreateToDestroy) {
   EXPECT_THROW(static_cast<void>(text.read(task)), ObjectError);
 }
 
-TEST_F(GlobalRefs, RecordKeepsTheFirstBestSolutionAndIgnoresNan) {
+TEST_F(GlobalRefs, RecordKeepsTheFirstBestSolutionAndRefusesNan) {
   const GlobalRef<MinimumRecord<double, std::string>> best("best");
   EXPECT_EQ(best.get_cached_bound(task), INFINITY);
-  best.update(task, NAN, "nan");
+  EXPECT_THROW(best.update(task, NAN, "nan"), std::domain_error);
+  EXPECT_THROW(best.propose(task, NAN, "nan"), std::domain_error);
   best.propose(task, 2, "first");
   best.propose(task, 2, "second");
   best.update(task, 3, "worse");
@@ -112,6 +113,57 @@ TEST_F(GlobalRefs, TableEntriesStayUntilTheTableIsDestroyed) {
   table.destroy(set_up);
   EXPECT_FALSE(table.find(task, "a"));
   EXPECT_EQ(other.find(task, "a"), 3);
+}
+
+TEST_F(GlobalRefs, EqualKeysAreOneKey) {
+  using Key = std::pair<std::unordered_set<int>, double>;
+  const Key first{{1, 2, 3}, 0.0};
+  const Key second{{3, 2, 1}, -0.0};
+  const GlobalRef<Table<Key, Key>> table("table");
+  EXPECT_TRUE(table.claim(task, first, first));
+  EXPECT_TRUE(table.claim(task, second, second));
+  EXPECT_FALSE(table.claim(task, second, Key()));
+  EXPECT_THROW(static_cast<void>(table.find(task, {{}, NAN})), std::domain_error);
+  EXPECT_EQ(GlobalRef<Register<int>>("family", first), GlobalRef<Register<int>>("family", second));
+
+  const auto value = GlobalRef<Register<Key>>("value").create(set_up, first);
+  value.compare_exchange(set_up, {{}, NAN}, Key());
+  EXPECT_EQ(value.compare_exchange(set_up, second, {{7}, 1}), first);
+  EXPECT_EQ(value.read(set_up), Key({7}, 1));
+}
+
+TEST_F(GlobalRefs, CharacterArrayNamesAnObjectWithinItsBounds) {
+  // NOLINTBEGIN(*-avoid-c-arrays)
+  const struct {
+    char moves[2] = {'U', 'D'};
+    char codes[3] = {1, 0, 2};
+  } keys;
+  // NOLINTEND(*-avoid-c-arrays)
+  EXPECT_EQ(GlobalRef<Register<int>>("x", keys.moves), GlobalRef<Register<int>>("x", "UD"));
+  EXPECT_THROW(GlobalRef<Register<int>>("x", keys.codes), std::invalid_argument);
+}
+
+TEST_F(GlobalRefs, NumbersAreExactOrRefused) {
+  constexpr std::int64_t large = std::int64_t{1} << 32U;
+  const auto counter = GlobalRef<Register<std::uint8_t>>("counter").create(set_up, 0);
+  counter.fetch_add(set_up, -1);
+  EXPECT_EQ(counter.fetch_add(set_up, 2), 255);
+  EXPECT_THROW(counter.write(set_up, 256), std::range_error);
+  EXPECT_THROW(counter.update_max(task, 256), std::range_error);
+  EXPECT_THROW(GlobalRef<MinimumRecord<int>>("best").propose(task, large), std::range_error);
+  EXPECT_THROW(static_cast<void>(GlobalRef<Table<int, int>>("table").find_all(task, std::vector{large})),
+               std::range_error);
+
+  const auto energy = GlobalRef<Register<double>>("energy").create(set_up, NAN);
+  EXPECT_THAT([&] { energy.update_min(set_up, 1); }, ThrowsMessage<ObjectError>(HasSubstr("NaN")));
+  EXPECT_THROW(energy.update_min(task, NAN), std::domain_error);
+
+  const GlobalRef<Accumulator<int>> total("total");
+  EXPECT_THROW(total.add(task, large), std::range_error);
+  total.add(set_up, INT_MAX);
+  total.add(task, 1);
+  EXPECT_THAT([&] { end_round(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("2147483647 and 1 overflows")));
 }
 
 TEST_F(GlobalRefs, ConstantMayExceedTheSizeOfAnObject) {

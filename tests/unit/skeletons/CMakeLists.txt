@@ -1,2 +1,9 @@
-lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp DEPENDS lifeline_workers)
+lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cpp DEPENDS lifeline_workers)
+
+# The link option makes the processor flush subnormal numbers to zero.
+lifeline_add_test(fast_math_test SOURCES exact_search_test.cpp ../api/numbers_test.cpp DEPENDS lifeline_workers
+                  PREFIX FastMath.)
+target_compile_options(fast_math_test PRIVATE -O3 -ffast-math)
+target_link_options(fast_math_test PRIVATE -ffast-math)
+
 lifeline_add_program(leaf_search NO_INSTALL SOURCES leaf_search.cpp DEPENDS lifeline::lifeline)

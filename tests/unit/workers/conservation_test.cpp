@@ -13,7 +13,7 @@ std::uint64_t mix_bits(std::uint64_t value) {
 }
 
 struct LargeResult {
-  Sum<> checksum;
+  WrappingSum<> checksum;
   Histogram<std::uint32_t> depths;
 };
 
@@ -34,14 +34,14 @@ struct RandomTree {
       return state % 8;
     }
   };
-  using Result = std::conditional_t<IsSmall, std::uint64_t, LargeResult>;
+  using Result = std::conditional_t<IsSmall, WrappingSum<>, LargeResult>;
 
   [[nodiscard]] Task make_root() const { return {.state = mix_bits(seed + 1)}; }
 
   static void execute(const Task& task, Context<RandomTree>& context) {
     sleep_rarely(task.state);
     if constexpr (IsSmall) {
-      context.add(task.state);
+      context.add({task.state});
     } else {
       context.get_result().checksum.add(task.state + task.label.size());
       context.get_result().depths.add(task.depth);
@@ -68,7 +68,7 @@ struct RandomTree {
 struct IntervalSum {
   std::uint64_t seed = 0;
 
-  using Result = std::uint64_t;
+  using Result = WrappingSum<>;
   struct Bag {
     std::uint64_t begin = 0;
     std::uint64_t end = 0;
@@ -85,7 +85,7 @@ struct IntervalSum {
     std::uint64_t process(const IntervalSum& search, BagContext<IntervalSum>& context) {
       std::uint64_t task_count = 0;
       do {
-        context.get_result() += mix_bits(search.seed + begin++);
+        context.get_result().add(mix_bits(search.seed + begin++));
       } while (size() > 0 && !context.should_yield(++task_count));
       return task_count + (size() == 0 ? 1 : 0);
     }

@@ -1,0 +1,155 @@
+// Also compiled with -Ofast, so special values come from their bits, and results are compared as text.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "lifeline/detail/search_program.hpp"
+#include "lifeline/objects/accumulator.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+template <typename T = double>
+T make_nan() {
+  return FloatBits<T>::make_value(~typename FloatBits<T>::Bits{0});
+}
+
+template <typename T = double>
+T make_negative_zero() {
+  return FloatBits<T>::make_value(FloatBits<T>::sign_bit);
+}
+
+auto throws_for_nan() {
+  return ThrowsMessage<std::domain_error>(HasSubstr("NaN"));
+}
+
+template <typename T>
+class Floats : public testing::Test {};
+
+using FloatTypes = testing::Types<float, double, long double>;
+TYPED_TEST_SUITE(Floats, FloatTypes);
+
+TYPED_TEST(Floats, SpecialValuesPrintDistinctly) {
+  using T = TypeParam;
+  const std::vector<std::optional<T>> values{make_nan<T>(),
+                                             get_extreme_value<T>(true),
+                                             get_extreme_value<T>(false),
+                                             make_negative_zero<T>(),
+                                             T{3},
+                                             {}};
+  EXPECT_EQ(format_json(values), R"(["NaN","Infinity","-Infinity",-0.0,3.0,null])");
+}
+
+TYPED_TEST(Floats, AdjacentValueComparesUnequal) {
+  using T = TypeParam;
+  for (const T value : {T{0}, make_negative_zero<T>(), T{1}, std::numeric_limits<T>::min()}) {
+    EXPECT_GT(get_adjacent_value(value, true).value(), value);
+    EXPECT_LT(get_adjacent_value(value, false).value(), value);
+  }
+  EXPECT_FALSE(get_adjacent_value(get_extreme_value<T>(true), true));
+  EXPECT_EQ(get_adjacent_value(get_extreme_value<T>(true), false), std::numeric_limits<T>::max());
+}
+
+TYPED_TEST(Floats, NanIsNeverOrdered) {
+  using T = TypeParam;
+  for (const bool is_empty : {true, false}) {
+    Minimum<T> minimum;
+    TopK<T, 1> top;
+    Histogram<T> histogram;
+    if (!is_empty) {
+      minimum.add(T{3});
+      top.add(T{3});
+      histogram.add(T{3});
+    }
+    EXPECT_THAT([&] { minimum.add(make_nan<T>()); }, throws_for_nan());
+    EXPECT_THAT([&] { top.add(make_nan<T>()); }, throws_for_nan());
+    EXPECT_THAT([&] { histogram.add(make_nan<T>()); }, throws_for_nan());
+  }
+}
+
+TYPED_TEST(Floats, SumThatBecomesInfiniteIsAnOverflow) {
+  Sum<TypeParam> sum{std::numeric_limits<TypeParam>::max()};
+  EXPECT_THROW(sum.combine(sum), std::overflow_error);
+  sum.add(get_extreme_value<TypeParam>(true));
+  EXPECT_EQ(format_json(sum), R"("Infinity")");
+}
+
+TEST(Numbers, NanInsideAValueOrKeyIsRefused) {
+  Maximum<std::pair<double, std::string>> maximum;
+  EXPECT_THAT([&] { maximum.add({make_nan(), "witness"}); }, throws_for_nan());
+  Histogram<std::vector<double>> histogram;
+  EXPECT_THAT([&] { histogram.add({1, make_nan()}); }, throws_for_nan());
+  using Counts = std::map<double, int>;
+  Counts counts{{1, 1}, {2, 1}};
+  EXPECT_THAT([&] { combine(counts, Counts{{make_nan(), 1}}); }, throws_for_nan());
+  Counts unordered{{make_nan(), 1}};
+  EXPECT_THAT([&] { FlatResult<Counts>().absorb_containers(unordered); }, throws_for_nan());
+  EXPECT_THAT([] { encode(std::multiset<double>{make_nan()}); }, throws_for_nan());
+  EXPECT_THAT([] { encode(std::unordered_map<double, int>{{make_nan(), 1}}); }, throws_for_nan());
+  EXPECT_THROW(parse_number<double>("nan"), InputError);
+}
+
+TEST(Numbers, BothZerosAreOneKey) {
+  Histogram<double> histogram;
+  histogram.add(make_negative_zero());
+  histogram.add(0.0);
+  EXPECT_EQ(format_json(histogram), "[[0.0,2]]");
+  EXPECT_EQ(encode_key(std::vector{make_negative_zero()}, "key"), encode(std::vector{0.0}));
+}
+
+TEST(Numbers, OverflowNamesItsOperandsAndChangesNothing) {
+  constexpr std::uint64_t addend = (std::uint64_t{1} << 62U) + 1;
+  Sum<> sum{3 * addend};
+  EXPECT_THAT([&] { sum.add(addend); },
+              ThrowsMessage<std::overflow_error>(HasSubstr("13835058055282163715 and 4611686018427387905")));
+  EXPECT_EQ(sum.value, 3 * addend);
+  int count = INT_MIN;
+  EXPECT_THROW(combine(count, -1), std::overflow_error);
+  std::array<std::uint8_t, 2> counts{1, 200};
+  EXPECT_THROW(combine(counts, std::as_const(counts)), std::overflow_error);
+  Histogram<> histogram{{{7, UINT64_MAX}}};
+  EXPECT_THROW(histogram.add(7), std::overflow_error);
+  EXPECT_THROW(histogram.combine(histogram), std::overflow_error);
+  SearchAccumulator<Histogram<>> accumulator;
+  const Bytes delta = encode(ResultKind::search, Histogram<>{{{7, UINT64_MAX}}});
+  accumulator.merge(delta);
+  EXPECT_THROW(accumulator.merge(delta), std::overflow_error);
+}
+
+TEST(Numbers, WideAndWrappingSumsAcceptWhatOverflowsASum) {
+  Sum128 wide;
+  WrappingSum<> checksum;
+  for (int index = 0; index < 4; ++index) {
+    wide.add((std::int64_t{1} << 62U) + 1);
+    checksum.add((std::int64_t{1} << 62U) + 1);
+  }
+  checksum.add(-1);
+  EXPECT_EQ(format_json(std::pair(decode<Sum128>(encode(wide)), checksum)), "[18446744073709551620,3]");
+}
+
+TEST(Numbers, ValueThatItsParameterCannotHoldIsRefused) {
+  const auto throws_for = [](const char* value) { return ThrowsMessage<std::range_error>(HasSubstr(value)); };
+  constexpr std::int64_t large = (std::int64_t{1} << 60U) + 1;
+  EXPECT_THAT([] { Sum<>().add(-1); }, throws_for("-1"));
+  EXPECT_THAT([] { Histogram<>().add(1, -2); }, throws_for("-2"));
+  EXPECT_THAT([] { Histogram<std::uint8_t>().add(256); }, throws_for("256"));
+  EXPECT_THAT([&] { Minimum<double>().add(large); }, throws_for("1152921504606846977"));
+  EXPECT_THAT(([&] { TopK<int, 3>().add(large); }), throws_for("1152921504606846977"));
+  using Best = Minimum<std::pair<int, std::string>>;
+  EXPECT_THAT([&] { Best().add({large, "braces"}); }, throws_for("1152921504606846977"));
+  EXPECT_THAT([&] { Best().add(std::pair(large, "pair")); }, throws_for("1152921504606846977"));
+
+  struct Flags {
+    unsigned depth : 4;
+  } flags{5};
+  Maximum<std::tuple<double, std::pair<std::uint8_t, bool>, std::vector<int>>> nested;
+  nested.add({large - 1, {flags.depth, true}, {1, 2}});
+  EXPECT_EQ(format_json(nested), "[1.152921504606847e+18,[5,true],[1,2]]");
+}
+
+}  // namespace
+}  // namespace lifeline::detail
