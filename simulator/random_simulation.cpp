@@ -10,8 +10,14 @@ namespace {
 /// Later runs have no faults, so that every job finishes.
 constexpr std::size_t maximum_faulty_run_count = 3;
 
+/// That a run finds a shard damaged, if the previous run saved a snapshot.
+constexpr double damage_probability = 0.1;
+
 /// One seed in this many has checkpoints that are staged in parts. Those seeds are slow.
 constexpr std::uint64_t padded_seed_period = 1000;
+/// In these seeds a capture has several pieces once its shard holds a few chunks.
+constexpr std::uint64_t large_state_seed_period = 101;
+constexpr std::size_t large_state_padding_size = piece_bytes / 4;
 /// These seeds have a problem that each joiner downloads in pieces.
 constexpr std::uint64_t large_problem_seed_period = 23;
 constexpr std::size_t large_problem_size = 2'200'000;
@@ -80,10 +86,17 @@ RandomPlan draw_plan(Random& random) {
           .respects_budget = random.draw_boolean(0.75)};
 }
 
-DiskConditions draw_disk_conditions(Random& random) {
+/// Returns how much larger than a few hundred bytes the capture of a task shard is.
+double get_state_scale(const Workload& workload) {
+  return 1 + (static_cast<double>(workload.padding_size) / 100);
+}
+
+/// The slowest disks take seconds for a snapshot, so that faults hit its writes and its load.
+DiskConditions draw_disk_conditions(Random& random, const Workload& workload) {
   return {.maximum_write_time = random.draw_element<Duration>({1ms, 20ms, 1s}),
           .failure_probability = random.draw_element({0.0, 0.0, 0.05}),
-          .congestion_probability = random.draw_element({0.0, 0.3})};
+          .congestion_probability = random.draw_element({0.0, 0.3}),
+          .bytes_per_second = random.draw_element({1e9, 1e9, 1e4, 500.0}) * get_state_scale(workload)};
 }
 
 void trace_plan(const Cluster& cluster, const RandomPlan& plan) {
@@ -130,10 +143,13 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   workload.uses_objects = seed % 4 == 0;
   workload.padding_size =
       options.has_large_results || seed % padded_seed_period == 0 ? piece_bytes * 3 / 2 : 0;
+  if (seed % large_state_seed_period == 0) {
+    workload.padding_size = std::max(workload.padding_size, large_state_padding_size);
+  }
   if (seed % large_problem_seed_period == 0) {
     workload.problem_padding = SharedBytes(Bytes(large_problem_size, '\0'));
   }
-  JobDirectory directory(draw_disk_conditions(random));
+  JobDirectory directory(draw_disk_conditions(random, workload));
   SimulationReport report;
   for (; report.failure.empty() &&
          (report.run_statuses.empty() || report.run_statuses.back() != RunStatus::finished);
@@ -143,6 +159,11 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     plan.cluster.trace_level = options.trace_level;
     if (report.run_statuses.size() >= maximum_faulty_run_count) {
       plan.fault_phase_duration = 0s;
+    }
+    if (const auto& shards = directory.read_latest_snapshot().state.shards;
+        !shards.empty() && directory.get_latest_snapshot_id() > 0 &&
+        random.draw_boolean(damage_probability)) {
+      directory.damage_shard(random.draw_element(shards).id);
     }
     Simulation simulation(plan.cluster, directory, {.respects_budget = plan.respects_budget});
     RandomFaults faults(simulation.get_cluster(), simulation.get_faults(), plan.mix);

@@ -26,7 +26,7 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
   }
   cluster_.add_observer(faults_);
   directory.set_snapshot_handler([workload = cluster_.get_settings().workload](
-                                     const RestoredState& snapshot) { check_snapshot(snapshot, workload); });
+                                     const StoredSnapshot& snapshot) { check_snapshot(snapshot, workload); });
 }
 
 RunStatus Simulation::finish_run() {

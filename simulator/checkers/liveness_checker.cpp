@@ -45,6 +45,10 @@ void LivenessChecker::on_end(const Process& process) {
 }
 
 void LivenessChecker::on_view(const View& view) {
+  if (std::exchange(is_waiting_for_disk_,
+                    view.is_evacuating() || view.has_unloaded_shard() || view.snapshot_origin.is_final)) {
+    disk_wait_end_time_ = cluster_->get_time();
+  }
   if (members_ != view.members) {
     members_ = view.members;
     last_membership_change_time_ = cluster_->get_time();
@@ -144,7 +148,10 @@ void LivenessChecker::update_surplus() {
 }
 
 Duration LivenessChecker::get_fault_free_time(Time start_time) const {
-  return cluster_->get_time() - std::max(start_time, budget_->get_last_fault_end_time());
+  const Time now = cluster_->get_time();
+  const bool is_waiting = is_waiting_for_disk_ && !cluster_->get_latest_view().has_ended();
+  return now -
+         std::max({start_time, budget_->get_last_fault_end_time(), is_waiting ? now : disk_wait_end_time_});
 }
 
 bool LivenessChecker::is_overdue(Time start_time, Duration timeout) const {

@@ -50,6 +50,9 @@ class LivenessChecker final : public Observer {
   std::vector<Member> members_;
   std::map<ShardId, Time> retirement_times_;
   Time last_view_time_{};
+  /// The run loads a snapshot, or its leavers or workers wait for one. No deadline runs meanwhile.
+  bool is_waiting_for_disk_ = false;
+  Time disk_wait_end_time_{};
   Time end_time_ = never;  ///< Of the run.
   Time surplus_start_time_ = never;
 };

@@ -91,9 +91,10 @@ void MembershipChecker::check_outcome(const View& view) const {
       return;
     }
     case RunState::lost:
-      is_justified = is_budget_exceeded && std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
-                       return shard.replicas.empty();
-                     });
+      is_justified = std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
+        return shard.is_unloaded ? shard.id == cluster_->get_directory().get_damaged_shard()
+                                 : is_budget_exceeded && shard.replicas.empty();
+      });
       break;
     case RunState::suspended:
       is_justified = is_budget_exceeded || faults_->has_requested_suspension();

@@ -53,6 +53,13 @@ void ShardChecker::on_step(const Process& process) {
 }
 
 void ShardChecker::on_view(const View& view) {
+  if (view.epoch == 1) {
+    committed_states_ = read_snapshot_states(cluster_->get_directory().read_latest_snapshot(),
+                                             cluster_->get_settings().workload);
+    for (const auto& [shard, state] : committed_states_) {
+      commit_indices_[shard] = state.index;
+    }
+  }
   for (const ShardConfig& config : view.shards) {
     commit_indices_.try_emplace(config.id);
     committed_states_.try_emplace(config.id);

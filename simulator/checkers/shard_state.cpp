@@ -125,25 +125,31 @@ TaskSum check_conservation(const ShardStates& shards, const Workload& workload, 
   return completed;
 }
 
-void check_snapshot(const RestoredState& snapshot, const Workload& workload) {
+ShardStates read_snapshot_states(const StoredSnapshot& snapshot, const Workload& workload) {
   ModelApplication application;
   application.load_problem(encode(workload));
   ShardStates states;
-  for (const RestoredState::Shard& shard : snapshot.shards) {
+  const std::vector<ShardConfig>& shards = snapshot.state.shards;
+  for (const ShardConfig& shard : shards) {
     if (shard.kind != ShardKind::tasks) {
       states[shard.id] = {};
       continue;
     }
     Replica replica(std::make_unique<TaskMachine>(application));
-    for (const Bytes& piece : shard.pieces) {
+    for (const Bytes& piece : snapshot.pieces.at(shard.id)) {
       replica.restore_piece(piece);
     }
     states[shard.id] = read_shard_state(replica, workload, [&](ShardId id) {
-      const auto target = std::ranges::find(snapshot.shards, id, &RestoredState::Shard::id);
-      return target == snapshot.shards.end() || target->kind == ShardKind::tasks;
+      const auto target = std::ranges::find(shards, id, &ShardConfig::id);
+      return target == shards.end() || target->kind == ShardKind::tasks;
     });
   }
-  check_conservation(states, workload, snapshot.phase.index, "snapshot");
+  return states;
+}
+
+void check_snapshot(const StoredSnapshot& snapshot, const Workload& workload) {
+  check_conservation(read_snapshot_states(snapshot, workload), workload, snapshot.state.phase.index,
+                     "snapshot");
 }
 
 }  // namespace lifeline::detail::simulator

@@ -5,9 +5,9 @@
 #include <optional>
 #include <vector>
 
+#include "model/model_store.hpp"
 #include "model/workload.hpp"
 #include "replication/replica.hpp"
-#include "snapshots/snapshot_store.hpp"
 
 namespace lifeline::detail::simulator {
 
@@ -55,7 +55,9 @@ ShardState read_shard_state(const Replica& replica, const Workload& workload,
 TaskSum check_conservation(const ShardStates& shards, const Workload& workload, std::uint64_t phase_index,
                            std::string_view property);
 
+ShardStates read_snapshot_states(const StoredSnapshot& snapshot, const Workload& workload);
+
 /// Checks that `snapshot` can be restored and conserves the tasks (R14).
-void check_snapshot(const RestoredState& snapshot, const Workload& workload);
+void check_snapshot(const StoredSnapshot& snapshot, const Workload& workload);
 
 }  // namespace lifeline::detail::simulator

@@ -30,8 +30,9 @@ Process& Cluster::start_process(ProcessSpec spec) {
                             .problem = SharedBytes(encode(settings_.workload)),
                             .settings = settings_.job,
                             .run_number = directory_->begin_run()};
-    process.apply_input(
-        [&](Node& node) { node.found_run(RunId{job.run_number}, job, directory_->read_latest_snapshot()); });
+    process.apply_input([&](Node& node) {
+      node.found_run(RunId{job.run_number}, job, directory_->read_latest_snapshot().state);
+    });
   }
   poll_job_directory(process);
   return process;
@@ -100,6 +101,11 @@ void Cluster::notify_branch(const Process& process, std::string_view branch) {
 
 void Cluster::on_new_view(const ViewPointer& view) {
   latest_view_ = view;
+  if (view->has_unloaded_shard()) {
+    load_end_time_ = never;
+  } else if (load_end_time_ == never) {
+    load_end_time_ = get_time();
+  }
   nonce_by_node_id_.resize(to_number(view->last_node_id) + 1);
   for (const Member& member : view->members) {
     nonce_by_node_id_.at(to_number(member.id)) = member.process.nonce;

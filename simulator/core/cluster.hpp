@@ -80,6 +80,9 @@ class Cluster {
   /// When the first process exited with the run's outcome, and so stored it in the job directory.
   [[nodiscard]] Time get_report_time() const { return report_time_; }
 
+  /// When the last shard of the snapshot was loaded; `never` before that.
+  [[nodiscard]] Time get_load_end_time() const { return load_end_time_; }
+
   [[nodiscard]] const BranchCounts& get_branch_counts() const { return branch_counts_; }
 
   /// Returns false if `predicate`, which is evaluated after each event, is still false after `timeout`.
@@ -117,6 +120,7 @@ class Cluster {
   std::vector<ProcessNonce> nonce_by_node_id_;
   ViewPointer latest_view_;
   Time report_time_ = never;
+  Time load_end_time_ = Time::min();
   BranchCounts branch_counts_;
   std::vector<Observer*> observers_;
 };

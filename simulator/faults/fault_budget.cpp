@@ -73,6 +73,8 @@ bool FaultBudget::is_within_tolerance(const Fault& fault, const std::vector<Proc
   // The members that had time to take their share of replicas and votes before the faults began.
   const bool has_outage = is_repairing(last_fault_end_time_);
   const Time outage_start_time = has_outage ? outage_start_time_ : now;
+  // A shard that has just been loaded has one replica, like that of a joiner's first moments.
+  const bool is_loaded = cluster_->get_load_end_time() <= outage_start_time - integration_time;
   std::size_t staying_count = 0;
   bool has_leaver = !leavers.empty();
   for (const Process* process : cluster_->get_live_processes()) {
@@ -81,7 +83,7 @@ bool FaultBudget::is_within_tolerance(const Fault& fault, const std::vector<Proc
     staying_count +=
         !is_leaver && process->get_history().join_time <= outage_start_time - integration_time ? 1 : 0;
   }
-  if (staying_count == 0) {
+  if (staying_count == 0 || !is_loaded) {
     return !has_crash && !has_leaver && fault.duration < job.recovery_timeout / 2;
   }
   // A process that crashed before it was a member must not raise the tolerance.

@@ -1,5 +1,7 @@
 #include "model/model_store.hpp"
 
+#include <ranges>
+
 #include "core/check.hpp"
 
 namespace lifeline::detail::simulator {
@@ -12,6 +14,10 @@ constexpr Duration max_queue_duration = 20ms;
 
 std::uint32_t JobDirectory::begin_run() {
   sections_.clear();
+  if (std::exchange(has_found_damage_, false)) {
+    latest_snapshot_ = std::exchange(previous_snapshot_, {});
+    damaged_shard_ = ShardId::none;
+  }
   latest_snapshot_id_ = 0;
   marker_.reset();
   return ++run_count_;
@@ -25,23 +31,29 @@ void JobDirectory::store_manifest(const SnapshotManifest& manifest) {
   if (manifest.id <= latest_snapshot_id_) {
     return;
   }
-  RestoredState state{.phase = manifest.phase,
-                      .next_shard_id = manifest.next_shard_id,
-                      .deleted_totals = manifest.deleted_totals};
+  StoredSnapshot snapshot{.state = make_restored_state(run_count_, manifest)};
   auto& sections = sections_[manifest.id];
   for (const SavedShard& shard : manifest.shards) {
     const auto section = sections.find({shard.id, shard.section.writer, shard.section.offset});
     check_property(section != sections.end(), "snapshot",
                    "the manifest of snapshot {} precedes the section of shard {}", manifest.id,
                    to_number(shard.id));
-    state.shards.push_back({.id = shard.id, .kind = shard.kind, .pieces = std::move(section->second)});
+    snapshot.pieces[shard.id] = std::move(section->second);
   }
   sections_.erase(sections_.begin(), sections_.upper_bound(manifest.id));
-  latest_snapshot_ = std::move(state);
+  previous_snapshot_ = std::exchange(latest_snapshot_, std::move(snapshot));
   latest_snapshot_id_ = manifest.id;
   if (on_snapshot_) {
     on_snapshot_(latest_snapshot_);
   }
+}
+
+std::uint64_t JobDirectory::get_latest_snapshot_size() const {
+  std::uint64_t size = 0;
+  for (const Bytes& piece : latest_snapshot_.pieces | std::views::values | std::views::join) {
+    size += piece.size();
+  }
+  return size;
 }
 
 void ModelStore::begin_shard(const ShardHeader& header, NodeId writer) {
@@ -55,7 +67,7 @@ void ModelStore::append_piece(Bytes piece) {
   check_property(!is_congested_, "store interface", "append_piece on a congested store");
   const DiskConditions& conditions = directory_->get_conditions();
   written_size_ += piece.size();
-  Time end_time = occupy_disk(from_seconds(static_cast<double>(piece.size()) / conditions.bytes_per_second));
+  Time end_time = occupy_disk(get_transfer_time(piece));
   pieces_.push_back(std::move(piece));
   if (random_->draw_boolean(conditions.congestion_probability)) {
     end_time = draw_completion_time();
@@ -94,6 +106,39 @@ void ModelStore::write_manifest(SnapshotManifest manifest) {
 void ModelStore::write_marker(SnapshotId snapshot) {
   start_write({.kind = StoreCompletion::Kind::marker, .snapshot = snapshot},
               [this, snapshot] { directory_->store_marker(snapshot); });
+}
+
+void ModelStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
+  const StoredSnapshot& stored = directory_->read_latest_snapshot();
+  check_property(
+      snapshot.run_number == stored.state.snapshot.run_number && snapshot.id == stored.state.snapshot.id,
+      "store interface", "shard {} is loaded from another snapshot than the latest", to_number(shard));
+  load_events_.clear();
+  for (const Bytes& piece : stored.pieces.at(shard)) {
+    load_events_.emplace_back(occupy_disk(get_transfer_time(piece)), LoadEvent{.bytes = piece});
+  }
+  const bool is_damaged = shard == directory_->get_damaged_shard();
+  load_events_.emplace_back(draw_completion_time(),
+                            LoadEvent{.kind = is_damaged ? LoadEvent::Kind::damage : LoadEvent::Kind::end});
+  for (const auto& [time, event] : load_events_) {
+    events_->schedule_at(time, wake_node_);
+  }
+}
+
+std::optional<LoadEvent> ModelStore::take_load_event() {
+  if (load_events_.empty() || load_events_.front().first > events_->get_time()) {
+    return std::nullopt;
+  }
+  LoadEvent event = std::move(load_events_.front().second);
+  load_events_.pop_front();
+  if (event.kind == LoadEvent::Kind::damage) {
+    directory_->mark_damage();
+  }
+  return event;
+}
+
+Duration ModelStore::get_transfer_time(const Bytes& piece) const {
+  return from_seconds(static_cast<double>(piece.size()) / directory_->get_conditions().bytes_per_second);
 }
 
 Time ModelStore::draw_completion_time() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -18,10 +19,15 @@ struct DiskConditions {
   double bytes_per_second = 1e9;      ///< For each node.
 };
 
+struct StoredSnapshot {
+  RestoredState state;
+  std::map<ShardId, std::vector<Bytes>> pieces;
+};
+
 /// The durable content of the job directory. It outlives the runs.
 class JobDirectory {
  public:
-  using SnapshotHandler = std::function<void(const RestoredState&)>;
+  using SnapshotHandler = std::function<void(const StoredSnapshot&)>;
 
   explicit JobDirectory(DiskConditions conditions = {}) : conditions_(conditions) {}
 
@@ -38,7 +44,13 @@ class JobDirectory {
   void store_marker(SnapshotId snapshot) { marker_ = std::max(marker_, std::optional(snapshot)); }
 
   /// Has no shards if no run has completed a snapshot.
-  [[nodiscard]] const RestoredState& read_latest_snapshot() const { return latest_snapshot_; }
+  [[nodiscard]] const StoredSnapshot& read_latest_snapshot() const { return latest_snapshot_; }
+  [[nodiscard]] std::uint64_t get_latest_snapshot_size() const;
+
+  /// Makes the load of `shard` from the latest snapshot fail. The next run starts from the previous snapshot.
+  void damage_shard(ShardId shard) { damaged_shard_ = shard; }
+  [[nodiscard]] ShardId get_damaged_shard() const { return damaged_shard_; }
+  void mark_damage() { has_found_damage_ = true; }
 
   /// Of the current run. 0 if it has completed none.
   [[nodiscard]] SnapshotId get_latest_snapshot_id() const { return latest_snapshot_id_; }
@@ -51,7 +63,10 @@ class JobDirectory {
   SnapshotHandler on_snapshot_;
   std::uint32_t run_count_ = 0;
   std::map<SnapshotId, std::map<SectionKey, std::vector<Bytes>>> sections_;
-  RestoredState latest_snapshot_;
+  StoredSnapshot latest_snapshot_;
+  StoredSnapshot previous_snapshot_;
+  ShardId damaged_shard_ = ShardId::none;
+  bool has_found_damage_ = false;
   SnapshotId latest_snapshot_id_ = 0;
   std::optional<SnapshotId> marker_;
 };
@@ -72,12 +87,15 @@ class ModelStore final : public SnapshotStore {
   void write_manifest(SnapshotManifest manifest) override;
   void write_marker(SnapshotId snapshot) override;
   std::vector<StoreCompletion> take_completions() override { return std::exchange(completions_, {}); }
+  void begin_load(const RestoredSnapshot& snapshot, ShardId shard) override;
+  std::optional<LoadEvent> take_load_event() override;
 
   /// The process has ended.
   void shut_down() { is_shut_down_ = true; }
 
  private:
   Time draw_completion_time();
+  [[nodiscard]] Duration get_transfer_time(const Bytes& piece) const;
   Time occupy_disk(Duration duration);
   void start_write(StoreCompletion completion, std::function<void()> make_durable);
 
@@ -91,6 +109,7 @@ class ModelStore final : public SnapshotStore {
   std::uint64_t written_size_ = 0;
   std::uint64_t progress_count_ = 0;
   std::vector<StoreCompletion> completions_;
+  std::deque<std::pair<Time, LoadEvent>> load_events_;  ///< With the time at which each is read.
   Time last_completion_time_{};
   bool is_congested_ = false;
   bool is_shut_down_ = false;

@@ -53,6 +53,10 @@ void Coordinator::on_view() {
     const ShardConfig* shard = view.find_shard(promotion.shard);
     return shard == nullptr || shard->version != promotion.version;
   });
+  std::erase_if(requests_.loaded_shards, [&](const LoadedShard& loaded) {
+    const ShardConfig* shard = view.find_shard(loaded.shard);
+    return shard == nullptr || shard->loader != loaded.loader;
+  });
   std::erase_if(requests_.deletions, [&](const auto& entry) { return view.is_shard_deleted(entry.first); });
   completes_phase_ = false;
   next_phase_.reset();
@@ -97,6 +101,9 @@ void Coordinator::on_report(Report report) {
     }
     needs_plan_ |= requests_.promotions.insert(promotion).second;
   }
+  for (const LoadedShard& loaded : report.loaded_shards) {
+    needs_plan_ |= requests_.loaded_shards.insert(loaded).second;
+  }
   needs_plan_ |= report.needs_object_pool && !std::exchange(requests_.needs_object_pool, true);
   for (const NodeId id : report.object_homes) {
     needs_plan_ |= requests_.object_homes.insert(id).second;
@@ -113,7 +120,9 @@ void Coordinator::on_report(Report report) {
     needs_plan_ |= recovery_ != context_.get_view().recovery;
   }
   if (report.end && !outcome_) {
-    propose_outcome({.state = report.end->state, .text = SharedBytes(report.end->cause)});
+    propose_outcome({.state = report.end->state,
+                     .text = SharedBytes(report.end->cause),
+                     .may_continue = report.end->may_continue});
   }
 }
 
@@ -221,7 +230,7 @@ void Coordinator::check_unavailable_shards() {
       return view.is_shard_deleted(entry.first) || !view.get_shard(entry.first).replicas.empty();
     });
     for (const ShardConfig& shard : view.shards) {
-      if (shard.replicas.empty()) {
+      if (shard.replicas.empty() && !shard.is_unloaded) {
         unavailable_since_.try_emplace(shard.id, context_.get_time());
       }
     }
@@ -233,7 +242,7 @@ void Coordinator::check_unavailable_shards() {
                        .text = SharedBytes(fmt::format(
                            "shard_lost: every replica of shard {} {}", to_number(id),
                            can_return ? "was unreachable for the recovery timeout" : "has crashed")),
-                       .may_continue = true});
+                       .may_continue = !view.recovery.suspension || view.recovery.suspension->may_continue});
     }
   }
 }

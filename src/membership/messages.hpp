@@ -131,9 +131,17 @@ struct Promotion {
   friend auto operator<=>(const Promotion&, const Promotion&) = default;
 };
 
+struct LoadedShard {
+  ShardId shard = ShardId::none;
+  NodeId loader = NodeId::none;
+
+  friend auto operator<=>(const LoadedShard&, const LoadedShard&) = default;
+};
+
 struct EndRequest {
   RunState state = RunState::failed;
   std::string cause;
+  bool may_continue = false;  ///< As in RunOutcome.
 
   friend bool operator==(const EndRequest&, const EndRequest&) = default;
 };
@@ -146,6 +154,7 @@ struct Report {
   std::vector<NodeId> leaves;
   std::vector<Suspicion> suspicions;
   std::vector<Promotion> promotions;
+  std::vector<LoadedShard> loaded_shards;
   bool needs_object_pool = false;
   std::vector<NodeId> object_homes;  ///< Members that a creator of objects has chosen.
   std::optional<EndRequest> end;

@@ -33,11 +33,12 @@ struct RecoveryState {
   SnapshotId started_snapshot = 0;
   SnapshotId settled_snapshot = 0;  ///< Saved or failed.
   SnapshotId saved_snapshot = 0;
-  SnapshotFailure failure;  ///< The latest one. It is current if `settled_snapshot > saved_snapshot`.
+  SnapshotFailure failure;          ///< The latest one. It is current if `settled_snapshot > saved_snapshot`.
+  SnapshotId overdue_snapshot = 0;  ///< A leaver has too little time left to wait for snapshots up to this.
   /// A restart marker k states that external clients were answered after the capture of snapshot k.
   std::optional<SnapshotId> requested_marker;
   std::optional<SnapshotId> synced_marker;
-  /// The run takes a final snapshot, answers no more clients, and ends.
+  /// The run ends once a final snapshot is saved.
   std::optional<Suspension> suspension;
   /// The processes that a task has crashed.
   std::set<ProcessNonce> crashed_processes;
@@ -50,6 +51,7 @@ struct RecoveryState {
     settled_snapshot = std::max(settled_snapshot, other.settled_snapshot);
     saved_snapshot = std::max(saved_snapshot, other.saved_snapshot);
     failure = std::max(failure, other.failure);
+    overdue_snapshot = std::max(overdue_snapshot, other.overdue_snapshot);
     requested_marker = std::max(requested_marker, other.requested_marker);
     synced_marker = std::max(synced_marker, other.synced_marker);
     if (!suspension) {

@@ -50,6 +50,7 @@ void Reporter::relay_report(Report report) {
   append_elements(batch_.leaves, report.leaves);
   append_elements(batch_.suspicions, report.suspicions);
   append_elements(batch_.promotions, report.promotions);
+  append_elements(batch_.loaded_shards, report.loaded_shards);
   append_elements(batch_.object_homes, report.object_homes);
   batch_.needs_object_pool |= report.needs_object_pool;
   batch_.undecided_epoch = std::max(batch_.undecided_epoch, report.undecided_epoch);

@@ -42,6 +42,28 @@ void update_shards(View& view, const ViewDelta& delta) {
   }
 }
 
+void update_snapshots(View& next, const View& view) {
+  const RecoveryState& recovery = next.recovery;
+  SnapshotOrigin& origin = next.snapshot_origin;
+  if (recovery.started_snapshot > view.recovery.started_snapshot) {
+    origin = {.epoch = next.epoch,
+              .shard_count = static_cast<std::uint32_t>(next.shards.size()),
+              .next_shard_id = next.next_shard_id,
+              .phase = next.phase,
+              .is_final = true};
+  }
+  if (!recovery.has_running_snapshot()) {
+    origin.phase.input = {};
+    origin.is_final &= !recovery.is_snapshot_failing();
+  }
+  origin.is_final = origin.is_final && next.is_stopping();
+  if (!next.needs_evacuation()) {
+    next.evacuation_snapshot = 0;
+  } else if (view.evacuation_snapshot == 0) {
+    next.evacuation_snapshot = recovery.settled_snapshot + 1;
+  }
+}
+
 }  // namespace
 
 bool ShardConfig::has_replica(NodeId node) const {
@@ -106,6 +128,29 @@ const Member* View::find_directory_holder() const {
   return member != members.end() && member->process.has_shared_directory ? &*member : nullptr;
 }
 
+std::size_t View::count_unloaded_shards() const {
+  return static_cast<std::size_t>(std::ranges::count(shards, true, &ShardConfig::is_unloaded));
+}
+
+const char* View::find_snapshot_blocker() const {
+  if (!has_shared_directory()) {
+    return "a node that was started with --seed does not share the job directory";
+  }
+  if (std::ranges::any_of(shards, [](const ShardConfig& shard) { return shard.replicas.empty(); })) {
+    return has_unloaded_shard() ? "the previous one is not loaded yet" : "a shard has no reachable replica";
+  }
+  return nullptr;
+}
+
+bool View::are_all_leaving() const {
+  return std::ranges::all_of(members, &Member::is_leaving);
+}
+
+bool View::needs_evacuation() const {
+  return std::ranges::count(members, false, &Member::is_leaving) * 4 <= std::ssize(members) &&
+         find_snapshot_blocker() == nullptr;
+}
+
 View apply_delta(const View& view, const ViewDelta& delta) {
   check_invariant(delta.epoch == view.epoch + 1, "a delta applies to the view that precedes it");
   View next = view;
@@ -130,16 +175,7 @@ View apply_delta(const View& view, const ViewDelta& delta) {
   next.is_phase_complete = !delta.phase && (view.is_phase_complete || delta.completes_phase);
   next.outcome = delta.outcome.value_or(view.outcome);
   next.recovery = delta.recovery.value_or(view.recovery);
-  if (next.recovery.started_snapshot > view.recovery.started_snapshot) {
-    next.snapshot_origin = {.epoch = next.epoch,
-                            .shard_count = static_cast<std::uint32_t>(next.shards.size()),
-                            .next_shard_id = next.next_shard_id,
-                            .phase = next.phase,
-                            .is_final = next.recovery.suspension.has_value()};
-  }
-  if (!next.recovery.has_running_snapshot()) {
-    next.snapshot_origin.phase.input = {};
-  }
+  update_snapshots(next, view);
   return next;
 }
 

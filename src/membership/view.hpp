@@ -66,11 +66,15 @@ struct ShardConfig {
   std::vector<Learner> learners;
   /// While the shard is unavailable: the processes of its last in-sync set that may still be alive (R12).
   std::vector<ProcessNonce> frozen_holders;
+  /// R22: the shard exists only in View::restored_snapshot. It has no replicas, which would start empty.
+  bool is_unloaded = false;
+  NodeId loader = NodeId::none;    ///< The member that reads the unloaded shard, if any.
+  std::uint64_t memory_bytes = 0;  ///< An estimate for one replica.
 
   [[nodiscard]] NodeId get_primary() const { return replicas.empty() ? NodeId::none : replicas.front(); }
   /// Whether the shard passes its contents on, and is deleted once it is empty.
   [[nodiscard]] bool is_retiring() const {
-    return kind == ShardKind::tasks && owner == NodeId::none && id != root_shard;
+    return kind == ShardKind::tasks && owner == NodeId::none && id != root_shard && !is_unloaded;
   }
   [[nodiscard]] bool has_replica(NodeId node) const;
   [[nodiscard]] const Learner* find_learner(NodeId node) const;
@@ -99,7 +103,16 @@ struct SnapshotOrigin {
   std::uint32_t shard_count = 0;
   ShardId next_shard_id = root_shard;  ///< The snapshot has the shards below this id.
   Phase phase;  ///< For the manifest. Its input, which may be large, is empty once the snapshot is settled.
-  bool is_final = false;  ///< The run was suspending, so no client is answered after this snapshot.
+  /// R20: the run has been stopping since the snapshot started, and the snapshot has not failed. Meanwhile no
+  /// operation of a task or client is executed.
+  bool is_final = false;
+};
+
+/// The snapshot from which a run starts.
+struct RestoredSnapshot {
+  std::uint32_t run_number = 0;
+  SnapshotId id = 0;  ///< 0 if the run starts from the root tasks.
+  std::uint32_t shard_count = 0;
 };
 
 /// The difference between two consecutive views: the value that one Paxos instance decides.
@@ -133,7 +146,10 @@ struct View {
   bool is_phase_complete = false;
   RunOutcome outcome;
   RecoveryState recovery;
+  RestoredSnapshot restored_snapshot;
   SnapshotOrigin snapshot_origin;
+  /// While needs_evacuation(): the first snapshot that was not settled when that began. Otherwise 0.
+  SnapshotId evacuation_snapshot = 0;
   std::uint32_t crash_count = 0;  ///< Members that were removed without having announced a leave.
 
   [[nodiscard]] const Member* find_member(NodeId id) const;
@@ -158,6 +174,26 @@ struct View {
 
   /// Returns the oldest member that has the job directory, staying ones first; null if there is none.
   [[nodiscard]] const Member* find_directory_holder() const;
+
+  [[nodiscard]] std::size_t count_unloaded_shards() const;
+  [[nodiscard]] bool has_unloaded_shard() const { return count_unloaded_shards() > 0; }
+
+  /// Returns why no snapshot can start, or null.
+  [[nodiscard]] const char* find_snapshot_blocker() const;
+
+  /// Whether no member will run another task.
+  [[nodiscard]] bool are_all_leaving() const;
+
+  /// Whether the next snapshot is a final one.
+  [[nodiscard]] bool is_stopping() const { return recovery.suspension || are_all_leaving(); }
+
+  /// R21: whether so few members stay that they could not save the job in time, if their notice came next.
+  [[nodiscard]] bool needs_evacuation() const;
+
+  /// Whether the leavers keep their shards until they have written `evacuation_snapshot`.
+  [[nodiscard]] bool is_evacuating() const {
+    return evacuation_snapshot > std::max(recovery.settled_snapshot, recovery.overdue_snapshot);
+  }
 
   [[nodiscard]] bool has_ended() const { return outcome.state != RunState::running; }
 };

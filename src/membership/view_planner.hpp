@@ -22,6 +22,7 @@ struct ViewRequests {
   std::map<ProcessNonce, ProcessInfo> joins;
   std::set<NodeId> leaves;
   std::set<Promotion> promotions;
+  std::set<LoadedShard> loaded_shards;
   std::map<ShardId, ShardTotals> deletions;  ///< Retiring shards that are empty for good (R15).
   /// Suspects that do not answer the coordinator either. Empty unless a recent joiner may be waiting for
   /// them. They can be healthy, so no replica set may shrink because of them.

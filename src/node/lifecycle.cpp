@@ -38,16 +38,11 @@ void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState s
   const Planner planner(job.settings.replica_count, job.settings.object_shard_count);
   load_job(std::move(job));
   joiner_.reset();
-  RestoredShards restored{.next_shard_id = state.next_shard_id, .deleted_totals = state.deleted_totals};
-  for (RestoredState::Shard& shard : state.shards) {
-    auto replica = std::make_unique<Replica>(make_shard_machine(dependencies_, shard.kind));
-    for (Bytes& piece : shard.pieces) {
-      replica->restore_piece(std::exchange(piece, {}));
-    }
-    replicas_[shard.id] = std::move(replica);
-    restored.kinds[shard.id] = shard.kind;
-  }
-  View view = planner.make_first_view(run_id, options_.process, restored);
+  View view = planner.make_first_view(run_id, options_.process,
+                                      {.shards = std::move(state.shards),
+                                       .next_shard_id = state.next_shard_id,
+                                       .deleted_totals = state.deleted_totals});
+  view.restored_snapshot = state.snapshot;
   view.phase = state.phase;
   view.recovery.crashed_processes = std::move(state.crashed_processes);
   start_member(dependencies_.view_factory->adopt_view(std::move(view)));
@@ -180,21 +175,32 @@ Time Node::Lifecycle::poll_member(MemberStack& member) {
 
 Time Node::Lifecycle::poll_leave() {
   const Time now = get_time();
-  const Time suspension_time = leave_start_time_ + options_.leave_timeout * 3 / 4;
+  const View& view = member_->get_context().get_view();
+  // Until then, a leaver waits for the evacuation snapshot, and the last nodes wait for a replacement.
+  const Time handover_time = leave_start_time_ + options_.leave_timeout * 3 / 4;
+  const Time end_time = leave_start_time_ + options_.leave_timeout * 19 / 20;
   const Time deadline = leave_start_time_ + options_.leave_timeout;
   if (now >= deadline) {
     finish_run(ExitReason::leave_timeout, "the handover was incomplete at the leave timeout");
     return never;
   }
-  if (now < suspension_time) {
-    return suspension_time;
+  if (now < handover_time) {
+    return handover_time;
   }
-  const bool is_suspending = requests_.recovery && requests_.recovery->suspension;
-  if (!is_suspending && std::ranges::all_of(member_->get_context().get_view().members, &Member::is_leaving)) {
+  const Report previous_requests = requests_;
+  add_recovery_request({.overdue_snapshot = view.is_evacuating() ? view.evacuation_snapshot : 0});
+  if (view.are_all_leaving()) {
     add_recovery_request({.suspension = Suspension{.cause = "every node has left", .may_continue = true}});
+    if (now >= end_time && !requests_.end) {
+      requests_.end = EndRequest{.state = RunState::suspended,
+                                 .cause = "every node has left before a final snapshot was saved",
+                                 .may_continue = true};
+    }
+  }
+  if (requests_ != previous_requests) {
     return now;
   }
-  return deadline;
+  return now < end_time ? end_time : deadline;
 }
 
 // R5: only a decided view fences a node. Its replicas stay frozen until it knows that they are not needed

@@ -11,14 +11,16 @@ constexpr Duration final_checkpoint_timeout = std::chrono::milliseconds(100);
 /// Bounds the work of one poll, so that the owner reads its sockets in between.
 constexpr int max_pass_count = 16;
 
-}  // namespace
-
-std::unique_ptr<ShardMachine> make_shard_machine(const NodeDependencies& dependencies, ShardKind kind) {
-  if (kind == ShardKind::objects) {
-    return std::make_unique<ObjectMachine>(dependencies.object_gateway->get_disposer());
-  }
-  return std::make_unique<TaskMachine>(*dependencies.application);
+MachineFactory make_machine_factory(const NodeDependencies& dependencies) {
+  return [dependencies](ShardKind kind) -> std::unique_ptr<ShardMachine> {
+    if (kind == ShardKind::objects) {
+      return std::make_unique<ObjectMachine>(dependencies.object_gateway->get_disposer());
+    }
+    return std::make_unique<TaskMachine>(*dependencies.application);
+  };
 }
+
+}  // namespace
 
 MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefinition& job,
                          ReplicaStore& replicas, NodeId self, ViewPointer view, std::uint64_t random_seed)
@@ -28,10 +30,11 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       planner_(job.settings.replica_count, job.settings.object_shard_count),
       membership_(context_, messenger_, *dependencies.view_factory, planner_, [this] { return on_view(); }),
       replication_(context_, messenger_, membership_.get_detector(), replicas,
-                   [dependencies](ShardKind kind) { return make_shard_machine(dependencies, kind); }),
+                   make_machine_factory(dependencies)),
       snapshots_(context_, messenger_, membership_.get_coordinator(), replication_,
                  dependencies.snapshot_store),
-      solutions_(context_, replication_, workers_, dependencies.solution_store),
+      loader_(context_, replicas, make_machine_factory(dependencies), dependencies.snapshot_store),
+      solutions_(context_, replication_, dependencies.solution_store),
       objects_(context_, messenger_, membership_.get_detector(), replication_, *dependencies.object_gateway,
                [this] { return snapshots_.get_marker().permits_client_reply(); }),
       flusher_(context_, replication_, objects_),
@@ -51,6 +54,7 @@ Neighborhood MemberStack::on_view() {
   const TreePosition tree = get_tree_position(view, context_.get_self());
   replication_.on_view();
   snapshots_.on_view(tree);
+  loader_.on_view();
   objects_.on_view(tree);
   tasks_.on_view();
   thief_.on_view();
@@ -137,10 +141,13 @@ void MemberStack::poll_layers(Report report) {
   victim_.poll(thief_.get_steal_latency());
   thief_.poll(sources, victim_.find_unserved_hop_count());
   solutions_.poll(report);
+  // What the workers did after a final capture would be repeated, and would enlarge the held captures.
+  workers_.set_paused(solutions_.is_backlogged() || context_.get_view().snapshot_origin.is_final);
   flusher_.poll();
   objects_.poll(report);
   replication_.poll();
   report.promotions = replication_.get_promotions();
+  loader_.poll(report);
   const RecoveryState& decided_recovery = context_.get_view().recovery;
   RecoveryState recovery = decided_recovery;
   recovery.merge(report.recovery.value_or(RecoveryState{}));
@@ -177,7 +184,8 @@ NodeStatus MemberStack::get_status() const {
           .steal_request_count = victim_.get_request_count(),
           .sent_transfer_count = victim_.get_transfer_count(),
           .received_transfer_count = received_transfer_count_,
-          .load = workers_.get_load()};
+          .load = workers_.get_load(),
+          .snapshot_age = get_snapshot_age()};
 }
 
 }  // namespace lifeline::detail

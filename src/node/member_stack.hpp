@@ -8,15 +8,13 @@
 #include "node/node.hpp"
 #include "node/timeline_sampler.hpp"
 #include "replication/replication.hpp"
+#include "snapshots/shard_loader.hpp"
 #include "snapshots/snapshot_service.hpp"
 #include "tasks/deferred_flusher.hpp"
 #include "tasks/task_service.hpp"
 #include "topology/planner.hpp"
 
 namespace lifeline::detail {
-
-/// Returns the initial state of a shard.
-std::unique_ptr<ShardMachine> make_shard_machine(const NodeDependencies& dependencies, ShardKind kind);
 
 /// The protocol layers of a process while it holds one node id. Fencing destroys them, except the replicas.
 class MemberStack {
@@ -39,6 +37,7 @@ class MemberStack {
   [[nodiscard]] bool has_leave_command() const { return has_leave_command_; }
 
   SnapshotId request_snapshot() { return snapshots_.request_snapshot(); }
+  [[nodiscard]] Duration get_snapshot_age() const { return snapshots_.get_snapshot_age(); }
 
   /// `requests` is added to this node's reports. Returns the time of the next call.
   Time poll(const Report& requests);
@@ -60,6 +59,7 @@ class MemberStack {
   Membership membership_;
   Replication replication_;
   SnapshotService snapshots_;
+  ShardLoader loader_;
   SolutionService solutions_;
   ObjectService objects_;  ///< Outlives `tasks_`, which rolls the workers back before their calls fail.
   DeferredFlusher flusher_;

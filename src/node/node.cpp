@@ -122,6 +122,10 @@ NodeStatus Node::get_status() const {
   return status;
 }
 
+Duration Node::get_snapshot_age() const {
+  return lifecycle_->member_->get_snapshot_age();
+}
+
 ViewPointer Node::get_view() const {
   return lifecycle_->member_ ? lifecycle_->member_->get_context().get_view_pointer() : lifecycle_->last_view_;
 }

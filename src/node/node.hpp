@@ -69,6 +69,7 @@ struct NodeStatus {
   std::uint64_t sent_transfer_count = 0;
   std::uint64_t received_transfer_count = 0;
   WorkerLoad load;
+  Duration snapshot_age{};  ///< See SnapshotService::get_snapshot_age.
 };
 
 /// The protocol layers of one process in one run: a single-threaded state machine with no sockets, threads or
@@ -130,6 +131,9 @@ class Node {
   [[nodiscard]] const std::optional<NodeExit>& get_exit() const;
   [[nodiscard]] NodeId get_id() const;
   [[nodiscard]] NodeStatus get_status() const;
+
+  /// NodeStatus::snapshot_age, without the cost of get_status(). Requires that the node is a member.
+  [[nodiscard]] Duration get_snapshot_age() const;
 
   /// Null until the node has founded or joined a run.
   [[nodiscard]] ViewPointer get_view() const;

@@ -25,7 +25,8 @@ void FollowerService::on_view() {
   });
   std::erase_if(replicas_, [&](const auto& entry) {
     const ShardConfig* config = view.find_shard(entry.first);
-    return config == nullptr || (!config->has_replica(self) && !copies_.contains(entry.first));
+    return config == nullptr ||
+           (!config->has_replica(self) && config->loader != self && !copies_.contains(entry.first));
   });
   std::erase_if(sync_reply_times_, [&](const auto& entry) {
     const ShardConfig* config = view.find_shard(entry.first.first);

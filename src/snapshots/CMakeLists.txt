@@ -1,3 +1,3 @@
 lifeline_add_layer(snapshots
-  SOURCES restart_marker.cpp shard_saver.cpp snapshot_service.cpp
+  SOURCES restart_marker.cpp shard_loader.cpp shard_saver.cpp snapshot_service.cpp snapshot_store.cpp
   DEPENDS lifeline_replication)

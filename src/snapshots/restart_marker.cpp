@@ -7,7 +7,7 @@ bool RestartMarker::permits_client_reply() {
   if (recovery.synced_marker >= recovery.started_snapshot) {
     return true;
   }
-  if (!recovery.suspension && needed_marker_ != recovery.started_snapshot) {
+  if (!context_.get_view().snapshot_origin.is_final && needed_marker_ != recovery.started_snapshot) {
     context_.trace_branch("client_waits_for_marker");
     needed_marker_ = recovery.started_snapshot;
     context_.wake_at(context_.get_time());

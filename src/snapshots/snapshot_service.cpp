@@ -8,7 +8,13 @@ namespace {
 /// A snapshot fails once a node's store has had work for this long without any progress.
 constexpr Duration store_stall_timeout = std::chrono::seconds(60);
 constexpr Duration marker_timeout = std::chrono::seconds(60);
-constexpr unsigned max_final_attempt_count = 3;
+
+/// Whether the job directory holds the run's whole state. Requires that no snapshot is running.
+bool is_saved(const View& view) {
+  const std::size_t unloaded_count = view.count_unloaded_shards();
+  return view.snapshot_origin.is_final ||
+         (unloaded_count > 0 && unloaded_count == view.restored_snapshot.shard_count);
+}
 
 }  // namespace
 
@@ -22,6 +28,7 @@ SnapshotService::SnapshotService(MemberContext& context, Messenger& messenger, C
       wave_(context, messenger, *this),
       last_recovery_(context.get_view().recovery),
       start_time_(context.get_time()),
+      saved_start_time_(start_time_),
       // A joiner does not know the age of the last snapshot. If it comes to coordinate, it takes one early.
       next_start_time_(context.get_time() + (context.get_view().epoch == 1
                                                  ? context.get_settings().snapshot_interval
@@ -34,34 +41,40 @@ void SnapshotService::on_view(const TreePosition& position) {
   const Time now = context_.get_time();
   saver_.on_view();
   wave_.on_view(position);
-  can_save_ =
-      store_ != nullptr && view.has_shared_directory() &&
-      std::ranges::none_of(view.shards, [](const ShardConfig& shard) { return shard.replicas.empty(); });
+  can_save_ = store_ != nullptr && view.find_snapshot_blocker() == nullptr;
+  if (recovery.saved_snapshot > last_recovery_.saved_snapshot) {
+    saved_start_time_ = start_time_;
+  }
   if (recovery.started_snapshot > last_recovery_.started_snapshot) {
     start_time_ = now;
     next_start_time_ = now + settings.snapshot_interval;
   }
   if (recovery.settled_snapshot > last_recovery_.settled_snapshot) {
-    failure_count_ = recovery.saved_snapshot == recovery.settled_snapshot ? 0 : failure_count_ + 1;
-    if (failure_count_ > 0) {
-      final_failure_count_ += view.snapshot_origin.is_final ? 1 : 0;
-      const Duration retry_delay = settings.get_retry_interval() * (1 << std::min(failure_count_ - 1, 12U));
-      next_start_time_ = std::min(next_start_time_, now + retry_delay);
-    }
-    // On slow storage the interval stretches, so that snapshots run for at most half of the time.
-    next_start_time_ = std::max(next_start_time_, now + (now - start_time_));
     own_report_.failure = {};
+    schedule_next_snapshot();
   }
-  // The last nodes save the job at once, in case their notice is shorter than the leave timeout.
-  const bool are_all_leaving = std::ranges::all_of(view.members, &Member::is_leaving);
-  if (!std::exchange(are_all_leaving_, are_all_leaving) && are_all_leaving) {
-    next_start_time_ = now;
-  }
-  if (recovery.synced_marker > last_recovery_.synced_marker && !are_all_leaving) {
+  if (recovery.synced_marker > last_recovery_.synced_marker) {
     // The waiting clients must be answered before the next snapshot requires a new marker.
     next_start_time_ = std::max(next_start_time_, now + settings.get_retry_interval());
   }
+  is_stopping_ = view.is_stopping();
   last_recovery_ = recovery;
+}
+
+void SnapshotService::schedule_next_snapshot() {
+  const JobSettings& settings = context_.get_settings();
+  const Time now = context_.get_time();
+  // On slow storage the interval stretches, so that snapshots run for at most half of the time.
+  const Time earliest_time = now + (now - start_time_);
+  failure_count_ = context_.get_view().recovery.is_snapshot_failing() ? failure_count_ + 1 : 0;
+  if (failure_count_ > 0) {
+    const Duration retry_delay = settings.get_retry_interval() * (1 << std::min(failure_count_ - 1, 12U));
+    next_start_time_ = std::min(next_start_time_, now + retry_delay);
+    if (is_stopping_) {
+      final_retry_time_ = std::max(earliest_time, now + std::min(retry_delay, settings.lease));
+    }
+  }
+  next_start_time_ = std::max(next_start_time_, earliest_time);
 }
 
 SnapshotId SnapshotService::request_snapshot() {
@@ -142,16 +155,17 @@ void SnapshotService::poll_running_snapshot() {
 void SnapshotService::poll_schedule() {
   const View& view = context_.get_view();
   const RecoveryState& recovery = view.recovery;
-  if (!recovery.suspension) {
-    // A marker is written after the shards, so consecutive snapshots could outdate every marker.
-    const bool awaits_marker = recovery.requested_marker > recovery.synced_marker && !are_all_leaving_;
-    if (can_save_ && context_.is_due(next_start_time_ + (awaits_marker ? marker_timeout : Duration{}))) {
-      request_snapshot();
+  if (view.snapshot_origin.is_final || !can_save_) {
+    // A run that cannot be saved goes on, unless its nodes must exit anyway.
+    if (recovery.suspension && (is_saved(view) || recovery.suspension->may_continue)) {
+      end_suspended_run(*recovery.suspension);
     }
-  } else if (!can_save_ || final_failure_count_ >= max_final_attempt_count ||
-             (view.snapshot_origin.is_final && recovery.saved_snapshot == recovery.started_snapshot)) {
-    end_suspended_run(*recovery.suspension);
-  } else {
+    return;
+  }
+  // A marker is written after the shards, so consecutive snapshots could outdate every marker.
+  const bool awaits_marker = recovery.requested_marker > recovery.synced_marker;
+  const Time periodic_time = next_start_time_ + (awaits_marker ? marker_timeout : Duration{});
+  if (view.is_evacuating() || context_.is_due(is_stopping_ ? final_retry_time_ : periodic_time)) {
     request_snapshot();
   }
 }

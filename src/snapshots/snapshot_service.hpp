@@ -34,6 +34,9 @@ class SnapshotService {
   /// id.
   SnapshotId request_snapshot();
 
+  /// The time since the latest saved snapshot started, or since this node joined if that is shorter.
+  [[nodiscard]] Duration get_snapshot_age() const { return context_.get_time() - saved_start_time_; }
+
   [[nodiscard]] RestartMarker& get_marker() { return marker_; }
 
   // The policy of the wave.
@@ -42,6 +45,7 @@ class SnapshotService {
   void on_wave_complete(const Query& query, Summary shards);
 
  private:
+  void schedule_next_snapshot();
   void process_completions();
   void watch_store();
   void poll_running_snapshot();
@@ -62,11 +66,12 @@ class SnapshotService {
   std::uint64_t store_progress_count_ = 0;
   Time store_deadline_ = never;  ///< While the store has work: when it counts as stalled.
   bool can_save_ = false;
-  bool are_all_leaving_ = false;
+  bool is_stopping_ = false;
   unsigned failure_count_ = 0;  ///< Consecutive failed snapshots.
-  unsigned final_failure_count_ = 0;
   Time start_time_;
+  Time saved_start_time_;
   Time next_start_time_;
+  Time final_retry_time_{};
 };
 
 }  // namespace lifeline::detail

@@ -41,17 +41,27 @@ struct SnapshotManifest {
 
 /// The state from which a run starts.
 struct RestoredState {
-  struct Shard {
-    ShardId id = ShardId::none;
-    ShardKind kind = ShardKind::tasks;
-    std::vector<Bytes> pieces;
-  };
-
+  RestoredSnapshot snapshot;
   Phase phase;
-  std::vector<Shard> shards;  ///< In order of id. Empty to start from the root tasks.
+  std::vector<ShardConfig> shards;  ///< As in RestoredShards. Empty to start from the root tasks.
   ShardId next_shard_id = root_shard;
   ShardTotals deleted_totals;
   std::set<ProcessNonce> crashed_processes;
+};
+
+/// Returns the state of a run that starts from `manifest`, which run `run_number` wrote.
+RestoredState make_restored_state(std::uint32_t run_number, const SnapshotManifest& manifest);
+
+struct LoadEvent {
+  enum class Kind : std::uint8_t {
+    piece,
+    end,     ///< The shard is complete and intact.
+    damage,  ///< The founder of the next run will verify this shard before it chooses the snapshot.
+    error,
+  };
+
+  Kind kind = Kind::piece;
+  Bytes bytes;  ///< The piece, or the cause of a failure.
 };
 
 struct StoreCompletion {
@@ -65,7 +75,7 @@ struct StoreCompletion {
 };
 
 /// Durable storage for one run. No function waits for the disk. The implementation must cause a call of
-/// Node::poll after each completion, and when it is no longer congested.
+/// Node::poll after each completion and load event, and when it is no longer congested.
 class SnapshotStore {
  public:
   virtual ~SnapshotStore() = default;
@@ -92,6 +102,11 @@ class SnapshotStore {
   virtual void write_marker(SnapshotId snapshot) = 0;
 
   virtual std::vector<StoreCompletion> take_completions() = 0;
+
+  /// Starts to read a shard, and cancels the previous load. Its events are pieces, and then one of another
+  /// kind.
+  virtual void begin_load(const RestoredSnapshot& snapshot, ShardId shard) = 0;
+  virtual std::optional<LoadEvent> take_load_event() = 0;
 };
 
 }  // namespace lifeline::detail

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <condition_variable>
+#include <deque>
 #include <mutex>
 #include <system_error>
 
@@ -189,7 +191,9 @@ DiskSnapshotStore::DiskSnapshotStore(const JobDirectory& directory, std::uint32_
                                      BackgroundThread& marker_thread)
     : writer_(std::make_shared<Writer>(directory, run_number, std::move(problem_fingerprint))),
       snapshot_thread_(&snapshot_thread),
-      marker_thread_(&marker_thread) {}
+      marker_thread_(&marker_thread),
+      files_(directory),
+      reader_(snapshot_thread) {}
 
 void DiskSnapshotStore::begin_shard(const ShardHeader& header, NodeId writer) {
   snapshot_thread_->post_operation([state = writer_, header, writer] { state->begin_shard(header, writer); });
@@ -230,8 +234,115 @@ void DiskSnapshotStore::write_marker(SnapshotId snapshot) {
   marker_thread_->post_operation([writer = writer_, snapshot] { writer->write_marker(snapshot); });
 }
 
+void DiskSnapshotStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
+  reader_.begin_load(files_.get_snapshot_path(snapshot.run_number, snapshot.id), shard);
+}
+
 std::vector<StoreCompletion> DiskSnapshotStore::take_completions() {
   return writer_->take_completions();
+}
+
+namespace {
+
+constexpr std::size_t max_queued_size = std::size_t{4} << 20U;
+
+}  // namespace
+
+class DiskShardReader::EventQueue {
+ public:
+  /// Waits while the queue is full. Returns false once the load is cancelled.
+  bool push_event(LoadEvent event) {
+    std::unique_lock lock(mutex_);
+    has_room_.wait(lock, [this] { return is_cancelled_ || size_ < max_queued_size; });
+    if (is_cancelled_) {
+      return false;
+    }
+    size_ += event.bytes.size();
+    events_.push_back(std::move(event));
+    if (events_.size() == 1) {
+      send_notification();
+    }
+    return true;
+  }
+
+  std::optional<LoadEvent> pop_event() {
+    const std::scoped_lock lock(mutex_);
+    if (events_.empty()) {
+      return std::nullopt;
+    }
+    LoadEvent event = std::move(events_.front());
+    events_.pop_front();
+    size_ -= event.bytes.size();
+    has_room_.notify_one();
+    return event;
+  }
+
+  void cancel_load() {
+    const std::scoped_lock lock(mutex_);
+    is_cancelled_ = true;
+    has_room_.notify_one();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable has_room_;
+  std::deque<LoadEvent> events_;
+  std::size_t size_ = 0;
+  bool is_cancelled_ = false;
+};
+
+/// Used on the reading thread only. It reads the manifest once.
+class DiskShardReader::Source {
+ public:
+  /// Pushes the pieces, and returns the last event.
+  LoadEvent read_shard(const std::filesystem::path& snapshot_path, ShardId id, EventQueue& events) {
+    try {
+      if (!reader_ && !(reader_ = SnapshotReader::open_snapshot(snapshot_path))) {
+        throw DecodeError("the manifest is missing");
+      }
+      reader_->read_shard(id, [&events](Bytes piece) {
+        if (!events.push_event({.kind = LoadEvent::Kind::piece, .bytes = std::move(piece)})) {
+          throw std::runtime_error("the load is cancelled");
+        }
+      });
+      return {.kind = LoadEvent::Kind::end};
+    } catch (const DecodeError& error) {
+      // If the mark exists, the founder has found this shard intact, and so would the next one.
+      return {
+          .kind = mark_suspect_shard(snapshot_path, id) ? LoadEvent::Kind::damage : LoadEvent::Kind::error,
+          .bytes = error.what()};
+    } catch (const std::exception& error) {
+      return {.kind = LoadEvent::Kind::error, .bytes = error.what()};
+    }
+  }
+
+ private:
+  std::optional<SnapshotReader> reader_;
+};
+
+DiskShardReader::DiskShardReader(BackgroundThread& thread)
+    : thread_(&thread), source_(std::make_shared<Source>()) {}
+
+DiskShardReader::~DiskShardReader() {
+  cancel_load();
+}
+
+void DiskShardReader::cancel_load() {
+  if (events_) {
+    events_->cancel_load();
+  }
+}
+
+void DiskShardReader::begin_load(std::filesystem::path snapshot_path, ShardId shard) {
+  cancel_load();
+  events_ = std::make_shared<EventQueue>();
+  thread_->post_operation([source = source_, events = events_, path = std::move(snapshot_path), shard] {
+    events->push_event(source->read_shard(path, shard, *events));
+  });
+}
+
+std::optional<LoadEvent> DiskShardReader::take_event() {
+  return events_->pop_event();
 }
 
 }  // namespace lifeline::detail

@@ -4,6 +4,7 @@
 
 #include "os/background_thread.hpp"
 #include "snapshots/snapshot_store.hpp"
+#include "storage/disk_shard_reader.hpp"
 #include "storage/recovery_files.hpp"
 
 namespace lifeline::detail {
@@ -25,6 +26,8 @@ class DiskSnapshotStore final : public SnapshotStore {
   void write_manifest(SnapshotManifest manifest) override;
   void write_marker(SnapshotId snapshot) override;
   std::vector<StoreCompletion> take_completions() override;
+  void begin_load(const RestoredSnapshot& snapshot, ShardId shard) override;
+  std::optional<LoadEvent> take_load_event() override { return reader_.take_event(); }
 
  private:
   class Writer;
@@ -32,6 +35,8 @@ class DiskSnapshotStore final : public SnapshotStore {
   std::shared_ptr<Writer> writer_;  ///< Shared with the queued operations.
   BackgroundThread* snapshot_thread_;
   BackgroundThread* marker_thread_;
+  RecoveryFiles files_;
+  DiskShardReader reader_;
 };
 
 }  // namespace lifeline::detail

@@ -166,7 +166,7 @@ RestartPoint RecoveryFiles::find_restart_point(std::uint32_t last_run_number,
     for (const SnapshotId id : list_numbers(run, snapshot_prefix)) {
       try {
         if (std::optional<RestoredState> state =
-                read_snapshot(get_snapshot_path(run, id), problem_fingerprint)) {
+                read_snapshot(get_snapshot_path(run, id), run, problem_fingerprint)) {
           point.state = std::move(*state);
           point.description = fmt::format("snapshot {} of run {}", id, run);
           is_restored = true;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <map>
 #include <system_error>
 
 #include "lifeline/detail/codec.hpp"
@@ -17,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view node_file_prefix = "node-";
+constexpr std::string_view suspect_prefix = "suspect-";
 
 /// Calls `parse` and adds the file's name to a DecodeError.
 template <typename Parse>
@@ -141,7 +143,12 @@ void SnapshotReader::read_records(const SavedShard& shard, const std::function<v
   }
 }
 
-void SnapshotReader::read_shard(const SavedShard& shard, const std::function<void(Bytes)>& consume) const {
+void SnapshotReader::read_shard(ShardId id, const std::function<void(Bytes)>& consume) const {
+  const auto entry = std::ranges::lower_bound(manifest_.shards, id, {}, &SavedShard::id);
+  if (entry == manifest_.shards.end() || entry->id != id) {
+    throw DecodeError(fmt::format("{}: it has no shard {}", manifest_name, to_number(id)));
+  }
+  const SavedShard& shard = *entry;
   parse_file(get_file_path(shard), [&] {
     if (!version_1_manifest_) {
       return read_records(shard, consume);
@@ -154,24 +161,47 @@ void SnapshotReader::read_shard(const SavedShard& shard, const std::function<voi
   });
 }
 
-std::optional<RestoredState> read_snapshot(const fs::path& snapshot_path,
+void SnapshotReader::check_files() {
+  const std::vector<std::uint64_t> suspects = list_numbered_entries(path_, suspect_prefix);
+  std::map<fs::path, std::uint64_t> required_sizes;
+  for (SavedShard& shard : manifest_.shards) {
+    if (version_1_manifest_) {
+      read_shard(shard.id, [&shard](const Bytes& piece) { shard.section.size += piece.size(); });
+      continue;
+    }
+    if (std::ranges::count(suspects, to_number(shard.id)) > 0) {
+      read_shard(shard.id, [](const Bytes& /*piece*/) {});
+    }
+    std::uint64_t& size = required_sizes[get_file_path(shard)];
+    size = std::max(size, shard.section.offset + shard.section.size);
+  }
+  for (const auto& [path, required_size] : required_sizes) {
+    if (!fs::exists(path) || fs::file_size(path) < required_size) {
+      throw DecodeError(fmt::format("{}: the file is {}", path.filename().string(),
+                                    fs::exists(path) ? "truncated" : "missing"));
+    }
+  }
+}
+
+bool mark_suspect_shard(const fs::path& snapshot_path, ShardId shard) {
+  try {
+    return create_file_exclusively(snapshot_path / fmt::format("{}{}", suspect_prefix, to_number(shard)), "");
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+std::optional<RestoredState> read_snapshot(const fs::path& snapshot_path, std::uint32_t run_number,
                                            const std::string& problem_fingerprint) {
-  const std::optional<SnapshotReader> reader = SnapshotReader::open_snapshot(snapshot_path);
+  std::optional<SnapshotReader> reader = SnapshotReader::open_snapshot(snapshot_path);
   if (!reader) {
     return std::nullopt;
   }
   if (reader->get_problem_fingerprint() != problem_fingerprint) {
     throw DecodeError(fmt::format("{}: it belongs to another problem", manifest_name));
   }
-  const SnapshotManifest& manifest = reader->get_manifest();
-  RestoredState state{.phase = manifest.phase,
-                      .next_shard_id = manifest.next_shard_id,
-                      .deleted_totals = manifest.deleted_totals};
-  for (const SavedShard& shard : manifest.shards) {
-    std::vector<Bytes>& pieces = state.shards.emplace_back(shard.id, shard.kind).pieces;
-    reader->read_shard(shard, [&pieces](Bytes piece) { pieces.push_back(std::move(piece)); });
-  }
-  return state;
+  reader->check_files();
+  return make_restored_state(run_number, reader->get_manifest());
 }
 
 }  // namespace lifeline::detail

@@ -2,6 +2,7 @@
 //
 //   node-ID     the shards that this node wrote, each as one section with the format of a record file
 //   manifest    names the section of every shard
+//   suspect-I   a node could not load shard I, so a founder verifies it
 #pragma once
 
 #include <filesystem>
@@ -36,7 +37,11 @@ class SnapshotReader {
   [[nodiscard]] std::optional<std::uint64_t> get_unix_time_ns() const { return unix_time_ns_; }
 
   /// Passes each piece of the shard to `consume`, after it has verified the piece's checksum.
-  void read_shard(const SavedShard& shard, const std::function<void(Bytes)>& consume) const;
+  void read_shard(ShardId id, const std::function<void(Bytes)>& consume) const;
+
+  /// Checks what a founder can afford: the size of every file, and the contents of the suspect shards. For
+  /// version 1, which one node could hold, it reads every shard, and sets its size in the manifest.
+  void check_files();
 
  private:
   [[nodiscard]] std::filesystem::path get_file_path(const SavedShard& shard) const;
@@ -49,9 +54,12 @@ class SnapshotReader {
   std::optional<Version1Manifest> version_1_manifest_;
 };
 
-/// Returns the state from which a run starts, or nothing if the snapshot has no manifest. Throws like
-/// SnapshotReader.
+/// Returns the state from which a run starts, or nothing if the snapshot has no manifest. Applies
+/// SnapshotReader::check_files, and throws like it. `run_number` is the run that wrote the snapshot.
 std::optional<RestoredState> read_snapshot(const std::filesystem::path& snapshot_path,
-                                           const std::string& problem_fingerprint);
+                                           std::uint32_t run_number, const std::string& problem_fingerprint);
+
+/// Returns false if the mark exists already, or cannot be written.
+bool mark_suspect_shard(const std::filesystem::path& snapshot_path, ShardId shard);
 
 }  // namespace lifeline::detail

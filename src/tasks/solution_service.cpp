@@ -34,7 +34,7 @@ void SolutionService::poll(Report& report) {
     }
     unsent_size += get_solutions(*primary).get_unsent_size();
   }
-  workers_.set_paused(unsent_size >= max_solution_backlog_size);
+  is_backlogged_ = unsent_size >= max_solution_backlog_size;
   if (error_ && !report.end) {
     report.end = EndRequest{.state = RunState::failed, .cause = *error_};
   }

@@ -8,19 +8,20 @@
 
 namespace lifeline::detail {
 
-/// Moves the solutions of the task shards of which this node is primary towards the file, and pauses the
-/// workers while too many wait.
+/// Moves the solutions of the task shards of which this node is primary towards the file.
 class SolutionService {
  public:
   /// Does nothing if `store` is null or disabled.
-  SolutionService(MemberContext& context, Replication& replication, Workers& workers, SolutionStore* store)
+  SolutionService(MemberContext& context, Replication& replication, SolutionStore* store)
       : context_(context),
         replication_(replication),
-        workers_(workers),
         store_(store != nullptr && store->is_enabled() ? store : nullptr) {}
 
   /// Asks in `report` for the failure of the job if a write has failed.
   void poll(Report& report);
+
+  /// Whether so many solutions wait that the workers must pause.
+  [[nodiscard]] bool is_backlogged() const { return is_backlogged_; }
 
   /// Whether the file of this run holds all solutions of the shard.
   [[nodiscard]] bool is_drained(const Primary& primary) const;
@@ -45,13 +46,13 @@ class SolutionService {
 
   MemberContext& context_;
   Replication& replication_;
-  Workers& workers_;
   SolutionStore* store_;
   std::optional<PendingWrite> write_;
   /// Of the latest write. A new primary writes even if no block waits, which checks that it sees the file.
   std::optional<Epoch> written_term_;
   PublicationState publication_state_ = PublicationState::not_started;
   std::optional<std::string> error_;
+  bool is_backlogged_ = false;
 };
 
 }  // namespace lifeline::detail

@@ -8,6 +8,7 @@
 #include "topology/failure_domains.hpp"
 #include "topology/object_placement.hpp"
 #include "topology/replica_placement.hpp"
+#include "topology/shard_loading.hpp"
 #include "topology/view_invariants.hpp"
 
 namespace lifeline::detail {
@@ -124,17 +125,19 @@ std::optional<ShardTotals> apply_deletions(View& next, const std::map<ShardId, S
   return totals;
 }
 
-/// The founder gets the root shard. A later member gets a new shard, which serves without a copy.
+/// A joiner gets an unloaded shard, or else a new one, which serves without a copy.
 void assign_task_shards(View& next) {
-  if (next.shards.empty()) {
-    next.add_shard(ShardKind::tasks);
-  }
+  const bool has_unloaded_shard = next.has_unloaded_shard();
   for (Member& member : next.members) {
     if (member.is_working() && member.task_shard == ShardId::none) {
-      ShardConfig& shard = next.epoch == 1 ? next.get_shard(root_shard) : next.add_shard(ShardKind::tasks);
+      ShardConfig* unloaded_shard = has_unloaded_shard ? find_unloaded_task_shard(next, member) : nullptr;
+      ShardConfig& shard = unloaded_shard != nullptr ? *unloaded_shard : next.add_shard(ShardKind::tasks);
       shard.owner = member.id;
       member.task_shard = shard.id;
     }
+  }
+  if (next.shards.empty()) {
+    next.add_shard(ShardKind::tasks);  // The root shard of a founder without workers.
   }
 }
 
@@ -225,12 +228,14 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   next.voters = requests.voters;
   const std::optional<ShardTotals> deleted_totals = apply_deletions(next, requests.deletions);
   apply_promotions(next, requests, replica_count_);
+  apply_loads(next, requests);
   apply_evictions(next, requests.evictions);
   apply_leaves(next, requests.leaves);
   apply_joins(next, view, requests.joins);
   assign_task_shards(next);
   assign_object_shards(next, requests, object_shard_count_);
   place_replicas(next, replica_count_, view.next_shard_id, requests);
+  assign_loaders(next, replica_count_);
   remove_finished_leavers(next, view);
   check_planned_view(view, next);
   ViewDelta delta = compute_delta(view, next);
@@ -241,10 +246,13 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
 View Planner::make_first_view(RunId run_id, const ProcessInfo& founder,
                               const RestoredShards& restored) const {
   const NodeId founder_id{1};
-  View empty_view{
-      .run_id = run_id, .next_shard_id = restored.next_shard_id, .deleted_totals = restored.deleted_totals};
-  for (const auto& [id, kind] : restored.kinds) {
-    empty_view.shards.push_back({.id = id, .kind = kind, .version = 1, .term = 1, .replicas = {founder_id}});
+  View empty_view{.run_id = run_id,
+                  .shards = restored.shards,
+                  .next_shard_id = restored.next_shard_id,
+                  .deleted_totals = restored.deleted_totals};
+  for (ShardConfig& shard : empty_view.shards) {
+    shard.version = 1;
+    shard.is_unloaded = true;
   }
   return apply_delta(empty_view,
                      plan_delta(empty_view, {.joins = {{founder.nonce, founder}}, .voters = {founder_id}}));

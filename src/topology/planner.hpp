@@ -6,7 +6,7 @@ namespace lifeline::detail {
 
 /// The shards of the snapshot from which a run starts.
 struct RestoredShards {
-  std::map<ShardId, ShardKind> kinds;
+  std::vector<ShardConfig> shards;  ///< In order of id. Only `id`, `kind` and `memory_bytes` are set.
   ShardId next_shard_id = root_shard;
   ShardTotals deleted_totals;
 };
@@ -20,7 +20,7 @@ class Planner final : public ViewPlanner {
       const View& view, const std::function<bool(NodeId)>& is_eligible) const override;
   [[nodiscard]] ViewDelta plan_delta(const View& view, const ViewRequests& requests) const override;
 
-  /// Returns view 1 of a run, whose only member is `founder`. It holds the `restored` shards.
+  /// Returns view 1 of a run, whose only member is `founder`. The `restored` shards are unloaded.
   [[nodiscard]] View make_first_view(RunId run_id, const ProcessInfo& founder,
                                      const RestoredShards& restored = {}) const;
 

@@ -204,10 +204,8 @@ class TargetSelector {
   std::unordered_map<NodeId, std::size_t> held_counts_;  ///< In-sync replicas before this plan.
 };
 
-/// Makes the missing members of `target` learners, drops the surplus when there are none, and picks the
-/// primary.
-void approach_target(ShardConfig& shard, const Selection& target, const FailureDomains& domains,
-                     Epoch epoch) {
+/// Makes the missing members of `target` learners.
+void add_learners(ShardConfig& shard, const Selection& target, Epoch epoch) {
   std::vector<Learner> learners;
   for (const Candidate* candidate : target) {
     if (!shard.has_replica(candidate->id)) {
@@ -217,6 +215,10 @@ void approach_target(ShardConfig& shard, const Selection& target, const FailureD
   }
   std::ranges::sort(learners, {}, &Learner::node);
   shard.learners = std::move(learners);
+}
+
+/// Drops the surplus replicas once no learner remains, and picks the primary.
+void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureDomains& domains) {
   if (shard.learners.empty()) {
     std::erase_if(shard.replicas, [&](NodeId id) { return !contains(target, domains.find_candidate(id)); });
   }
@@ -230,12 +232,36 @@ void approach_target(ShardConfig& shard, const Selection& target, const FailureD
   }
 }
 
+/// The notices of one reclaim span several views, and each has moved primaries to the members that remained.
+void spread_primaries(View& view) {
+  const std::size_t max_count = (view.shards.size() / view.members.size()) + 1;
+  std::unordered_map<NodeId, std::size_t> counts;
+  for (ShardConfig& shard : view.shards) {
+    const bool is_pinned = shard.kind == ShardKind::tasks && shard.owner != NodeId::none;
+    if (!shard.replicas.empty() && !is_pinned && counts[shard.get_primary()] >= max_count) {
+      const auto primary =
+          std::ranges::min_element(shard.replicas, {}, [&](NodeId id) { return counts[id]; });
+      std::rotate(shard.replicas.begin(), primary, primary + 1);
+    }
+    ++counts[shard.get_primary()];
+  }
+}
+
 }  // namespace
 
 void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_shard,
                     const ViewRequests& requests) {
+  // R21: the copies to the staying members begin at once, but the leavers write the snapshot.
+  const bool begins_evacuation = view.evacuation_snapshot == 0 && view.needs_evacuation();
+  const bool keeps_replicas = begins_evacuation || (view.is_evacuating() && view.needs_evacuation());
+  if (begins_evacuation) {
+    spread_primaries(view);
+  }
   const FailureDomains domains(view.members);
   if (domains.get_candidates().empty()) {
+    for (ShardConfig& shard : view.shards) {
+      shard.learners.clear();  // No leaver hands over to another.
+    }
     return;
   }
   TargetSelector selector(view, domains, replica_count);
@@ -266,7 +292,10 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
       selector.shed_load(shard, target);
       selector.complete_target(shard, target);
       avoid_silent_nodes(shard, target);
-      approach_target(shard, target, domains, view.epoch);
+      add_learners(shard, target, view.epoch);
+      if (!keeps_replicas) {
+        hand_over_shard(shard, target, domains);
+      }
     }
   }
 }

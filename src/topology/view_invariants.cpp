@@ -17,10 +17,12 @@ void check_holders(const View& next, const ShardConfig& shard) {
   }
   check_invariant(shard.replicas.empty() || shard.frozen_holders.empty(),
                   "only an unavailable shard has frozen holders");
+  check_invariant(shard.is_unloaded ? holders.empty() : shard.loader == NodeId::none,
+                  "an unloaded shard has no replica, and a loaded one no loader");
   if (shard.kind == ShardKind::tasks && shard.owner != NodeId::none) {
-    check_invariant(
-        shard.get_primary() == shard.owner && next.find_member(shard.owner)->task_shard == shard.id,
-        "the owner of a task shard is its primary, and has no other");
+    check_invariant((shard.is_unloaded || shard.get_primary() == shard.owner) &&
+                        next.find_member(shard.owner)->task_shard == shard.id,
+                    "the owner of a task shard is its primary, and has no other");
   }
 }
 

@@ -109,7 +109,7 @@ TEST_P(LargeInput, JoinerDownloadsTheInputOfARunningSnapshot) {
   });
   EXPECT_LT(get_sent_byte_count(), input_size * 11 / 10);
   wait_for_saved_snapshot();
-  EXPECT_TRUE(get_directory().read_latest_snapshot().phase.input == get_view().phase.input);
+  EXPECT_TRUE(get_directory().read_latest_snapshot().state.phase.input == get_view().phase.input);
 }
 
 TEST_P(LargeInput, ManyJoinersReceiveFewRepeatedPieces) {

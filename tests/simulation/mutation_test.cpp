@@ -177,16 +177,16 @@ TEST_P(Mutations, LostRunWithinFaultBudgetIsCaught) {
 TEST_P(Mutations, SnapshotWithCapturesFromDifferentTimesIsCaught) {
   get_settings().job.snapshot_interval = 1s;
   start_run(5);
-  const RestoredState earlier = get_directory().read_latest_snapshot();
+  const StoredSnapshot earlier = get_directory().read_latest_snapshot();
   const ShardId shard = get_task_shard(get_coordinator());
   get_cluster().start_process();
   const Process& joiner = get_cluster().start_process();
   get_faults().reclaim_processes({&get_coordinator()});
   wait_until(
       [&] { return get_directory().get_latest_snapshot_id() >= 3 && joiner.get_id() != NodeId::none; });
-  RestoredState mixed = get_directory().read_latest_snapshot();
+  StoredSnapshot mixed = get_directory().read_latest_snapshot();
   ASSERT_EQ(shard, root_shard);
-  mixed.shards.front() = earlier.shards.front();
+  mixed.pieces.at(shard) = earlier.pieces.at(shard);
   EXPECT_THROW(check_snapshot(mixed, get_settings().workload), CheckFailure);
 }
 

@@ -70,7 +70,19 @@ class RestartPointTest : public testing::Test {
 
   [[nodiscard]] std::string find_restored_piece() const {
     const RestartPoint point = find_point();
-    return point.state.shards.empty() ? "root" : point.state.shards.at(1).pieces.at(0);
+    return point.state.shards.empty() ? "root" : load_shard(point.state.snapshot, ShardId{1}).front().bytes;
+  }
+
+  [[nodiscard]] std::vector<LoadEvent> load_shard(const RestoredSnapshot& snapshot, ShardId shard) const {
+    BackgroundThread thread;
+    DiskSnapshotStore store(directory_, snapshot.run_number + 1, fingerprint_, thread, thread);
+    store.begin_load(snapshot, shard);
+    EXPECT_TRUE(thread.wait_until_idle(std::chrono::minutes(1)));
+    std::vector<LoadEvent> events;
+    while (std::optional<LoadEvent> event = store.take_load_event()) {
+      events.push_back(std::move(*event));
+    }
+    return events;
   }
 
   std::string fingerprint_ = compute_fingerprint("problem");
@@ -119,9 +131,26 @@ TEST_F(RestartPointTest, FallsBackFromADamagedSnapshotAndSaysSo) {
   EXPECT_EQ(find_restored_piece(), "1.1");
   EXPECT_THAT(find_point().warnings, ElementsAre(HasSubstr("snapshot 2 of run 1 is damaged (node-2")));
   fs::copy_file(get_shard_path(1, 1), path, fs::copy_options::overwrite_existing);
+  const RestoredSnapshot snapshot = find_point().state.snapshot;
+  EXPECT_EQ(snapshot.id, 2U);  // The founder checks only the sizes, until a loader has found damage.
+  EXPECT_EQ(load_shard(snapshot, ShardId{1}).back().kind, LoadEvent::Kind::damage);
   EXPECT_THAT(find_point().warnings, ElementsAre(HasSubstr("belongs to another snapshot")));
   fs::remove(get_shard_path(1, 0));
   EXPECT_EQ(find_restored_piece(), "root");
+}
+
+TEST_F(RestartPointTest, RepairedShardIsRestoredAndItsSecondFailureStartsNoFurtherRun) {
+  save_snapshot(1, 1);
+  const RestoredSnapshot snapshot = find_point().state.snapshot;
+  const fs::path path = get_shard_path(1, 1);
+  const std::string contents = read_file(path);
+  const std::string zeros(contents.size(), '\0');
+  replace_file(path, zeros);
+  EXPECT_EQ(load_shard(snapshot, ShardId{1}).back().kind, LoadEvent::Kind::damage);
+  replace_file(path, contents);
+  EXPECT_EQ(find_restored_piece(), "1.1");
+  replace_file(path, zeros);
+  EXPECT_EQ(load_shard(snapshot, ShardId{1}).back().kind, LoadEvent::Kind::error);
 }
 
 TEST_F(RestartPointTest, AMarkerBlocksEverySnapshotUpToItsOwn) {

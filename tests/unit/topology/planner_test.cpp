@@ -6,6 +6,7 @@
 #include <set>
 
 #include "planned_cluster.hpp"
+#include "topology/shard_loading.hpp"
 #include "topology/topology.hpp"
 #include "topology/view_invariants.hpp"
 #include "wire/invariant.hpp"
@@ -258,14 +259,49 @@ TEST(Planner, DeletionAddsTheTotalsOnceAndWaitsForARunningSnapshot) {
 }
 
 TEST(Planner, FounderOwnsTheRootOfRestoredShardsWithSparseIds) {
-  const View view =
-      Planner(3).make_first_view(RunId{1}, {.worker_count = 1},
-                                 {.kinds = {{root_shard, ShardKind::tasks}, {ShardId{70}, ShardKind::tasks}},
-                                  .next_shard_id = ShardId{90}});
+  const View view = Planner(3).make_first_view(
+      RunId{1}, {.worker_count = 1},
+      {.shards = {{.id = root_shard}, {.id = ShardId{70}}}, .next_shard_id = ShardId{90}});
   EXPECT_EQ(view.members.front().task_shard, root_shard);
-  EXPECT_TRUE(view.get_shard(ShardId{70}).is_retiring());
+  EXPECT_EQ(view.get_shard(ShardId{70}).owner, NodeId::none);
+  EXPECT_EQ(view.count_unloaded_shards(), 2U);
   EXPECT_TRUE(view.is_shard_deleted(ShardId{89}));
   EXPECT_FALSE(view.is_shard_deleted(ShardId{90}));
+}
+
+/// Returns a run that restores 8 task shards and 8 object shards of 100 MB each, on nodes with 1 GB each.
+View start_restore(std::uint32_t node_count) {
+  RestoredShards restored{.next_shard_id = ShardId{16}};
+  for (std::uint32_t id = 0; id < 16; ++id) {
+    restored.shards.push_back({.id = ShardId{id},
+                               .kind = id < 8 ? ShardKind::tasks : ShardKind::objects,
+                               .memory_bytes = 100'000'000});
+  }
+  const auto make_process = [](std::uint32_t number) {
+    return ProcessInfo{.nonce = ProcessNonce{number}, .worker_count = 1, .memory_limit_bytes = 1'000'000'000};
+  };
+  const Planner planner(3, 8);
+  const View view = planner.make_first_view(RunId{1}, make_process(1), restored);
+  ViewRequests requests{.voters = view.voters};
+  for (std::uint32_t number = 2; number <= node_count; ++number) {
+    requests.joins[ProcessNonce{number}] = make_process(number);
+  }
+  return apply_delta(view, planner.plan_delta(view, requests));
+}
+
+TEST(Planner, EachJoinerLoadsAnUnloadedTaskShardAsItsOwn) {
+  const View view = start_restore(8);
+  EXPECT_EQ(view.shards.size(), 16U);
+  for (const Member& member : view.members) {
+    EXPECT_EQ(view.get_shard(member.task_shard).loader, member.id);
+  }
+  EXPECT_EQ(find_memory_shortage(view, 3), std::nullopt);
+}
+
+TEST(Planner, NothingIsLoadedUntilAllObjectsFit) {
+  const MemoryDemand demand = find_memory_shortage(start_restore(3), 3).value_or(MemoryDemand{});
+  EXPECT_EQ(demand.available_bytes, 3'000'000'000U);
+  EXPECT_EQ(demand.required_bytes, 6'400'000'000U);
 }
 
 TEST(ViewInvariants, RefuseEachFaultyPlan) {

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "membership/member_context.hpp"
+#include "membership/messages.hpp"
+#include "replication/replica.hpp"
+#include "snapshots/snapshot_store.hpp"
+
+namespace lifeline::detail {
+
+/// Reads the unloaded shards that the view assigns to this node, one at a time.
+///
+/// R22: a loaded shard is in the process's ReplicaStore before it is reported. The view that makes this node
+/// its replica may be followed by one that fences the node, and R12 then relies on that replica.
+class ShardLoader {
+ public:
+  ShardLoader(MemberContext& context, ReplicaStore& replicas, MachineFactory make_machine,
+              SnapshotStore* store)
+      : context_(context), replicas_(replicas), make_machine_(std::move(make_machine)), store_(store) {}
+
+  void on_view();
+
+  /// Adds the loaded shards to `report`, or asks for the end of the run if a shard cannot be loaded.
+  void poll(Report& report);
+
+ private:
+  void begin_next_load();
+  void continue_load();
+  void fail_load(RunState state, std::string_view cause);
+
+  MemberContext& context_;
+  ReplicaStore& replicas_;
+  MachineFactory make_machine_;
+  SnapshotStore* store_;
+  std::vector<ShardId> assigned_shards_;  ///< Task shards first.
+  ShardId loading_shard_ = ShardId::none;
+  std::unique_ptr<Replica> partial_replica_;  ///< Of `loading_shard_`. Null between loads.
+  std::optional<EndRequest> end_request_;
+};
+
+}  // namespace lifeline::detail

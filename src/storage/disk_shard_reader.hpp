@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "os/background_thread.hpp"
+#include "snapshots/snapshot_store.hpp"
+
+namespace lifeline::detail {
+
+/// Implements SnapshotStore::begin_load and take_load_event. `thread` reads and verifies a few megabytes
+/// ahead, and must live until the process exits.
+class DiskShardReader {
+ public:
+  explicit DiskShardReader(BackgroundThread& thread);
+  ~DiskShardReader();
+  DiskShardReader(const DiskShardReader&) = delete;
+  DiskShardReader& operator=(const DiskShardReader&) = delete;
+
+  /// `snapshot_path` must be the same in every call.
+  void begin_load(std::filesystem::path snapshot_path, ShardId shard);
+  std::optional<LoadEvent> take_event();
+
+ private:
+  class EventQueue;
+  class Source;
+
+  void cancel_load();
+
+  BackgroundThread* thread_;
+  std::shared_ptr<Source> source_;
+  std::shared_ptr<EventQueue> events_;  ///< Of the current load.
+};
+
+}  // namespace lifeline::detail

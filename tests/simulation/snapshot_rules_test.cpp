@@ -1,0 +1,181 @@
+// The named scenarios of rules R19 to R21: snapshots on slow or failing storage, and final snapshots.
+#include "objects/messages.hpp"
+#include "scenario.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+class SnapshotRules : public Scenario {
+ protected:
+  static constexpr std::size_t shard_bytes = 100'000;
+
+  /// Starts a run in which writing the shard of one node takes about `shard_write_time`.
+  void start_slow_run(std::uint32_t node_count, Duration shard_write_time, Duration work_time = 20s) {
+    get_settings().workload.padding_size = shard_bytes / 4;
+    start_run(node_count, work_time);
+    wait_for_snapshot(request_snapshot());
+    get_directory().get_conditions().bytes_per_second =
+        static_cast<double>(get_directory().get_latest_snapshot_size()) / node_count /
+        to_seconds(shard_write_time);
+  }
+
+  /// Returns once the snapshot has started.
+  SnapshotId request_snapshot() {
+    const SnapshotId snapshot = get_view().recovery.started_snapshot + 1;
+    get_coordinator().apply_input([](Node& node) { node.request_snapshot(); });
+    wait_until([&] { return get_view().recovery.started_snapshot == snapshot; });
+    return snapshot;
+  }
+
+  /// Expects that the snapshot is saved.
+  void wait_for_snapshot(SnapshotId snapshot, Duration timeout = 30s) {
+    wait_until([&] { return get_view().recovery.settled_snapshot >= snapshot; }, timeout);
+    EXPECT_EQ(get_view().recovery.saved_snapshot, snapshot) << get_view().recovery.failure.cause;
+  }
+
+  void expect_resumption(std::uint32_t node_count) {
+    get_directory().get_conditions() = {};
+    start_nodes(node_count);
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+    EXPECT_LT(get_cluster().get_work_context().executed_task_count,
+              get_settings().workload.get_all_tasks().get_size());
+  }
+
+  void crash_and_resume(std::uint32_t node_count) {
+    get_faults().crash_processes(get_cluster().get_live_processes(), CloseMode::silent);
+    EXPECT_EQ(finish_run(), RunStatus::abandoned);
+    expect_resumption(node_count);
+  }
+};
+
+TEST_P(SnapshotRules, R19BackupWritesTheCaptureOfACrashedPrimary) {
+  start_slow_run(8, 2s);
+  const SnapshotId snapshot = request_snapshot();
+  get_cluster().run_for(200ms);
+  get_faults().crash_processes({get_non_voters().front(), &get_coordinator()}, CloseMode::reset);
+  wait_for_snapshot(snapshot);
+  crash_and_resume(3);
+}
+
+TEST_P(SnapshotRules, R19CaptureOutlivesEveryNodeThatTookIt) {
+  start_slow_run(4, 3s);
+  const ProcessList old_processes = get_cluster().get_live_processes();
+  const SnapshotId snapshot = request_snapshot();
+  for (Process* process : old_processes) {
+    get_cluster().start_process();
+    get_faults().reclaim_processes({process});
+    wait_until([&] { return !process->is_alive(); });
+  }
+  ASSERT_TRUE(get_view().recovery.has_running_snapshot());
+  EXPECT_GT(count_branch("held_capture_copied"), 0U);
+  wait_for_snapshot(snapshot);
+  crash_and_resume(2);
+}
+
+TEST_P(SnapshotRules, R19SuccessorCapturesIfItsPredecessorNeverKnewTheSnapshot) {
+  start_run(8);
+  Process& primary = *get_non_voters().front();
+  get_faults().crash_processes({&primary}, CloseMode::silent);
+  const SnapshotId snapshot = request_snapshot();
+  wait_for_branch("captured_in_later_term");
+  wait_for_snapshot(snapshot);
+  crash_and_resume(3);
+}
+
+TEST_P(SnapshotRules, SlowStorageStretchesTheIntervalAndFailsNoSnapshot) {
+  get_settings().job.snapshot_interval = 5s;
+  get_settings().workload.task_duration = 20ms;
+  start_slow_run(3, 45s, 200s);
+  const SnapshotId snapshot = request_snapshot();
+  const Time start_time = get_cluster().get_time();
+  wait_for_snapshot(snapshot, 90s);
+  const Duration write_time = get_cluster().get_time() - start_time;
+  wait_until([&] { return get_view().recovery.started_snapshot > snapshot; }, 90s);
+  EXPECT_NEAR(to_seconds(get_cluster().get_time() - start_time), 2 * to_seconds(write_time), 1);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(SnapshotRules, StalledStoreFailsTheSnapshot) {
+  get_settings().workload.task_duration = 20ms;
+  start_slow_run(3, 1000s, 100s);
+  const SnapshotId snapshot = request_snapshot();
+  wait_until([&] { return get_view().recovery.settled_snapshot == snapshot; }, 70s);
+  EXPECT_GT(count_branch("snapshot_store_stalled"), 0U);
+  EXPECT_EQ(get_view().recovery.failure.snapshot, snapshot);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(SnapshotRules, R20NoOperationIsAnsweredAfterTheFinalCapture) {
+  get_settings().workload.uses_objects = true;
+  get_settings().job.object_shard_count = 2;
+  start_slow_run(5, 2s);
+  get_objects().start_traffic(2ms);
+  wait_until([&] { return get_objects().get_reply_count() > 100; });
+  get_faults().suspend_run(get_coordinator());
+  wait_until([&] { return get_view().snapshot_origin.is_final; });
+  get_cluster().run_for(100ms);  // The replies to operations from before the captures arrive.
+  const std::uint64_t reply_count = get_objects().get_reply_count();
+  EXPECT_EQ(finish_run(), RunStatus::suspended);
+  EXPECT_EQ(get_objects().get_reply_count(), reply_count);
+}
+
+TEST_P(SnapshotRules, R20RunGoesOnUntilAFinalSnapshotIsSaved) {
+  get_settings().workload.uses_objects = true;
+  start_run(5, 30s);
+  get_objects().start_traffic(10ms);
+  wait_until([&] { return get_objects().get_reply_count() > 100; });
+  get_directory().get_conditions().failure_probability = 1;
+  get_faults().suspend_run(get_coordinator());
+  get_cluster().run_for(8s);
+  const std::uint64_t reply_count = get_objects().get_reply_count();
+  get_cluster().run_for(4s);
+  EXPECT_FALSE(get_view().has_ended());
+  EXPECT_GT(get_objects().get_reply_count(), reply_count);
+  get_directory().get_conditions().failure_probability = 0;
+  EXPECT_EQ(finish_run(), RunStatus::suspended);
+  EXPECT_EQ(get_view().recovery.saved_snapshot, get_view().recovery.started_snapshot);
+}
+
+TEST_P(SnapshotRules, R20ReplacementContinuesTheRunAfterAFinalSnapshot) {
+  get_settings().workload.uses_objects = true;
+  start_run(3, 5s);
+  get_objects().start_traffic(10ms);
+  get_faults().reclaim_processes(get_cluster().get_live_processes());
+  wait_until(
+      [&] { return get_view().snapshot_origin.is_final && !get_view().recovery.has_running_snapshot(); });
+  get_cluster().start_process();
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+// One node would need 16 s for the snapshot.
+TEST_P(SnapshotRules, R21LeaversWriteTheirShardsAlthoughTheLastNoticeIsLate) {
+  start_slow_run(8, 2s);
+  const SnapshotId previous_snapshot = get_view().recovery.saved_snapshot;
+  ProcessList leavers = get_cluster().get_live_processes();
+  Process* const last_leaver = leavers.back();
+  leavers.pop_back();
+  get_faults().reclaim_processes(leavers);
+  get_cluster().run_for(500ms);
+  get_faults().reclaim_processes({last_leaver});
+  EXPECT_EQ(finish_run(), RunStatus::suspended);
+  EXPECT_GT(get_view().recovery.saved_snapshot, previous_snapshot);
+  expect_resumption(2);
+}
+
+TEST_P(SnapshotRules, R21LeaversHandOverInTimeIfTheirSnapshotIsTooSlow) {
+  start_slow_run(8, 30s, 5s);
+  ProcessList leavers = get_cluster().get_live_processes();
+  leavers.pop_back();
+  get_faults().reclaim_processes(leavers);
+  wait_until([&] { return get_cluster().get_live_processes().size() == 1; });
+  for (const Process* leaver : leavers) {
+    EXPECT_EQ(leaver->get_history().exit.value_or(NodeExit{}).reason, ExitReason::left);
+  }
+  EXPECT_GT(get_view().recovery.overdue_snapshot, 0U);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotRules, get_scenario_seeds());
+
+}  // namespace
+}  // namespace lifeline::detail::simulator
