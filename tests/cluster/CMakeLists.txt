@@ -30,3 +30,8 @@ lifeline_add_program(lifeline-long-task-search NO_INSTALL SOURCES long_task_sear
 find_package(OpenMP QUIET)
 lifeline_add_program(lifeline-user-code-search NO_INSTALL SOURCES user_code_search.cpp
                      DEPENDS lifeline::lifeline $<TARGET_NAME_IF_EXISTS:OpenMP::OpenMP_CXX>)
+
+lifeline_add_program(shared-state-search NO_INSTALL SOURCES shared_state_search.cpp DEPENDS lifeline::lifeline)
+add_library(slow-resolver MODULE slow_resolver.cpp)
+target_link_libraries(slow-resolver PRIVATE ${CMAKE_DL_LIBS})
+set_target_properties(slow-resolver PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
