@@ -20,6 +20,13 @@ struct WorkStatistics {
   std::uint64_t leaving_worker_ns = 0;      ///< Idle after Workers::stop.
   std::uint64_t publication_count = 0;
 
+  /// The granted time that went into tasks that are still unpublished, or were rolled back.
+  [[nodiscard]] std::uint64_t get_remainder_ns() const {
+    const std::uint64_t accounted_ns = busy_worker_ns + joining_worker_ns + waiting_worker_ns +
+                                       object_wait_worker_ns + publishing_worker_ns + leaving_worker_ns;
+    return granted_worker_ns - std::min(granted_worker_ns, accounted_ns);
+  }
+
   void merge(const WorkStatistics& other) {
     task_count += other.task_count;
     granted_worker_ns += other.granted_worker_ns;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "wire/user_code.hpp"
+
 namespace lifeline::detail {
 
 void append_operation(Bytes& batch, OperationHeader header, BytesView argument) {
@@ -26,6 +28,7 @@ Bytes combine_states(TypeId type, BytesView state, BytesView operand) {
   }
   Bytes new_state;
   Bytes result;
+  const UserCodeScope scope;
   combine(&state, operand, new_state, result);
   return new_state;
 }

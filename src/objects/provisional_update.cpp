@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "wire/hash.hpp"
+#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -13,6 +14,7 @@ std::uint64_t compute_bound_bits(TypeId type, Opcode opcode, BytesView record) {
   Bytes unused_state;
   Bytes value;
   if (const OperationFunction get_bound = find_operation(type, opcode)) {
+    const UserCodeScope scope;
     get_bound(record.empty() ? nullptr : &record, {}, unused_state, value);
   }
   value.resize(sizeof(std::uint64_t));

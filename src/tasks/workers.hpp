@@ -16,6 +16,7 @@
 
 #include "lifeline/detail/application.hpp"
 #include "membership/work_statistics.hpp"
+#include "wire/types.hpp"
 
 namespace lifeline::detail {
 
@@ -108,6 +109,12 @@ class Workers {
 
   /// Asks every worker to publish after its current task and to start no other.
   virtual void stop() = 0;
+
+  /// After stop(): whether a task is still running whose result would count.
+  [[nodiscard]] virtual bool has_task_to_finish() const { return get_load().busy_worker_count > 0; }
+
+  /// Returns the time for which the oldest running task has run, or 0 if none runs.
+  [[nodiscard]] virtual Duration get_oldest_task_age() const { return {}; }
 
   /// While paused, workers start no task, but still publish and share. reset() ends a pause.
   virtual void set_paused(bool /*is_paused*/) {}

@@ -145,6 +145,7 @@ void Worker::run_bag() {
       publish_bag(NextStep::park);
       return;
     }
+    coordinator_->record_batch_start(index_, time_);
     serve_requests();
     if (coordinator_->is_paused()) {
       std::this_thread::sleep_for(pause_poll_interval);

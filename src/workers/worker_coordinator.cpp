@@ -132,6 +132,19 @@ WorkerLoad WorkerCoordinator::get_load() const {
   return compute_load();
 }
 
+std::optional<WorkerClock::duration> WorkerCoordinator::get_oldest_task_age() const {
+  const auto lock = lock_state();
+  const WorkerClock::time_point now = WorkerClock::now();
+  std::optional<WorkerClock::duration> age;
+  for (std::uint32_t index = 0; index < ledger_.get_worker_count(); ++index) {
+    if (const WorkerSlot& slot = slots_[index]; slot.state == SlotState::busy && !is_stale(index)) {
+      const WorkerClock::time_point start_time = slot.batch_start_time.load(std::memory_order_relaxed);
+      age = std::max(age.value_or(WorkerClock::duration()), now - start_time);
+    }
+  }
+  return age;
+}
+
 std::optional<std::uint64_t> WorkerCoordinator::publish(std::uint32_t worker_index, Publication publication,
                                                         NextStep next_step,
                                                         std::uint32_t claimed_share_count) {

@@ -75,6 +75,9 @@ class WorkerCoordinator final {
   void set_paused(bool is_paused) { is_paused_.store(is_paused, std::memory_order_relaxed); }
   [[nodiscard]] WorkerLoad get_load() const;
 
+  /// Returns nothing unless a worker is busy with a bag that it may still publish.
+  [[nodiscard]] std::optional<WorkerClock::duration> get_oldest_task_age() const;
+
   /// Ends the callbacks and tells the workers to exit. Returns, for each worker, whether it has left user
   /// code within `timeout`.
   std::vector<bool> shut_down(WorkerClock::duration timeout);
@@ -108,6 +111,11 @@ class WorkerCoordinator final {
   /// not applied.
   std::shared_ptr<ResultBuffer> take_result_buffer(std::uint32_t worker_index) {
     return std::move(slots_[worker_index].result_buffer);
+  }
+
+  /// A batch is one task if that is long. Nothing else depends on the time, so the store is relaxed.
+  void record_batch_start(std::uint32_t worker_index, WorkerClock::time_point time) {
+    slots_[worker_index].batch_start_time.store(time, std::memory_order_relaxed);
   }
 
   /// Makes the worker idle without a publication. It still holds its chunk, so the job cannot finish.
@@ -171,6 +179,7 @@ class WorkerCoordinator final {
     std::atomic<bool> has_assignment = false;  ///< Passes `assignment` to the worker, which clears it.
     std::atomic<bool> is_stale = false;        ///< The worker's bag predates the last reset().
     std::atomic<bool> has_publication_request = false;
+    std::atomic<WorkerClock::time_point> batch_start_time{};
     SlotState state = SlotState::unused;
     bool is_isolated = false;
     bool is_starving = false;

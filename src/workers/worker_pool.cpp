@@ -85,6 +85,14 @@ void WorkerPool::stop() {
   coordinator_->stop();
 }
 
+bool WorkerPool::has_task_to_finish() const {
+  return coordinator_->get_oldest_task_age() && !is_discarded(get_release_time_());
+}
+
+Duration WorkerPool::get_oldest_task_age() const {
+  return coordinator_->get_oldest_task_age().value_or(Duration());
+}
+
 void WorkerPool::set_paused(bool is_paused) {
   coordinator_->set_paused(is_paused);
 }

@@ -67,6 +67,8 @@ class WorkerPool final : public Workers {
   Progress collect_progress() override;
   PendingValue<std::vector<Bytes>> take_pending_deltas() override;
   void stop() override;
+  [[nodiscard]] bool has_task_to_finish() const override;
+  [[nodiscard]] Duration get_oldest_task_age() const override;
   void set_paused(bool is_paused) override;
   [[nodiscard]] WorkerLoad get_load() const override;
 

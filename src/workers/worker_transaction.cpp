@@ -92,6 +92,7 @@ void WorkerCoordinator::Transaction::assign_chunk(std::uint32_t worker_index) {
   self.idle_workers_.pop_back();
   self.permits_.acquire_permit();
   slot.state = SlotState::busy;
+  self.record_batch_start(worker_index, time_);
   self.starving_count_ -= std::exchange(slot.is_starving, false) ? 1 : 0;
   slot.assignment = {.chunk = self.ledger_.take_chunk(worker_index).bytes, .phase = self.phase_};
   if (self.count_busy_workers() > self.started_worker_count_) {
