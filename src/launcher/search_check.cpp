@@ -17,6 +17,7 @@
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "storage/job_directory.hpp"
+#include "storage/json_members.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -136,7 +137,7 @@ FaultCounts count_effective_faults(const std::filesystem::path& job_directory, c
   }
   std::ranges::sort(first_task_times);
   const std::uint64_t last_task_time =
-      nlohmann::json::parse(result.text).at("statistics").at("last_task_unix_time_ns");
+      nlohmann::json::parse(get_json_member(result.text, R"("statistics")")).at("last_task_unix_time_ns");
   FaultCounts counts;
   for (const nlohmann::json& event : read_json_lines(job_directory / "processes.jsonl")) {
     const std::uint64_t time = event.at("unix_time_ns");

@@ -1,6 +1,7 @@
 #include "storage/json_members.hpp"
 
 #include <algorithm>
+#include <stdexcept>
 
 #include "os/json_text.hpp"
 
@@ -159,6 +160,15 @@ class JsonScanner {
 
 std::optional<std::vector<JsonMember>> split_json_object(std::string_view text) {
   return JsonScanner(text).read_object();
+}
+
+std::string_view get_json_member(std::string_view object_text, std::string_view name) {
+  const auto members = split_json_object(object_text).value_or(std::vector<JsonMember>());
+  const auto member = std::ranges::find(members, name, &JsonMember::name);
+  if (member == members.end()) {
+    throw std::runtime_error("the text is not a JSON object with the member " + std::string(name));
+  }
+  return member->value;
 }
 
 std::string decode_json_string(std::string_view text) {

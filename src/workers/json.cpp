@@ -103,8 +103,9 @@ void append_json_number(std::string& output, long double number) {
   }
   const std::size_t offset = output.size();
   append_decimal(output, number);
-  // Parsers round a number with a fraction to a double, and many keep a large integer.
-  if (std::abs(number) < 0x1p53L && output.find_first_of(".e", offset) == std::string::npos) {
+  // Parsers round a number with a fraction to a double, and many keep an integer of 64 bits.
+  if ((std::abs(number) < 0x1p53L || std::abs(number) >= 0x1p64L) &&
+      output.find_first_of(".e", offset) == std::string::npos) {
     output += ".0";
   }
 }

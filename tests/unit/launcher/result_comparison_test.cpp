@@ -24,6 +24,16 @@ TEST(ResultComparisonTest, NamesTheFirstDifference) {
   EXPECT_NE(compare_results("0.1", "0.1001"), "equal");
 }
 
+TEST(ResultComparisonTest, ComparesNumbersBeyondTheRangeOfADouble) {
+  EXPECT_EQ(compare_results("[1.5e+434, 0.5]", "[1.5000000000000000001e+434, 0.5000000000000000001]"),
+            "equal");
+  EXPECT_EQ(compare_results("1e+434", "2e+434"),
+            R"(result is "2e+434", but the sequential search gives "1e+434")");
+  EXPECT_NE(compare_results("1e-434", "2e-434"), "equal");
+  EXPECT_NE(compare_results(R"("Infinity")", "null"), "equal");
+  EXPECT_NE(compare_results(R"("0.1")", R"("0.10000000000000002")"), "equal");
+}
+
 TEST(ResultComparisonTest, ComparesLargeIntegersExactly) {
   EXPECT_EQ(
       compare_results(R"(["\"100000000000000000000000000001"])", R"(["\"100000000000000000000000000001"])"),
