@@ -1,5 +1,5 @@
-// A flat search whose problem, input file, rounds, tasks and report have adjustable sizes. Each task reads
-// all of them, so the sum shows whether they arrived intact.
+// A flat search whose problem, input file, rounds, constants, tasks and report have adjustable sizes. Each
+// task reads all of them, so the sum shows whether they arrived intact.
 #include <chrono>
 #include <lifeline/lifeline.hpp>
 #include <numeric>
@@ -20,11 +20,14 @@ std::uint64_t get_last_number(const Numbers& numbers) {
   return numbers.empty() ? 0 : numbers.back();
 }
 
+using ConstantRef = lifeline::GlobalRef<lifeline::Constant<Numbers>>;
+
 struct ValueSearch {
   std::uint64_t task_count = 100;
   std::uint64_t task_us = 0;
   std::uint64_t round_count = 1;
   std::size_t round_size = 0;
+  std::size_t constant_size = 0;
   std::size_t task_size = 0;
   std::size_t report_size = 0;
   Numbers problem_numbers;
@@ -38,6 +41,7 @@ struct ValueSearch {
   struct Round {
     std::uint64_t index = 0;
     std::uint64_t earlier_sum = 0;
+    std::optional<ConstantRef> constant;
     Numbers numbers;
   };
   struct Report {
@@ -50,6 +54,7 @@ struct ValueSearch {
     arguments.add("--task-us", "Sleep of a task", task_us);
     arguments.add("--round-count", "Number of rounds", round_count, 1);
     arguments.add("--round-size", "Bytes of a round", round_size);
+    arguments.add("--constant-size", "Bytes of a new constant in each round", constant_size);
     arguments.add("--task-size", "Bytes of a task", task_size);
     arguments.add("--report-size", "Bytes of the numbers in the report", report_size);
     arguments.add_parser("--problem-size", "Bytes of the problem", [this](std::string_view text) {
@@ -60,14 +65,22 @@ struct ValueSearch {
 
   void validate() const { std::ignore = table.get_array<std::uint64_t>(); }
 
-  Round set_up(lifeline::SetupContext& /*context*/) const { return {.numbers = make_numbers(round_size, 1)}; }
+  Round make_round(std::uint64_t index, std::uint64_t earlier_sum, lifeline::SetupContext& context) const {
+    Round round{.index = index, .earlier_sum = earlier_sum, .numbers = make_numbers(round_size, index + 1)};
+    if (constant_size > 0) {
+      round.constant.emplace(context, make_numbers(constant_size, index + 1));
+    }
+    return round;
+  }
+
+  Round set_up(lifeline::SetupContext& context) const { return make_round(0, 0, context); }
 
   std::optional<Round> set_up_next_round(const Round& round, Result sum,
-                                         lifeline::SetupContext& /*context*/) const {
+                                         lifeline::SetupContext& context) const {
     if (round.index + 1 == round_count) {
       return std::nullopt;
     }
-    return Round{round.index + 1, round.earlier_sum + sum, make_numbers(round_size, round.index + 2)};
+    return make_round(round.index + 1, round.earlier_sum + sum, context);
   }
 
   static Task make_root() { return {}; }
@@ -81,6 +94,9 @@ struct ValueSearch {
     }
     std::this_thread::sleep_for(std::chrono::microseconds(task_us));
     const std::span entries = table.get_array<std::uint64_t>();
+    if (const std::optional<ConstantRef>& constant = context.get_round().constant) {
+      context.add(get_last_number(constant->get_value(context)));
+    }
     context.add(task.number + get_last_number(task.numbers) + get_last_number(problem_numbers) +
                 get_last_number(context.get_round().numbers) +
                 (entries.empty() ? 0 : entries[(task.number * entries.size() / task_count) - 1]));

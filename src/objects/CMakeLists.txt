@@ -6,6 +6,8 @@ lifeline_add_layer(objects
     confirmation_log.cpp
     constant.cpp
     constant_cache.cpp
+    constant_collector.cpp
+    constant_references.cpp
     deferred_updates.cpp
     gateway.cpp
     home_service.cpp

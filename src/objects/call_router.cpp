@@ -12,7 +12,7 @@ void CallRouter::submit_call(CallPointer call) {
   if (table_.routes.empty()) {
     return unrouted_calls_.push_back(std::move(call));
   }
-  if (call->opcode == Opcode::destroy_group) {
+  if (call->opcode == Opcode::destroy_group || call->opcode == Opcode::find_references) {
     return broadcast_call(call);
   }
   const ObjectKey key = call->key;
@@ -77,17 +77,21 @@ void CallRouter::finish_binding(const ObjectKey& key, CallStatus status, BytesVi
   }
 }
 
-/// Sends a copy of `call` to each shard of the pool.
+/// Sends a copy of `call` to each shard, and concatenates the results. Only the pool holds groups.
 void CallRouter::broadcast_call(const CallPointer& call) {
-  const auto remaining_count = std::make_shared<std::uint32_t>(table_.pool_size);
-  for (std::uint32_t index = 0; index < table_.pool_size; ++index) {
-    CallPointer copy = make_call(call->key, call->type, call->opcode);
+  const auto shard_count =
+      static_cast<std::uint32_t>(call->key.group != 0 ? table_.pool_size : table_.routes.size());
+  const auto remaining_count = std::make_shared<std::uint32_t>(shard_count);
+  for (std::uint32_t index = 0; index < shard_count; ++index) {
+    CallPointer copy = make_call(call->key, call->type, call->opcode, call->argument);
     copy->key.address.id_low = index;
+    copy->key.address.home_index = index < table_.pool_size ? 0 : index - table_.pool_size + 1;
     copy->set_up_step = call->set_up_step;
     copy->on_done = [call, remaining_count](const Call& completed) {
       call->status = std::max(call->status, completed.status);
+      call->result += completed.result;
       if (--*remaining_count == 0) {
-        complete_call(*call, call->status);
+        complete_call(*call, call->status, std::exchange(call->result, {}));
       }
     };
     push_call(std::move(copy));

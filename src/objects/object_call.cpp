@@ -74,8 +74,8 @@ CallPointer make_call(const ObjectKey& key, TypeId type, Opcode opcode, Bytes ar
   call->key = key;
   call->type = type;
   call->opcode = opcode;
-  call->is_read_only =
-      opcode == Opcode::read || opcode == Opcode::read_constant || opcode == Opcode::describe;
+  call->is_read_only = opcode == Opcode::read || opcode == Opcode::read_constant ||
+                       opcode == Opcode::describe || opcode == Opcode::find_references;
   call->argument = std::move(argument);
   return call;
 }

@@ -4,6 +4,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "membership/messenger.hpp"
+#include "objects/constant_references.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -143,6 +145,11 @@ CallStatus ObjectStore::store_state(const ObjectKey& key, TypeId type, BytesView
 OperationResult ObjectStore::execute_operation(const Operation& operation, bool is_read_only) {
   if (operation.key.address.id_high == 0 || is_hidden_group(operation.key.group)) {
     return {CallStatus::null_reference};
+  }
+  if (operation.opcode == Opcode::find_references) {
+    const std::optional<ReferenceScan> scan = try_decode<ReferenceScan>(operation.argument);
+    result_ = scan ? encode(scan_objects(groups_, set_up_group, *scan)) : Bytes();
+    return {scan ? CallStatus::ok : CallStatus::unknown_operation, result_};
   }
   const StoredObject* object = find_object(operation.key);
   if (operation.opcode == Opcode::bind && !is_read_only) {

@@ -48,6 +48,12 @@ class ObjectTable {
   StoredObject& upsert_object(const ObjectAddress& address);
   void erase_object(const ObjectAddress& address);
 
+  /// Returns the page for `id_high`, which has all objects whose id starts with the same `prefix_length`
+  /// bits.
+  [[nodiscard]] const Page& get_page(std::uint64_t id_high) const {
+    return *pages_[directory_[get_directory_index(id_high)]];
+  }
+
   [[nodiscard]] std::size_t size() const { return object_count_; }
 
   /// A copy of these pointers is a capture: the table never modifies a shared page.

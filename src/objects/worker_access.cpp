@@ -8,6 +8,15 @@
 namespace lifeline::detail {
 namespace {
 
+bool has_constants = false;  // NOLINT(*-avoid-non-const-global-variables): set during static initialization.
+
+}  // namespace
+
+bool enable_constant_collection() noexcept {
+  return has_constants = true;
+}
+namespace {
+
 /// Whether a task's `call` stores a value by which other tasks may prune.
 bool stores_bound(const Call& call) {
   if (call.opcode == Opcode::create) {
@@ -85,6 +94,17 @@ void WorkerAccess::track_provisional_value(Call& call) {
       }
     };
   }
+}
+
+PhaseOutcome WorkerAccess::run_set_up(const Phase& phase, const std::function<PhaseOutcome()>& set_up) {
+  if (!has_constants) {
+    return set_up();
+  }
+  ConstantCollector& collector = constant_collector_.emplace(*this, phase);
+  PhaseOutcome outcome = set_up();
+  collector.save_registry();
+  constant_collector_.reset();
+  return outcome;
 }
 
 void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {

@@ -5,6 +5,7 @@
 
 #include "objects/call_window.hpp"
 #include "objects/confirmation_log.hpp"
+#include "objects/constant_collector.hpp"
 #include "objects/gateway.hpp"
 #include "objects/spin_waiter.hpp"
 
@@ -16,6 +17,7 @@ class WorkerAccess : public ObjectAccess {
   explicit WorkerAccess(std::shared_ptr<ObjectGateway> gateway) : gateway_(std::move(gateway)) {}
 
   void begin_phase(const Phase& phase) override;
+  PhaseOutcome run_set_up(const Phase& phase, const std::function<PhaseOutcome()>& set_up) override;
   Bytes take_deferred_updates() override;
   [[nodiscard]] bool may_have_deferred_updates() const override {
     return ObjectAccess::may_have_deferred_updates() || !confirmations_.is_empty();
@@ -31,6 +33,9 @@ class WorkerAccess : public ObjectAccess {
   void propose_record(ObjectAddress address, TypeId type, BytesView record) override;
   const void* load_constant(ObjectAddress address, TypeId type, std::uint32_t chunk_count,
                             ConstantDecoder decode_constant) override;
+
+  /// Present while set-up code runs.
+  std::optional<ConstantCollector>& get_constant_collector() { return constant_collector_; }
 
   /// Makes this a context for Caller.
   CallExecutor& get_executor() { return *this; }
@@ -57,6 +62,7 @@ class WorkerAccess : public ObjectAccess {
   std::uint64_t set_up_step_count_ = 0;
   std::uint64_t wait_ns_ = 0;
   std::map<ObjectAddress, std::shared_ptr<WorkerBound>> bounds_;
+  std::optional<ConstantCollector> constant_collector_;
   std::map<ObjectGateway::ConstantKey, std::shared_ptr<const void>> constants_;
 };
 

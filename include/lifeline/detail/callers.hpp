@@ -63,6 +63,7 @@ class Caller {
     return {*executor_, std::move(call), convert};
   }
 
+  [[nodiscard]] CallExecutor& get_call_executor() const { return *executor_; }
   [[nodiscard]] bool can_report_objects() const { return can_report_objects_; }
 
  private:

@@ -56,6 +56,7 @@ enum class Opcode : std::uint32_t {
   provisional_update = 11,     ///< Wraps a task's update of a record or a register.
   confirm_value = 12,          ///< A task that stored this value in a register has committed.
   note_provisional_read = 13,  ///< A task that read a provisional value has committed.
+  find_references = 14,        ///< Returns the constants to which the objects of all shards refer.
   // The object's type registers these.
   describe = 32,   ///< Returns the JSON members that `lifeline client` prints.
   get_bound = 33,  ///< Returns the value of a record.

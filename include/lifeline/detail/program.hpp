@@ -53,6 +53,11 @@ class WorkerService {
   /// Called before the worker's first task in `phase`, and again after its unpublished tasks were rolled
   /// back. Must discard the deferred updates that have not been taken.
   virtual void begin_phase(const Phase& phase) = 0;
+
+  /// Calls `set_up`, which is the set-up code of `phase`.
+  virtual PhaseOutcome run_set_up(const Phase& /*phase*/, const std::function<PhaseOutcome()>& set_up) {
+    return set_up();
+  }
 };
 
 /// A bag stops processing once `*signal` differs from `expected_signal`, or after `task_limit` tasks.

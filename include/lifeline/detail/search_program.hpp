@@ -236,7 +236,8 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
         [&]<typename Search>(const Search& search) -> std::unique_ptr<WorkerBag> {
           if (SearchPhases<Search>::is_set_up(phase)) {
             return make_set_up_bag([&search, phase, service] {
-              return SearchPhases<Search>::run_set_up(search, phase, service);
+              const auto set_up = [&] { return SearchPhases<Search>::run_set_up(search, phase, service); };
+              return service != nullptr ? service->run_set_up(phase, set_up) : set_up();
             });
           }
           return std::make_unique<SearchBag<Search>>(search, this->template get_round<Search>(phase), service,

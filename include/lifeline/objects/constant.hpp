@@ -24,7 +24,13 @@ struct ConstantHandle {
   [[nodiscard]] ObjectAddress get_address() const { return {.id_high = id_high, .id_low = id_low}; }
 };
 
-ConstantHandle store_constant(Caller caller, const ObjectType& type, BytesView bytes);
+/// Makes set-up code destroy the constants without a reference, which other programs need not look for.
+bool enable_constant_collection() noexcept;
+
+template <typename T>
+inline const bool constant_registration = enable_constant_collection();
+
+ConstantHandle store_constant(SetupCaller caller, const ObjectType& type, BytesView bytes);
 Bytes fetch_constant(Caller caller, ConstantHandle handle, Opcode opcode);
 void destroy_constant(Caller caller, ConstantHandle handle);
 
@@ -38,11 +44,13 @@ class GlobalRef<Constant<T>> {
   /// A null reference.
   GlobalRef() = default;
 
-  /// Stores `value`. Equal values are one constant.
+  /// Stores `value`. Equal values are one constant. It is destroyed once no round, result, object or other
+  /// constant holds a reference to it.
   GlobalRef(detail::SetupCaller caller, detail::ExactParameter<T> value)
       : handle_(detail::store_constant(caller, detail::get_object_type<Constant<T>>(),
                                        detail::encode<T>(value))) {
     static_cast<void>(&detail::type_registration<Constant<T>>);
+    static_cast<void>(&detail::constant_registration<T>);
   }
 
   /// Returns the node's copy, which is valid until the task returns. The first call on a node fetches it.

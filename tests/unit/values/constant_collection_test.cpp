@@ -1,0 +1,117 @@
+#include <gtest/gtest.h>
+
+#include <lifeline/lifeline.hpp>
+
+#include "objects/object_store.hpp"
+#include "objects/worker_access.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using TextRef = GlobalRef<Constant<std::string>>;
+
+/// Runs set-up code against one object store, which records the steps as a shard does.
+class ConstantCollection : public testing::Test {
+ protected:
+  /// Runs `set_up` as the set-up code of phase `phase_index`, after a round that holds `references`.
+  template <typename... References>
+  void run_set_up(std::uint64_t phase_index, const std::function<void(SetupContext&)>& set_up,
+                  const References&... references) {
+    const Phase phase{.index = phase_index, .input = SharedBytes(encode('x', references...))};
+    phase_index_ = phase_index;
+    gateway_->begin_generation(phase_index);
+    access_.begin_phase(phase);
+    access_.run_set_up(phase, [&] {
+      SetupContext context(&access_);
+      set_up(context);
+      return PhaseOutcome{};
+    });
+  }
+
+  template <typename T>
+  bool exists(const GlobalRef<Constant<T>>& constant) {
+    try {
+      std::ignore = constant.read(access_);
+      return true;
+    } catch (const ObjectError&) {
+      return false;
+    }
+  }
+
+  static void do_nothing(SetupContext& /*context*/) {}
+
+ private:
+  void execute_calls() {
+    for (const CallPointer& call : gateway_->take_calls()) {
+      const Operation operation = make_operation(*call);
+      const OperationResult result = call->set_up_step != 0
+                                         ? store_.execute_set_up_step(operation, phase_index_)
+                                         : store_.execute_operation(operation);
+      complete_call(*call, result.status, result.bytes);
+    }
+  }
+
+  std::uint64_t phase_index_ = 0;
+  ObjectStore store_;
+  std::shared_ptr<ObjectGateway> gateway_ = std::make_shared<ObjectGateway>([this] { execute_calls(); });
+  WorkerAccess access_{gateway_};
+};
+
+TEST_F(ConstantCollection, KeepsWhatTheRoundOrAnotherConstantHolds) {
+  TextRef dropped;
+  TextRef inner;
+  GlobalRef<Constant<std::pair<std::string, TextRef>>> outer;
+  run_set_up(0, [&](SetupContext& context) {
+    dropped = {context, std::string("dropped")};
+    inner = {context, std::string("inner")};
+    // The reference straddles two chunks.
+    outer = {context, std::pair(std::string(piece_bytes - 7, ' '), inner)};
+  });
+  run_set_up(2, do_nothing, outer);
+  run_set_up(4, do_nothing, outer);
+  EXPECT_FALSE(exists(dropped));
+  EXPECT_TRUE(exists(inner) && exists(outer));
+  run_set_up(6, do_nothing);
+  EXPECT_FALSE(exists(inner) || exists(outer));
+}
+
+TEST_F(ConstantCollection, KeepsWhatAnyEntryOfALargeTableHolds) {
+  constexpr int entry_count = 40'000;  // Several calls scan them.
+  std::vector<TextRef> held;
+  TextRef dropped;
+  run_set_up(0, [&](SetupContext& context) {
+    const GlobalRef<Table<int, TextRef>> table("table");
+    dropped = {context, std::string("dropped")};
+    for (int key = 0; key < entry_count; ++key) {
+      const bool holds_constant = key % 200 == 0;
+      std::ignore = table.get_or_insert(
+          context, key, holds_constant ? held.emplace_back(context, std::to_string(key)) : TextRef());
+    }
+  });
+  run_set_up(2, do_nothing);
+  EXPECT_FALSE(exists(dropped));
+  EXPECT_TRUE(std::ranges::all_of(held, [this](const TextRef& constant) { return exists(constant); }));
+}
+
+TEST_F(ConstantCollection, RepeatedSetUpCodeKeepsWhatItsFirstRunStoredOrOverwrote) {
+  const GlobalRef<Register<TextRef>> holder("holder");
+  TextRef overwritten;
+  TextRef unpublished;
+  run_set_up(0, [&](SetupContext& context) {
+    std::ignore = holder.create(context, TextRef(context, std::string("first")));
+  });
+  for (int run = 0; run < 2; ++run) {
+    run_set_up(2, [&](SetupContext& context) {
+      overwritten = holder.read(context);
+      holder.write(context, TextRef(context, std::string("second")));
+      unpublished = {context, std::string("for the next round")};
+    });
+    EXPECT_TRUE(exists(overwritten) && exists(unpublished));
+  }
+  run_set_up(4, do_nothing, unpublished);
+  EXPECT_FALSE(exists(overwritten));
+  EXPECT_TRUE(exists(unpublished));
+}
+
+}  // namespace
+}  // namespace lifeline::detail
