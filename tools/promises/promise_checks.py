@@ -18,6 +18,8 @@ from run_record import Operation, RunRecord
 
 ACCUMULATOR_COUNT = 64
 CLAIM_STRIDE = 256
+MIN_SOLUTION_STRIDE = 2048
+MAX_SOLUTION_COUNT = 1024
 COST_MULTIPLIER = 2_654_435_761
 
 DONE_LIMIT_S = 5.0
@@ -60,6 +62,7 @@ def compute_expected_values(task_count: int, key_count: int, map_size: int) -> d
         "square_sum": (task_count - 1) * task_count * (2 * task_count - 1) // 6 % 2**64,
         "claim_count": claim_count,
         "claimed_key_sum": claim_count * (claim_count - 1) // 2,
+        "solution_count": -(-task_count // max(MIN_SOLUTION_STRIDE, task_count // MAX_SOLUTION_COUNT)),
         "stale_read_count": 0,
         "accumulators": accumulators + [0] * (ACCUMULATOR_COUNT - len(accumulators)),
         "index_sums": {str(key): value for key, value in enumerate(compute_index_sums(task_count, map_size))},

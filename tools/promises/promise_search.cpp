@@ -1,8 +1,10 @@
 // The workload of the promise check. promise_checks.py computes its result in closed form.
 //
 // Round 0 has one task for each index below task_count. A task sleeps, adds its index to an accumulator, and
-// proposes a solution if it beats the cached bound. Every 256th task claims a key and reads it back. Round 1
+// proposes a solution if it beats the cached bound. Every 256th task claims a key and reads it back. A few
+// long tasks are each the only solution of a record of their own, so a rollback must not hide any. Round 1
 // has a single task, and carries the result and the values of the shared objects to the report.
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <map>
@@ -16,6 +18,9 @@ namespace {
 
 constexpr std::uint64_t accumulator_count = 64;
 constexpr std::uint64_t claim_stride = 256;
+constexpr std::uint64_t min_solution_stride = 2048;
+constexpr std::uint64_t max_solution_count = 1024;
+constexpr int solution_sleep_factor = 200;
 constexpr std::int64_t min_pause_ns = 50'000'000;         // A sleep that overruns by this much was paused.
 constexpr std::uint64_t cost_multiplier = 2'654'435'761;  // A prime above every task_count.
 
@@ -35,7 +40,8 @@ struct PromiseSearch {
     lifeline::WrappingSum<> square_sum;
     lifeline::Sum<> claim_count;
     lifeline::Sum<> claimed_key_sum;
-    lifeline::Sum<> stale_read_count;          ///< Reads that contradict the claim before them.
+    lifeline::Sum<> solution_count;
+    lifeline::Sum<> stale_read_count;          ///< Reads that contradict the update before them.
     lifeline::Sum<std::int64_t> task_time_ns;  ///< Without pauses and waits for shared objects.
     lifeline::Maximum<std::int64_t> last_task_unix_time_ns;
     std::map<std::uint64_t, std::uint64_t> index_sums;  ///< By index modulo map_size.
@@ -88,13 +94,16 @@ struct PromiseSearch {
     context.get_result().last_task_unix_time_ns.add(get_unix_time_ns());
   }
 
-  void visit_index(std::uint64_t index, lifeline::Context<PromiseSearch>& context) const {
+  static void sleep_in_task(std::chrono::nanoseconds sleep_time, lifeline::Context<PromiseSearch>& context) {
     const std::int64_t start_time_ns = get_unix_time_ns();
-    const std::chrono::nanoseconds sleep_time = std::chrono::microseconds(task_sleep_us);
     std::this_thread::sleep_for(sleep_time);
     const std::int64_t elapsed_ns = get_unix_time_ns() - start_time_ns;
     const bool was_paused = elapsed_ns - sleep_time.count() > min_pause_ns;
     context.get_result().task_time_ns.add(was_paused ? sleep_time.count() : elapsed_ns);
+  }
+
+  void visit_index(std::uint64_t index, lifeline::Context<PromiseSearch>& context) const {
+    sleep_in_task(std::chrono::microseconds(task_sleep_us), context);
     context.get_result().task_count.add(1);
     context.get_result().square_sum.add(index * index);
     if (map_size > 0) {
@@ -110,6 +119,30 @@ struct PromiseSearch {
     if (index % claim_stride == 0) {
       claim_key(index / claim_stride % key_count, index, context);
     }
+    const std::uint64_t solution_stride = std::max(min_solution_stride, task_count / max_solution_count);
+    if (index % solution_stride == 0) {
+      visit_solution(index / solution_stride, context);
+    }
+  }
+
+  /// The record has no witness. The task stays uncommitted long enough for faults to roll it back.
+  void visit_solution(std::uint64_t key, lifeline::Context<PromiseSearch>& context) const {
+    const lifeline::GlobalRef<lifeline::MinimumRecord<double>> record("solution", key);
+    const double tolerance = key % 3 == 0 ? 1e-6 : 0;
+    if (record.get_cached_bound(context) - tolerance <= 0) {
+      return;
+    }
+    if (key % 2 == 0) {
+      record.propose(context, 0);
+    } else {
+      record.update(context, 0);
+    }
+    context.get_result().solution_count.add(1);
+    // A repeated task stores the value again, so this read must not fail the job.
+    const auto mark = lifeline::GlobalRef<lifeline::Register<int>>("mark", key).create(context, 0);
+    mark.update_max(context, 1);
+    context.get_result().stale_read_count.add(mark.read(context) == 1 ? 0 : 1);
+    sleep_in_task(solution_sleep_factor * std::chrono::microseconds(task_sleep_us), context);
   }
 
   static void claim_key(std::uint64_t key, std::uint64_t owner, lifeline::Context<PromiseSearch>& context) {

@@ -40,7 +40,7 @@ def make_correct_record():
     processes[0].node_events.append(make_event("evicted", 12.5, node_id=1, epoch=5, detail="node 2 at x"))
     values = checks.compute_expected_values(TASK_COUNT, 16, 0)
     names = "task_count", "square_sum", "claim_count", "claimed_key_sum", "stale_read_count", "index_sums"
-    search = {name: values.pop(name) for name in names}
+    search = {name: values.pop(name) for name in (*names, "solution_count")}
     search |= {"task_time_ns": 180e9, "last_task_unix_time_ns": END_TIME * 1e9}
     values |= {"search": search, "search_end_unix_time_ns": (END_TIME + 0.1) * 1e9}
     report = {"expected_task_count": TASK_COUNT, "key_count": 16, "map_size": 0, "values": values}
@@ -98,6 +98,7 @@ DEFECTS = {
         "accumulators is": lambda record: get_values(record)["accumulators"].reverse(),
         "index_sums is": lambda record: get_values(record)["search"]["index_sums"].update({"0": 1}),
         "stale_read_count is": lambda record: get_values(record)["search"].update(stale_read_count=1),
+        "solution_count is": lambda record: get_values(record)["search"].update(solution_count=4),
         "witness is": lambda record: get_values(record).update(witness=1),
         "run_count is": lambda record: record.results[0]["statistics"].update(run_count=2),
     },
