@@ -50,6 +50,7 @@ struct BatchedSearch {
   Tree tree;
   Kernel kernel = Kernel::scalar;
 
+  [[nodiscard]] const Tree& get_derived_data() const { return tree; }
   [[nodiscard]] static Bag make_root_bag();
   [[nodiscard]] static TreeReport report(const Result& result) { return make_report(result); }
 };
@@ -62,6 +63,7 @@ struct TimedSearch {
   Tree tree;
   std::chrono::nanoseconds task_duration{};
 
+  [[nodiscard]] const Tree& get_derived_data() const { return tree; }
   [[nodiscard]] static Task make_root() { return root_frame; }
   void execute(const Task& task, lifeline::Context<TimedSearch>& context) const;
   [[nodiscard]] static TreeReport report(const Result& result) { return make_report(result); }

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <tuple>
 #include <vector>
 
 #include "geometric_distribution.hpp"
@@ -52,6 +53,7 @@ class Tree {
 
   [[nodiscard]] const TreeParameters& get_parameters() const { return parameters_; }
   [[nodiscard]] const BranchingRule& get_rule() const { return rule_; }
+  [[nodiscard]] auto get_derived_data() const { return std::tie(rule_, tables_); }
   [[nodiscard]] TreeNode get_root() const { return {.state = hash_root(parameters_.root_seed)}; }
   [[nodiscard]] TreeNode get_child(const TreeNode& parent, std::uint32_t child_index) const;
   [[nodiscard]] std::uint32_t get_child_count(const TreeNode& node) const;

@@ -8,13 +8,23 @@
 #include "objects/call_window.hpp"
 #include "objects/spin_waiter.hpp"
 #include "objects/type_registry.hpp"
+#include "wire/user_code.hpp"
 
 namespace lifeline {
 namespace {
 
 constexpr auto background_interval = std::chrono::milliseconds(10);
 
+void check_thread_runs_no_task() {
+  if (detail::get_thread_role().origin != nullptr) {
+    throw std::logic_error(
+        "a lifeline::Client cannot be used in a task, in set-up code or in a thread that they start, because "
+        "its operations would take effect again when that code is repeated. Pass the context instead");
+  }
+}
+
 detail::JobLocation make_location(const ClientOptions& options) {
+  check_thread_runs_no_task();
   if (options.job_directory.empty() && (options.seeds.empty() || options.token_file.empty())) {
     throw std::runtime_error("ClientOptions needs `job_directory`, or `seeds` and `token_file`");
   }
@@ -39,6 +49,7 @@ class Client::Executor final : public detail::CallExecutor {
         thread_([this](const std::stop_token& stop_token) { run_in_background(stop_token); }) {}
 
   void start_call(const detail::CallPointer& call, bool /*is_set_up*/) override {
+    check_thread_runs_no_task();
     const std::scoped_lock lock(mutex_);
     const std::size_t argument_bytes = call->argument.size();
     connection_.submit_call(call);

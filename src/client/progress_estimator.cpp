@@ -31,8 +31,10 @@ ProgressEstimate ProgressEstimator::add_sample(Time time, std::uint64_t task_cou
     mean_total += sample.total_task_count / static_cast<double>(samples_.size());
   }
   const double reference_total = std::max(mean_total, completed_count + std::max(remaining_task_count, 1.0));
+  // With std::pow, every program would count as a user of that function (math_fingerprint.hpp).
+  const auto square = [](double value) { return value * value; };
   const auto get_weight = [&](const Sample& sample) {
-    return std::pow(reference_total - sample.task_count, -2);
+    return 1 / square(reference_total - sample.task_count);
   };
   double weight_sum = 0;
   double weighted_total = 0;
@@ -44,7 +46,7 @@ ProgressEstimate ProgressEstimator::add_sample(Time time, std::uint64_t task_cou
   const double total_count = completed_count + remaining_count;
   double total_variance = 0;
   for (const Sample& sample : samples_) {
-    total_variance += std::pow(get_weight(sample) / weight_sum * (sample.total_task_count - total_count), 2);
+    total_variance += square(get_weight(sample) / weight_sum * (sample.total_task_count - total_count));
   }
   const double fraction_error = completed_count * std::sqrt(total_variance) / (total_count * total_count);
   const auto outgrown_count = std::ranges::count_if(samples_, [&](const Sample& sample) {

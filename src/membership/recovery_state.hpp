@@ -42,6 +42,8 @@ struct RecoveryState {
   std::optional<Suspension> suspension;
   /// The processes that a task has crashed.
   std::set<ProcessNonce> crashed_processes;
+  /// Of the data that each node derives from the problem. No task runs on a node that has another.
+  std::optional<std::uint64_t> search_fingerprint;
 
   [[nodiscard]] bool has_running_snapshot() const { return started_snapshot > settled_snapshot; }
   [[nodiscard]] bool is_snapshot_failing() const { return settled_snapshot > saved_snapshot; }
@@ -56,6 +58,9 @@ struct RecoveryState {
     synced_marker = std::max(synced_marker, other.synced_marker);
     if (!suspension) {
       suspension = other.suspension;
+    }
+    if (!search_fingerprint) {
+      search_fingerprint = other.search_fingerprint;
     }
     crashed_processes.insert(other.crashed_processes.begin(), other.crashed_processes.end());
   }

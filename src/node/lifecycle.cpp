@@ -45,6 +45,10 @@ void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState s
   view.restored_snapshot = state.snapshot;
   view.phase = state.phase;
   view.recovery.crashed_processes = std::move(state.crashed_processes);
+  // Another build may hold the same data in another form.
+  if (state.search_fingerprint.program == job_->fingerprints.program) {
+    view.recovery.search_fingerprint = state.search_fingerprint.search;
+  }
   start_member(dependencies_.view_factory->adopt_view(std::move(view)));
 }
 
@@ -62,6 +66,7 @@ void Node::Lifecycle::start_member(ViewPointer view) {
     return;
   }
   last_id_ = last_view_->find_process(options_.process.nonce)->id;
+  agree_on_search(*last_view_);
   const auto is_in_sync = [this](ShardId id) {
     const ShardConfig* shard = last_view_->find_shard(id);
     return shard != nullptr && shard->has_replica(last_id_);
@@ -109,6 +114,19 @@ void Node::Lifecycle::check_task_crashes(const View& view) {
         .cause = fmt::format("task_crashed: tasks have crashed {} node processes, the last one at {} with {}",
                              crashed_processes.size(), options_.process.address, *task_crash_cause_)};
   }
+}
+
+bool Node::Lifecycle::agree_on_search(const View& view) {
+  if (dependencies_.search_agreement == nullptr) {
+    return false;
+  }
+  const std::optional<std::uint64_t> fingerprint =
+      dependencies_.search_agreement->set_job_fingerprint(view.recovery.search_fingerprint);
+  if (!fingerprint || (requests_.recovery && requests_.recovery->search_fingerprint)) {
+    return false;
+  }
+  add_recovery_request({.search_fingerprint = fingerprint});
+  return true;
 }
 
 Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
@@ -165,6 +183,9 @@ Time Node::Lifecycle::poll_member(MemberStack& member) {
   if (membership.get_detector().is_quorum_lost()) {
     finish_run(ExitReason::quorum_lost, "quorum_lost: no majority of the voters is reachable");
     return never;
+  }
+  if (agree_on_search(view)) {
+    return now;
   }
   if (member.has_leave_command() && leave_start_time_ == never) {
     begin_leave();

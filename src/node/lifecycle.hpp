@@ -23,6 +23,8 @@ class Node::Lifecycle {
   void start_member(ViewPointer view);
   void add_recovery_request(const RecoveryState& request);
   void check_task_crashes(const View& view);
+  /// Returns whether it has added a request.
+  bool agree_on_search(const View& view);
   void begin_leave();
   Time poll_joiner(Joiner& joiner);
   Time poll_member(MemberStack& member);

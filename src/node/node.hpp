@@ -8,6 +8,7 @@
 #include "lifeline/detail/application.hpp"
 #include "membership/job_definition.hpp"
 #include "membership/view.hpp"
+#include "node/search_agreement.hpp"
 #include "replication/replica.hpp"
 #include "snapshots/snapshot_store.hpp"
 #include "tasks/solution_store.hpp"
@@ -39,6 +40,7 @@ struct NodeDependencies {
   TimelineObserver* timeline_observer = nullptr;  ///< May be null.
   std::shared_ptr<ObjectGateway> object_gateway;  ///< May be null if the workers use no objects.
   SolutionStore* solution_store = nullptr;        ///< May be null.
+  SearchAgreement* search_agreement = nullptr;    ///< May be null.
 };
 
 enum class ExitReason : std::uint8_t {

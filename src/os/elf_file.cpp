@@ -67,14 +67,32 @@ std::vector<BytesView> ElfFile::list_loaded_sections() const {
   return loaded_sections;
 }
 
+std::string ElfFile::get_symbol_name(const ElfW(Shdr) & table, const ElfW(Sym) & symbol) const {
+  const BytesView name = get_tail(sections_.at(table.sh_link).sh_offset + symbol.st_name);
+  return std::string(name.substr(0, name.find('\0')));
+}
+
+std::vector<std::string> ElfFile::list_imported_symbols() const {
+  std::vector<std::string> names;
+  for (const auto& table : sections_) {
+    for (std::size_t offset = 0; table.sh_type == SHT_DYNSYM && offset < table.sh_size;
+         offset += sizeof(ElfW(Sym))) {
+      const auto symbol = read_record<ElfW(Sym)>(table.sh_offset + offset);
+      if (symbol.st_shndx == SHN_UNDEF && ELF64_ST_BIND(symbol.st_info) == STB_GLOBAL) {
+        names.push_back(get_symbol_name(table, symbol));
+      }
+    }
+  }
+  return names;
+}
+
 std::optional<std::string> ElfFile::find_function_name(std::uintptr_t address) const {
   for (const auto& table : sections_) {
     const bool has_symbols = table.sh_type == SHT_SYMTAB || table.sh_type == SHT_DYNSYM;
     for (std::size_t offset = 0; has_symbols && offset < table.sh_size; offset += sizeof(ElfW(Sym))) {
       const auto symbol = read_record<ElfW(Sym)>(table.sh_offset + offset);
       if (ELF64_ST_TYPE(symbol.st_info) == STT_FUNC && address - symbol.st_value < symbol.st_size) {
-        const BytesView name = get_tail(sections_.at(table.sh_link).sh_offset + symbol.st_name);
-        return std::string(name.substr(0, name.find('\0')));
+        return get_symbol_name(table, symbol);
       }
     }
   }

@@ -29,7 +29,11 @@ class ElfFile {
   /// Returns the mangled name of the function that contains `address`, which is relative to the load address.
   [[nodiscard]] std::optional<std::string> find_function_name(std::uintptr_t address) const;
 
+  /// Returns the names of the symbols that another object must define.
+  [[nodiscard]] std::vector<std::string> list_imported_symbols() const;
+
  private:
+  [[nodiscard]] std::string get_symbol_name(const ElfW(Shdr) & table, const ElfW(Sym) & symbol) const;
   [[nodiscard]] BytesView get_tail(std::size_t offset) const;
 
   template <typename Record>

@@ -130,4 +130,15 @@ const std::string& get_program_fingerprint(bool may_use_threads) {
   return fingerprint;
 }
 
+std::set<std::string> list_imported_symbols() {
+  std::set<std::string> symbols;
+  for (const dl_phdr_info& object : list_loaded_objects()) {
+    if (!is_ignored_library(object.dlpi_name)) {
+      const ElfFile file(*object.dlpi_name == '\0' ? executable_link : object.dlpi_name);
+      std::ranges::move(file.list_imported_symbols(), std::inserter(symbols, symbols.end()));
+    }
+  }
+  return symbols;
+}
+
 }  // namespace lifeline::detail

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 namespace lifeline::detail {
@@ -8,5 +9,8 @@ namespace lifeline::detail {
 /// It omits the platform's libraries, and those named in the variable LIFELINE_IGNORED_LIBRARIES.
 /// Threads shorten the first call, but a process that has ever had one pays for locks in `malloc`.
 const std::string& get_program_fingerprint(bool may_use_threads = false);
+
+/// Returns the symbols that the files of that fingerprint import, and that the user's plug-ins do.
+std::set<std::string> list_imported_symbols();
 
 }  // namespace lifeline::detail

@@ -198,12 +198,14 @@ void SnapshotService::on_wave_complete(const Query& query, Summary shards) {
   std::ranges::sort(shards, {}, &SavedShard::id);
   manifest_snapshot_ = query.snapshot;
   is_writing_manifest_ = true;
-  store_->write_manifest({.run_id = view.run_id,
-                          .id = query.snapshot,
-                          .phase = origin.phase,
-                          .next_shard_id = origin.next_shard_id,
-                          .deleted_totals = view.deleted_totals,
-                          .shards = std::move(shards)});
+  store_->write_manifest(
+      {.run_id = view.run_id,
+       .id = query.snapshot,
+       .phase = origin.phase,
+       .next_shard_id = origin.next_shard_id,
+       .deleted_totals = view.deleted_totals,
+       .shards = std::move(shards),
+       .search_fingerprint = {view.recovery.search_fingerprint, context_.get_job().fingerprints.program}});
   context_.wake_at(context_.get_time());
 }
 

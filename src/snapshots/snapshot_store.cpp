@@ -10,7 +10,8 @@ RestoredState make_restored_state(std::uint32_t run_number, const SnapshotManife
                                    .shard_count = static_cast<std::uint32_t>(manifest.shards.size())},
                       .phase = manifest.phase,
                       .next_shard_id = manifest.next_shard_id,
-                      .deleted_totals = manifest.deleted_totals};
+                      .deleted_totals = manifest.deleted_totals,
+                      .search_fingerprint = manifest.search_fingerprint};
   for (const SavedShard& shard : manifest.shards) {
     state.shards.push_back(
         {.id = shard.id, .kind = shard.kind, .memory_bytes = shard.section.size + shard.size.overhead_bytes});

@@ -29,6 +29,12 @@ struct SavedShard {
   ShardSize size;
 };
 
+/// RecoveryState::search_fingerprint, and the build that computed it.
+struct SavedSearchFingerprint {
+  std::optional<std::uint64_t> search;
+  std::string program;
+};
+
 /// Written last. A snapshot without a manifest does not exist.
 struct SnapshotManifest {
   RunId run_id = RunId::none;
@@ -37,6 +43,7 @@ struct SnapshotManifest {
   ShardId next_shard_id = root_shard;
   ShardTotals deleted_totals;
   std::vector<SavedShard> shards;  ///< In order of id.
+  SavedSearchFingerprint search_fingerprint;
 };
 
 /// The state from which a run starts.
@@ -47,6 +54,7 @@ struct RestoredState {
   ShardId next_shard_id = root_shard;
   ShardTotals deleted_totals;
   std::set<ProcessNonce> crashed_processes;
+  SavedSearchFingerprint search_fingerprint;
 };
 
 /// Returns the state of a run that starts from `manifest`, which run `run_number` wrote.

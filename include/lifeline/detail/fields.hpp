@@ -19,7 +19,10 @@ struct FieldAccess;
 
 template <>
 struct FieldAccess<0> {
+  template <typename T, typename Initializer>
+  static constexpr bool has_further_field = false;
   static constexpr std::tuple<> tie_fields(auto& /*value*/) { return {}; }
+  static void visit_fields(auto& /*value*/, const auto& /*visit*/) {}
 };
 
 // Each `{}` initializes exactly one field, also if that field is an array.
@@ -31,6 +34,14 @@ struct FieldAccess<0> {
   struct FieldAccess<count> {                                                                         \
     template <typename T>                                                                             \
     static constexpr bool fits = requires { T{BOOST_PP_ENUM_##z(count, LIFELINE_EMPTY_BRACES, ~)}; }; \
+    template <typename T, typename Initializer>                                                       \
+    static constexpr bool has_further_field =                                                         \
+        requires { T{BOOST_PP_ENUM_##z(count, LIFELINE_EMPTY_BRACES, ~), Initializer()}; };           \
+    /* Unlike a tuple of references, this works for bit-fields. */                                    \
+    static void visit_fields(auto& value, const auto& visit) {                                        \
+      auto& [BOOST_PP_ENUM_PARAMS_Z(z, count, field)] = value;                                        \
+      visit(BOOST_PP_ENUM_PARAMS_Z(z, count, field));                                                 \
+    }                                                                                                 \
     static constexpr auto tie_fields(auto& value) {                                                   \
       auto& [BOOST_PP_ENUM_PARAMS_Z(z, count, field)] = value;                                        \
       return std::tie(BOOST_PP_ENUM_PARAMS_Z(z, count, field));                                       \

@@ -40,6 +40,7 @@ class Enumeration {
 
   explicit Enumeration(Space space) : space_(std::move(space)) {}
 
+  [[nodiscard]] const Space& get_derived_data() const { return space_; }
   [[nodiscard]] Bag make_root_bag() const { return Bag(space_.make_root()); }
 
  private:

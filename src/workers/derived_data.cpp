@@ -1,0 +1,75 @@
+#include "workers/derived_data.hpp"
+
+#include <alloca.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cfenv>
+#include <functional>
+
+#include "lifeline/detail/derived_data.hpp"
+#include "os/math_fingerprint.hpp"
+#include "os/signals.hpp"
+#include "wire/hash.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t min_zeroed_stack_size = std::size_t{64} << 10U;
+constexpr std::size_t max_zeroed_stack_size = std::size_t{1} << 20U;
+
+// NOLINTBEGIN(*-avoid-non-const-global-variables): properties of the process.
+std::atomic<bool> has_static_rounding = false;
+std::atomic<SearchAgreement*> required_agreement = nullptr;
+// NOLINTEND(*-avoid-non-const-global-variables)
+
+bool has_thread_rounded() {
+  return std::fetestexcept(FE_INEXACT) != 0;
+}
+
+}  // namespace
+
+SearchAgreement& require_search_agreement() {
+  // Never destroyed, because threads may wait for it until the process exits.
+  static auto* const agreement =
+      new SearchAgreement({.wake_network_thread = send_notification, .leave_job = request_leave});
+  required_agreement = agreement;
+  return *agreement;
+}
+
+void verify_search_fingerprint(std::uint64_t fingerprint) {
+  if (SearchAgreement* const agreement = required_agreement; agreement != nullptr && fingerprint != 0) {
+    agreement->wait_for_agreement(fingerprint);
+  }
+}
+
+void record_static_rounding() {
+  has_static_rounding = has_thread_rounded();
+}
+
+[[gnu::noinline]] DerivedDataHasher::DerivedDataHasher(BytesView problem, std::size_t search_size)
+    : problem_(problem) {
+  // A search is moved through a few temporaries.
+  const std::size_t size = std::min(min_zeroed_stack_size + (4 * search_size), max_zeroed_stack_size);
+  ::explicit_bzero(::alloca(size), size);
+  std::feclearexcept(FE_INEXACT);
+}
+
+void DerivedDataHasher::add_bytes(BytesView bytes) {
+  add_word(hash_bytes(bytes));
+}
+
+void DerivedDataHasher::add_pointer(const volatile void* pointer) {
+  const std::less<const volatile void*> is_below;
+  has_opaque_value_ |=
+      pointer != nullptr && (is_below(pointer, problem_.begin()) || !is_below(pointer, problem_.end()));
+}
+
+// Every machine rounds the basic operations alike, so data that cannot be listed is equal if the functions of
+// the mathematical library are.
+std::uint64_t DerivedDataHasher::finish_hash() const {
+  const bool depends_on_library = has_static_rounding || (has_opaque_value_ && has_thread_rounded());
+  return hash_ + (depends_on_library ? compute_math_fingerprint() : 0);
+}
+
+}  // namespace lifeline::detail
