@@ -70,7 +70,7 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
   IdleSummary total;
   for (IdleSummary& summary : summaries) {
     total.shard_count += summary.shard_count;
-    total.solution_file_size += summary.solution_file_size;
+    total.solutions.merge(summary.solutions);
     total.counters.merge(summary.counters);
     total.statistics.merge(summary.statistics);
     std::ranges::move(summary.results, std::back_inserter(total.results));
@@ -169,12 +169,14 @@ void TerminationDetector::propose_outcome_when_ready(const Summary& summary) {
     return fail_job(fmt::format("result_too_large: the result or round has {} bytes, and the limit is {}",
                                 output.size(), max_output_size));
   }
-  if (outcome->is_final && !solutions_.poll_publication(summary.solution_file_size)) {
+  if (outcome->is_final && !solutions_.poll_publication(summary.solutions)) {
     return;
   }
   if (outcome->is_final) {
-    coordinator_.propose_outcome(
-        {.state = RunState::finished, .text = output, .statistics = summary.statistics});
+    coordinator_.propose_outcome({.state = RunState::finished,
+                                  .text = output,
+                                  .statistics = summary.statistics,
+                                  .solutions = summary.solutions});
   } else {
     final_counters_ = summary.counters;
     coordinator_.propose_phase({.index = context_.get_view().phase.index + 1, .input = output});

@@ -9,6 +9,7 @@ lifeline_add_program(lifeline
     report.cpp
     report_page.cpp
     restart.cpp
+    share.cpp
     slurm_allocation.cpp
     slurm_queue.cpp
     snapshot.cpp

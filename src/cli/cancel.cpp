@@ -13,6 +13,7 @@ constexpr const char* cancel_cause = "requested with `lifeline cancel`";
 
 /// A suspended job has no member that could decide its end, so the tool stores it.
 ResultDocument cancel_suspended_job(const JobDirectory& directory) {
+  directory.check_ownership();
   const DirectoryState state = directory.read_state();
   const JobDescription description = state.description.value_or(JobDescription{});
   const View view{.outcome = {.state = RunState::cancelled, .text = SharedBytes(cancel_cause)}};

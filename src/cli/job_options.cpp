@@ -1,6 +1,7 @@
 #include "cli/job_options.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 namespace lifeline::detail {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 void check_is_directory(const std::filesystem::path& path) {
   if (!std::filesystem::is_directory(path)) {
     throw ArgumentError(fmt::format("--job-dir: {} is not a directory", path.string()));
+  }
+  if (::access(path.c_str(), R_OK | X_OK) != 0) {
+    throw std::runtime_error(
+        fmt::format("{} is private; its owner can let a group read it with `lifeline share`", path.string()));
   }
 }
 

@@ -7,6 +7,7 @@
 #include "cli/report_page.hpp"
 #include "cli/subcommands.hpp"
 #include "os/console.hpp"
+#include "os/files.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -28,7 +29,7 @@ ReportData fetch_report_data(const JobOptions& job) {
   for (const Member& member : run->view.members | std::views::take(asked_member_count)) {
     addresses.push_back(member.process.address);
   }
-  ReportData data{.job_name = job.location.seeds.front()};
+  ReportData data{.job_name = job.location.seeds.front(), .invocation = run->invocation};
   for (const auto& [address, samples] : client.ask_members(addresses, TimelineRequest{}, job.timeout)) {
     data.timeline.insert(data.timeline.end(), samples.begin(), samples.end());
   }
@@ -36,8 +37,14 @@ ReportData fetch_report_data(const JobOptions& job) {
 }
 
 ReportData read_report_data(const JobDirectory& directory) {
-  DirectoryState state = directory.read_state();
+  DirectoryState state = directory.read_unchecked_state();
+  if (state.has_damaged_result) {
+    print_diagnostic(
+        fmt::format("warning: {} was changed or is damaged", directory.get_result_path().string()));
+    state.result = parse_result_document(read_file(directory.get_result_path()), false);
+  }
   ReportData data{.job_name = directory.get_path(),
+                  .invocation = state.get_fingerprints().invocation,
                   .timeline = read_timeline(directory),
                   .result = std::move(state.result),
                   .run_end = std::move(state.run_end)};

@@ -10,6 +10,7 @@
 
 #include "cli/time_chart.hpp"
 #include "os/quantities.hpp"
+#include "storage/invocation_json.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -100,7 +101,7 @@ class ReportPage {
   [[nodiscard]] std::string format_page() const {
     const std::string title = escape_html("lifeline job " + data_.job_name);
     std::string page = fmt::format("{0}<title>{1}</title></head><body><h1>{1}</h1>\n", page_head, title);
-    page += format_summary();
+    page += format_summary() + format_invocation();
     if (data_.timeline.empty()) {
       page += "<p>The job recorded no samples.</p>\n";
     } else {
@@ -208,6 +209,11 @@ class ReportPage {
     return fmt::format(
         "<h2>Where the workers' time went</h2><div class=\"shares\">{}</div><table>{}</table>\n", shares,
         rows);
+  }
+
+  [[nodiscard]] std::string format_invocation() const {
+    const std::string text = describe_invocation(data_.invocation);
+    return text.empty() ? "" : fmt::format("<pre id=\"invocation\">{}</pre>\n", escape_html(text));
   }
 
   [[nodiscard]] std::string format_outcome() const {

@@ -9,6 +9,7 @@ namespace lifeline::detail {
 
 struct ReportData {
   std::string job_name;
+  Invocation invocation;
   Timeline timeline;  ///< Sorted.
   std::optional<ResultDocument> result;
   std::optional<RunEnd> run_end;

@@ -3,8 +3,10 @@
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
 #include "os/console.hpp"
+#include "os/system.hpp"
 #include "storage/recovery_files.hpp"
 #include "storage/run_liveness.hpp"
+#include "storage/snapshot_catalog.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -20,34 +22,70 @@ bool is_run_alive(const JobOptions& job, const DirectoryState& state) {
   }
 }
 
-ExitCode reopen_job(const JobOptions& job, bool accepts_build) {
+struct RestartOptions {
+  bool accepts_build = false;
+  bool starts_from_root = false;
+};
+
+/// Returns the number of a run that has ended or has no member. A run that no view has ended may have paused
+/// members, and a later run makes them give up theirs (R13).
+std::uint32_t claim_ended_run(const JobOptions& job, const DirectoryState& state,
+                              const RestartOptions& options) {
+  const bool has_ended = state.run_end && state.run_end->kind != RunEndKind::restarting;
+  if (has_ended && !options.starts_from_root) {
+    return state.run_number;
+  }
+  const std::uint32_t run_number =
+      std::max(state.run_number, state.description ? state.description->run_number : 0) + 1;
+  const bool may_be_running =
+      state.run_number > 0 && !has_ended && !state.result && !state.has_damaged_result;
+  if ((may_be_running && is_run_alive(job, state)) || !job.location.directory->claim_run(run_number)) {
+    throw std::runtime_error("the job is running");
+  }
+  return run_number;
+}
+
+ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   if (!job.get_existing_location().directory) {
     throw ArgumentError("--job-dir is required, because a job restarts from its directory");
   }
   const JobDirectory& directory = *job.location.directory;
-  const DirectoryState state = directory.read_state();
-  if (state.run_number == 0) {
+  directory.check_ownership();
+  const DirectoryState state = directory.read_unchecked_state();
+  if (state.run_number == 0 && !(options.starts_from_root && state.description)) {
     throw std::runtime_error(fmt::format("no job has started in {}", directory.get_path().string()));
   }
   if (state.result && state.result->state == RunState::finished) {
     throw std::runtime_error(describe_job_end(*state.result));
   }
-  const bool has_ended = state.run_end && state.run_end->kind != RunEndKind::restarting;
-  // A run that no view has ended may have paused members. A later run makes them give up theirs (R13).
-  const std::uint32_t run_number = state.run_number + (has_ended ? 0 : 1);
-  if (!has_ended && ((!state.result && is_run_alive(job, state)) || !directory.claim_run(run_number))) {
-    throw std::runtime_error("the job is running");
+  if (!options.starts_from_root && (state.description || !options.accepts_build)) {
+    SnapshotCatalog(directory).check_directory(state);
   }
+  const std::uint32_t run_number = claim_ended_run(job, state, options);
   RecoveryFiles(directory).write_waiver(run_number);
-  if (accepts_build) {
-    directory.clear_program_fingerprint();
+  if (options.accepts_build || options.starts_from_root) {
+    JobDescription description = directory.read_description().value_or(
+        JobDescription{.fingerprints = {.problem = directory.find_problem_fingerprint(state)},
+                       .start_unix_time_ns = get_unix_time_ns(),
+                       .run_number = 0});
+    if (options.accepts_build) {
+      description.fingerprints.program.clear();
+    }
+    if (options.starts_from_root) {
+      description.run_number = run_number;
+      description.snapshots.clear();
+    }
+    directory.write_description(description);
   }
   directory.write_run_end(run_number,
                           {.kind = RunEndKind::vacated, .cause = "reopened by `lifeline restart`"});
   if (state.result) {
     directory.delete_result();
+  } else if (state.has_damaged_result) {
+    directory.rename_damaged_result(run_number);
   }
-  print_output("the next node that starts on the job directory resumes the job\n");
+  print_output(fmt::format("the next node that starts on the job directory {}\n",
+                           options.starts_from_root ? "starts from the root tasks" : "resumes the job"));
   return ExitCode::success;
 }
 
@@ -55,9 +93,13 @@ ExitCode reopen_job(const JobOptions& job, bool accepts_build) {
 
 CommandAction define_restart_command(CLI::App& command) {
   const auto job = add_job_options(command, min_stale_timeout);
-  const auto accepts_build = std::make_shared<bool>(false);
-  command.add_flag("--accept-build", *accepts_build, "Let a different build of the program resume the job");
-  return [job, accepts_build] { return reopen_job(*job, *accepts_build); };
+  const auto options = std::make_shared<RestartOptions>();
+  command.add_flag("--accept-build", options->accepts_build,
+                   "Let a different build of the program resume the job");
+  command.add_flag(
+      "--from-root", options->starts_from_root,
+      "Discard the saved work; the snapshots stay on the disk, and the partial solution file does not");
+  return [job, options] { return reopen_job(*job, *options); };
 }
 
 }  // namespace lifeline::detail

@@ -2,9 +2,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
+#include "client/directory_status.hpp"
 #include "client/job_status.hpp"
 #include "os/console.hpp"
 
@@ -37,7 +39,7 @@ std::string format_status(const JobStatus& status, const StatusOptions& options)
   if (!status.run) {
     return format_status_table(status, 0);  // Below the last screen.
   }
-  constexpr int summary_row_count = 12;
+  const int summary_row_count = 13 + static_cast<int>(status.invocation.input_files.size());
   // Overwriting the screen does not flicker, unlike clearing it. Long lines are clipped instead of wrapped.
   std::string screen = "\x1b[H\x1b[?7l\x1b[K";
   for (const char letter :
@@ -50,14 +52,25 @@ std::string format_status(const JobStatus& status, const StatusOptions& options)
 ExitCode print_status(const JobOptions& job, const StatusOptions& options) {
   JobClient client(options.is_watching ? job.get_location() : job.get_existing_location());
   StatusCollector collector(client, options.is_watching && !options.omits_estimate);
+  const std::optional<JobDirectory>& directory = job.location.directory;
+  const bool lacks_token = directory && !job.location.token && directory->has_other_owner();
   for (Duration timeout = job.timeout;;) {
-    const JobStatus status = collector.collect_status(timeout);
+    JobStatus status =
+        lacks_token ? read_directory_status(*directory, timeout) : collector.collect_status(timeout);
+    if (const std::optional<JobDescription> description =
+            directory && status.invocation.program.empty() ? directory->read_description() : std::nullopt) {
+      status.invocation = description->fingerprints.invocation;
+    }
     print_output(format_status(status, options));
-    if (!options.is_watching || !status.run) {
+    if (!options.is_watching || status.state != RunState::running) {
       return ExitCode::success;
     }
     timeout = std::max(timeout, restart_timeout);
-    client.follow_job(options.interval, timeout);
+    if (lacks_token) {
+      std::this_thread::sleep_for(options.interval);
+    } else {
+      client.follow_job(options.interval, timeout);
+    }
   }
 }
 

@@ -18,6 +18,7 @@ CommandAction define_restart_command(CLI::App& command);
 CommandAction define_cancel_command(CLI::App& command);
 CommandAction define_client_command(CLI::App& command);
 CommandAction define_report_command(CLI::App& command);
+CommandAction define_share_command(CLI::App& command);
 
 /// `program_command` holds the arguments after "--".
 CommandAction define_submit_command(CLI::App& command, std::vector<std::string> program_command);

@@ -235,7 +235,7 @@ ExitCode submit_search(SubmitOptions options) {
     throw ArgumentError("--job-dir: Slurm cannot write logs to a path that contains a backslash");
   }
   directory.create_directory();
-  std::filesystem::create_directory(directory.get_path() / "slurm");
+  create_directory_exclusively(directory.get_path() / "slurm");
   record_command(directory, command);
   const bool is_existing_job = directory.read_state().description.has_value();
 

@@ -14,16 +14,6 @@ constexpr Duration member_timeout = 1s;
 constexpr Duration task_rate_window = 3s;
 constexpr unsigned max_attempt_count = 4;
 
-JobStatus make_final_status(const JobEnd& end) {
-  if (const auto* result = std::get_if<ResultDocument>(&end)) {
-    return {.state = result->state,
-            .cause = result->error,
-            .epoch = result->epoch,
-            .work = {.task_count = result->task_count}};
-  }
-  return {.state = RunState::suspended, .cause = std::get<RunEnd>(end).cause};
-}
-
 template <typename GetValue>
 std::uint64_t sum_over_nodes(const std::vector<MemberStatus>& members, const GetValue& get_value) {
   std::uint64_t sum = 0;
@@ -34,6 +24,17 @@ std::uint64_t sum_over_nodes(const std::vector<MemberStatus>& members, const Get
 }
 
 }  // namespace
+
+JobStatus make_final_status(const JobEnd& end) {
+  if (const auto* result = std::get_if<ResultDocument>(&end)) {
+    return {.state = result->state,
+            .cause = result->error,
+            .invocation = result->fingerprints.invocation,
+            .epoch = result->epoch,
+            .work = {.task_count = result->task_count}};
+  }
+  return {.state = RunState::suspended, .cause = std::get<RunEnd>(end).cause};
+}
 
 std::optional<std::string> find_snapshot_blocker(const View& view) {
   if (!view.has_shared_directory()) {
@@ -96,6 +97,7 @@ JobStatus StatusCollector::collect_once(Duration timeout) {
   }
   const View& view = status.run->view;
   status.epoch = view.epoch;
+  status.invocation = status.run->invocation;
   if (view.has_ended()) {
     return {
         .state = view.outcome.state == RunState::lost ? RunState::suspended : view.outcome.state,

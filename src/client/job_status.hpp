@@ -27,6 +27,9 @@ struct JobStatus {
   RunState state = RunState::running;
   std::string cause;                  ///< Why the job failed or is suspended.
   std::optional<RunDescription> run;  ///< Empty once the job has no members.
+  /// In place of `run` for a user without the token: the latest sample of the job's timeline.
+  std::optional<TimelineSample> sample;
+  Invocation invocation;
   Epoch epoch = 0;
   std::vector<MemberStatus> members;
   WorkStatistics work;  ///< Committed.
@@ -43,6 +46,8 @@ struct JobStatus {
   [[nodiscard]] std::uint64_t get_busy_worker_count() const;
   [[nodiscard]] std::uint64_t get_rejected_message_count() const;
 };
+
+JobStatus make_final_status(const JobEnd& end);
 
 /// Gets the view from any member, then the status of every member in parallel.
 class StatusCollector {

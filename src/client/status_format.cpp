@@ -5,6 +5,8 @@
 #include "client/job_status.hpp"
 #include "os/json_text.hpp"
 #include "os/quantities.hpp"
+#include "os/system.hpp"
+#include "storage/invocation_json.hpp"
 #include "storage/statistics_json.hpp"
 #include "topology/topology.hpp"
 
@@ -120,6 +122,7 @@ std::string format_summary(const JobStatus& status) {
   const auto add_line = [&text](std::string_view label, std::string_view value) {
     text += fmt::format("{:<12}{}\n", label, value);
   };
+  text += describe_invocation(status.invocation);
   add_line("nodes", describe_nodes(status));
   add_line("tasks",
            fmt::format("{} committed{}", format_quantity(static_cast<double>(status.work.task_count)),
@@ -137,6 +140,19 @@ std::string format_summary(const JobStatus& status) {
                                                   "simultaneous crashes"));
   add_line("snapshots", describe_snapshots(status));
   return text;
+}
+
+double get_age_seconds(const TimelineSample& sample) {
+  return std::max(to_seconds(Duration(get_unix_time_ns()) - Duration(sample.unix_time_ns)), 0.0);
+}
+
+std::string describe_sample(const std::optional<TimelineSample>& sample) {
+  return !sample ? ""
+                 : fmt::format(": run {}, {}, {} of {} workers busy, {} tasks committed, as of {} ago",
+                               sample->run_number, format_count(sample->node_count, "node", "nodes"),
+                               sample->totals.busy_worker_count, sample->worker_count,
+                               format_quantity(static_cast<double>(sample->totals.work.task_count)),
+                               format_duration(get_age_seconds(*sample)));
 }
 
 std::string format_member_row(const MemberStatus& status, const View& view) {
@@ -158,6 +174,14 @@ std::string format_status_json(const JobStatus& status) {
                                   {"rejected_message_count", status.get_rejected_message_count()}};
   if (!status.cause.empty()) {
     document["cause"] = status.cause;
+  }
+  document.update(make_invocation_json(status.invocation));
+  if (status.sample) {
+    document["run_count"] = status.sample->run_number;
+    document["sample"] = {{"age_seconds", get_age_seconds(*status.sample)},
+                          {"node_count", status.sample->node_count},
+                          {"worker_count", status.sample->worker_count},
+                          {"busy_worker_count", status.sample->totals.busy_worker_count}};
   }
   if (status.run) {
     document["run_count"] = status.run->run_number;
@@ -210,8 +234,8 @@ std::string format_progress_line(const JobStatus& status) {
 
 std::string format_status_table(const JobStatus& status, std::size_t max_row_count) {
   if (!status.run) {
-    return fmt::format("{}{}{}\n", get_state_name(status.state), status.cause.empty() ? "" : ": ",
-                       status.cause);
+    return fmt::format("{}{}{}{}\n{}", get_state_name(status.state), status.cause.empty() ? "" : ": ",
+                       status.cause, describe_sample(status.sample), describe_invocation(status.invocation));
   }
   const View& view = status.run->view;
   std::string text = format_summary(status) + '\n';

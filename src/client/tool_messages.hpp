@@ -57,6 +57,7 @@ struct RunDescription {
   JobSettings settings;
   std::uint32_t run_number = 0;
   Duration elapsed_time{};
+  Invocation invocation;
 };
 
 struct RunDescriptionRequest {

@@ -7,6 +7,7 @@ lifeline_add_layer(launcher
     launcher.cpp
     libc_overrides.cpp
     problem_options.cpp
+    problem_source.cpp
     program_main.cpp
     replay.cpp
     result_comparison.cpp

@@ -23,6 +23,7 @@
 #include "os/system.hpp"
 #include "storage/failure_file.hpp"
 #include "storage/recovery_files.hpp"
+#include "storage/solution_location.hpp"
 #include "workers/mapped_files.hpp"
 
 namespace lifeline::detail {
@@ -252,6 +253,9 @@ class Launcher {
                                        "--workers", std::to_string(settings_.node.worker_count),
                                        "--listen",  format_address(listen_address)};
     arguments.insert(arguments.end(), settings_.node_arguments.begin(), settings_.node_arguments.end());
+    if (!settings_.node.solution_path.empty()) {
+      arguments.push_back("--requested-solution-path=" + settings_.node.solution_path);
+    }
     if (directory_.is_temporary()) {
       arguments.emplace_back("--temporary-job-dir");
     }
@@ -370,11 +374,16 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   const Bytes& problem = *settings.node.problem;
   const Fingerprints fingerprints{.program = get_program_fingerprint(),
                                   .problem = compute_fingerprint(problem),
-                                  .mapped_files = list_mapped_files()};
+                                  .mapped_files = list_mapped_files(),
+                                  .invocation = settings.node.invocation};
   DirectoryState state = directory.read_state();
   directory.check_fingerprints(state, fingerprints);
   bool have_nodes_succeeded = true;
-  if (!state.result) {
+  if (state.result) {
+    verify_solution_file(directory, *state.result, settings.node.solution_path);
+  } else {
+    directory.check_ownership();
+    SnapshotCatalog(directory).check_directory(state);
     // The nodes take the problem from here, so an input file is read once and may be a pipe.
     directory.record_job({.fingerprints = fingerprints, .start_unix_time_ns = get_unix_time_ns()}, problem);
     Launcher launcher(settings, directory);

@@ -9,6 +9,7 @@
 #include "launcher/launcher.hpp"
 #include "launcher/libc_overrides.hpp"
 #include "launcher/problem_options.hpp"
+#include "launcher/problem_source.hpp"
 #include "launcher/replay.hpp"
 #include "launcher/search_check.hpp"
 #include "lifeline/detail/program.hpp"
@@ -93,7 +94,8 @@ class ProgramCommands {
 
   ExitCode run_command(const CLI::App& command) {
     if (command.get_name() == "sequential") {
-      return report_only_result(run_sequential_search(program_->parse_problem(problem_values_)));
+      parse_problem_arguments(*program_, problem_values_, node_);
+      return report_only_result(run_sequential_search(*node_.problem));
     }
     if (command.get_name() == "replay") {
       failed_task_ = load_failed_task(*program_, JobDirectory(node_.job_directory));
@@ -111,7 +113,7 @@ class ProgramCommands {
       return run_launcher_command(command);
     }
     if (has_problem_arguments() || uses_default_problem_ || problem_values_.empty()) {
-      node_.problem = program_->parse_problem(problem_values_);
+      parse_problem_arguments(*program_, problem_values_, node_);
     }
     set_default_worker_count(command, 1);
     run_node_process(program_, node_, start_time_);
@@ -199,6 +201,7 @@ class ProgramCommands {
     add_flag_option(command, "--quiet", "Do not print how the job ended", node_.is_quiet);
     add_flag_option(command, "--temporary-job-dir", "", node_.is_job_directory_temporary)
         ->group("");  // For the launcher.
+    add_text_option(command, "--requested-solution-path", "FILE", "", node_.solution_path)->group("");
   }
 
   void add_run_options(CLI::App& command) {
@@ -249,16 +252,21 @@ class ProgramCommands {
   }
 
   ResultDocument run_sequential_search(const Bytes& problem) {
-    const JobDefinition job{.fingerprints = {get_program_fingerprint(), compute_fingerprint(problem)},
-                            .start_unix_time_ns = get_unix_time_ns()};
     program_->load_problem(problem);
+    const JobDefinition job{.fingerprints = {.program = get_program_fingerprint(),
+                                             .problem = compute_fingerprint(problem),
+                                             .invocation = node_.invocation},
+                            .start_unix_time_ns = get_unix_time_ns(),
+                            .solutions = {.path = program_->get_solution_path()}};
     const CrashHandler crash_handler(print_crash);
     View view;
     try {
-      SequentialOutcome outcome = run_sequential_with_solutions(*program_, job);
+      SolutionDigest solutions;
+      SequentialOutcome outcome = run_sequential_with_solutions(*program_, job, solutions);
       view.outcome = {.state = RunState::finished,
                       .text = SharedBytes(std::move(outcome.result_json)),
-                      .statistics = {.task_count = outcome.task_count}};
+                      .statistics = {.task_count = outcome.task_count},
+                      .solutions = solutions};
     } catch (const std::exception& error) {
       view.outcome = {.state = RunState::failed, .text = SharedBytes(describe_task_exception(error.what()))};
     }
@@ -290,14 +298,10 @@ class ProgramCommands {
     }
     // Without problem arguments, `run` resumes the job that its directory holds.
     if (!has_problem_arguments() && !node_.job_directory.empty()) {
-      const JobDirectory directory(node_.job_directory);
-      directory.create_directory();
-      if (const std::optional<JobDescription> description = directory.read_state().description) {
-        node_.problem = directory.read_problem(description->fingerprints.problem);
-      }
+      read_problem_from_directory(node_);
     }
     if (!node_.problem) {
-      node_.problem = program_->parse_problem(problem_values_);
+      parse_problem_arguments(*program_, problem_values_, node_);
     }
     for (const CLI::Option* option : command.get_options()) {
       if (option->get_group() == node_group && option->count() > 0) {

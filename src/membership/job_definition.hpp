@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "membership/mapped_file_info.hpp"
+#include "membership/invocation.hpp"
 #include "wire/types.hpp"
 
 namespace lifeline::detail {
@@ -75,11 +75,11 @@ inline Duration get_transfer_allowance(std::size_t byte_count) {
   return std::chrono::nanoseconds(100) * byte_count;
 }
 
-/// What a process must have in common with a job to join it.
-struct Fingerprints {
-  std::string program;
-  std::string problem;                       ///< Empty for a joiner that was given no problem.
-  std::vector<MappedFileInfo> mapped_files;  ///< `problem` covers their contents.
+/// Where a run writes its solutions. It differs from the problem's path once the files have been moved.
+struct SolutionLocation {
+  std::string path;  ///< Absolute. Empty if the job has no solution file.
+  /// The partial files of earlier runs belong to the job directory from which this one was copied.
+  std::uint32_t first_owned_run_number = 1;
 };
 
 /// The constant part of a job. A joiner receives it with its first view.
@@ -92,6 +92,7 @@ struct JobDefinition {
   /// A random number for each of runs 1 to `run_number`. Copies of a job directory repeat run numbers, but
   /// not nonces.
   std::vector<std::uint64_t> run_nonces;
+  SolutionLocation solutions;
 
   /// Returns 0 if the nonce of run `number` is unknown.
   [[nodiscard]] std::uint64_t get_run_nonce(std::uint32_t number) const {

@@ -1,25 +1,11 @@
 #include "membership/join_relay.hpp"
 
-#include <fmt/format.h>
-
 #include "membership/input_download.hpp"
 
 namespace lifeline::detail {
 namespace {
 
 constexpr Duration min_announced_transfer_time = std::chrono::milliseconds(100);
-
-std::optional<std::string> describe_mismatch(const Fingerprints& job, const Fingerprints& joiner) {
-  if (joiner.program != job.program) {
-    return fmt::format("the program differs: the job runs build {}, and this node has build {}", job.program,
-                       joiner.program);
-  }
-  if (!joiner.problem.empty() && joiner.problem != job.problem) {
-    return fmt::format("the problem differs: the job solves {}, and this node was given {}", job.problem,
-                       joiner.problem);
-  }
-  return std::nullopt;
-}
 
 }  // namespace
 

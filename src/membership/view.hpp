@@ -9,6 +9,7 @@
 #include "membership/recovery_state.hpp"
 #include "membership/shard_totals.hpp"
 #include "membership/work_statistics.hpp"
+#include "wire/solution_digest.hpp"
 #include "wire/types.hpp"
 
 namespace lifeline::detail {
@@ -94,6 +95,7 @@ struct RunOutcome {
   RunState state = RunState::running;
   SharedBytes text;  ///< The result as JSON if `finished`; otherwise the cause.
   WorkStatistics statistics;
+  SolutionDigest solutions;
   bool may_continue = false;  ///< The nodes that are not leaving go on to a new run.
 };
 

@@ -25,6 +25,13 @@ namespace {
                           fmt::format("cannot {} {}", operation, path.string()));
 }
 
+/// An NFS client caches the absence of a name until it revalidates the directory, which opening it forces.
+void revalidate_directory(const std::filesystem::path& directory) {
+  if (const int number = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); number >= 0) {
+    ::close(number);
+  }
+}
+
 /// A uniquely named sibling of `target`, which the destructor removes.
 class TemporaryFile {
  public:
@@ -62,7 +69,7 @@ class TemporaryFile {
 }  // namespace
 
 FileDescriptor::FileDescriptor(const std::filesystem::path& path, int flags, mode_t mode)
-    : number_(::open(path.c_str(), flags | O_CLOEXEC, mode)) {
+    : path_(path), number_(::open(path.c_str(), flags | O_CLOEXEC, mode)) {
   if (number_ < 0) {
     throw_file_error("open", path);
   }
@@ -70,6 +77,52 @@ FileDescriptor::FileDescriptor(const std::filesystem::path& path, int flags, mod
 
 FileDescriptor::~FileDescriptor() {
   ::close(number_);
+}
+
+void FileDescriptor::read_range(std::uint64_t offset, std::string& buffer) const {
+  for (std::size_t index = 0; index < buffer.size();) {
+    const ssize_t size =
+        ::pread(number_, buffer.data() + index, buffer.size() - index, static_cast<off_t>(offset + index));
+    if (size > 0) {
+      index += static_cast<std::size_t>(size);
+    } else if (size == 0) {
+      buffer.resize(index);
+    } else if (errno != EINTR) {
+      throw_file_error("read", path_);
+    }
+  }
+}
+
+void FileDescriptor::write_range(std::uint64_t offset, std::string_view bytes) const {
+  for (std::size_t index = 0; index < bytes.size();) {
+    const ssize_t size =
+        ::pwrite(number_, bytes.data() + index, bytes.size() - index, static_cast<off_t>(offset + index));
+    if (size >= 0) {
+      index += static_cast<std::size_t>(size);
+    } else if (errno != EINTR) {
+      throw_file_error("write", path_);
+    }
+  }
+}
+
+std::uint64_t FileDescriptor::read_size() const {
+  struct stat status{};
+  if (::fstat(number_, &status) != 0) {
+    throw_file_error("read", path_);
+  }
+  return static_cast<std::uint64_t>(status.st_size);
+}
+
+void FileDescriptor::set_size(std::uint64_t size) const {
+  if (::ftruncate(number_, static_cast<off_t>(size)) != 0) {
+    throw_file_error("truncate", path_);
+  }
+}
+
+void FileDescriptor::sync_data() const {
+  if (::fdatasync(number_) != 0) {
+    throw_file_error("write", path_);
+  }
 }
 
 void FileDescriptor::acquire_shared_lock() const {
@@ -100,9 +153,7 @@ bool write_fully(int descriptor, std::string_view bytes) {
 std::string read_file(const std::filesystem::path& path, std::size_t max_size) {
   const FileDescriptor file(path, O_RDONLY);
   std::string contents;
-  if (struct stat status{}; ::fstat(file.get_number(), &status) == 0) {
-    contents.reserve(std::min(static_cast<std::size_t>(status.st_size), max_size));
-  }
+  contents.reserve(std::min<std::size_t>(file.read_size(), max_size));
   std::array<char, 16384> buffer{};
   while (const ssize_t size = ::read(file.get_number(), buffer.data(), buffer.size())) {
     if (size < 0) {
@@ -116,32 +167,48 @@ std::string read_file(const std::filesystem::path& path, std::size_t max_size) {
   return contents;
 }
 
-std::optional<std::string> read_shared_file(const std::filesystem::path& path) {
+bool is_missing_file_error(const std::system_error& error) {
+  return error.code().value() == ENOENT || error.code().value() == ESTALE;
+}
+
+std::optional<std::string> read_file_if_present(const std::filesystem::path& path) {
   try {
-    // An NFS client caches the absence of a name until it revalidates the directory, which opening it forces.
-    const FileDescriptor directory(path.parent_path(), O_RDONLY | O_DIRECTORY);
     return read_file(path);
   } catch (const std::system_error& error) {
-    if (error.code().value() == ENOENT || error.code().value() == ESTALE) {
+    if (is_missing_file_error(error)) {
       return std::nullopt;
     }
     throw;
   }
 }
 
+std::optional<std::string> read_shared_file(const std::filesystem::path& path) {
+  revalidate_directory(path.parent_path());
+  return read_file_if_present(path);
+}
+
 bool has_shared_file(const std::filesystem::path& path) {
-  ::close(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));  // As in read_shared_file.
+  revalidate_directory(path.parent_path());
   return std::filesystem::exists(path);
+}
+
+std::vector<std::string> list_directory(const std::filesystem::path& directory) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error && !is_missing_file_error(std::system_error(error)) && error.value() != ENOTDIR) {
+    throw_file_error("list", directory, error.value());
+  }
+  return names;
 }
 
 std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& directory,
                                                  std::string_view prefix) {
   std::vector<std::uint64_t> numbers;
-  if (!std::filesystem::exists(directory)) {
-    return numbers;
-  }
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    const std::string name = entry.path().filename();
+  for (const std::string& name : list_directory(directory)) {
     std::uint64_t number = 0;
     if (name.starts_with(prefix)) {
       std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
@@ -151,6 +218,28 @@ std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& di
     }
   }
   return numbers;
+}
+
+bool create_directory_exclusively(const std::filesystem::path& path, mode_t mode) {
+  if (::mkdir(path.c_str(), mode) == 0) {
+    return true;
+  }
+  if (errno != EEXIST) {
+    throw_file_error("create", path);
+  }
+  return false;
+}
+
+void rename_file(const std::filesystem::path& source, const std::filesystem::path& target) {
+  if (::rename(source.c_str(), target.c_str()) != 0) {
+    throw_file_error("rename", source);
+  }
+}
+
+void link_unless_present(const std::filesystem::path& source, const std::filesystem::path& target) {
+  if (::link(source.c_str(), target.c_str()) != 0 && errno != EEXIST) {
+    throw_file_error("link", source);
+  }
 }
 
 void replace_file(const std::filesystem::path& path, std::string_view contents, WriteOptions options) {

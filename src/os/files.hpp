@@ -3,22 +3,34 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <system_error>
 #include <vector>
 
 namespace lifeline::detail {
 
+/// Only the owner may change a job, whatever the umask allows.
+inline constexpr mode_t default_file_mode = 0644;
+
 class FileDescriptor {
  public:
-  FileDescriptor(const std::filesystem::path& path, int flags, mode_t mode = 0666);
+  FileDescriptor(const std::filesystem::path& path, int flags, mode_t mode = default_file_mode);
   ~FileDescriptor();
   FileDescriptor(const FileDescriptor&) = delete;
   FileDescriptor& operator=(const FileDescriptor&) = delete;
 
   [[nodiscard]] int get_number() const { return number_; }
+
+  /// Fills `buffer` from `offset`, and shortens it if the file ends first.
+  void read_range(std::uint64_t offset, std::string& buffer) const;
+  void write_range(std::uint64_t offset, std::string_view bytes) const;
+  [[nodiscard]] std::uint64_t read_size() const;
+  void set_size(std::uint64_t size) const;
+  void sync_data() const;
 
   // Both need O_RDWR. With O_RDONLY an NFSv4 server may grant a read delegation, under which a Linux client
   // neither sends its own locks to the server nor asks it for those of other clients.
@@ -29,6 +41,7 @@ class FileDescriptor {
   [[nodiscard]] bool is_locked_elsewhere() const;
 
  private:
+  std::filesystem::path path_;
   int number_;
 };
 
@@ -38,19 +51,37 @@ bool write_fully(int descriptor, std::string_view bytes);
 /// Reads a file or a pipe to its end. Throws if it holds more than `max_size` bytes.
 std::string read_file(const std::filesystem::path& path, std::size_t max_size = SIZE_MAX);
 
+/// Whether `error` says that a file is absent, also one that another machine has removed.
+bool is_missing_file_error(const std::system_error& error);
+
+/// Like read_file, but returns nothing if the file is absent. An NFS client may take a new file for absent
+/// until the directory is opened, as by list_directory.
+std::optional<std::string> read_file_if_present(const std::filesystem::path& path);
+
 /// Like read_file for a file that another machine may just have created. Returns nothing if it is absent.
 std::optional<std::string> read_shared_file(const std::filesystem::path& path);
 
 /// Returns whether `path` exists, also if another machine has just created it.
 bool has_shared_file(const std::filesystem::path& path);
 
+/// Returns the names in `directory`, which may be absent.
+std::vector<std::string> list_directory(const std::filesystem::path& directory);
+
 /// Returns each N for which `directory`, which may be absent, has an entry whose name is `prefix` and N.
 std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& directory,
                                                  std::string_view prefix);
 
+/// Creates a directory that only its owner can change. Does nothing and returns false if `path` exists.
+bool create_directory_exclusively(const std::filesystem::path& path, mode_t mode = 0755);
+
+void rename_file(const std::filesystem::path& source, const std::filesystem::path& target);
+
+/// Makes `target` a hard link to `source`, unless `target` exists.
+void link_unless_present(const std::filesystem::path& source, const std::filesystem::path& target);
+
 struct WriteOptions {
-  mode_t mode = 0666;       ///< Before the umask.
-  bool is_durable = false;  ///< The contents reach the disk before the name appears.
+  mode_t mode = default_file_mode;  ///< Before the umask.
+  bool is_durable = false;          ///< The contents reach the disk before the name appears.
 };
 
 /// Creates or replaces `path`. A reader sees either the old or the new contents.

@@ -14,6 +14,7 @@ lifeline_add_layer(runtime
     progress_sampler.cpp
     run_session.cpp
     run_storage.cpp
+    start_watch.cpp
     timeline_recorder.cpp
     tool_server.cpp
   DEPENDS lifeline_client)

@@ -14,10 +14,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Other members learn of the end from a view, so their passes are rare: the file server has 2,000 clients.
-constexpr Duration member_interval = 5s;
 constexpr Duration min_pass_interval = 20ms;
-constexpr Duration max_joiner_interval = 250ms;
+
+/// Members learn of the end from a view, so their passes are rare. Together they make at most 40 a second.
+Duration get_member_interval(const View& view) {
+  return std::max<Duration>(5s, 25ms * view.members.size());
+}
 
 }  // namespace
 
@@ -36,18 +38,18 @@ DirectoryAgent::DirectoryAgent(const JobDirectory& directory, std::uint32_t run_
       disk_thread_(&disk_thread),
       log_(&log),
       random_generator_(generate_random_number()),
-      joiner_backoff_(min_pass_interval, max_joiner_interval),
+      joiner_backoff_(min_pass_interval),
       joiner_interval_(joiner_backoff_.take_delay()),
       last_pass_time_(get_monotonic_time()) {}
 
-Time DirectoryAgent::poll(const Node& node, Time now) {
+Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, Time now) {
   const bool is_member = node.get_id() != NodeId::none;
   const ViewPointer view = is_member ? node.get_view() : nullptr;
   if (!is_member) {
     is_writer_ = false;
     // The contact may have exited because the job ended. Only the first request counts, to spare the disk.
     if (is_pass_requested_ && !std::exchange(has_restarted_backoff_, true)) {
-      joiner_backoff_ = Backoff(1ms, max_joiner_interval);
+      joiner_backoff_ = DirectoryBackoff(1ms);
       joiner_interval_ = {};
     }
   } else if (std::exchange(epoch_, view->epoch) != view->epoch) {
@@ -57,9 +59,15 @@ Time DirectoryAgent::poll(const Node& node, Time now) {
       last_pass_time_ = now - min_pass_interval;
     }
   }
-  const Duration member_pass_interval = is_writer_ ? contact_refresh_interval : member_interval;
-  const Duration interval = is_pass_requested_ ? min_pass_interval : member_pass_interval;
-  const Time pass_time = last_pass_time_ + (is_member ? interval : joiner_interval_);
+  Duration interval = joiner_interval_;
+  if (is_member && is_pass_requested_) {
+    interval = min_pass_interval;
+  } else if (is_writer_) {
+    interval = contact_refresh_interval;
+  } else if (is_member && !start_watch.needs_observations()) {
+    interval = get_member_interval(*view);
+  }
+  const Time pass_time = last_pass_time_ + interval;
   if (now < pass_time) {
     return pass_time;
   }
@@ -74,6 +82,9 @@ Time DirectoryAgent::poll(const Node& node, Time now) {
     contacts = {.addresses = sample_contacts(*view, random_generator_),
                 .lease_ms = static_cast<std::uint64_t>(node.get_job()->settings.lease / 1ms),
                 .refresh_unix_time_ns = get_unix_time_ns()};
+    if (const std::optional<Duration> age = start_watch.get_start_age(now)) {
+      contacts->start_age_ms = *age / 1ms;
+    }
   }
   start_pass(std::move(contacts));
   return never;

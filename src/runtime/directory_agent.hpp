@@ -7,8 +7,9 @@
 
 #include "node/node.hpp"
 #include "os/background_thread.hpp"
-#include "os/backoff.hpp"
+#include "runtime/directory_backoff.hpp"
 #include "runtime/node_log.hpp"
+#include "runtime/start_watch.hpp"
 #include "storage/job_directory.hpp"
 
 namespace lifeline::detail {
@@ -31,7 +32,9 @@ class DirectoryAgent {
                  NodeLog& log);
 
   /// Starts a pass if one is due, and returns the time of the next call.
-  Time poll(const Node& node, Time now);
+  Time poll(const Node& node, const StartWatch& start_watch, Time now);
+
+  [[nodiscard]] bool is_writer() const { return is_writer_; }
 
   /// Makes the next pass due soon.
   void request_pass() { is_pass_requested_ = true; }
@@ -55,7 +58,7 @@ class DirectoryAgent {
   NodeLog* log_;
   std::shared_ptr<Exchange> exchange_ = std::make_shared<Exchange>();
   std::mt19937_64 random_generator_;
-  Backoff joiner_backoff_;
+  DirectoryBackoff joiner_backoff_;
   Duration joiner_interval_;
   Time last_pass_time_;
   Epoch epoch_ = 0;

@@ -33,7 +33,8 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
       directory_(settings_.job_directory, settings_.is_job_directory_temporary),
       fingerprints_{.program = get_program_fingerprint(),
                     .problem = settings_.problem ? compute_fingerprint(*settings_.problem) : "",
-                    .mapped_files = list_mapped_files()},
+                    .mapped_files = list_mapped_files(),
+                    .invocation = settings_.invocation},
       log_(settings_.event_log_path),
       object_gateway_(std::make_shared<ObjectGateway>(send_notification,
                                                       [this](std::shared_ptr<void> garbage) {

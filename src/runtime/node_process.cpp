@@ -19,6 +19,7 @@
 #include "runtime/run_session.hpp"
 #include "runtime/run_storage.hpp"
 #include "storage/failure_file.hpp"
+#include "storage/solution_location.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -89,8 +90,15 @@ class NodeProcess {
     const Time read_time = get_monotonic_time();
     const DirectoryState state = directory_.read_state();
     directory_.check_fingerprints(state, context_.get_fingerprints());
+    const bool is_first_read = !std::exchange(has_read_directory_, true);
+    if (is_first_read && state.result && !settings_.is_quiet) {
+      verify_solution_file(directory_, *state.result, settings_.solution_path);
+    }
     if (const NextStep step = find_reason_to_exit(state)) {
       return step;
+    }
+    if (is_first_read) {
+      directory_.check_ownership();
     }
     if (state.description) {
       context_.set_problem_fingerprint(state.description->fingerprints.problem);
@@ -106,10 +114,15 @@ class NodeProcess {
     if (state.run_number == 0 || state.run_end || state.run_number == dead_run_number_) {
       return claim_next_run(state);
     }
-    const std::optional<std::string> token = settings_.token ? settings_.token : directory_.read_token();
-    if (state.contacts && !state.contacts->addresses.empty() && token) {
-      return join_run(
-          {.run_number = state.run_number, .token = *token, .contacts = state.contacts->addresses});
+    if (state.contacts && !state.contacts->addresses.empty()) {
+      if (const std::optional<std::string> token =
+              settings_.token ? settings_.token : directory_.read_token()) {
+        return join_run(
+            {.run_number = state.run_number,
+             .token = *token,
+             .contacts = state.contacts->addresses,
+             .is_established = !state.contacts->start_age_ms || state.run_number == marked_run_number_});
+      }
     }
     return wait_for_founder(state, read_time);
   }
@@ -127,6 +140,9 @@ class NodeProcess {
     }
     if (state.run_end && settings_.has_shared_directory()) {
       const bool was_member = served_job_ && served_job_->run_number == state.run_number;
+      if (state.run_end->kind == RunEndKind::unreadable && state.run_number == awaited_run_number_) {
+        return report_error(state.run_end->cause, ExitCode::failure);
+      }
       if (state.run_end->kind == RunEndKind::blocked ||
           (was_member && (state.run_end->kind == RunEndKind::suspended || is_leave_requested()))) {
         return report_suspension(state.run_end->cause);
@@ -145,7 +161,9 @@ class NodeProcess {
       awaited_run_liveness_ = {};
     }
     awaited_run_liveness_.observe_contacts(state.contacts, read_time, get_monotonic_time());
-    if (awaited_run_liveness_.is_contact_file_stale()) {
+    const bool has_start_failed = awaited_run_liveness_.has_start_failed(std::nullopt, failed_start_count_);
+    if (has_start_failed || awaited_run_liveness_.is_contact_file_stale()) {
+      failed_start_count_ += has_start_failed ? 1 : 0;
       dead_run_number_ = state.run_number;
       return std::nullopt;
     }
@@ -168,8 +186,13 @@ class NodeProcess {
 
   NextStep claim_next_run(const DirectoryState& state) {
     std::optional<Bytes> problem = served_job_ ? Bytes(served_job_->problem.get_view()) : settings_.problem;
-    if (!problem && state.description) {
-      problem = directory_.read_problem(state.description->fingerprints.problem);
+    if (problem || state.run_number > 0) {
+      SnapshotCatalog(directory_).check_directory(state);
+    }
+    if (!problem && state.run_number > 0) {
+      problem = read_recorded_problem(directory_, state);
+    } else if (!problem && state.description) {
+      problem = directory_.read_problem(state.description->fingerprints.problem);  // It may be on its way.
     }
     if (!problem) {
       return wait_for_directory(
@@ -177,6 +200,8 @@ class NodeProcess {
     }
     const std::uint32_t run_number = state.run_number + 1;
     if (!directory_.claim_run(run_number)) {
+      awaited_run_number_ = run_number;
+      awaited_run_liveness_ = {};
       return std::nullopt;
     }
     context_.set_problem_fingerprint(compute_fingerprint(*problem));
@@ -190,6 +215,9 @@ class NodeProcess {
                  .run_number = run_number,
                  .run_nonces = directory_.create_run_nonce(run_number)},
                 state.run_end ? fmt::format("ended ({})", state.run_end->cause) : "does not answer");
+    } catch (const UnreadableJobError& error) {
+      directory_.write_run_end(run_number, {.kind = RunEndKind::unreadable, .cause = error.what()});
+      throw;
     } catch (const std::exception& error) {
       // The run never had a member, so another node can found the next one without a timeout.
       directory_.write_run_end(run_number, {.kind = RunEndKind::vacated, .cause = error.what()});
@@ -200,11 +228,16 @@ class NodeProcess {
 
   /// Leaves `session` empty, and stores the reason in the directory, if the run must not start.
   void found_run(std::optional<RunSession>& session, JobDefinition job, std::string_view previous_run_end) {
-    job.start_unix_time_ns =
-        directory_.record_job({job.fingerprints, job.start_unix_time_ns}, job.problem.get_view())
-            .start_unix_time_ns;
-    const std::string token = directory_.establish_token(settings_.token);
-    RestartPoint point = load_restart_point(directory_, job.run_number, job.fingerprints.problem);
+    const FounderHeartbeat heartbeat(directory_, job.run_number);
+    JobDescription description =
+        directory_.record_job({job.fingerprints, job.start_unix_time_ns}, job.problem.get_view());
+    RestartPoint point = RecoveryFiles(directory_).find_restart_point(description, job.run_number - 1);
+    description.solutions = locate_solutions(
+        directory_, description.solutions, read_solution_path(context_.get_program(), job.problem.get_view()),
+        settings_.solution_path, job.run_number);
+    job.fingerprints = description.fingerprints;
+    job.start_unix_time_ns = description.start_unix_time_ns;
+    job.solutions = description.solutions.value_or(SolutionRecord{}).location;
     for (const std::string& warning : point.warnings) {
       report_event("snapshot_damaged", warning);
     }
@@ -223,8 +256,11 @@ class NodeProcess {
       directory_.write_run_end(job.run_number, make_blocked_run_end(point.description));
       return;
     }
-    session.emplace(
-        context_, SessionOptions{.run_number = job.run_number, .token = token, .previous_address = address_});
+    SnapshotCatalog(directory_).record_choice(std::move(description), job.run_number, point);
+    session.emplace(context_, SessionOptions{.run_number = job.run_number,
+                                             .token = directory_.establish_token(settings_.token),
+                                             .previous_address = address_,
+                                             .failed_start_count = failed_start_count_});
     if (job.run_number > 1) {
       report_restart(job.run_number, previous_run_end, point.description);
     }
@@ -246,6 +282,7 @@ class NodeProcess {
     const std::uint32_t run_number = options.run_number;
     options.join_deadline = join_deadline_;
     options.previous_address = address_;
+    options.failed_start_count = failed_start_count_;
     RunSession session(context_, std::move(options));
     return serve_run(session, run_number);
   }
@@ -295,6 +332,14 @@ class NodeProcess {
         context_.log_event("quorum_lost", end.cause);
         return is_leave_requested() ? NextStep(report_error_unless_ended(end.cause, ExitCode::suspended))
                                     : std::nullopt;
+      case SessionEnd::Reason::start_failed:
+        if (RecoveryFiles(directory_).has_unsaved_client_operations(run_number)) {
+          marked_run_number_ = run_number;
+        } else {
+          ++failed_start_count_;
+          dead_run_number_ = run_number;
+        }
+        break;
       case SessionEnd::Reason::run_silent:
         // A successor could not start, and its directory would make the paused members discard their state.
         if (RecoveryFiles(directory_).has_unsaved_client_operations(run_number)) {
@@ -329,9 +374,8 @@ class NodeProcess {
       detail::report_result(result, settings_.prints_json);
       throw;
     }
-    if (const std::string path = context_.get_program().get_solution_path();
-        !path.empty() && stored_result && stored_result->state == RunState::finished) {
-      SolutionFile(path, end.job).remove_parts();
+    if (stored_result && stored_result->solutions) {
+      SolutionFile(end.job).remove_parts();
     }
     has_logged_end_ = stored_result.has_value();
     return stored_result ? NextStep(report_result(*stored_result)) : std::nullopt;
@@ -356,7 +400,7 @@ class NodeProcess {
     return std::nullopt;
   }
 
-  static Backoff make_directory_backoff() { return {500us, 100ms}; }
+  static DirectoryBackoff make_directory_backoff() { return DirectoryBackoff(500us); }
 
   void log_end(const ResultDocument& result) {
     if (!std::exchange(has_logged_end_, true)) {
@@ -418,10 +462,13 @@ class NodeProcess {
   std::mt19937_64 random_generator_{generate_random_number()};
   std::vector<Address> seeds_;
   Time join_deadline_;
-  Backoff directory_backoff_ = make_directory_backoff();
+  DirectoryBackoff directory_backoff_ = make_directory_backoff();
   std::uint32_t dead_run_number_ = 0;
   std::uint32_t awaited_run_number_ = 0;
   RunLiveness awaited_run_liveness_;
+  std::uint32_t marked_run_number_ = 0;  ///< It has answered clients, so it gets the full recovery timeout.
+  unsigned failed_start_count_ = 0;
+  bool has_read_directory_ = false;
   bool has_logged_end_ = false;
 
   // From the latest run of which this process was a member.

@@ -25,6 +25,8 @@ struct NodeSettings {
   std::vector<Address> seeds;
   std::optional<std::string> token;
   std::optional<Bytes> problem;
+  Invocation invocation;      ///< Empty unless the process has parsed `problem` itself.
+  std::string solution_path;  ///< From --solutions. It may differ from the path in a recorded `problem`.
   std::uint32_t worker_count = 1;
   std::optional<HostAndPort> listen_address;
   std::string advertised_host;

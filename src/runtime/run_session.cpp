@@ -240,6 +240,9 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
     end_->summary = *summary;
     return;
   }
+  if (summary && !is_other_run && node_.get_id() != NodeId::none) {
+    start_watch_.on_writer_answer();
+  }
   prober_.on_reply(source, is_other_run ? std::nullopt : summary);
   if (is_other_run && !directory_agent_ && summary->run_number > run_number) {
     end_session(SessionEnd::Reason::superseded);
@@ -291,9 +294,27 @@ void RunSession::on_observation(const DirectoryObservation& observation, Time no
                           context_->get_settings().job.recovery_timeout)) {
       end_session(prober_.are_all_contacts_absent() ? SessionEnd::Reason::run_dead
                                                     : SessionEnd::Reason::run_silent);
+    } else if (!options_.is_established &&
+               liveness_.has_start_failed(prober_.get_last_answer_time(), options_.failed_start_count)) {
+      end_session(SessionEnd::Reason::start_failed);
     }
-  } else if (state.contacts && node_.needs_contacts()) {
-    node_.ping_contacts(state.contacts->addresses);
+  } else {
+    watch_start(state.contacts, now);
+    if (state.contacts && node_.needs_contacts()) {
+      node_.ping_contacts(state.contacts->addresses);
+      loop_.schedule_poll();
+    }
+  }
+}
+
+void RunSession::watch_start(const std::optional<RunContacts>& contacts, Time now) {
+  start_watch_.observe_contacts(contacts, directory_agent_->is_writer(), now);
+  if (start_watch_.has_start_failed(now)) {
+    end_session(SessionEnd::Reason::start_failed);
+  } else if (start_watch_.must_ask_writer()) {
+    const ViewPointer view = node_.get_view();
+    transport_.send(view->find_member(get_contact_writer(*view))->process.address,
+                    encode_request(0, SummaryRequest{}), Lane::control);
     loop_.schedule_poll();
   }
 }
@@ -339,7 +360,7 @@ Time RunSession::poll() {
     if (const std::optional<DirectoryObservation> observation = directory_agent_->take_observation()) {
       on_observation(*observation, now);
     }
-    next_time = std::min(next_time, directory_agent_->poll(node_, now));
+    next_time = std::min(next_time, directory_agent_->poll(node_, start_watch_, now));
   }
   return next_time;
 }
@@ -365,6 +386,7 @@ void RunSession::publish_membership() {
 
 void RunSession::on_view_change(const View& view) {
   has_contacts_of_last_view_ = false;
+  start_watch_.on_view(view, node_.get_job()->settings, get_monotonic_time());
   tool_server_.on_view_change();
   if (memory_alerts_.on_view_change(view)) {
     loop_.schedule_poll();

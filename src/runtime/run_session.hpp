@@ -26,6 +26,8 @@ struct SessionOptions {
   std::vector<Address> contacts;  ///< Empty for a founder.
   Time join_deadline = never;
   std::optional<Address> previous_address;  ///< Set if the process has been a member of a run.
+  unsigned failed_start_count = 0;          ///< See get_start_timeout.
+  bool is_established = false;              ///< The run is known to be past its start. See StartWatch.
 };
 
 struct SessionEnd {
@@ -41,6 +43,7 @@ struct SessionEnd {
     superseded,         ///< There is a stored result, a stored end of this run, or a later run.
     run_dead,           ///< See RunLiveness.
     run_silent,         ///< Like `run_dead`, but some contacts may only be paused or cut off.
+    start_failed,       ///< Like `run_silent`, for a run that never tolerated a crash. See StartWatch.
     signal,             ///< A signal arrived before the join, or a requested suspension timed out.
   };
 
@@ -89,6 +92,7 @@ class RunSession final : private Environment {
   void publish_membership();
   void fail_without_view(std::string error);
   void on_observation(const DirectoryObservation& observation, Time now);
+  void watch_start(const std::optional<RunContacts>& contacts, Time now);
   Time poll();
   Time poll_lingering_node();
   Time poll_signals(Time now);
@@ -113,6 +117,7 @@ class RunSession final : private Environment {
   ContactProber prober_;
   std::optional<DirectoryAgent> directory_agent_;
   RunLiveness liveness_;
+  StartWatch start_watch_{options_.failed_start_count, options_.is_established};
   Time first_token_rejection_time_ = never;
   std::optional<RunLock> run_lock_;      ///< Present with `directory_agent_`.
   std::optional<Address> found_member_;  ///< Has answered, and is not yet asked for admission.

@@ -1,7 +1,6 @@
 #include "runtime/run_storage.hpp"
 
 #include <algorithm>
-#include <future>
 #include <thread>
 
 #include "os/backoff.hpp"
@@ -41,19 +40,19 @@ DirectoryState wait_for_stored_end(const JobDirectory& directory, std::uint32_t 
 
 }  // namespace
 
-RestartPoint load_restart_point(const JobDirectory& directory, std::uint32_t run_number,
-                                const std::string& problem_fingerprint) {
-  if (run_number == 1) {
-    return {};
-  }
-  std::future<RestartPoint> point = std::async(std::launch::async, [&] {
-    return RecoveryFiles(directory).find_restart_point(run_number - 1, problem_fingerprint);
-  });
-  while (point.wait_for(contact_refresh_interval) != std::future_status::ready) {
-    directory.write_contacts(run_number, {.refresh_unix_time_ns = get_unix_time_ns()});
-  }
-  return point.get();
-}
+FounderHeartbeat::FounderHeartbeat(const JobDirectory& directory, std::uint32_t run_number)
+    : thread_([this, &directory, run_number](const std::stop_token& stop_token) {
+        std::unique_lock lock(mutex_);
+        while (!stop_signal_.wait_for(lock, stop_token, contact_refresh_interval / 2,
+                                      [&] { return stop_token.stop_requested(); })) {
+          try {
+            directory.write_contacts(run_number,
+                                     {.refresh_unix_time_ns = get_unix_time_ns(), .start_age_ms = 0});
+          } catch (
+              const std::system_error&) {  // NOLINT(bugprone-empty-catch): the founder's writes fail too.
+          }
+        }
+      }) {}
 
 std::optional<ResultDocument> store_result(const JobDirectory& directory, std::uint32_t run_number,
                                            const View& view, NodeId node, const ResultDocument& result) {

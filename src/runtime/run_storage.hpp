@@ -1,16 +1,25 @@
 // What a node process does in the shared job directory before and after a run. The functions block.
 #pragma once
 
+#include <condition_variable>
 #include <optional>
+#include <thread>
 
 #include "storage/recovery_files.hpp"
 
 namespace lifeline::detail {
 
-/// For the process that has claimed `run_number`: loads the state from which the run starts. Meanwhile it
-/// refreshes a contact file without addresses, so that no other process takes the run for dead.
-RestartPoint load_restart_point(const JobDirectory& directory, std::uint32_t run_number,
-                                const std::string& problem_fingerprint);
+/// For the process that has claimed `run_number`: refreshes a contact file without addresses, so that no
+/// other process takes the run for dead while its founder prepares it.
+class FounderHeartbeat {
+ public:
+  FounderHeartbeat(const JobDirectory& directory, std::uint32_t run_number);
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any stop_signal_;
+  std::jthread thread_;
+};
 
 /// Stores the result of the run that `view` ended, after giving the members that precede `node` time to do
 /// so. Returns the job's result, or nothing if the run was superseded and its end is void.

@@ -143,7 +143,8 @@ RunDescription ToolServer::make_description() const {
   return {.view = std::move(view),
           .settings = job.settings,
           .run_number = job.run_number,
-          .elapsed_time = Duration(get_unix_time_ns()) - Duration(job.start_unix_time_ns)};
+          .elapsed_time = Duration(get_unix_time_ns()) - Duration(job.start_unix_time_ns),
+          .invocation = job.fingerprints.invocation};
 }
 
 }  // namespace lifeline::detail

@@ -2,6 +2,8 @@ lifeline_add_layer(storage
   SOURCES
     disk_snapshot_store.cpp
     failure_file.cpp
+    invocation_json.cpp
+    job_description.cpp
     job_directory.cpp
     json_members.cpp
     record_file.cpp
@@ -10,8 +12,12 @@ lifeline_add_layer(storage
     run_end.cpp
     run_liveness.cpp
     run_lock.cpp
+    snapshot_catalog.cpp
     snapshot_files.cpp
     solution_file.cpp
+    solution_location.cpp
+    solution_parts.cpp
+    solution_takeover.cpp
     statistics_json.cpp
     timeline_file.cpp
   DEPENDS lifeline_node lifeline_os lifeline_transport lifeline_workers external_xxhash)

@@ -46,7 +46,8 @@ class DiskSnapshotStore::Writer {
       : files_(directory), run_number_(run_number), problem_fingerprint_(std::move(problem_fingerprint)) {}
 
   void begin_shard(const ShardHeader& header, NodeId writer) {
-    const std::filesystem::path snapshot_path = files_.get_snapshot_path(run_number_, header.snapshot);
+    const std::filesystem::path snapshot_path =
+        files_.get_catalog().get_snapshot_path({run_number_, header.snapshot});
     if (std::filesystem::path path = get_node_file_path(snapshot_path, writer); path != path_) {
       sync_shards();
       path_ = std::move(path);
@@ -57,10 +58,10 @@ class DiskSnapshotStore::Writer {
         .snapshot = header.snapshot, .shard = header.shard, .section = {.writer = writer, .offset = size_}};
     attempt_write([&] {
       if (header.shard == root_shard) {
-        files_.delete_failed_snapshots(run_number_, header.snapshot);
+        files_.get_catalog().delete_failed_snapshots({run_number_, header.snapshot});
       }
       if (!file_) {
-        std::filesystem::create_directory(snapshot_path);
+        create_directory_exclusively(snapshot_path);
         file_.emplace(path_, O_WRONLY | O_CREAT | (size_ == 0 ? O_TRUNC : O_APPEND));
       }
       write_bytes(encoder_.encode_header());
@@ -235,7 +236,7 @@ void DiskSnapshotStore::write_marker(SnapshotId snapshot) {
 }
 
 void DiskSnapshotStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
-  reader_.begin_load(files_.get_snapshot_path(snapshot.run_number, snapshot.id), shard);
+  reader_.begin_load(files_.get_catalog().get_snapshot_path({snapshot.run_number, snapshot.id}), shard);
 }
 
 std::vector<StoreCompletion> DiskSnapshotStore::take_completions() {

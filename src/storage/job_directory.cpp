@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "os/console.hpp"
 #include "os/files.hpp"
 #include "os/json_text.hpp"
 #include "os/system.hpp"
@@ -14,15 +15,30 @@
 
 namespace lifeline::detail {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MappedFileInfo, argument, path, size, fingerprint)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Fingerprints, program, problem, mapped_files)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, fingerprints, start_unix_time_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunContacts, addresses, lease_ms, refresh_unix_time_ns)
+void to_json(nlohmann::json& json, const RunContacts& contacts) {
+  json = {{"addresses", contacts.addresses},
+          {"lease_ms", contacts.lease_ms},
+          {"refresh_unix_time_ns", contacts.refresh_unix_time_ns}};
+  if (contacts.start_age_ms) {
+    json["start_age_ms"] = *contacts.start_age_ms;
+  }
+}
+
+void from_json(const nlohmann::json& json, RunContacts& contacts) {
+  contacts = {.addresses = json.at("addresses"),
+              .lease_ms = json.at("lease_ms"),
+              .refresh_unix_time_ns = json.at("refresh_unix_time_ns")};
+  if (json.contains("start_age_ms")) {
+    contacts.start_age_ms = json.at("start_age_ms").get<std::uint64_t>();
+  }
+}
+
 // NOLINTNEXTLINE(readability-identifier-naming)
 NLOHMANN_JSON_SERIALIZE_ENUM(RunEndKind, {{RunEndKind::suspended, "suspended"},
                                           {RunEndKind::vacated, "vacated"},
                                           {RunEndKind::restarting, "restarting"},
-                                          {RunEndKind::blocked, "blocked"}})
+                                          {RunEndKind::blocked, "blocked"},
+                                          {RunEndKind::unreadable, "unreadable"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunEnd, kind, cause)
 
 namespace {
@@ -33,13 +49,14 @@ constexpr const char* result_name = "result.json";
 constexpr const char* contacts_name = "contacts.json";
 constexpr const char* run_end_name = "end.json";
 constexpr std::string_view run_prefix = "run-";
+constexpr std::string_view problem_prefix = "problem-";
 constexpr std::string_view nonce_prefix = "nonce-";
 constexpr std::size_t min_stored_token_size = 32;
 constexpr std::size_t max_token_file_size = 4096;
 
 template <typename Record>
 std::optional<Record> read_record(const std::filesystem::path& path) {
-  const std::optional<std::string> text = read_shared_file(path);
+  const std::optional<std::string> text = read_file_if_present(path);
   try {
     return text ? std::optional(nlohmann::json::parse(*text).get<Record>()) : std::nullopt;
   } catch (const nlohmann::json::exception&) {
@@ -87,93 +104,202 @@ bool is_private_file(const std::filesystem::path& path) {
          (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
 }
 
+bool contains_name(const std::vector<std::string>& names, std::string_view name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+/// Runs are numbered in sequence, so an entry such as a backup named by its date is not the latest run.
+std::uint32_t find_latest_run_number(const std::vector<std::string>& names,
+                                     std::uint32_t recorded_run_number) {
+  const auto has_run = [&](std::uint32_t number) {
+    return contains_name(names, fmt::format("{}{}", run_prefix, number));
+  };
+  std::uint32_t run_number = has_run(recorded_run_number) ? recorded_run_number : 0;
+  while (has_run(run_number + 1)) {
+    ++run_number;
+  }
+  return run_number;
+}
+
 }  // namespace
+
+Fingerprints DirectoryState::get_fingerprints() const {
+  if (result) {
+    return result->fingerprints;
+  }
+  return description ? description->fingerprints : Fingerprints{};
+}
+
+std::filesystem::path JobDirectory::get_description_path() const {
+  return path_ / description_name;
+}
+
+std::filesystem::path JobDirectory::get_result_path() const {
+  return path_ / result_name;
+}
 
 std::filesystem::path JobDirectory::get_run_path(std::uint32_t run_number) const {
   return path_ / fmt::format("{}{}", run_prefix, run_number);
 }
 
 std::filesystem::path JobDirectory::get_problem_path(const std::string& fingerprint) const {
-  return path_ / fmt::format("problem-{}", fingerprint);
+  return path_ / fmt::format("{}{}", problem_prefix, fingerprint);
 }
 
 void JobDirectory::create_directory() const {
-  std::error_code error;
-  std::filesystem::create_directories(path_, error);
-  if (error) {
-    throw ArgumentError(fmt::format("--job-dir: cannot create {}: {}", path_.string(), error.message()));
+  try {
+    const std::filesystem::path path = path_.has_filename() ? path_ : path_.parent_path();
+    std::filesystem::create_directories(path.parent_path());
+    if (!create_directory_exclusively(path, 0700) && !std::filesystem::is_directory(path)) {
+      throw std::system_error(ENOTDIR, std::generic_category());
+    }
+  } catch (const std::system_error& error) {
+    throw ArgumentError(
+        fmt::format("--job-dir: cannot create {}: {}", path_.string(), error.code().message()));
   }
 }
 
-std::uint32_t JobDirectory::find_latest_run_number() const {
-  const std::vector<std::uint64_t> numbers = list_numbered_entries(path_, run_prefix);
-  return numbers.empty() ? 0 : static_cast<std::uint32_t>(std::ranges::max(numbers));
+/// Whoever can write to a directory can replace its files, unless it is sticky.
+void JobDirectory::restrict_write_access() const {
+  constexpr mode_t shared_write_mode = S_IWGRP | S_IWOTH;
+  struct stat status{};
+  if (::stat(path_.c_str(), &status) == 0 && (status.st_mode & shared_write_mode) != 0 &&
+      (status.st_mode & S_ISVTX) == 0 && status.st_uid == ::geteuid() &&
+      ::chmod(path_.c_str(), status.st_mode & ALLPERMS & ~shared_write_mode) == 0) {
+    print_diagnostic(
+        fmt::format("only the owner may change a job, so others can no longer write to {}", path_.string()));
+  }
 }
 
-DirectoryState JobDirectory::read_state() const {
-  // The files are read in the reverse order of their creation, so contacts imply a description.
-  DirectoryState state{.run_number = find_latest_run_number()};
+bool JobDirectory::has_other_owner() const {
+  return ::access((path_ / token_name).c_str(), R_OK) != 0 && errno == EACCES;
+}
+
+void JobDirectory::check_ownership() const {
+  if (has_other_owner()) {
+    throw std::runtime_error(
+        fmt::format("refused: only its owner may change a job, and this user cannot read {}",
+                    (path_ / token_name).string()));
+  }
+}
+
+std::vector<std::uint32_t> JobDirectory::list_run_numbers() const {
+  std::vector<std::uint32_t> run_numbers;
+  for (const std::uint64_t number : list_numbered_entries(path_, run_prefix)) {
+    if (number <= UINT32_MAX) {
+      run_numbers.push_back(number);
+    }
+  }
+  return run_numbers;
+}
+
+/// Thousands of nodes repeat this, so it opens only the files that the listings show. A listing may miss a
+/// file that is being replaced.
+DirectoryState JobDirectory::read_unchecked_state() const {
+  const auto read_recorded_job = [this] {
+    return parse_job_description(read_file_if_present(get_description_path()).value_or(""));
+  };
+  const std::vector<std::string> names = list_directory(path_);
+  if (names.empty()) {
+    return {};
+  }
+  DirectoryState state{.description = read_recorded_job()};
+  state.run_number = find_latest_run_number(names, state.description ? state.description->run_number : 0);
   if (state.run_number > 0) {
-    state.run_end = read_record<RunEnd>(get_run_path(state.run_number) / run_end_name);
-    state.contacts = read_record<RunContacts>(get_run_path(state.run_number) / contacts_name);
+    const std::filesystem::path run_path = get_run_path(state.run_number);
+    const std::vector<std::string> run_names = list_directory(run_path);
+    if (contains_name(run_names, run_end_name)) {
+      state.run_end = read_record<RunEnd>(run_path / run_end_name);
+    }
+    state.contacts = read_record<RunContacts>(run_path / contacts_name);
   }
   const auto is_address = [](const Address& address) { return parse_address(address).has_value(); };
   if (state.contacts && !std::ranges::all_of(state.contacts->addresses, is_address)) {
     state.contacts.reset();
   }
-  state.description = read_record<JobDescription>(path_ / description_name);
-  state.result = read_result();
+  if (state.contacts && !state.description) {
+    state.description = read_description();  // The founder has written it before the contacts.
+  }
+  if (std::optional<std::string> text =
+          contains_name(names, result_name) ? read_file_if_present(get_result_path()) : std::nullopt) {
+    state.result = parse_result_document(std::move(*text));
+    state.has_damaged_result = !state.result;
+  }
+  return state;
+}
+
+DirectoryState JobDirectory::read_state() const {
+  DirectoryState state = read_unchecked_state();
+  if (state.has_damaged_result) {
+    throw std::runtime_error(fmt::format(
+        "the job has ended, but {} is damaged. Complete the copy or restore the file. To compute the result "
+        "again from the saved work, run `lifeline restart`",
+        get_result_path().string()));
+  }
   return state;
 }
 
 void JobDirectory::check_fingerprints(const DirectoryState& state, const Fingerprints& fingerprints) const {
-  if (!state.result && !state.description) {
-    return;
+  const Fingerprints recorded = state.get_fingerprints();
+  if (const std::optional<std::string> mismatch = describe_mismatch(recorded, fingerprints)) {
+    const bool can_accept_build = !recorded.program.empty() && recorded.program != fingerprints.program &&
+                                  !(state.result && state.result->state == RunState::finished);
+    throw std::runtime_error(fmt::format(
+        "refused: {} is of another job; {}{}",
+        (state.result ? get_result_path() : get_description_path()).string(), *mismatch,
+        can_accept_build
+            ? "; `lifeline restart --accept-build` lets a new build resume a job that is not running"
+            : ""));
   }
-  const Fingerprints& recorded = state.result ? state.result->fingerprints : state.description->fingerprints;
-  const auto check_equal = [this](const char* subject, const std::string& expected, const std::string& actual,
-                                  const char* advice) {
-    if (!expected.empty() && !actual.empty() && actual != expected) {
-      throw std::runtime_error(fmt::format(
-          "refused: {0} holds a job with a different {1}: its {1} fingerprint is {2}, and that of "
-          "this process is {3}{4}",
-          path_.string(), subject, expected, actual, advice));
-    }
-  };
-  const bool is_finished = state.result && state.result->state == RunState::finished;
-  check_equal("program", recorded.program, fingerprints.program,
-              is_finished
-                  ? ""
-                  : "; `lifeline restart --accept-build` lets a new build resume a job that is not running");
-  for (const MappedFileInfo& file : fingerprints.mapped_files) {
-    const auto expected = std::ranges::find(recorded.mapped_files, file.argument, &MappedFileInfo::argument);
-    if (expected != recorded.mapped_files.end()) {
-      check_same_contents(*expected, file);
-    }
-  }
-  check_equal("problem", recorded.problem, fingerprints.problem, "");
 }
 
 JobDescription JobDirectory::record_job(const JobDescription& description, BytesView problem) const {
-  const std::filesystem::path path = path_ / description_name;
+  restrict_write_access();
+  const Fingerprints& given = description.fingerprints;
   const std::optional<JobDescription> existing = write_unless_intact(
-      path, format_record(description), {}, [&] { return read_record<JobDescription>(path); });
-  check_fingerprints({.description = existing}, description.fingerprints);
-  if (existing) {
-    // The job has been released for a new build, or its input files have moved.
-    Fingerprints current = description.fingerprints;
-    current.mapped_files =
-        current.mapped_files.empty() ? existing->fingerprints.mapped_files : current.mapped_files;
-    if (existing->fingerprints.program.empty() ||
-        current.mapped_files != existing->fingerprints.mapped_files) {
-      replace_file(path, format_record(JobDescription{current, existing->start_unix_time_ns}),
-                   {.is_durable = true});
-    }
+      get_description_path(), format_job_description(description), {}, [this] { return read_description(); });
+  check_fingerprints({.description = existing}, given);
+  // The job may have been released for a new build, and its input files may have moved.
+  JobDescription job = existing.value_or(description);
+  Fingerprints& recorded = job.fingerprints;
+  if (recorded.program.empty() && !recorded.invocation.program.empty()) {
+    recorded.invocation.program = get_executable_path();
   }
-  if (!read_problem(description.fingerprints.problem)) {
-    replace_file(get_problem_path(description.fingerprints.problem), problem);
+  recorded.program = given.program;
+  recorded.problem = given.problem;
+  recorded.mapped_files = given.mapped_files.empty() ? recorded.mapped_files : given.mapped_files;
+  recorded.invocation = recorded.invocation.program.empty() ? given.invocation : recorded.invocation;
+  if (existing && format_job_description(job) != format_job_description(*existing)) {
+    write_description(job);
   }
-  return existing.value_or(description);
+  if (!read_problem(given.problem)) {
+    replace_file(get_problem_path(given.problem), problem);
+  }
+  return job;
+}
+
+std::optional<JobDescription> JobDirectory::read_description() const {
+  return parse_job_description(read_shared_file(get_description_path()).value_or(""));
+}
+
+void JobDirectory::write_description(const JobDescription& description) const {
+  const bool is_durable = !is_temporary_ && (description.run_number != 1 || !description.snapshots.empty());
+  replace_file(get_description_path(), format_job_description(description), {.is_durable = is_durable});
+  if (is_durable) {
+    sync_path(path_);
+  }
+}
+
+std::string JobDirectory::find_problem_fingerprint(const DirectoryState& state) const {
+  if (std::string fingerprint = state.get_fingerprints().problem; !fingerprint.empty()) {
+    return fingerprint;
+  }
+  std::vector<std::string> names = list_directory(path_);
+  std::erase_if(names, [](const std::string& name) {
+    return !name.starts_with(problem_prefix) ||
+           name.size() != problem_prefix.size() + compute_fingerprint("").size();
+  });
+  return names.size() == 1 ? names.front().substr(problem_prefix.size()) : "";
 }
 
 std::optional<Bytes> JobDirectory::read_problem(const std::string& fingerprint) const {
@@ -181,15 +307,8 @@ std::optional<Bytes> JobDirectory::read_problem(const std::string& fingerprint) 
   return problem && compute_fingerprint(*problem) == fingerprint ? std::move(problem) : std::nullopt;
 }
 
-void JobDirectory::clear_program_fingerprint() const {
-  if (std::optional<JobDescription> description = read_record<JobDescription>(path_ / description_name)) {
-    description->fingerprints.program.clear();
-    replace_file(path_ / description_name, format_record(*description), {.is_durable = true});
-  }
-}
-
 bool JobDirectory::claim_run(std::uint32_t run_number) const {
-  return std::filesystem::create_directory(get_run_path(run_number));
+  return create_directory_exclusively(get_run_path(run_number));
 }
 
 std::filesystem::path JobDirectory::get_nonce_path(std::uint32_t run_number, std::uint64_t nonce) const {
@@ -207,8 +326,12 @@ std::vector<std::uint64_t> JobDirectory::create_run_nonce(std::uint32_t run_numb
   return nonces;
 }
 
+std::vector<std::uint64_t> JobDirectory::list_run_nonces(std::uint32_t run_number) const {
+  return list_numbered_entries(get_run_path(run_number), nonce_prefix);
+}
+
 std::uint64_t JobDirectory::read_run_nonce(std::uint32_t run_number) const {
-  const std::vector<std::uint64_t> nonces = list_numbered_entries(get_run_path(run_number), nonce_prefix);
+  const std::vector<std::uint64_t> nonces = list_run_nonces(run_number);
   return nonces.empty() ? 0 : nonces.front();
 }
 
@@ -262,6 +385,24 @@ ResultDocument JobDirectory::record_result(ResultDocument document) const {
 
 void JobDirectory::delete_result() const {
   std::filesystem::remove(path_ / result_name);
+}
+
+void JobDirectory::rename_damaged_result(std::uint32_t run_number) const {
+  rename_file(get_result_path(), get_run_path(run_number) / "damaged-result.json");
+}
+
+std::optional<Bytes> read_recorded_problem(const JobDirectory& directory, const DirectoryState& state) {
+  const std::string fingerprint = directory.find_problem_fingerprint(state);
+  std::optional<Bytes> problem = fingerprint.empty() ? std::nullopt : directory.read_problem(fingerprint);
+  if (!fingerprint.empty() && !problem) {
+    throw std::runtime_error(fmt::format(
+        "{}, which {} names, is missing or damaged. Complete the copy, restore the file, or give the "
+        "problem's "
+        "arguments again",
+        directory.get_problem_path(fingerprint).string(),
+        (state.result ? directory.get_result_path() : directory.get_description_path()).filename().string()));
+  }
+  return problem;
 }
 
 std::string read_token_file(const std::filesystem::path& path) {

@@ -1,7 +1,7 @@
 // The directory through which the nodes of a job find each other.
 //
 //   token                 the job's secret, mode 0600
-//   job.json              fingerprints and start time
+//   job.json              see JobDescription
 //   problem-FINGERPRINT   the encoded problem
 //   run-N/nonce-NUMBER    empty; names the nonce of run N, and its members hold a lock on it
 //   run-N/contacts.json   a sample of the members of run N, rewritten every second
@@ -11,7 +11,7 @@
 // recovery_files.hpp lists the snapshots and markers.
 //
 // The only synchronization is exclusive creation, with mkdir and link, and no file time is read. Both are
-// reliable on NFS. A damaged file counts as absent.
+// reliable on NFS. A damaged file counts as absent, unless that could lose work or an answer (R25).
 #pragma once
 
 #include <filesystem>
@@ -19,7 +19,7 @@
 #include <string>
 #include <vector>
 
-#include "membership/job_definition.hpp"
+#include "storage/job_description.hpp"
 #include "storage/result_document.hpp"
 #include "storage/run_end.hpp"
 
@@ -27,16 +27,13 @@ namespace lifeline::detail {
 
 inline constexpr Duration contact_refresh_interval = std::chrono::seconds(1);
 
-struct JobDescription {
-  Fingerprints fingerprints;  ///< `program` is empty while any build may resume the job.
-  std::uint64_t start_unix_time_ns = 0;
-};
-
 struct RunContacts {
   std::vector<Address> addresses;  ///< Empty while the founder loads a snapshot.
   std::uint64_t lease_ms = 0;
   /// Makes each refresh differ from the previous one. Never compared with a clock.
   std::uint64_t refresh_unix_time_ns = 0;
+  /// The run's age, while it has never tolerated a crash and is younger than the recovery timeout.
+  std::optional<std::uint64_t> start_age_ms;
 
   friend bool operator==(const RunContacts&, const RunContacts&) = default;
 };
@@ -47,6 +44,10 @@ struct DirectoryState {
   std::optional<RunEnd> run_end;
   std::optional<JobDescription> description;
   std::optional<ResultDocument> result;
+  bool has_damaged_result = false;
+
+  /// Those of the result, or else of the description; empty without both.
+  [[nodiscard]] Fingerprints get_fingerprints() const;
 };
 
 /// Every function may block on the file system, and throws std::system_error if it fails. Thread-safe.
@@ -60,28 +61,50 @@ class JobDirectory {
   [[nodiscard]] bool is_temporary() const { return is_temporary_; }
   [[nodiscard]] std::filesystem::path get_run_path(std::uint32_t run_number) const;
 
-  /// Creates the directory and its parents if needed. Throws ArgumentError if that fails.
+  [[nodiscard]] std::filesystem::path get_description_path() const;
+  [[nodiscard]] std::filesystem::path get_result_path() const;
+
+  /// Creates the directory, which only its owner can read, and its parents if needed. Throws ArgumentError if
+  /// that fails.
   void create_directory() const;
 
-  /// A directory that does not exist has the empty state.
-  [[nodiscard]] DirectoryState read_state() const;
+  /// Whether the directory has a token that this user cannot read.
+  [[nodiscard]] bool has_other_owner() const;
+  /// Throws std::runtime_error if has_other_owner().
+  void check_ownership() const;
 
-  /// Throws std::runtime_error, with both fingerprints, if `state` belongs to another program or problem.
+  /// A directory that does not exist has the empty state. Throws std::runtime_error if result.json is
+  /// damaged.
+  [[nodiscard]] DirectoryState read_state() const;
+  /// Like read_state, but reports a damaged result in the state.
+  [[nodiscard]] DirectoryState read_unchecked_state() const;
+
+  /// Returns the N of every entry run-N, also of those that are not in sequence and so belong to no run.
+  [[nodiscard]] std::vector<std::uint32_t> list_run_numbers() const;
+
+  /// Throws std::runtime_error, with the differences, if `state` belongs to another program or problem.
   void check_fingerprints(const DirectoryState& state, const Fingerprints& fingerprints) const;
 
   /// Records the job unless one is recorded already, and returns the recorded one. Throws like
-  /// check_fingerprints if that is a different job.
+  /// check_fingerprints if that is a different job. Replaces a damaged record, so it requires
+  /// SnapshotCatalog::check_directory.
   JobDescription record_job(const JobDescription& description, BytesView problem) const;
-  [[nodiscard]] std::optional<Bytes> read_problem(const std::string& fingerprint) const;
+  [[nodiscard]] std::optional<JobDescription> read_description() const;
+  /// Durable, except at the start of the first run, which has nothing to lose.
+  void write_description(const JobDescription& description) const;
 
-  /// Lets the next record_job replace the recorded program.
-  void clear_program_fingerprint() const;
+  /// Returns that of `state`, or else that of the only problem file, or else an empty string.
+  [[nodiscard]] std::string find_problem_fingerprint(const DirectoryState& state) const;
+  /// Returns nothing if the file is missing or damaged.
+  [[nodiscard]] std::optional<Bytes> read_problem(const std::string& fingerprint) const;
+  [[nodiscard]] std::filesystem::path get_problem_path(const std::string& fingerprint) const;
 
   /// Returns true in at most one process for each `run_number`: the founder of that run.
   [[nodiscard]] bool claim_run(std::uint32_t run_number) const;
 
   /// For the founder of `run_number`: stores a new nonce. Returns the nonces of runs 1 to `run_number`.
   [[nodiscard]] std::vector<std::uint64_t> create_run_nonce(std::uint32_t run_number) const;
+  [[nodiscard]] std::vector<std::uint64_t> list_run_nonces(std::uint32_t run_number) const;
   /// Returns 0 if the run has no nonce.
   [[nodiscard]] std::uint64_t read_run_nonce(std::uint32_t run_number) const;
   [[nodiscard]] std::filesystem::path get_nonce_path(std::uint32_t run_number, std::uint64_t nonce) const;
@@ -103,14 +126,19 @@ class JobDirectory {
   /// Writes result.json durably unless it exists, and returns the document that it then holds.
   ResultDocument record_result(ResultDocument document) const;
   void delete_result() const;
+  /// Keeps the file in the directory of `run_number`.
+  void rename_damaged_result(std::uint32_t run_number) const;
 
  private:
-  [[nodiscard]] std::uint32_t find_latest_run_number() const;
-  [[nodiscard]] std::filesystem::path get_problem_path(const std::string& fingerprint) const;
+  void restrict_write_access() const;
 
   std::filesystem::path path_;
   bool is_temporary_;
 };
+
+/// Returns the problem of the job in `directory`, if there is one. Throws std::runtime_error if its file is
+/// missing or damaged.
+std::optional<Bytes> read_recorded_problem(const JobDirectory& directory, const DirectoryState& state);
 
 /// Returns the file's contents without surrounding whitespace. Throws std::runtime_error if nothing remains.
 std::string read_token_file(const std::filesystem::path& path);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "lifeline/detail/codec.hpp"
 #include "os/files.hpp"
 #include "storage/snapshot_files.hpp"
 
@@ -13,24 +12,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view snapshot_prefix = "snapshot-";
 constexpr std::string_view marker_prefix = "marker-";
 constexpr std::string_view crash_prefix = "crash-";
 constexpr std::string_view memory_alert_prefix = "memory-alert-";
 constexpr const char* waiver_name = "waiver";
 
-/// Deletes the manifest first, so that an interrupted deletion does not look like a damaged snapshot.
-void delete_snapshot(const fs::path& path) {
-  std::error_code ignored;
-  fs::remove(path / manifest_name, ignored);
-  fs::remove_all(path, ignored);
-}
-
 }  // namespace
-
-fs::path RecoveryFiles::get_snapshot_path(std::uint32_t run_number, SnapshotId snapshot) const {
-  return directory_->get_run_path(run_number) / fmt::format("{}{}", snapshot_prefix, snapshot);
-}
 
 fs::path RecoveryFiles::get_marker_path(std::uint32_t run_number, SnapshotId snapshot) const {
   return directory_->get_run_path(run_number) / fmt::format("{}{}", marker_prefix, snapshot);
@@ -55,35 +42,9 @@ std::vector<std::uint64_t> RecoveryFiles::list_numbers(std::uint32_t run_number,
 void RecoveryFiles::publish_snapshot(std::uint32_t run_number, const SnapshotManifest& manifest,
                                      const std::string& problem_fingerprint) const {
   directory_->sync_job(problem_fingerprint);
-  write_manifest_file(get_snapshot_path(run_number, manifest.id), manifest, problem_fingerprint);
+  write_manifest_file(catalog_.get_snapshot_path({run_number, manifest.id}), manifest, problem_fingerprint);
   sync_path(directory_->get_run_path(run_number));
-  delete_old_snapshots(run_number, manifest.id);
-}
-
-void RecoveryFiles::delete_old_snapshots(std::uint32_t run_number, SnapshotId snapshot) const {
-  bool has_previous = false;
-  for (std::uint32_t run = run_number; run > 0; --run) {
-    for (const SnapshotId id : list_numbers(run, snapshot_prefix)) {
-      if (run == run_number && id >= snapshot) {
-        continue;
-      }
-      const fs::path path = get_snapshot_path(run, id);
-      if (!has_previous && has_shared_file(path / manifest_name)) {
-        has_previous = true;
-      } else {
-        delete_snapshot(path);
-      }
-    }
-  }
-}
-
-void RecoveryFiles::delete_failed_snapshots(std::uint32_t run_number, SnapshotId snapshot) const {
-  for (const SnapshotId id : list_numbers(run_number, snapshot_prefix)) {
-    const fs::path path = get_snapshot_path(run_number, id);
-    if (id < snapshot && !has_shared_file(path / manifest_name)) {
-      delete_snapshot(path);
-    }
-  }
+  catalog_.add_snapshot({run_number, manifest.id});
 }
 
 void RecoveryFiles::write_marker(std::uint32_t run_number, SnapshotId snapshot,
@@ -107,18 +68,14 @@ void RecoveryFiles::write_marker(std::uint32_t run_number, SnapshotId snapshot,
 
 bool RecoveryFiles::has_unsaved_client_operations(std::uint32_t run_number) const {
   const std::vector<SnapshotId> markers = list_numbers(run_number, marker_prefix);
-  return !markers.empty() &&
-         std::ranges::none_of(list_numbers(run_number, snapshot_prefix), [&](SnapshotId id) {
-           return id > markers.front() && has_shared_file(get_snapshot_path(run_number, id) / manifest_name);
-         });
+  const std::vector<SnapshotName> snapshots = catalog_.list_complete_snapshots(run_number);
+  return !markers.empty() && (snapshots.empty() || snapshots.front().id <= markers.front());
 }
 
 bool RecoveryFiles::has_snapshot(std::uint32_t last_run_number) const {
   for (std::uint32_t run = last_run_number; run > 0; --run) {
-    for (const SnapshotId id : list_numbers(run, snapshot_prefix)) {
-      if (has_shared_file(get_snapshot_path(run, id) / manifest_name)) {
-        return true;
-      }
+    if (!catalog_.list_complete_snapshots(run).empty()) {
+      return true;
     }
   }
   return false;
@@ -142,45 +99,25 @@ void RecoveryFiles::write_waiver(std::uint32_t run_number) const {
   replace_file(directory_->get_run_path(run_number) / waiver_name, "");
 }
 
-RestartPoint RecoveryFiles::find_restart_point(std::uint32_t last_run_number,
-                                               const std::string& problem_fingerprint) const {
-  RestartPoint point;
-  std::set<ProcessNonce> crashed_processes;
-  bool is_waived = false;
-  bool is_restored = false;
-  for (std::uint32_t run = last_run_number; run > 0; --run) {
-    is_waived = is_waived || has_shared_file(directory_->get_run_path(run) / waiver_name);
-    if (!is_waived) {
-      crashed_processes.merge(list_crashes(run));
-      for (const std::uint64_t nonce : list_numbers(run, memory_alert_prefix)) {
-        if (LivenessFile::is_abandoned(get_memory_alert_path(run, ProcessNonce{nonce}))) {
-          crashed_processes.insert(ProcessNonce{nonce});
-          point.has_memory_crash = true;
-        }
-      }
-    }
-    if (is_restored) {
-      continue;
-    }
-    SnapshotId restored_id = 0;
-    for (const SnapshotId id : list_numbers(run, snapshot_prefix)) {
-      try {
-        if (std::optional<RestoredState> state =
-                read_snapshot(get_snapshot_path(run, id), run, problem_fingerprint)) {
-          point.state = std::move(*state);
-          point.description = fmt::format("snapshot {} of run {}", id, run);
-          is_restored = true;
-          restored_id = id;
-          break;
-        }
-      } catch (const DecodeError& error) {
-        point.warnings.push_back(fmt::format("snapshot {} of run {} is damaged ({})", id, run, error.what()));
+RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description,
+                                               std::uint32_t last_run_number) const {
+  RestartPoint point{catalog_.choose_snapshot(description, last_run_number)};
+  const SnapshotName origin = point.snapshots.empty() ? SnapshotName{} : point.snapshots.front();
+  if (!point.snapshots.empty()) {
+    point.description = describe_snapshot(origin);
+  }
+  for (std::uint32_t run = last_run_number;
+       run > 0 && !has_shared_file(directory_->get_run_path(run) / waiver_name); --run) {
+    point.state.crashed_processes.merge(list_crashes(run));
+    for (const std::uint64_t nonce : list_numbers(run, memory_alert_prefix)) {
+      if (LivenessFile::is_abandoned(get_memory_alert_path(run, ProcessNonce{nonce}))) {
+        point.state.crashed_processes.insert(ProcessNonce{nonce});
+        point.has_memory_crash = true;
       }
     }
     const std::vector<SnapshotId> markers = list_numbers(run, marker_prefix);
-    point.loses_client_operations |= !is_waived && !markers.empty() && markers.front() >= restored_id;
+    point.loses_client_operations |= !markers.empty() && SnapshotName{run, markers.front()} >= origin;
   }
-  point.state.crashed_processes = std::move(crashed_processes);
   return point;
 }
 

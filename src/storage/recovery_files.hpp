@@ -1,6 +1,6 @@
 // The files of a job directory that decide where a new run starts.
 //
-//   run-N/snapshot-K/           see snapshot_files.hpp
+//   run-N/snapshot-K/           see snapshot_catalog.hpp
 //   run-N/marker-K              external clients were answered after the capture of snapshot K
 //   run-N/crash-NONCE           a task crashed that process
 //   run-N/memory-alert-NONCE    that process is about to exhaust its memory; if unlocked, it has died
@@ -12,15 +12,12 @@
 #include <string>
 #include <vector>
 
-#include "snapshots/snapshot_store.hpp"
-#include "storage/job_directory.hpp"
+#include "storage/snapshot_catalog.hpp"
 
 namespace lifeline::detail {
 
-struct RestartPoint {
-  RestoredState state;
+struct RestartPoint : SnapshotChoice {
   std::string description = "the root tasks";
-  std::vector<std::string> warnings;  ///< One for each damaged snapshot that was passed over.
   /// A start from this point would take back what an external client wrote or read.
   bool loses_client_operations = false;
   bool has_memory_crash = false;  ///< One of `state.crashed_processes` ran out of memory.
@@ -29,20 +26,17 @@ struct RestartPoint {
 /// Every function may block on the file system, and throws std::system_error if it fails. Thread-safe.
 class RecoveryFiles {
  public:
-  explicit RecoveryFiles(const JobDirectory& directory) : directory_(&directory) {}
+  explicit RecoveryFiles(const JobDirectory& directory) : directory_(&directory), catalog_(directory) {}
 
-  [[nodiscard]] std::filesystem::path get_snapshot_path(std::uint32_t run_number, SnapshotId snapshot) const;
+  [[nodiscard]] const SnapshotCatalog& get_catalog() const { return catalog_; }
   [[nodiscard]] std::filesystem::path get_crash_path(std::uint32_t run_number, ProcessNonce nonce) const;
   [[nodiscard]] std::filesystem::path get_memory_alert_path(std::uint32_t run_number,
                                                             ProcessNonce nonce) const;
 
-  /// Makes the snapshot durable, and deletes all earlier ones but the latest. Throws std::runtime_error
+  /// Makes the snapshot durable, and adds it to the catalog. Throws std::runtime_error
   /// if the file of a shard is missing.
   void publish_snapshot(std::uint32_t run_number, const SnapshotManifest& manifest,
                         const std::string& problem_fingerprint) const;
-
-  /// Deletes the snapshots of the run before `snapshot` that have no manifest.
-  void delete_failed_snapshots(std::uint32_t run_number, SnapshotId snapshot) const;
 
   /// Throws std::runtime_error if a later run exists once the marker is durable (R13).
   void write_marker(std::uint32_t run_number, SnapshotId snapshot,
@@ -58,18 +52,18 @@ class RecoveryFiles {
   void delete_markers(std::uint32_t run_number) const;
   void write_waiver(std::uint32_t run_number) const;
 
-  /// Loads the latest intact snapshot of runs 1 to `last_run_number`. The caller must have claimed the next
-  /// run, so that no earlier one can add a marker unseen (R13). Throws UnsupportedVersionError.
-  [[nodiscard]] RestartPoint find_restart_point(std::uint32_t last_run_number,
-                                                const std::string& problem_fingerprint) const;
+  /// Like SnapshotCatalog::choose_snapshot. The caller must have claimed the next run, so that no earlier one
+  /// can add a marker unseen (R13).
+  [[nodiscard]] RestartPoint find_restart_point(const JobDescription& description,
+                                                std::uint32_t last_run_number) const;
 
  private:
   [[nodiscard]] std::filesystem::path get_marker_path(std::uint32_t run_number, SnapshotId snapshot) const;
   [[nodiscard]] std::vector<std::uint64_t> list_numbers(std::uint32_t run_number,
                                                         std::string_view prefix) const;
-  void delete_old_snapshots(std::uint32_t run_number, SnapshotId snapshot) const;
 
   const JobDirectory* directory_;
+  SnapshotCatalog catalog_;
 };
 
 }  // namespace lifeline::detail

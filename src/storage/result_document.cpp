@@ -4,11 +4,14 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 
 #include "os/console.hpp"
 #include "os/json_text.hpp"
+#include "storage/invocation_json.hpp"
 #include "storage/json_members.hpp"
 #include "storage/statistics_json.hpp"
+#include "wire/hash.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -34,6 +37,47 @@ nlohmann::ordered_json make_statistics(const View& view, const JobDefinition& jo
   return statistics;
 }
 
+/// A checksum is text, because many JSON readers round integers beyond 53 bits.
+std::string format_checksum(std::uint64_t checksum) {
+  return fmt::format("{:016x}", checksum);
+}
+
+std::optional<SolutionSummary> summarize_solutions(const RunOutcome& outcome, const JobDefinition& job) {
+  if (outcome.state != RunState::finished || job.solutions.path.empty()) {
+    return std::nullopt;
+  }
+  return SolutionSummary{.path = job.solutions.path, .digest = outcome.solutions};
+}
+
+std::optional<SolutionSummary> parse_solutions(const nlohmann::ordered_json& document) {
+  if (!document.contains("solutions")) {
+    return std::nullopt;
+  }
+  const nlohmann::ordered_json& json = document.at("solutions");
+  SolutionSummary summary{.path = json.at("path"),
+                          .digest = {.size = json.at("size"), .line_count = json.at("line_count")}};
+  const std::string checksum = json.at("checksum");
+  std::from_chars(checksum.data(), checksum.data() + checksum.size(), summary.digest.checksum, 16);
+  return summary;
+}
+
+/// Returns the members that follow the result or the error.
+nlohmann::ordered_json make_trailing_members(const View& view, const JobDefinition& job,
+                                             std::uint64_t unix_time_ns) {
+  nlohmann::ordered_json json{{"statistics", make_statistics(view, job, unix_time_ns)}};
+  if (const std::optional<SolutionSummary> solutions = summarize_solutions(view.outcome, job)) {
+    json["solutions"] = {{"path", solutions->path},
+                         {"size", solutions->digest.size},
+                         {"line_count", solutions->digest.line_count},
+                         {"checksum", format_checksum(solutions->digest.checksum)}};
+  }
+  json.update(make_fingerprints_json(job.fingerprints));
+  if (view.outcome.state == RunState::finished) {
+    json["result_checksum"] = format_checksum(hash_bytes(view.outcome.text.get_view()));
+  }
+  return json;
+}
+
 }  // namespace
 
 std::string_view get_state_name(RunState state) {
@@ -50,9 +94,7 @@ std::vector<SharedBytes> format_result_parts(const View& view, const JobDefiniti
       outcome.state == RunState::finished
           ? outcome.text
           : SharedBytes(fmt::format(R"(null,"error":{})", dump_json(outcome.text.get_view()))),
-      SharedBytes(fmt::format(
-          ",\"statistics\":{},\"fingerprints\":{}}}\n", dump_json(make_statistics(view, job, unix_time_ns)),
-          dump_json({{"program", job.fingerprints.program}, {"problem", job.fingerprints.problem}})))};
+      SharedBytes(fmt::format(",{}\n", dump_json(make_trailing_members(view, job, unix_time_ns)).substr(1)))};
 }
 
 ResultDocument make_result_document(const View& view, const JobDefinition& job, std::uint64_t unix_time_ns) {
@@ -62,30 +104,37 @@ ResultDocument make_result_document(const View& view, const JobDefinition& job, 
           .error = std::string(outcome.state == RunState::finished ? "" : outcome.text.get_view()),
           .fingerprints = job.fingerprints,
           .task_count = outcome.statistics.task_count,
-          .epoch = view.epoch};
+          .epoch = view.epoch,
+          .solutions = summarize_solutions(outcome, job)};
 }
 
-std::optional<ResultDocument> parse_result_document(std::string text) {
+std::optional<ResultDocument> parse_result_document(std::string text, bool verifies_checksum) {
   const std::optional<std::vector<JsonMember>> members = split_json_object(text);
   if (!members) {
     return std::nullopt;
   }
   try {
-    nlohmann::json json = nlohmann::json::object();
+    nlohmann::ordered_json json = nlohmann::ordered_json::object();
+    std::optional<std::string> checksum;
     for (const auto& [name, value] : *members) {
       if (name != result_name) {
-        json[decode_json_string(name)] = nlohmann::json::parse(value);
+        json[decode_json_string(name)] = nlohmann::ordered_json::parse(value);
+      } else {
+        checksum = format_checksum(hash_bytes(value));
       }
+    }
+    if (!checksum || (verifies_checksum && json.value("result_checksum", *checksum) != *checksum)) {
+      return std::nullopt;
     }
     for (const RunState state : {RunState::finished, RunState::failed, RunState::cancelled}) {
       if (json.at("state").get<std::string>() == get_state_name(state)) {
-        return ResultDocument{
-            .text = std::move(text),
-            .state = state,
-            .error = json.value("error", ""),
-            .fingerprints = {json.at("fingerprints").at("program"), json.at("fingerprints").at("problem")},
-            .task_count = json.at("statistics").at("task_count"),
-            .epoch = json.at("statistics").at("epoch")};
+        return ResultDocument{.text = std::move(text),
+                              .state = state,
+                              .error = json.value("error", ""),
+                              .fingerprints = parse_fingerprints(json),
+                              .task_count = json.at("statistics").at("task_count"),
+                              .epoch = json.at("statistics").at("epoch"),
+                              .solutions = parse_solutions(json)};
       }
     }
     return std::nullopt;

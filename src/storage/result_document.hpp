@@ -12,6 +12,11 @@ namespace lifeline::detail {
 
 std::string_view get_state_name(RunState state);
 
+struct SolutionSummary {
+  std::string path;
+  SolutionDigest digest;
+};
+
 /// The contents of result.json.
 struct ResultDocument {
   std::string text;
@@ -20,6 +25,7 @@ struct ResultDocument {
   Fingerprints fingerprints;
   std::uint64_t task_count = 0;
   Epoch epoch = 0;
+  std::optional<SolutionSummary> solutions;  ///< Of a finished job with a solution file.
 
   [[nodiscard]] ExitCode get_exit_code() const {
     return state == RunState::finished ? ExitCode::success : ExitCode::failure;
@@ -33,8 +39,8 @@ ResultDocument make_result_document(const View& view, const JobDefinition& job, 
 std::vector<SharedBytes> format_result_parts(const View& view, const JobDefinition& job,
                                              std::uint64_t unix_time_ns);
 
-/// Returns nothing if `text` is not a complete result document.
-std::optional<ResultDocument> parse_result_document(std::string text);
+/// Returns nothing if `text` is not an intact result document.
+std::optional<ResultDocument> parse_result_document(std::string text, bool verifies_checksum = true);
 
 /// Returns one "name: value" line for each field of the document's `result`, or one line if it is no object.
 std::string format_result_fields(std::string_view document_text);

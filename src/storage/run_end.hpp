@@ -14,6 +14,7 @@ enum class RunEndKind : std::uint8_t {
   vacated,     ///< The run has no staying member. Any node resumes the job.
   restarting,  ///< The staying members are founding the next run.
   blocked,     ///< A new run would take back operations of external clients. It needs `lifeline restart`.
+  unreadable,  ///< The founder could not read the saved work. A node that starts later tries again.
 };
 
 struct RunEnd {

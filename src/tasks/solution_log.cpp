@@ -53,6 +53,10 @@ void SolutionLog::apply_command(const SolutionCommand& command, ChannelWriter& c
     channels.send_payload(source, SharedBytes(encode(TaskPayload(SolutionReceipt{size}))));
   }
   counters_.file_run_number = std::max(counters_.file_run_number, command.run_number);
+  if (command.digest) {
+    check_invariant(command.digest->size == counters_.written_size, "the digest covers the written blocks");
+    counters_.digest = command.digest;
+  }
 }
 
 void SolutionLog::receive_lines(ShardId source, SolutionLines block) {

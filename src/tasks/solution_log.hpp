@@ -6,9 +6,11 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "replication/shard_machine.hpp"
+#include "wire/solution_digest.hpp"
 
 namespace lifeline::detail {
 
@@ -17,6 +19,7 @@ struct SolutionCommand {
   std::uint32_t sent_block_count = 0;     ///< Blocks to send to the root shard.
   std::uint32_t written_block_count = 0;  ///< Blocks that are durable in the file of `run_number`.
   std::uint32_t run_number = 0;           ///< 0 unless a write has completed.
+  std::optional<SolutionDigest> digest;   ///< Of the file after that write.
 };
 
 /// The payload that carries a block to the root shard.
@@ -38,9 +41,10 @@ class SolutionLog {
   };
 
   struct Counters {
-    std::uint64_t in_transit_size = 0;  ///< Sent by this shard, and not yet known to be written.
-    std::uint64_t written_size = 0;     ///< Root shard only.
-    std::uint32_t file_run_number = 0;  ///< Root shard only: the run whose file holds those bytes, or 0.
+    std::uint64_t in_transit_size = 0;     ///< Sent by this shard, and not yet known to be written.
+    std::uint64_t written_size = 0;        ///< Root shard only.
+    std::uint32_t file_run_number = 0;     ///< Root shard only: the run whose file holds those bytes, or 0.
+    std::optional<SolutionDigest> digest;  ///< Of those bytes; see WrittenSolutions.
 
     friend bool operator==(const Counters&, const Counters&) = default;
   };

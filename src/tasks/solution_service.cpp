@@ -46,7 +46,7 @@ bool SolutionService::is_drained(const Primary& primary) const {
   return get_solutions(primary).is_drained() && !lacks_file;
 }
 
-bool SolutionService::poll_publication(std::uint64_t size) {
+bool SolutionService::poll_publication(const SolutionDigest& digest) {
   if (store_ == nullptr) {
     return true;
   }
@@ -54,7 +54,7 @@ bool SolutionService::poll_publication(std::uint64_t size) {
   const bool is_writing = write_ && replication_.find_serving_primary(root_shard) != nullptr;
   if (publication_state_ == PublicationState::not_started && !error_ && !is_writing && !store_->is_busy()) {
     publication_state_ = PublicationState::running;
-    store_->start_publication(context_.get_job(), size);
+    store_->start_publication(context_.get_job(), digest);
   }
   return publication_state_ == PublicationState::done && !error_;
 }
@@ -86,8 +86,9 @@ void SolutionService::poll_write(Primary& root) {
     if (error_) {
       return;
     }
-    submit_command(root,
-                   {.written_block_count = write_->block_count, .run_number = context_.get_job().run_number});
+    submit_command(root, {.written_block_count = write_->block_count,
+                          .run_number = context_.get_job().run_number,
+                          .digest = store_->get_digest()});
     written_term_ = write_->term;
     write_.reset();
   }
@@ -102,8 +103,9 @@ void SolutionService::poll_write(Primary& root) {
     });
     context_.wake_at(context_.get_time());
   } else if (write_ && write_->is_committed) {
-    SolutionWrite write{.offset = solutions.get_counters().written_size,
-                        .source_run_number = solutions.get_counters().file_run_number};
+    SolutionWrite write{.written = {.size = solutions.get_counters().written_size,
+                                    .digest = solutions.get_counters().digest,
+                                    .run_number = solutions.get_counters().file_run_number}};
     for (std::uint32_t index = 0; index < write_->block_count; ++index) {
       write.blocks.push_back(blocks[index].lines);
     }

@@ -26,9 +26,9 @@ class SolutionService {
   /// Whether the file of this run holds all solutions of the shard.
   [[nodiscard]] bool is_drained(const Primary& primary) const;
 
-  /// For the coordinator, once the job has no task left: publishes the file of `size` bytes, and returns
+  /// For the coordinator, once the job has no task left: publishes the file with `digest`, and returns
   /// whether that is done. The job finishes only afterwards, so every member learns of a lost file.
-  bool poll_publication(std::uint64_t size);
+  bool poll_publication(const SolutionDigest& digest);
 
  private:
   enum class PublicationState : std::uint8_t { not_started, running, done };

@@ -17,7 +17,7 @@ struct IdleSummary {
   std::uint64_t shard_count = 0;
   TransferCounters counters;
   WorkStatistics statistics;
-  std::uint64_t solution_file_size = 0;
+  SolutionDigest solutions;
   std::vector<SharedBytes> results;
   bool omits_results = false;                   ///< A result is too large for a wave, so `results` is empty.
   std::optional<std::string> provisional_read;  ///< From ObjectStore::describe_provisional_read.

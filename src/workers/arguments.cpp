@@ -1,4 +1,6 @@
 #include "lifeline/arguments.hpp"
+#include "os/system.hpp"
+#include "workers/parsed_files.hpp"
 
 #include <fmt/format.h>
 
@@ -24,7 +26,13 @@ std::string read_file(const std::filesystem::path& path) {
   return std::move(contents).str();
 }
 
+thread_local std::vector<detail::MappedFileInfo> parsed_files;
+
 }  // namespace
+
+std::vector<detail::MappedFileInfo> detail::take_parsed_files() {
+  return std::exchange(parsed_files, {});
+}
 
 void Arguments::add(std::string name, std::string help, std::string& target) {
   add_parser(std::move(name), std::move(help), [&target](std::string_view text) { target = text; });
@@ -49,9 +57,14 @@ void Arguments::add_file(std::string name, std::string help, Parser parse_conten
 
 void Arguments::add_file(std::string name, std::string help,
                          std::function<void(std::string_view contents, std::string_view path)> parse_file) {
-  add_parser(std::move(name), std::move(help), [parse = std::move(parse_file)](std::string_view path) {
+  add_parser(name, std::move(help), [name, parse = std::move(parse_file)](std::string_view path) {
     try {
-      parse(read_file(path), path);
+      const std::string contents = read_file(path);
+      parse(contents, path);
+      parsed_files.push_back({.argument = name,
+                              .path = std::filesystem::absolute(path).lexically_normal(),
+                              .size = contents.size(),
+                              .fingerprint = detail::compute_fingerprint(contents)});
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", path, error.what()));
     }

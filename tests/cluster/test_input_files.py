@@ -73,7 +73,7 @@ def test_node_with_another_or_no_copy_is_refused(cluster, table):
             assert not node.read_events("joined")
 
     assert_refused(
-        ["--table", other_path, *LONG_SEARCH], "input file '--table' differs", str(other_path), str(table)
+        ["--table", other_path, *LONG_SEARCH], "--table", "differs", str(other_path), str(table)
     )
     table.unlink()
     assert_refused([], "lacks the job's input file '--table'", "No such file")

@@ -177,7 +177,7 @@ def test_lost_partial_file_fails_the_job(cluster, solution_path, removes_directo
     if removes_directory:
         shutil.rmtree(solution_path.parent)
     else:
-        next(solution_path.parent.iterdir()).unlink()
+        next(solution_path.parent.glob("*.part-*")).unlink()
     node.assert_exit_code(1)
     assert cluster.read_result()["error"].startswith("--solutions: ")
     assert not solution_path.exists()

@@ -2,3 +2,8 @@ lifeline_add_test(storage_test
   SOURCES job_directory_test.cpp json_members_test.cpp record_file_test.cpp restart_point_test.cpp
           result_document_test.cpp run_lock_test.cpp timeline_file_test.cpp
   DEPENDS lifeline_storage)
+
+lifeline_add_test(solution_file_test SOURCES call_scheduler.cpp solution_file_test.cpp DEPENDS lifeline_storage)
+foreach(function open link rename unlink ftruncate pwrite fsync fdatasync)
+  target_link_options(solution_file_test PRIVATE "LINKER:--wrap=${function}")
+endforeach()

@@ -49,10 +49,13 @@ TEST_F(JobDirectoryTest, EachRunHasOneFounder) {
   EXPECT_EQ(founder_count, 1);
 }
 
-TEST_F(JobDirectoryTest, LatestRunIsFoundByNumber) {
-  for (const char* name : {"run-2", "run-10", "run-11.bak", "run-012", "run-x"}) {
+TEST_F(JobDirectoryTest, LatestRunIsTheLastInSequence) {
+  for (const char* name :
+       {"run-1", "run-2", "run-9", "run-10", "run-11.bak", "run-011", "run-x", "run-20270108"}) {
     fs::create_directory(path / name);
   }
+  EXPECT_EQ(directory.read_state().run_number, 2);
+  directory.write_description({.run_number = 9});
   EXPECT_EQ(directory.read_state().run_number, 10);
   EXPECT_EQ(JobDirectory(path / "absent").read_state().run_number, 0);
 }
@@ -79,7 +82,7 @@ TEST_F(JobDirectoryTest, DifferentJobIsRefusedAndNotOverwritten) {
   EXPECT_EQ(directory.read_problem(first.fingerprints.problem), "first");
 }
 
-TEST_F(JobDirectoryTest, DamagedFilesCountAsAbsentAndAreRepaired) {
+TEST_F(JobDirectoryTest, DamagedFilesOtherThanTheResultCountAsAbsentAndAreRepaired) {
   const JobDescription job = describe_job("problem");
   ASSERT_TRUE(directory.claim_run(1));
   for (const char* contents : {"", "{\"addresses\":[\"a:", "[]", "\xFF\xFE",
@@ -89,6 +92,9 @@ TEST_F(JobDirectoryTest, DamagedFilesCountAsAbsentAndAreRepaired) {
                                   "problem-" + job.fingerprints.problem}) {
       replace_file(path / name, contents);
     }
+    EXPECT_THAT([&] { static_cast<void>(directory.read_state()); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("result.json is damaged")));
+    directory.rename_damaged_result(1);
     const DirectoryState state = directory.read_state();
     EXPECT_FALSE(state.contacts || state.run_end || state.description || state.result) << contents;
     EXPECT_FALSE(directory.read_problem(job.fingerprints.problem));

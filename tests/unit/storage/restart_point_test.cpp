@@ -57,7 +57,7 @@ class RestartPointTest : public testing::Test {
   }
 
   [[nodiscard]] fs::path get_shard_path(SnapshotId id, std::uint32_t shard) const {
-    return get_node_file_path(files_.get_snapshot_path(1, id), NodeId{shard + 1});
+    return get_node_file_path(files_.get_catalog().get_snapshot_path({1, id}), NodeId{shard + 1});
   }
 
   std::string write_marker(std::uint32_t run_number, SnapshotId id) {
@@ -65,7 +65,17 @@ class RestartPointTest : public testing::Test {
   }
 
   [[nodiscard]] RestartPoint find_point() const {
-    return files_.find_restart_point(directory_.read_state().run_number, fingerprint_);
+    return files_.find_restart_point(directory_.read_description().value(),
+                                     directory_.read_state().run_number);
+  }
+
+  void found_run(std::uint32_t run_number) const {
+    ASSERT_TRUE(directory_.claim_run(run_number));
+    files_.get_catalog().record_choice(directory_.read_description().value(), run_number, find_point());
+  }
+
+  [[nodiscard]] std::vector<std::uint64_t> list_snapshot_ids(std::uint32_t run_number) const {
+    return list_numbered_entries(directory_.get_run_path(run_number), "snapshot-");
   }
 
   [[nodiscard]] std::string find_restored_piece() const {
@@ -117,7 +127,7 @@ TEST_F(RestartPointTest, KeepsTwoSnapshotsAcrossRuns) {
   save_snapshot(1, 1);
   save_snapshot(1, 2);
   save_snapshot(1, 3, false);
-  ASSERT_TRUE(directory_.claim_run(2));
+  found_run(2);
   save_snapshot(2, 1);
   EXPECT_THAT(list_numbered_entries(directory_.get_run_path(1), "snapshot-"), ElementsAre(2));
   EXPECT_EQ(find_restored_piece(), "2.1");
@@ -136,7 +146,34 @@ TEST_F(RestartPointTest, FallsBackFromADamagedSnapshotAndSaysSo) {
   EXPECT_EQ(load_shard(snapshot, ShardId{1}).back().kind, LoadEvent::Kind::damage);
   EXPECT_THAT(find_point().warnings, ElementsAre(HasSubstr("belongs to another snapshot")));
   fs::remove(get_shard_path(1, 0));
+  EXPECT_THAT([this] { static_cast<void>(find_point()); },
+              testing::ThrowsMessage<UnreadableJobError>(HasSubstr("node-1: the file is missing")));
+}
+
+TEST_F(RestartPointTest, R25FailedFirstSnapshotIsNoSavedWorkButALateManifestIs) {
+  save_snapshot(1, 1, false);
   EXPECT_EQ(find_restored_piece(), "root");
+  save_snapshot(1, 2);
+  fs::remove(files_.get_catalog().get_snapshot_path({1, 2}) / manifest_name);
+  EXPECT_THROW(static_cast<void>(find_point()), UnreadableJobError);
+}
+
+TEST_F(RestartPointTest, R25SnapshotCountsBeforeItIsListed) {
+  save_snapshot(1, 1);
+  const JobDescription description = directory_.read_description().value();
+  save_snapshot(1, 2);
+  directory_.write_description(description);
+  EXPECT_EQ(find_restored_piece(), "1.2");
+}
+
+TEST_F(RestartPointTest, R25SupersededRunDeletesNothingAndSavesNothingForTheJob) {
+  save_snapshot(1, 1);
+  found_run(2);
+  for (const SnapshotId id : {2, 3, 4}) {
+    save_snapshot(1, id);
+  }
+  EXPECT_THAT(list_snapshot_ids(1), testing::Contains(1));
+  EXPECT_EQ(find_restored_piece(), "1.1");
 }
 
 TEST_F(RestartPointTest, RepairedShardIsRestoredAndItsSecondFailureStartsNoFurtherRun) {

@@ -1,0 +1,74 @@
+#include "launcher/problem_source.hpp"
+
+#include <algorithm>
+
+#include "os/system.hpp"
+#include "storage/solution_location.hpp"
+#include "workers/mapped_files.hpp"
+#include "workers/parsed_files.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// An option may have several names, of which the last is the longest.
+std::string get_last_name(const std::string& names) {
+  return names.substr(names.rfind(',') + 1);
+}
+
+Invocation make_invocation(const Program& program, const ArgumentValues& values) {
+  Invocation invocation{.program = get_executable_path(), .input_files = take_parsed_files()};
+  const std::vector<ArgumentDescription> arguments = program.describe_arguments();
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    if (values.at(index)) {
+      invocation.arguments.push_back({.name = get_last_name(arguments[index].name),
+                                      .value = arguments[index].is_flag ? std::nullopt : values[index]});
+    }
+  }
+  std::ranges::copy(list_mapped_files(), std::back_inserter(invocation.input_files));
+  for (Invocation::InputFile& file : invocation.input_files) {
+    file.argument = get_last_name(file.argument);
+  }
+  return invocation;
+}
+
+void use_recorded_solution_path(const Program& program, NodeSettings& settings) {
+  const JobDirectory directory(settings.job_directory);
+  const DirectoryState state = directory.read_state();
+  const std::string fingerprint = directory.find_problem_fingerprint(state);
+  if (fingerprint.empty()) {
+    return;
+  }
+  if (fingerprint != compute_fingerprint(*settings.problem)) {
+    std::optional<Bytes> recorded = directory.read_problem(fingerprint);
+    if (!recorded || !differ_in_solution_path_only(program, *recorded, *settings.problem)) {
+      return;
+    }
+    settings.problem = std::move(recorded);
+  }
+  if (!state.result && state.description) {
+    // A joiner does not choose the path, so it must learn here that the job has another.
+    locate_solutions(directory, state.description->solutions, read_solution_path(program, *settings.problem),
+                     settings.solution_path, state.run_number + 1);
+  }
+}
+
+}  // namespace
+
+void parse_problem_arguments(const Program& program, const ArgumentValues& values, NodeSettings& settings) {
+  settings.problem = program.parse_problem(values);
+  settings.invocation = make_invocation(program, values);
+  if (std::string path = read_solution_path(program, *settings.problem); !path.empty()) {
+    settings.solution_path = std::move(path);
+    if (!settings.job_directory.empty()) {
+      use_recorded_solution_path(program, settings);
+    }
+  }
+}
+
+void read_problem_from_directory(NodeSettings& settings) {
+  const JobDirectory directory(settings.job_directory);
+  directory.create_directory();
+  settings.problem = read_recorded_problem(directory, directory.read_state());
+}
+
+}  // namespace lifeline::detail

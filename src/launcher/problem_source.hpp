@@ -1,0 +1,16 @@
+// Where `run` and `node` get their problem: from their arguments, or from the job directory.
+#pragma once
+
+#include "lifeline/detail/program.hpp"
+#include "runtime/node_settings.hpp"
+
+namespace lifeline::detail {
+
+/// Sets `problem`, `invocation` and `solution_path` of `settings`. If the job directory holds the same
+/// problem with another path for its solutions, as after a move, that is the problem.
+void parse_problem_arguments(const Program& program, const ArgumentValues& values, NodeSettings& settings);
+
+/// Sets `settings.problem` if the job directory holds a job. Throws std::runtime_error if it cannot be read.
+void read_problem_from_directory(NodeSettings& settings);
+
+}  // namespace lifeline::detail

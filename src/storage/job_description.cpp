@@ -1,0 +1,55 @@
+#include "storage/job_description.hpp"
+
+#include "os/json_text.hpp"
+#include "storage/invocation_json.hpp"
+
+namespace lifeline::detail {
+
+using Json = nlohmann::ordered_json;
+
+std::string format_job_description(const JobDescription& description) {
+  Json json = make_fingerprints_json(description.fingerprints);
+  json["start_unix_time_ns"] = description.start_unix_time_ns;
+  json["run"] = description.run_number;
+  json["snapshots"] = Json::array();
+  for (const SnapshotName& snapshot : description.snapshots) {
+    json["snapshots"].push_back({{"run", snapshot.run_number}, {"snapshot", snapshot.id}});
+  }
+  if (const std::optional<SolutionRecord>& solutions = description.solutions) {
+    json["solutions"] = {{"path", solutions->location.path},
+                         {"first_owned_run", solutions->location.first_owned_run_number},
+                         {"job_directory", solutions->job_directory},
+                         {"job_directory_inode", solutions->job_directory_inode},
+                         {"output_directory_inode", solutions->output_directory_inode}};
+  }
+  return dump_json(json) + '\n';
+}
+
+std::optional<JobDescription> parse_job_description(const std::string& text) {
+  try {
+    const Json json = Json::parse(text);
+    JobDescription description{.fingerprints = parse_fingerprints(json),
+                               .start_unix_time_ns = json.at("start_unix_time_ns"),
+                               .run_number = 0};
+    if (json.contains("run") || json.contains("snapshots")) {
+      description.run_number = json.at("run");
+      for (const Json& snapshot : json.at("snapshots")) {
+        description.snapshots.push_back({.run_number = snapshot.at("run"), .id = snapshot.at("snapshot")});
+      }
+    }
+    if (json.contains("solutions")) {
+      const Json& solutions = json.at("solutions");
+      description.solutions = {.location = {.path = solutions.at("path"),
+                                            .first_owned_run_number = std::max(
+                                                solutions.at("first_owned_run").get<std::uint32_t>(), 1U)},
+                               .job_directory = solutions.at("job_directory"),
+                               .job_directory_inode = solutions.at("job_directory_inode"),
+                               .output_directory_inode = solutions.at("output_directory_inode")};
+    }
+    return description;
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "membership/job_definition.hpp"
+#include "membership/recovery_state.hpp"
+
+namespace lifeline::detail {
+
+struct SnapshotName {
+  std::uint32_t run_number = 0;
+  SnapshotId id = 0;
+
+  friend auto operator<=>(const SnapshotName&, const SnapshotName&) = default;
+};
+
+/// Where the latest run writes its solutions, and what shows that a directory was moved or copied since.
+struct SolutionRecord {
+  SolutionLocation location;
+  std::string job_directory;  ///< Canonical.
+  std::uint64_t job_directory_inode = 0;
+  std::uint64_t output_directory_inode = 0;
+};
+
+/// The contents of job.json.
+struct JobDescription {
+  Fingerprints fingerprints;
+  std::uint64_t start_unix_time_ns = 0;
+  /// The latest run that has chosen its restart point, or the first before that. Of the snapshots of earlier
+  /// runs, only those in `snapshots` belong to the job's history. 0 if that list is unknown, as in a
+  /// directory of release 0.1.
+  std::uint32_t run_number = 1;
+  std::vector<SnapshotName> snapshots;  ///< The job's saved work, latest first (R25).
+  std::optional<SolutionRecord> solutions;
+};
+
+std::string format_job_description(const JobDescription& description);
+
+/// Returns nothing if `text` is damaged.
+std::optional<JobDescription> parse_job_description(const std::string& text);
+
+}  // namespace lifeline::detail

@@ -1,0 +1,184 @@
+#include "storage/snapshot_catalog.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "lifeline/detail/codec.hpp"
+#include "os/files.hpp"
+#include "storage/snapshot_files.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+namespace fs = std::filesystem;
+using SnapshotSet = std::set<SnapshotName, std::greater<>>;
+
+constexpr std::string_view snapshot_prefix = "snapshot-";
+constexpr std::size_t kept_snapshot_count = 2;
+
+[[noreturn]] void throw_unreadable_work(std::string_view cause) {
+  throw UnreadableJobError(fmt::format(
+      "the job's saved work cannot be read, and nothing was deleted: {}. Complete the copy or restore the "
+      "files, and start the job again. To discard the saved work, run `lifeline restart --from-root`",
+      cause));
+}
+
+}  // namespace
+
+std::string describe_snapshot(SnapshotName snapshot) {
+  return fmt::format("snapshot {} of run {}", snapshot.id, snapshot.run_number);
+}
+
+fs::path SnapshotCatalog::get_snapshot_path(SnapshotName snapshot) const {
+  return directory_->get_run_path(snapshot.run_number) / fmt::format("{}{}", snapshot_prefix, snapshot.id);
+}
+
+bool SnapshotCatalog::has_manifest(SnapshotName snapshot) const {
+  return has_shared_file(get_snapshot_path(snapshot) / manifest_name);
+}
+
+std::vector<SnapshotName> SnapshotCatalog::list_snapshots(std::uint32_t run_number) const {
+  std::vector<SnapshotName> snapshots;
+  for (const SnapshotId id : list_numbered_entries(directory_->get_run_path(run_number), snapshot_prefix)) {
+    snapshots.push_back({.run_number = run_number, .id = id});
+  }
+  std::ranges::sort(snapshots, std::greater());
+  return snapshots;
+}
+
+std::vector<SnapshotName> SnapshotCatalog::list_complete_snapshots(std::uint32_t run_number) const {
+  std::vector<SnapshotName> snapshots = list_snapshots(run_number);
+  std::erase_if(snapshots, [this](SnapshotName snapshot) { return !has_manifest(snapshot); });
+  return snapshots;
+}
+
+std::optional<SnapshotName> SnapshotCatalog::find_any_snapshot() const {
+  for (const std::uint32_t run_number : directory_->list_run_numbers()) {
+    if (const std::vector<SnapshotName> snapshots = list_snapshots(run_number); !snapshots.empty()) {
+      return snapshots.front();
+    }
+  }
+  return std::nullopt;
+}
+
+void SnapshotCatalog::check_directory(const DirectoryState& state) const {
+  if (state.description) {
+    if (!state.description->snapshots.empty() && state.run_number < state.description->run_number) {
+      throw_unreadable_work(fmt::format("{} is missing, although {} names it",
+                                        directory_->get_run_path(state.description->run_number).string(),
+                                        directory_->get_description_path().string()));
+    }
+  } else if (const std::optional<SnapshotName> snapshot = find_any_snapshot();
+             snapshot && !directory_->read_description()) {
+    throw UnreadableJobError(fmt::format(
+        "{} is missing or damaged, so the build that saved {} is unknown. Complete the copy or restore the "
+        "file, and start the job again. To resume with any build, run `lifeline restart --accept-build`",
+        directory_->get_description_path().string(), get_snapshot_path(*snapshot).string()));
+  }
+}
+
+SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& description,
+                                                std::uint32_t last_run_number) const {
+  const bool has_list = description.run_number > 0;
+  SnapshotChoice choice;
+  SnapshotSet candidates(description.snapshots.begin(), description.snapshots.end());
+  // A run can end between the write of a manifest and that of the list.
+  for (std::uint32_t run = std::max(description.run_number, 1U); run <= last_run_number; ++run) {
+    for (const SnapshotName snapshot : list_snapshots(run)) {
+      if (!has_list || has_manifest(snapshot)) {
+        candidates.insert(snapshot);
+      } else if (!candidates.contains(snapshot)) {
+        choice.failed_snapshots.push_back(snapshot);
+      }
+    }
+  }
+  for (auto candidate = candidates.begin(); candidate != candidates.end(); ++candidate) {
+    const fs::path path = get_snapshot_path(*candidate);
+    std::string cause = fmt::format("{}: the file is missing", manifest_name);
+    try {
+      if (auto state = read_snapshot(path, candidate->run_number, description.fingerprints.problem)) {
+        if (state->snapshot.id != candidate->id) {
+          throw DecodeError(fmt::format("{}: it belongs to snapshot {}", manifest_name, state->snapshot.id));
+        }
+        choice.state = std::move(*state);
+        std::copy_if(candidate, candidates.end(), std::back_inserter(choice.snapshots),
+                     [this](SnapshotName snapshot) { return has_manifest(snapshot); });
+        return choice;
+      }
+    } catch (const DecodeError& error) {
+      cause = error.what();
+    }
+    choice.warnings.push_back(fmt::format("{} is damaged ({}) and stays in {}", describe_snapshot(*candidate),
+                                          cause, path.string()));
+  }
+  if (!choice.warnings.empty()) {
+    throw_unreadable_work(fmt::to_string(fmt::join(choice.warnings, "; ")));
+  }
+  if (const std::optional<SnapshotName> snapshot = has_list ? std::nullopt : find_any_snapshot()) {
+    throw_unreadable_work(fmt::format("{} is missing before {}",
+                                      directory_->get_run_path(last_run_number + 1).string(),
+                                      get_snapshot_path(*snapshot).string()));
+  }
+  return choice;
+}
+
+void SnapshotCatalog::record_choice(JobDescription description, std::uint32_t run_number,
+                                    const SnapshotChoice& choice) const {
+  // The first run of most jobs finds its description complete.
+  if (std::exchange(description.run_number, run_number) != run_number || description.solutions) {
+    description.snapshots = choice.snapshots;
+    directory_->write_description(description);
+  }
+  delete_snapshots(choice.failed_snapshots);
+}
+
+/// A successor may be loading any snapshot that it has found. A second nonce shows that the files of another
+/// run with this number were copied into the directory.
+bool SnapshotCatalog::may_delete_snapshots(std::uint32_t run_number) const {
+  return !has_shared_file(directory_->get_run_path(run_number + 1)) &&
+         directory_->list_run_nonces(run_number).size() <= 1;
+}
+
+void SnapshotCatalog::add_snapshot(SnapshotName snapshot) const {
+  if (!may_delete_snapshots(snapshot.run_number)) {
+    return;
+  }
+  const std::vector<SnapshotName> own_snapshots = list_complete_snapshots(snapshot.run_number);
+  SnapshotSet snapshots(own_snapshots.begin(), own_snapshots.end());
+  // A higher id is that of a stray copy, unless job.json lists it.
+  std::erase_if(snapshots, [&](SnapshotName other) { return other.id > snapshot.id; });
+  std::optional<JobDescription> description = directory_->read_description();
+  const bool is_current = description && description->run_number == snapshot.run_number;
+  if (is_current) {
+    snapshots.insert(description->snapshots.begin(), description->snapshots.end());
+  }
+  const auto first_displaced = std::next(
+      snapshots.begin(), static_cast<std::ptrdiff_t>(std::min(kept_snapshot_count, snapshots.size())));
+  if (is_current) {
+    description->snapshots.assign(snapshots.begin(), first_displaced);
+    directory_->write_description(*description);
+  }
+  delete_snapshots({first_displaced, snapshots.end()});
+}
+
+void SnapshotCatalog::delete_failed_snapshots(SnapshotName snapshot) const {
+  std::vector<SnapshotName> snapshots = list_snapshots(snapshot.run_number);
+  std::erase_if(snapshots, [&](SnapshotName other) { return other >= snapshot || has_manifest(other); });
+  if (!snapshots.empty() && may_delete_snapshots(snapshot.run_number)) {
+    delete_snapshots(snapshots);
+  }
+}
+
+void SnapshotCatalog::delete_snapshots(const std::vector<SnapshotName>& snapshots) const {
+  for (const SnapshotName snapshot : snapshots) {
+    // The manifest goes first, so that an interrupted deletion does not look like a damaged snapshot.
+    std::error_code ignored;
+    fs::remove(get_snapshot_path(snapshot) / manifest_name, ignored);
+    fs::remove_all(get_snapshot_path(snapshot), ignored);
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,74 @@
+// Decides which snapshot a run starts from, and which ones may be deleted (journal/job-directory.md).
+//
+// R25: job.json lists the snapshots that hold the job's saved work. No run starts from the root tasks while
+// the list has an entry or a snapshot is damaged. A complete snapshot of an earlier run is deleted only when
+// two later ones displace it from the list. One that a founder could not read leaves the list, and stays.
+#pragma once
+
+#include <filesystem>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "snapshots/snapshot_store.hpp"
+#include "storage/job_directory.hpp"
+
+namespace lifeline::detail {
+
+/// The job has saved work that cannot be read. The message names the files, and says how to go on.
+class UnreadableJobError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct SnapshotChoice {
+  RestoredState state;
+  /// For JobDescription::snapshots. The first is that of `state`; there is none for the root tasks.
+  std::vector<SnapshotName> snapshots;
+  std::vector<std::string> warnings;           ///< One for each snapshot that was passed over.
+  std::vector<SnapshotName> failed_snapshots;  ///< Their run ended before it had completed them.
+};
+
+std::string describe_snapshot(SnapshotName snapshot);
+
+/// Every function may block on the file system, and throws std::system_error if it fails. Thread-safe.
+class SnapshotCatalog {
+ public:
+  explicit SnapshotCatalog(const JobDirectory& directory) : directory_(&directory) {}
+
+  [[nodiscard]] std::filesystem::path get_snapshot_path(SnapshotName snapshot) const;
+
+  /// Returns those of the run that have a manifest, latest first. Loads nothing.
+  [[nodiscard]] std::vector<SnapshotName> list_complete_snapshots(std::uint32_t run_number) const;
+
+  /// For a process that is about to write to the directory. Throws UnreadableJobError if job.json or a run
+  /// is missing beside saved work, as during a transfer of the directory.
+  void check_directory(const DirectoryState& state) const;
+
+  /// Loads the latest intact snapshot of runs 1 to `last_run_number`. Changes nothing. Throws
+  /// UnreadableJobError if the job has saved work but no intact snapshot, or UnsupportedVersionError.
+  [[nodiscard]] SnapshotChoice choose_snapshot(const JobDescription& description,
+                                               std::uint32_t last_run_number) const;
+
+  /// Stores `description` for a run that starts from `choice`. The snapshots that it passed over are then no
+  /// part of the job.
+  void record_choice(JobDescription description, std::uint32_t run_number,
+                     const SnapshotChoice& choice) const;
+
+  /// Lists a snapshot whose manifest is durable, and deletes those that it displaces.
+  void add_snapshot(SnapshotName snapshot) const;
+
+  /// Deletes the snapshots of the same run before `snapshot` that have no manifest.
+  void delete_failed_snapshots(SnapshotName snapshot) const;
+
+ private:
+  void delete_snapshots(const std::vector<SnapshotName>& snapshots) const;
+  [[nodiscard]] std::vector<SnapshotName> list_snapshots(std::uint32_t run_number) const;
+  [[nodiscard]] bool has_manifest(SnapshotName snapshot) const;
+  [[nodiscard]] std::optional<SnapshotName> find_any_snapshot() const;
+  [[nodiscard]] bool may_delete_snapshots(std::uint32_t run_number) const;
+
+  const JobDirectory* directory_;
+};
+
+}  // namespace lifeline::detail

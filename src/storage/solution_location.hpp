@@ -1,0 +1,30 @@
+// Finds a job's solution file after its directory, or one above it, was moved or copied.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "lifeline/detail/program.hpp"
+#include "storage/job_directory.hpp"
+
+namespace lifeline::detail {
+
+/// Returns the value of --solutions with which the encoded problem was made, or an empty string.
+std::string read_solution_path(const Program& program, BytesView problem);
+
+/// Returns whether the problems are equal except for the paths of their solution files.
+bool differ_in_solution_path_only(const Program& program, BytesView first_problem, BytesView second_problem);
+
+/// Returns where run `run_number` writes, or nothing if `original_path`, from read_solution_path, is empty.
+/// `requested_path` is the value of --solutions that this process was given, if any. Throws
+/// std::runtime_error if the job's partial file is at another path.
+std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
+                                               const std::optional<SolutionRecord>& previous,
+                                               const std::string& original_path,
+                                               const std::string& requested_path, std::uint32_t run_number);
+
+/// Reads the solution file of `result`, if it has one. Throws std::runtime_error unless the file is intact.
+void verify_solution_file(const JobDirectory& directory, const ResultDocument& result,
+                          const std::string& requested_path);
+
+}  // namespace lifeline::detail

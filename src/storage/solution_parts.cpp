@@ -1,0 +1,139 @@
+#include "storage/solution_parts.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "os/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t read_size = std::size_t{256} << 10U;
+
+std::string get_part_prefix(const fs::path& final_path) {
+  return final_path.filename().string() + ".part-";
+}
+
+std::string get_side_prefix(const fs::path& final_path) {
+  return fmt::format(".{}.run-", final_path.filename().string());
+}
+
+std::vector<fs::path> list_siblings(const fs::path& final_path, std::string_view prefix) {
+  std::vector<fs::path> paths;
+  for (const std::string& name : list_directory(final_path.parent_path())) {
+    if (name.starts_with(prefix)) {
+      paths.push_back(final_path.parent_path() / name);
+    }
+  }
+  return paths;
+}
+
+}  // namespace
+
+SolutionParts::SolutionParts(const JobDefinition& job)
+    : final_path_(job.solutions.path), first_owned_run_number_(job.solutions.first_owned_run_number) {
+  for (std::uint32_t run_number = 1; run_number <= job.run_number; ++run_number) {
+    run_ids_.push_back(
+        fmt::format("{:x}-{}", job.start_unix_time_ns ^ job.get_run_nonce(run_number), run_number));
+  }
+}
+
+fs::path SolutionParts::get_part_path(std::uint32_t run_number) const {
+  return final_path_.parent_path() / (get_part_prefix(final_path_) + run_ids_.at(run_number - 1));
+}
+
+fs::path SolutionParts::get_side_path(std::uint32_t run_number, std::string_view name) const {
+  return final_path_.parent_path() /
+         fmt::format("{}{}.{}", get_side_prefix(final_path_), run_ids_.at(run_number - 1), name);
+}
+
+std::vector<SolutionParts::SideFile> SolutionParts::list_side_files(std::string_view prefix) const {
+  std::vector<SideFile> files;
+  for (const fs::path& path : list_siblings(final_path_, get_side_prefix(final_path_))) {
+    for (std::uint32_t run_number = first_owned_run_number_; run_number <= get_run_number(); ++run_number) {
+      const std::string& name = path.native();
+      if (const std::string start = get_side_path(run_number, prefix); name.starts_with(start)) {
+        SideFile& file = files.emplace_back(SideFile{.path = path, .run_number = run_number});
+        std::from_chars(name.data() + start.size(), name.data() + name.size(), file.number);
+      }
+    }
+  }
+  return files;
+}
+
+std::vector<fs::path> SolutionParts::list_all_parts() const {
+  return list_siblings(final_path_, get_part_prefix(final_path_));
+}
+
+void SolutionParts::remove_files(std::uint32_t end_run_number) const {
+  for (std::uint32_t run_number = first_owned_run_number_; run_number < end_run_number; ++run_number) {
+    ::unlink(get_part_path(run_number).c_str());
+  }
+  try {
+    for (const SideFile& file : list_side_files("")) {
+      if (file.run_number < end_run_number) {
+        ::unlink(file.path.c_str());
+      }
+    }
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): leftovers only take disk space.
+  }
+}
+
+WriteIntent::WriteIntent(const SolutionParts& parts, std::uint64_t end_offset)
+    : path_(parts.get_side_path(parts.get_run_number(),
+                                fmt::format("{}{}-{:x}", prefix, end_offset, generate_random_number()))) {
+  const FileDescriptor file(path_, O_WRONLY | O_CREAT);
+}
+
+WriteIntent::~WriteIntent() {
+  ::unlink(path_.c_str());
+}
+
+bool has_partial_solutions(const fs::path& final_path) {
+  return !list_siblings(final_path, get_part_prefix(final_path)).empty() ||
+         !list_siblings(final_path, get_side_prefix(final_path)).empty();
+}
+
+void read_file_prefix(const fs::path& path, std::uint64_t max_size,
+                      const std::function<void(BytesView)>& consume) {
+  const FileDescriptor file(path, O_RDONLY);
+  Bytes buffer;
+  for (std::uint64_t offset = 0; offset < max_size; offset += buffer.size()) {
+    buffer.resize(std::min<std::uint64_t>(read_size, max_size - offset));
+    file.read_range(offset, buffer);
+    if (buffer.empty()) {
+      return;
+    }
+    consume(buffer);
+  }
+}
+
+SolutionDigest read_solution_digest(const fs::path& path, std::uint64_t max_size) {
+  SolutionHasher hasher;
+  read_file_prefix(path, max_size, [&hasher](BytesView text) { hasher.add_text(text); });
+  return hasher.get_digest();
+}
+
+std::string describe_solution_digest(const SolutionDigest& digest) {
+  return fmt::format("{} lines in {} bytes with checksum {:016x}", digest.line_count, digest.size,
+                     digest.checksum);
+}
+
+void throw_missing_solutions(const fs::path& path, std::string_view advice) {
+  throw std::runtime_error(fmt::format("{} was deleted, or is on a file system that {} does not share{}",
+                                       path.string(), get_host_name(), advice));
+}
+
+void throw_changed_solutions(const fs::path& path, std::string_view expected, std::string_view actual,
+                             std::string_view advice) {
+  throw std::runtime_error(fmt::format("{} was changed: the job wrote {}, and on {} it has {}{}",
+                                       path.string(), expected, get_host_name(), actual, advice));
+}
+
+}  // namespace lifeline::detail

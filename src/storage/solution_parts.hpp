@@ -1,0 +1,87 @@
+// The partial solution files of a job's runs, and the files beside them that fence their writers (R26).
+//
+//   FILE.part-ID-N                   the lines of run N; ID is unique to the run
+//   .FILE.run-ID-N.writer-END-NONCE  a process of run N may still change the bytes below offset END
+//   .FILE.run-ID-N.NAME              an intermediate file of solution_takeover.hpp
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "membership/job_definition.hpp"
+#include "os/files.hpp"
+#include "wire/solution_digest.hpp"
+
+namespace lifeline::detail {
+
+/// Every function but the getters may block, and throws std::system_error if it fails.
+class SolutionParts {
+ public:
+  struct SideFile {
+    std::filesystem::path path;
+    std::uint32_t run_number = 0;
+    std::uint64_t number = 0;  ///< Follows the prefix in the file's name; 0 if none does.
+  };
+
+  explicit SolutionParts(const JobDefinition& job);
+
+  [[nodiscard]] const std::filesystem::path& get_final_path() const { return final_path_; }
+  [[nodiscard]] std::uint32_t get_run_number() const { return run_ids_.size(); }
+  /// The files of earlier runs belong to the job directory from which this one was copied.
+  [[nodiscard]] std::uint32_t get_first_owned_run_number() const { return first_owned_run_number_; }
+  [[nodiscard]] std::filesystem::path get_part_path(std::uint32_t run_number) const;
+  [[nodiscard]] std::filesystem::path get_side_path(std::uint32_t run_number, std::string_view name) const;
+
+  /// Returns the hidden files of the owned runs whose own name starts with `prefix`.
+  [[nodiscard]] std::vector<SideFile> list_side_files(std::string_view prefix) const;
+
+  /// Returns the partial files of any job with this final path.
+  [[nodiscard]] std::vector<std::filesystem::path> list_all_parts() const;
+
+  /// Removes the files of the owned runs below `end_run_number`. Ignores errors.
+  void remove_files(std::uint32_t end_run_number) const;
+
+ private:
+  std::filesystem::path final_path_;
+  std::uint32_t first_owned_run_number_;
+  std::vector<std::string> run_ids_;  ///< "ID-N" of runs 1 to the current one.
+};
+
+/// Announces that this process may change the bytes below `end_offset`. The process opens the file by name
+/// afterwards, and a successor renames the file before it lists the intents, so one of them sees the other.
+/// The intent must outlive the descriptor, since an NFS client may send its writes as late as close().
+class WriteIntent {
+ public:
+  static constexpr std::string_view prefix = "writer-";
+
+  WriteIntent(const SolutionParts& parts, std::uint64_t end_offset);
+  ~WriteIntent();
+  WriteIntent(const WriteIntent&) = delete;
+  WriteIntent& operator=(const WriteIntent&) = delete;
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
+/// Returns whether any job has a partial or an intermediate file for `final_path`.
+bool has_partial_solutions(const std::filesystem::path& final_path);
+
+/// Passes the first `max_size` bytes of the file, or all if it has fewer, to `consume` in parts.
+void read_file_prefix(const std::filesystem::path& path, std::uint64_t max_size,
+                      const std::function<void(BytesView)>& consume);
+
+SolutionDigest read_solution_digest(const std::filesystem::path& path, std::uint64_t max_size = UINT64_MAX);
+
+/// Returns a text such as "3 lines in 24 bytes with checksum 00000000000000ff".
+std::string describe_solution_digest(const SolutionDigest& digest);
+
+/// Both throw std::runtime_error.
+[[noreturn]] void throw_missing_solutions(const std::filesystem::path& path, std::string_view advice = {});
+[[noreturn]] void throw_changed_solutions(const std::filesystem::path& path, std::string_view expected,
+                                          std::string_view actual, std::string_view advice = {});
+
+}  // namespace lifeline::detail

@@ -1,0 +1,275 @@
+#include "storage/solution_takeover.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include "os/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+namespace fs = std::filesystem;
+using SideFile = SolutionParts::SideFile;
+
+constexpr std::string_view staged_name = "staged";
+constexpr std::string_view rest_prefix = "rest-";
+constexpr std::string_view target_name = "target";
+constexpr std::string_view copy_prefix = "copy-";
+constexpr std::string_view advice =
+    "; restore the file and run `lifeline restart`, or discard the saved work with `lifeline restart "
+    "--from-root`";
+
+/// A file has no name under which it is sought while another process renames it.
+constexpr unsigned max_attempt_count = 8;
+constexpr Duration retry_delay = std::chrono::milliseconds(25);
+
+/// A move needs this much disk space in addition to the lines.
+std::uint64_t choose_move_step_size(std::uint64_t rest_size) {
+  return std::min(rest_size, std::clamp<std::uint64_t>(rest_size / 32, 256U << 10U, 64U << 20U));
+}
+
+/// The takeover is repeated when a file is not found, since another process has then advanced it.
+void require_file(const fs::path& path) {
+  if (!has_shared_file(path)) {
+    throw std::system_error(ENOENT, std::generic_category(), path.string());
+  }
+}
+
+class Takeover {
+ public:
+  Takeover(const SolutionParts& parts, const WrittenSolutions& saved)
+      : parts_(parts),
+        saved_(saved),
+        run_number_(parts.get_run_number()),
+        part_path_(parts.get_part_path(run_number_)),
+        staged_path_(parts.get_side_path(run_number_, staged_name)) {}
+
+  SolutionDigest create_part() {
+    while (++attempt_count_ <= max_attempt_count) {
+      try {
+        if (advance_takeover()) {
+          sync_path(part_path_.parent_path());
+          return digest_;
+        }
+      } catch (const std::system_error& error) {
+        if (!is_missing_file_error(error) || attempt_count_ == max_attempt_count) {
+          throw;
+        }
+      }
+      std::this_thread::sleep_for(retry_delay);
+    }
+    if (damaged_file_) {
+      throw_changed_solutions(damaged_file_->first,
+                              saved_.digest ? describe_solution_digest(*saved_.digest)
+                                            : fmt::format("{} bytes of text", saved_.size),
+                              describe_solution_digest(damaged_file_->second), advice);
+    }
+    throw_missing_solutions(parts_.get_part_path(saved_.run_number), advice);
+  }
+
+ private:
+  /// Returns false if no file starts with the saved lines.
+  bool advance_takeover() {
+    for (const SideFile& rest : parts_.list_side_files(rest_prefix)) {
+      if (rest.number < std::exchange(min_rest_size_, std::min(min_rest_size_, rest.number))) {
+        attempt_count_ = 1;  // Another process may win every step of a move.
+      }
+      complete_move(rest);
+    }
+    if (has_shared_file(part_path_)) {
+      return check_owned_file(part_path_);
+    }
+    for (std::uint32_t run = std::max(saved_.run_number, parts_.get_first_owned_run_number());
+         run <= run_number_; ++run) {
+      const fs::path staged_path = parts_.get_side_path(run, staged_name);
+      if (const fs::path path = parts_.get_part_path(run); run < run_number_ && check_owned_file(path)) {
+        ::unlink(staged_path.c_str());  // Further names of that file, if its run was interrupted.
+        ::unlink(parts_.get_side_path(run, target_name).c_str());
+        return adopt_file(path, run);
+      }
+      if (check_owned_file(staged_path)) {
+        return adopt_file(staged_path, run);
+      }
+    }
+    // The job directory from which this one was copied may have continued, or finished.
+    std::vector<fs::path> paths{parts_.get_part_path(saved_.run_number)};
+    if (saved_.digest) {
+      std::ranges::copy(parts_.list_all_parts(), std::back_inserter(paths));
+      paths.push_back(parts_.get_final_path());
+    }
+    return std::ranges::any_of(paths, [this](const fs::path& path) { return copy_foreign_file(path); });
+  }
+
+  /// Returns whether `path` exists and starts with the saved lines. Reads no file twice in vain.
+  bool check_file(const fs::path& path) {
+    if (rejected_digests_.contains(path) || !has_shared_file(path)) {
+      return false;
+    }
+    SolutionHasher hasher;
+    bool is_text = true;
+    read_file_prefix(path, saved_.size, [&](BytesView text) {
+      hasher.add_text(text);
+      is_text = is_text && (saved_.digest || text.find('\0') == BytesView::npos);
+    });
+    digest_ = hasher.get_digest();
+    if (is_text && digest_.size == saved_.size && digest_ == saved_.digest.value_or(digest_)) {
+      return true;
+    }
+    require_file(path);  // A file that has lost its name may have been moved meanwhile.
+    rejected_digests_[path] = digest_;
+    return false;
+  }
+
+  bool check_owned_file(const fs::path& path) {
+    const bool is_intact = check_file(path);
+    if (!damaged_file_ && rejected_digests_.contains(path)) {
+      damaged_file_ = *rejected_digests_.find(path);
+    }
+    return is_intact;
+  }
+
+  bool adopt_file(const fs::path& path, std::uint32_t source_run_number) {
+    rename_file(path, staged_path_);
+    if (!continue_in_staged_file()) {
+      const SideFile rest{
+          .path = get_rest_path(run_number_, saved_.size), .run_number = run_number_, .number = saved_.size};
+      rename_file(staged_path_, rest.path);
+      complete_move(rest);
+    }
+    // The runs of release 0.1 each left a copy. Intents stay, as they may concern the adopted file.
+    for (std::uint32_t run = parts_.get_first_owned_run_number(); run < source_run_number; ++run) {
+      if (!rejected_digests_.contains(parts_.get_part_path(run))) {
+        ::unlink(parts_.get_part_path(run).c_str());
+      }
+    }
+    return true;
+  }
+
+  /// Returns false if another process may write to the file, or another name refers to it.
+  [[nodiscard]] bool continue_in_staged_file() const {
+    const WriteIntent own_intent(parts_, UINT64_MAX);
+    if (std::ranges::any_of(parts_.list_side_files(WriteIntent::prefix), [&](const SideFile& intent) {
+          return intent.number > saved_.size && intent.path != own_intent.get_path();
+        })) {
+      return false;
+    }
+    require_file(staged_path_);
+    const FileDescriptor file(staged_path_, O_WRONLY);
+    if (fs::hard_link_count(staged_path_) > 1) {
+      return false;
+    }
+    file.set_size(saved_.size);
+    install_part(staged_path_, run_number_);
+    return true;
+  }
+
+  /// Moves the lines from the end to the start, so that truncation frees the space of each step.
+  void complete_move(SideFile rest) const {
+    const fs::path target_path = parts_.get_side_path(rest.run_number, target_name);
+    Bytes buffer;
+    while (rest.number > 0 && !has_shared_file(parts_.get_part_path(rest.run_number))) {
+      const std::uint64_t offset = rest.number - choose_move_step_size(rest.number);
+      const WriteIntent intent(parts_, rest.number);
+      const FileDescriptor source(rest.path, O_RDWR);
+      buffer.resize(rest.number - offset);
+      source.read_range(offset, buffer);
+      require_file(rest.path);  // No other process had freed those bytes.
+      if (buffer.size() != rest.number - offset) {
+        throw_changed_solutions(rest.path, fmt::format("{} bytes", rest.number), "fewer", advice);
+      }
+      const FileDescriptor target(target_path, O_WRONLY | O_CREAT);
+      target.write_range(offset, buffer);
+      target.sync_data();
+      const fs::path next_path = get_rest_path(rest.run_number, offset);
+      rename_file(std::exchange(rest.path, next_path), next_path);
+      rest.number = offset;
+      sync_path(next_path.parent_path());
+      if (fs::hard_link_count(next_path) == 1 && !has_shared_file(parts_.get_part_path(rest.run_number))) {
+        source.set_size(offset);
+      }
+    }
+    if (rest.number == 0 && has_shared_file(target_path)) {
+      install_part(target_path, rest.run_number);
+      remove_earlier_intents(rest.run_number);
+    }
+    ::unlink(rest.path.c_str());
+  }
+
+  bool copy_foreign_file(const fs::path& path) {
+    if (!check_file(path)) {
+      return false;
+    }
+    for (const SideFile& incomplete_copy : parts_.list_side_files(copy_prefix)) {
+      if (incomplete_copy.run_number < run_number_) {
+        ::unlink(incomplete_copy.path.c_str());
+      }
+    }
+    const fs::path copy_path =
+        parts_.get_side_path(run_number_, fmt::format("{}{:x}", copy_prefix, generate_random_number()));
+    try {
+      const FileDescriptor copy(copy_path, O_WRONLY | O_CREAT);
+      std::uint64_t offset = 0;
+      read_file_prefix(path, saved_.size, [&](BytesView text) {
+        copy.write_range(std::exchange(offset, offset + text.size()), text);
+      });
+      copy.sync_data();
+      if (check_file(copy_path)) {  // The owner of `path` may have changed it.
+        install_part(copy_path, run_number_);
+        return true;
+      }
+    } catch (const std::system_error&) {
+      ::unlink(copy_path.c_str());
+      throw;
+    }
+    ::unlink(copy_path.c_str());
+    return false;
+  }
+
+  /// Never replaces a partial file, to which the run may have added lines.
+  void install_part(const fs::path& path, std::uint32_t run_number) const {
+    link_unless_present(path, parts_.get_part_path(run_number));
+    ::unlink(path.c_str());
+  }
+
+  void remove_earlier_intents(std::uint32_t run_number) const {
+    for (const SideFile& intent : parts_.list_side_files(WriteIntent::prefix)) {
+      if (intent.run_number < run_number) {
+        ::unlink(intent.path.c_str());
+      }
+    }
+  }
+
+  [[nodiscard]] fs::path get_rest_path(std::uint32_t run_number, std::uint64_t size) const {
+    return parts_.get_side_path(run_number, fmt::format("{}{}", rest_prefix, size));
+  }
+
+  const SolutionParts& parts_;
+  const WrittenSolutions& saved_;
+  std::uint32_t run_number_;
+  fs::path part_path_;
+  fs::path staged_path_;
+  unsigned attempt_count_ = 0;
+  std::uint64_t min_rest_size_ = UINT64_MAX;
+  SolutionDigest digest_;  ///< Of the file that was read last.
+  std::map<fs::path, SolutionDigest> rejected_digests_;
+  std::optional<std::pair<fs::path, SolutionDigest>> damaged_file_;
+};
+
+}  // namespace
+
+SolutionDigest take_over_solutions(const SolutionParts& parts, const WrittenSolutions& saved) {
+  if (saved.size > 0) {
+    return Takeover(parts, saved).create_part();
+  }
+  parts.remove_files(parts.get_run_number());
+  const FileDescriptor file(parts.get_part_path(parts.get_run_number()), O_WRONLY | O_CREAT);
+  sync_path(parts.get_final_path().parent_path());
+  return {};
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,25 @@
+// Makes the lines that a snapshot counts the start of a new run's partial file (journal/solution-stream.md).
+//
+// R26: a run continues in an earlier run's file only after it has renamed the file, and has then found no
+// WriteIntent that reaches beyond those lines. Otherwise it moves the lines into a new file, which the late
+// write cannot reach. Neither way needs disk space for a second copy.
+//
+// Any number of processes may do this at once, and each may stop or pause between any two system calls. So
+// every step derives from the files that exist, and a file is shortened only under an intermediate name:
+//
+//   staged    the earlier run's file, after the rename
+//   rest-M    the same during a move; it holds the lines below offset M
+//   target    holds the lines from offset M on
+//   copy-ID   an incomplete copy of a file that belongs to another job directory
+#pragma once
+
+#include "storage/solution_parts.hpp"
+#include "tasks/solution_store.hpp"
+
+namespace lifeline::detail {
+
+/// Creates the partial file of the current run unless it exists, and returns the digest of the saved lines.
+/// Throws std::runtime_error, and discards nothing, if no file starts with them.
+SolutionDigest take_over_solutions(const SolutionParts& parts, const WrittenSolutions& saved);
+
+}  // namespace lifeline::detail

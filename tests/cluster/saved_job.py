@@ -1,0 +1,84 @@
+"""A suspended job with a solution file, for tests that copy, move and damage its files."""
+
+import json
+import signal
+from pathlib import Path
+
+from cluster import Cluster
+from processes import Document, Process, wait_until
+
+PROGRAM = "lifeline-leaf-search"
+LEAF_COUNT = 20_000
+# The leaves sleep for 12 s in all. A resume with many workers is short.
+SEARCH_ARGUMENTS = [LEAF_COUNT, "--sleep-us", 40_000, "--padding", 40]
+RESUME_WORKER_COUNT = 48
+
+
+def read_files(directory: Path) -> dict[Path, bytes]:
+    return {path.relative_to(directory): path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+class Project:
+    """A directory that holds the job directory `job` and the solution file `output/leaves.jsonl`."""
+
+    def __init__(self, cluster: Cluster, directory: Path) -> None:
+        self.cluster = cluster
+        self.directory = directory
+        self.job_directory = directory / "job"
+        self.solution_path = directory / "output" / "leaves.jsonl"
+
+    def get_arguments(self) -> list[object]:
+        return [*SEARCH_ARGUMENTS, "--solutions", self.solution_path]
+
+    def list_parts(self) -> list[Path]:
+        return sorted(self.solution_path.parent.glob("*.part-*"))
+
+    def list_snapshots(self) -> list[Path]:
+        return sorted(self.job_directory.glob("run-*/snapshot-*"))
+
+    def run_tool(self, command: str, *arguments: object) -> Process:
+        return self.cluster.run_process("lifeline", command, "--job-dir", self.job_directory, *arguments)
+
+    def suspend_after_progress(self, *arguments: object) -> None:
+        """Start or resume the job on one node, and suspend it once it has written new lines."""
+        self.solution_path.parent.mkdir(parents=True, exist_ok=True)
+        size = sum(path.stat().st_size for path in self.list_parts())
+        options = ["--job-dir", self.job_directory, "--checkpoint-interval-ms", 20]
+        node = self.cluster.start_node(*options, *arguments, program=PROGRAM)
+        node.wait_for_event("first_task")
+        wait_until(lambda: self.measure_output_size() > size + 10_000, "new lines")
+        node.send_signal(signal.SIGINT)
+        node.assert_exit_code(75)
+
+    def measure_output_size(self) -> int:
+        try:
+            return sum(path.stat().st_size for path in self.solution_path.parent.iterdir())
+        except FileNotFoundError:  # A file was renamed.
+            return 0
+
+    def resume_job(self, *arguments: object, program: str = PROGRAM) -> Process:
+        options = ["--workers", RESUME_WORKER_COUNT, "--json", "--job-dir", self.job_directory]
+        return self.cluster.run_process(program, "run", *options, *arguments)
+
+    def assert_exact_answer(self, process: Process) -> Document:
+        process.assert_exit_code(0)
+        document: Document = json.loads(process.read_stdout())
+        assert document["result"]["leaf_count"] == LEAF_COUNT and document["result"]["order_hash"] == 0
+        assert abs(document["result"]["harmonic_sum"] - sum(1 / n for n in range(1, LEAF_COUNT + 1))) < 1e-9
+        lines = self.solution_path.read_text().splitlines()
+        assert sorted(map(json.loads, lines)) == [[leaf, "x" * 40] for leaf in range(LEAF_COUNT)]
+        return document
+
+    def assert_resumed(self, *arguments: object) -> Document:
+        process = self.resume_job(*arguments)
+        document = self.assert_exact_answer(process)
+        assert "from snapshot" in process.read_stderr()
+        return document
+
+
+def make_saved_project(cluster: Cluster, suspension_count: int = 2) -> Project:
+    """Each suspension is a run with one snapshot."""
+    project = Project(cluster, cluster.directory / "project")
+    for _ in range(suspension_count):
+        project.suspend_after_progress(*project.get_arguments())
+    return project

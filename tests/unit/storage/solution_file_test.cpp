@@ -1,0 +1,239 @@
+#include "storage/solution_file.hpp"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <map>
+
+#include "call_scheduler.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+Bytes make_lines(std::string_view label, std::size_t line_count) {
+  Bytes lines;
+  for (std::size_t index = 0; index < line_count; ++index) {
+    lines += fmt::format("\"{} {:0100}\"\n", label, index);
+  }
+  return lines;
+}
+
+/// Run 1 has written `saved_lines`, which a snapshot counts, and then some more.
+class SavedJob {
+ public:
+  explicit SavedJob(std::size_t line_count = 100) : saved_lines_(make_lines("saved", line_count)) {
+    get_file(1).write_blocks({.blocks = {SharedBytes(saved_lines_), SharedBytes(make_lines("lost", 3))}});
+  }
+
+  [[nodiscard]] const Bytes& get_saved_lines() const { return saved_lines_; }
+  [[nodiscard]] fs::path get_path() const { return directory_.get_path() / "out.jsonl"; }
+
+  [[nodiscard]] JobDefinition make_job(std::uint32_t run_number,
+                                       std::uint32_t first_owned_run_number = 1) const {
+    return {.run_number = run_number,
+            .run_nonces = {7, 8 * first_owned_run_number, 9},
+            .solutions = {.path = get_path(), .first_owned_run_number = first_owned_run_number}};
+  }
+
+  [[nodiscard]] SolutionFile get_file(std::uint32_t run_number) const {
+    return SolutionFile(make_job(run_number));
+  }
+  [[nodiscard]] fs::path get_part_path(std::uint32_t run_number) const {
+    return SolutionParts(make_job(run_number)).get_part_path(run_number);
+  }
+
+  [[nodiscard]] SolutionWrite make_write(const Bytes& lines) const {
+    return {.written = {.size = saved_lines_.size(),
+                        .digest = compute_solution_digest(saved_lines_),
+                        .run_number = 1},
+            .blocks = {SharedBytes(lines)}};
+  }
+
+  /// Resumes from the snapshot, adds two blocks, and returns the text that it has published.
+  Bytes finish_run(const JobDefinition& job) const {
+    const SolutionFile file(job);
+    const Bytes first_lines = make_lines(fmt::format("first of {}", job.run_number), 2);
+    const Bytes second_lines = make_lines(fmt::format("second of {}", job.run_number), 2);
+    const SolutionDigest digest = file.write_blocks(make_write(first_lines));
+    file.publish_file(file.write_blocks(
+        {.written = {digest.size, digest, job.run_number}, .blocks = {SharedBytes(second_lines)}}));
+    return saved_lines_ + first_lines + second_lines;
+  }
+
+  [[nodiscard]] std::vector<std::string> list_names() const { return list_directory(directory_.get_path()); }
+
+  /// Counts a file with several names once.
+  [[nodiscard]] std::uint64_t measure_disk_space() const {
+    std::map<ino_t, std::uint64_t> sizes;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory_.get_path())) {
+      struct stat status{};
+      ::stat(entry.path().c_str(), &status);
+      sizes[status.st_ino] = status.st_blocks * 512;
+    }
+    std::uint64_t total_size = 0;
+    for (const auto& [inode, size] : sizes) {
+      total_size += size;
+    }
+    return total_size;
+  }
+
+ private:
+  TemporaryDirectory directory_{"lifeline-test-"};
+  Bytes saved_lines_;
+};
+
+void overwrite_bytes(const fs::path& path, std::streamoff offset, const Bytes& bytes) {
+  std::fstream(path, std::ios::in | std::ios::out | std::ios::binary).seekp(offset) << bytes;
+}
+
+TEST(SolutionDigest, IgnoresTheOrderOfLinesAndTheBoundariesOfParts) {
+  const Bytes text = make_lines("a", 3) + Bytes(5000, 'x') + "\n\n";
+  const SolutionDigest expected =
+      compute_solution_digest("\n" + Bytes(5000, 'x') + "\n" + make_lines("a", 3));
+  for (std::size_t size = 0; size <= text.size(); size += 7) {
+    SolutionHasher hasher;
+    hasher.add_text(BytesView(text).substr(0, size));
+    hasher.add_text(BytesView(text).substr(size));
+    ASSERT_EQ(hasher.get_digest(), expected) << size;
+  }
+  EXPECT_EQ(expected.line_count, 5);
+  EXPECT_NE(compute_solution_digest("1\n1\n"), compute_solution_digest("2\n2\n"));
+}
+
+TEST(SolutionFile, ResumedRunContinuesInTheSameFile) {
+  const SavedJob job;
+  struct stat before{};
+  struct stat after{};
+  ::stat(job.get_part_path(1).c_str(), &before);
+  job.get_file(2).write_blocks(job.make_write(make_lines("lost too", 9)));
+  const Bytes expected = job.finish_run(job.make_job(3));
+  job.get_file(3).remove_parts();
+  ::stat(job.get_path().c_str(), &after);
+  EXPECT_EQ(after.st_ino, before.st_ino);
+  EXPECT_EQ(read_file(job.get_path()), expected);
+  EXPECT_THAT(job.list_names(), testing::ElementsAre("out.jsonl"));
+}
+
+TEST(SolutionFile, DamagedFileIsNamedAndStaysAsItIs) {
+  for (const bool has_digest : {true, false}) {
+    const SavedJob job;
+    overwrite_bytes(job.get_part_path(1), 4096, Bytes(4096, '\0'));
+    const Bytes contents = read_file(job.get_part_path(1));
+    SolutionWrite write = job.make_write("");
+    write.written.digest = has_digest ? write.written.digest : std::nullopt;
+    EXPECT_THAT([&] { job.get_file(2).write_blocks(write); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(job.get_part_path(1).string() + " was changed")));
+    EXPECT_EQ(read_file(job.get_part_path(1)), contents);
+  }
+}
+
+TEST(SolutionFile, SnapshotWithoutADigestGetsOne) {
+  const SavedJob job;
+  SolutionWrite write = job.make_write("1\n");
+  write.written.digest.reset();
+  EXPECT_EQ(job.get_file(2).write_blocks(write), compute_solution_digest(job.get_saved_lines() + "1\n"));
+}
+
+TEST(SolutionFile, DamageDuringTheRunPreventsThePublication) {
+  const SavedJob job;
+  const SolutionDigest digest = job.get_file(2).write_blocks(job.make_write(""));
+  overwrite_bytes(job.get_part_path(2), 50, "7");
+  EXPECT_THAT([&] { job.get_file(2).publish_file(digest); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("was changed")));
+  EXPECT_FALSE(fs::exists(job.get_path()));
+}
+
+TEST(SolutionFile, HardLinkedBackupIsNotChanged) {
+  const SavedJob job;
+  const fs::path backup_path = job.get_path().parent_path() / "backup";
+  fs::create_hard_link(job.get_part_path(1), backup_path);
+  const Bytes contents = read_file(backup_path);
+  const Bytes expected = job.finish_run(job.make_job(2));
+  EXPECT_EQ(read_file(job.get_path()), expected);
+  EXPECT_EQ(read_file(backup_path), contents);
+}
+
+TEST(SolutionFile, CopyOfTheJobAndTheOriginalFinishInAnyOrder) {
+  for (const auto& first_owned_run_numbers : {std::array{1U, 2U}, std::array{2U, 1U}}) {
+    const SavedJob job;
+    for (const std::uint32_t first_owned_run_number : first_owned_run_numbers) {
+      const JobDefinition definition = job.make_job(2, first_owned_run_number);
+      const Bytes expected = job.finish_run(definition);
+      SolutionFile(definition).remove_parts();
+      EXPECT_EQ(read_file(job.get_path()), expected);
+    }
+    EXPECT_THAT(job.list_names(), testing::ElementsAre("out.jsonl"));
+  }
+}
+
+TEST(SolutionFile, MoveAwayFromAWriterNeedsNoSecondCopy) {
+  const SavedJob job(100'000);
+  const WriteIntent intent(SolutionParts(job.make_job(1)), UINT64_MAX);
+  std::uint64_t peak_size = 0;
+  Bytes expected;
+  run_interleaved({{.run = [&] { expected = job.finish_run(job.make_job(2)); }}},
+                  {.on_call = [&] { peak_size = std::max(peak_size, job.measure_disk_space()); }});
+  EXPECT_TRUE(read_file(job.get_path()) == expected);
+  EXPECT_GT(peak_size, expected.size());
+  EXPECT_LT(peak_size, expected.size() * 105 / 100);
+}
+
+/// A writer of run 1 and the deposed writers of later runs stop, pause and crash at random calls, while the
+/// last run finishes. Returns what is wrong with its file after all of them have ended.
+std::string run_overlapping_writers(const ScheduleOptions& options) {
+  const SavedJob job(options.seed % 4 == 0 ? 6000 : 10);  // The larger file is moved in several steps.
+  const std::uint32_t last_run_number = 2 + (options.seed / 4 % 2);
+  const auto make_deposed_writer = [&job](std::uint32_t run_number, const Bytes& lines) {
+    const auto write_lines = [&job, run_number, lines] {
+      try {
+        job.get_file(run_number).write_blocks(job.make_write(lines));
+      } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): its error ends nothing.
+      }
+    };
+    return ScheduledProcess{.run = write_lines, .may_crash = true};
+  };
+  std::vector processes{make_deposed_writer(1, make_lines("late", 50))};
+  for (std::uint32_t run_number = 2; run_number <= last_run_number; ++run_number) {
+    processes.push_back(
+        make_deposed_writer(run_number, make_lines(fmt::format("first of {}", run_number), 2)));
+  }
+  Bytes expected;
+  std::string error;
+  processes.push_back({.run = [&] {
+    try {
+      expected = job.finish_run(job.make_job(last_run_number));
+    } catch (const std::runtime_error& exception) {
+      error = exception.what();
+    }
+  }});
+  run_interleaved(processes, options);
+  return !error.empty() || read_file(job.get_path()) == expected ? error : "the published file is wrong";
+}
+
+std::uint64_t get_seed_count() {
+  const char* text = std::getenv("LIFELINE_INTERLEAVING_COUNT");
+  return text == nullptr ? 200 : std::stoull(text);
+}
+
+TEST(SolutionFile, R26LateWritersCannotChangeTheFileOfTheLastRun) {
+  for (std::uint64_t seed = 0; seed < get_seed_count(); ++seed) {
+    ASSERT_EQ(run_overlapping_writers({.seed = seed}), "") << "seed " << seed;
+  }
+}
+
+TEST(SolutionFile, R26WithoutWriteIntentsALateWriterChangesThePublishedFile) {
+  std::uint64_t seed = 0;
+  while (run_overlapping_writers({.seed = seed, .hides_write_intents = true}) !=
+         "the published file is wrong") {
+    ASSERT_LT(++seed, 1000);
+  }
+}
+
+}  // namespace
+}  // namespace lifeline::detail
