@@ -2,7 +2,7 @@
 
 Problem: hundreds of nodes start at once on NFS and must found exactly one run, a killed run must be replaced without
 help, and a healthy one must never be replaced (R13). None of this was run on NFS: the tests use a local file system,
-and the NFS behavior below is from its documented semantics.
+and the NFS behavior below is from its documented semantics. saved-work.md and founder-loss.md have the later changes.
 
 ## Who writes the token and the description
 

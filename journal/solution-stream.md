@@ -15,9 +15,9 @@ snapshot must take back later lines.
 and only committed blocks are written, so a deposed primary and its successor write the same bytes to the same offsets. A
 block leaves the replicated state only after `fdatasync`. A snapshot thus holds a durable prefix length and every other line.
 
-**Restarts.** Truncating the file would let a superseded run that is still alive write into it. Each run has its own file
-and copies the prefix, on the writer thread. The price is disk space for each run until the end. The final name is a hard
-link, made before result.json, so a crash in between can still resume.
+**Restarts.** Truncating the file would let a superseded run that is still alive write into it. So at first each run copied the
+prefix into a file of its own, and one suspension made 1.04 GB of output fail on a file system of 1.4 GB. The last section has
+today's design. The final name is a hard link, made before result.json, so a crash in between can still resume.
 
 **Termination.** A shard is idle only when its lines are written, which it learns from a credit sent back on the channel. It
 becomes busy again only by receiving chunks, so the transfer counters need not count these payloads.
@@ -36,8 +36,7 @@ finished without one. A new primary now makes an empty write first, which checks
 
 **Copies of a job directory.** The partial file was named by job and run number, so two resumed copies wrote into one file, and
 the first to finish published a mixture with exit code 0. A random id in the snapshot would have lost the names of earlier runs'
-files, which must be removed. So each run has a nonce in its directory, and the format is unchanged. A copy that is first resumed
-after the other has finished finds their common prefix removed, and fails with that cause.
+files, which must be removed. So each run has a nonce in its directory, and the format is unchanged.
 
 **Publishing before the end.** Each member used to publish after the final view, and one without the shared directory could not
 tell "deleted" from "published and removed by another member". A receipt file would stay for good, and a modification time as the
@@ -46,3 +45,38 @@ wave carries the file's size, which also catches a truncation after the last wri
 
 **Costs.** The writer has a data connection to every node that emits. The monitor thread cannot publish for a worker that may
 be appending lines, so that is off while a file is in use.
+
+## One file through all runs (R26)
+
+| Option | Why not |
+|---|---|
+| A segment for each run, concatenated at the end | The end takes time proportional to the output. |
+| Rename the file, and let writers open it by name | A writer that is paused between `open` and `write` still changes it, even after the publication. |
+| A lock that the writer holds | Locks are local with `nolock` and `localflock`, and then say that nobody writes. |
+| A hard link for each writer, and the link count as the test | An NFS client links by file handle, so it can link a file that was renamed. |
+| Write with `copy_file_range` from a file that the successor truncates | Every byte is written twice, and an NFS client still flushes late. |
+| **An intent file around each write; the successor renames, then lists the intents** | Chosen. It needs only close-to-open consistency. |
+
+An intent names the end of its range. One that ends within the saved lines is harmless, since it writes the same bytes. A kill
+in the middle of a write leaves a harmful one, and nobody can tell it from a pause. At the full rate that is the usual case, so
+a plain copy would still need twice the space after most kills. The lines are therefore *moved*: from the end, in steps of 1/32,
+each followed by a truncation of the source. That needs neither `copy_file_range` nor hole punching.
+
+**Wrong guesses,** all found by reasoning about two primaries of the *same* run. I first truncated the file under its final name,
+which a deposed primary could repeat after its successor had added lines. Then I kept the progress of a move in the source's size,
+which a late write extends with zeros. Now a file is shortened only under an intermediate name, the progress is in that name, and the
+final name is made by an exclusive link. `solution_file_test.cpp` interleaves the system calls of up to four writers by a seed,
+with crashes. 6,000 seeds pass, and without the intents one of the first few fails.
+
+**The checksum** is the sum of the lines' hashes. A hash of the byte stream would force one writer, and would differ between two
+exact files: if a superseded run stores its result and its successor then publishes, the document would not match. The sum lets each
+node hash its own range when all write in parallel, and each of them needs only its own intent. It also equals that of `sequential`.
+
+**When the file is read.** On a resume, before anything is renamed or cut. Before the publication only up to 1 GiB, because the
+job has 5 s after its last task; running the finished job again reads any size. A snapshot of format version 1 has no checksum, so
+its lines are checked for their size and for zero bytes.
+
+**Copies and moves.** A copy of the job directory must not take the original's file, and a moved one must. The paths cannot
+tell: a backup may be restored to the old path. The inode numbers can. The file is shared if the job directory's has changed and
+the output directory's has not. A copy then reads the prefix from any partial or finished file whose checksum matches, so the order
+in which the two resume no longer matters. A directory of release 0.1 has no such record, and counts as the owner.

@@ -15,7 +15,9 @@ JOB = SMALL_TREE.get_timed_arguments(3, 6)
 
 
 def assert_workers_busy_in_time(nodes, loss_unix_time_ns):
-    (restart,) = wait_until(lambda: [event for node in nodes for event in node.read_events("restarted")], "a run")
+    (restart,) = wait_until(
+        lambda: [event for node in nodes for event in node.read_events("restarted")], "a run"
+    )
 
     def find_busy_times(node):
         times = [event["unix_time_ns"] for event in node.read_events("all_workers_busy")]

@@ -33,12 +33,18 @@ def test_every_document_names_the_program_arguments_and_input_files(cluster):
         assert document["program"] == str(BIN_DIRECTORY / KNAPSACK)
         assert document["arguments"] == {"file": MARKUP_NAME, "--window": "1"}
         (input_file,) = document["input_files"]
-        assert (input_file["argument"], input_file["path"], input_file["size"]) == ("file", str(input_path), 13)
+        assert (input_file["argument"], input_file["path"], input_file["size"]) == (
+            "file",
+            str(input_path),
+            13,
+        )
     text = cluster.run_tool("status").read_stdout()
     assert "\x1b" not in text
     (command,) = [line.split(None, 1)[1] for line in text.splitlines() if line.startswith("command")]
     words = subprocess.run(["bash", "-c", f"printf '%s\\0' {command}"], capture_output=True, text=True).stdout
-    assert sorted(words.split("\0")[:-1]) == sorted([str(BIN_DIRECTORY / KNAPSACK), MARKUP_NAME, "--window", "1"])
+    assert sorted(words.split("\0")[:-1]) == sorted(
+        [str(BIN_DIRECTORY / KNAPSACK), MARKUP_NAME, "--window", "1"]
+    )
     page = cluster.run_tool("report", "--output", "-").read_stdout()
     assert "<script" not in page and "&lt;script&gt;alert(1)" in page and KNAPSACK in page
 
@@ -91,7 +97,9 @@ def act_as_user(cluster, user_id):
 def test_colleague_can_only_read_and_only_once_the_owner_shares(cluster):
     os.chown(cluster.directory, OWNER_ID, GROUP_ID)
     cluster.directory.chmod(0o770)
-    program, tool = (shutil.copy(BIN_DIRECTORY / name, cluster.directory) for name in (cluster.program, "lifeline"))
+    program, tool = (
+        shutil.copy(BIN_DIRECTORY / name, cluster.directory) for name in (cluster.program, "lifeline")
+    )
 
     def run_tool(user_id, command):
         act_as_user(cluster, user_id)
@@ -102,7 +110,9 @@ def test_colleague_can_only_read_and_only_once_the_owner_shares(cluster):
     node.wait_for_event("first_task")
     assert "lifeline share" in run_tool(COLLEAGUE_ID, "status").read_stderr()
     run_tool(OWNER_ID, "share").assert_exit_code(0)
-    wait_until(lambda: json.loads(run_tool(COLLEAGUE_ID, "status --json").read_stdout())["task_count"], "tasks")
+    wait_until(
+        lambda: json.loads(run_tool(COLLEAGUE_ID, "status --json").read_stdout())["task_count"], "tasks"
+    )
     assert run_tool(COLLEAGUE_ID, "status").read_stdout().startswith("running")
     run_tool(COLLEAGUE_ID, "cancel").assert_exit_code(1)
     node.send_signal(signal.SIGINT)

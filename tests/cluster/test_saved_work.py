@@ -1,4 +1,4 @@
-"""A job with saved work never starts from the root tasks by itself, and deletes nothing that it cannot read."""
+"""A job with saved work never starts from the root tasks by itself, and keeps what it cannot read."""
 
 import json
 import os
@@ -25,7 +25,9 @@ def damage_contents(contents, generator):
             b"",
             contents[:offset],
             contents[:offset] + bytes(len(contents) - offset),
-            contents[:offset] + bytes([contents[offset] ^ 1 << generator.randrange(8)]) + contents[offset + 1 :],
+            contents[:offset]
+            + bytes([contents[offset] ^ 1 << generator.randrange(8)])
+            + contents[offset + 1 :],
         ]
     )
 
@@ -102,7 +104,9 @@ def test_check_detects_a_deleted_snapshot_and_a_lost_line(project):
 
 @pytest.mark.parametrize("pattern", ["run-*/snapshot-*/manifest", "run-*/snapshot-*", "run-2", "run-*"])
 def test_nodes_that_start_during_a_transfer_stop_and_delete_nothing(cluster, project, pattern):
-    late_paths = {path: cluster.directory / f"late-{path.stat().st_ino}" for path in project.job_directory.glob(pattern)}
+    late_paths = {
+        path: cluster.directory / f"late-{path.stat().st_ino}" for path in project.job_directory.glob(pattern)
+    }
     for path, late_path in late_paths.items():
         path.rename(late_path)
     files = read_files(project.directory)
@@ -144,7 +148,9 @@ def test_empty_job_description_admits_no_build_until_it_is_accepted(cluster, pro
     other_build.write_bytes((BIN_DIRECTORY / PROGRAM).read_bytes() + b"\0")
     other_build.chmod(0o700)
     for command in ("run", "node"):
-        process = cluster.run_process(other_build, command, "--job-dir", project.job_directory, *project.get_arguments())
+        process = cluster.run_process(
+            other_build, command, "--job-dir", project.job_directory, *project.get_arguments()
+        )
         process.assert_exit_code(1)
         assert "job.json" in process.read_stderr() and "--accept-build" in process.read_stderr()
     project.run_tool("restart").assert_exit_code(1)
@@ -235,7 +241,9 @@ def test_finished_job_verifies_its_solution_file(cluster, command):
 
 def test_partial_file_is_the_only_copy_through_suspensions_and_kills(cluster):
     project = make_saved_project(cluster, 2)
-    node = cluster.start_node("--job-dir", project.job_directory, "--checkpoint-interval-ms", 20, program=PROGRAM)
+    node = cluster.start_node(
+        "--job-dir", project.job_directory, "--checkpoint-interval-ms", 20, program=PROGRAM
+    )
     node.wait_for_event("first_task")
     project.run_tool("snapshot").assert_exit_code(0)
     node.send_signal(signal.SIGKILL)
