@@ -20,15 +20,10 @@ def create_project(cluster):
 
 def damage_contents(contents, generator):
     offset = generator.randrange(len(contents))
+    flipped = bytearray(contents)
+    flipped[offset] ^= 1 << generator.randrange(8)
     return generator.choice(
-        [
-            b"",
-            contents[:offset],
-            contents[:offset] + bytes(len(contents) - offset),
-            contents[:offset]
-            + bytes([contents[offset] ^ 1 << generator.randrange(8)])
-            + contents[offset + 1 :],
-        ]
+        [b"", contents[:offset], contents[:offset].ljust(len(contents), b"\0"), bytes(flipped)]
     )
 
 
