@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <exception>
 #include <mutex>
+#include <set>
 #include <system_error>
 #include <thread>
 #include <utility>
@@ -18,6 +19,9 @@ namespace {
 /// The loops are bound by page faults and by their serial parts, so further threads would gain little.
 constexpr std::size_t max_thread_count = 16;
 
+/// Bounds the memory of the iterations that wait for their commit.
+constexpr std::size_t max_uncommitted_count = 4 * max_thread_count;
+
 thread_local bool is_in_parallel_loop = false;
 
 class ParallelLoop {
@@ -28,13 +32,15 @@ class ParallelLoop {
   void run_iterations() {
     std::unique_lock lock(mutex_);
     while (next_index_ < count_ && !error_) {
+      if (commit_ && next_index_ >= committed_count_ + max_uncommitted_count) {
+        progress_.wait(lock);
+        continue;
+      }
       const std::size_t index = next_index_++;
       call_unlocked(body_, index, lock);
       if (commit_) {
-        progress_.wait(lock, [&] { return committed_count_ == index; });
-        call_unlocked(commit_, index, lock);
-        ++committed_count_;
-        progress_.notify_all();
+        finished_indices_.insert(index);
+        commit_finished_indices(lock);
       }
     }
   }
@@ -47,6 +53,17 @@ class ParallelLoop {
   }
 
  private:
+  /// The thread that finishes the next index also commits the later ones that are waiting. Waking another
+  /// thread for each commit would put the wake-up latency into the serial part of the loop.
+  void commit_finished_indices(std::unique_lock<std::mutex>& lock) {
+    while (finished_indices_.erase(committed_count_) > 0) {
+      call_unlocked(commit_, committed_count_, lock);
+      if (++committed_count_ % (max_uncommitted_count / 2) == 0 || error_) {
+        progress_.notify_all();
+      }
+    }
+  }
+
   /// Does nothing once a call has failed.
   void call_unlocked(const LoopBody& function, std::size_t index, std::unique_lock<std::mutex>& lock) {
     if (error_) {
@@ -70,6 +87,7 @@ class ParallelLoop {
   std::condition_variable progress_;
   std::size_t next_index_ = 0;
   std::size_t committed_count_ = 0;
+  std::set<std::size_t> finished_indices_;  ///< Whose commit has not begun.
   std::exception_ptr error_;
 };
 

@@ -14,7 +14,7 @@ inline constexpr std::size_t min_parallel_element_count = std::size_t{1} << 17U;
 using LoopBody = std::function<void(std::size_t index)>;
 
 /// Calls `body` for each index below `count`, on this thread and on temporary ones. If there is a `commit`,
-/// the same thread calls it after `body`, and those calls are serial and in order of index. After an
+/// one of them calls it after `body`, and those calls are serial and in order of index. After an
 /// exception no further index starts, and the first exception is rethrown. A nested loop starts no threads.
 void run_parallel_loop(std::size_t count, const LoopBody& body, const LoopBody& commit = {});
 
