@@ -14,6 +14,7 @@
 #include <array>
 #include <cerrno>
 #include <csignal>
+#include <cstdarg>
 #include <cstdlib>
 #include <memory>
 #include <new>
@@ -87,6 +88,33 @@ extern "C" {
 [[gnu::weak]] void _Exit(int exit_code) noexcept {
   exit_immediately("_Exit", exit_code);
 }
+
+#ifdef __x86_64__
+/// Signal handlers and locks call this, so it cannot look up the original. Like that, it reads six arguments.
+[[gnu::weak, gnu::no_sanitize_address]] long syscall(long number, ...) noexcept {
+  constexpr long max_error_number = 4095;
+  if (number == SYS_exit_group || number == SYS_exit) {
+    on_exit_call("syscall");
+  }
+  std::array<long, 6> arguments{};
+  std::va_list list;
+  va_start(list, number);
+  for (long& argument : arguments) {
+    argument = va_arg(list, long);
+  }
+  va_end(list);
+  asm volatile("mov %4, %%r10; mov %5, %%r8; mov %6, %%r9; syscall"
+               : "+a"(number)
+               : "D"(arguments[0]), "S"(arguments[1]), "d"(arguments[2]), "r"(arguments[3]),
+                 "r"(arguments[4]), "r"(arguments[5])
+               : "rcx", "r8", "r9", "r10", "r11", "memory");
+  if (number < 0 && number >= -max_error_number) {
+    errno = static_cast<int>(-number);
+    return -1;
+  }
+  return number;
+}
+#endif
 
 /// SIGKILL has no handler.
 [[gnu::weak]] int raise(int signal_number) noexcept {

@@ -7,6 +7,7 @@
 #include "membership/messenger.hpp"
 #include "objects/constant_references.hpp"
 #include "wire/hash.hpp"
+#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -93,6 +94,7 @@ bool are_states_equal(TypeId type, BytesView left, BytesView right) {
   Bytes left_key;
   Bytes right_key;
   try {
+    const UserCodeScope scope;
     encode_key(&left, {}, unused_state, left_key);
     encode_key(&right, {}, unused_state, right_key);
   } catch (const std::domain_error&) {
@@ -264,7 +266,8 @@ OperationResult ObjectStore::execute_registered(const Operation& operation, cons
   new_state_.clear();
   result_.clear();
   const BytesView state = object != nullptr ? object->state.get_view() : BytesView();
-  if (!function(object != nullptr ? &state : nullptr, operation.argument, new_state_, result_)) {
+  if (const UserCodeScope scope;
+      !function(object != nullptr ? &state : nullptr, operation.argument, new_state_, result_)) {
     return {CallStatus::ok, result_};
   }
   const CallStatus status =

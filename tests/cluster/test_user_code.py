@@ -25,6 +25,7 @@ CAUSES = {
     "alarm": "SIGALRM",
     "errx": "a call of exit()",
     **{name: f"a call of {name}()" for name in ["exit", "_exit", "_Exit", "quick_exit"]},
+    **({"syscall": "a call of syscall()"} if os.uname().machine == "x86_64" else {}),
 }
 
 
@@ -73,11 +74,35 @@ def test_three_deaths_end_the_job_with_their_cause(cluster, site, fault):
 
 
 @pytest.mark.parametrize(
-    "site, fault", [("combine", "exit"), ("decode", "abort"), ("report", "overflow")]
+    "site, fault", [("apply", "segfault"), ("combine", "exit"), ("decode", "abort"), ("report", "overflow")]
 )
 def test_deaths_outside_of_a_worker_end_the_job_with_their_cause(cluster, site, fault):
     _, error = fail_job(cluster, "--site", site, "--fault", fault)
     assert error.startswith("task_crashed") and CAUSES[fault] in error
+
+
+def test_crash_of_all_replicas_ends_a_job_without_a_shared_directory(cluster):
+    (token_path := cluster.directory / "token").write_text("secret")
+    trigger_path = cluster.directory / "trigger"
+    founder = cluster.start_node("--token-file", token_path, "--site", "apply", "--trigger", trigger_path)
+    options = ["--token-file", token_path, "--seed", founder.get_address()]
+    nodes = [founder] + [cluster.start_node("--job-dir", f"private-{index}", *options) for index in range(5)]
+    cluster.wait_for_stable_members(nodes)
+    trigger_path.touch()
+    survivors = [node for node in nodes if node.wait_for_exit(20) == 1]
+    assert survivors
+    assert all("the job failed: task_crashed" in node.read_stderr() for node in survivors)
+    assert all("SIGABRT" in node.read_stderr() for node in nodes)
+
+
+def test_crashes_of_lone_nodes_end_the_job_with_their_cause(cluster):
+    for _ in range(2):
+        cluster.start_node("--site", "apply").assert_exit_code(-signal.SIGABRT)
+    cluster.start_node().assert_exit_code(1)
+    assert re.search("task_crashed.*SIGABRT.*cause_fault", cluster.read_result()["error"], re.DOTALL)
+    replay = cluster.run_process(PROGRAM, "replay", "--job-dir", cluster.job_directory)
+    replay.assert_exit_code(2)
+    assert "outside" in replay.read_stderr() and "cause_fault" in replay.read_stderr()
 
 
 def test_signals_from_other_processes_do_not_count(cluster):

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -105,6 +106,7 @@ extern "C" [[gnu::noinline]] void cause_fault(const std::string& fault) {
       {"errx", [] { ::errx(0, "the C library calls exit() here"); }},
       {"_exit", [] { ::_exit(0); }},
       {"_Exit", [] { std::_Exit(0); }},
+      {"syscall", [] { ::syscall(SYS_exit_group, 0); }},
       {"quick_exit", [] { std::quick_exit(0); }},
       {"pthread_exit", [] { ::pthread_exit(nullptr); }},
       {"raise", [] { std::raise(SIGKILL); }},
