@@ -85,7 +85,11 @@ class Context : public TaskEnvironment<Search> {
 
   /// Combines `partial_result` into the result.
   void add(detail::Addend<Result, Result> partial_result) {
-    lifeline::combine(get_result(), Result(std::move(partial_result)));
+    if constexpr (detail::Integer<Result>) {
+      detail::add_exactly<Result>(get_result(), partial_result);
+    } else {
+      lifeline::combine(get_result(), std::move(partial_result));
+    }
   }
 
   /// This worker's partial result, for updates in place. It restarts from `Result{}` between tasks at any

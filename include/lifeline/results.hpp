@@ -36,7 +36,8 @@ concept HasCombine = requires(T& target) {
 
 template <typename T>
 concept InheritsPartialCombine =
-    AddsFields<T, std::remove_pointer_t<decltype(detail::find_declaring_class(&T::combine))>>;
+    AddsFields<T, std::remove_pointer_t<decltype(detail::find_declaring_class(&T::combine))>> ||
+    AddsFields<T, std::remove_pointer_t<decltype(detail::find_class_with_operand(&T::combine))>>;
 
 template <typename T>
 concept SetLike = std::ranges::range<T> && !MapLike<T> && requires { typename T::key_type; };

@@ -69,7 +69,7 @@ struct Registry {
   std::multimap<TypeId, TypeId> types_by_layout;
   std::unordered_map<std::uint64_t, RegisteredOperation> operations;  ///< By type and opcode.
   std::map<std::pair<TypeId, Opcode>, TypeId> version_1_operations;   ///< The first type, by layout id.
-  std::map<TypeId, std::string> ambiguous_layouts;                    ///< The names of two of their types.
+  std::map<TypeId, std::string> ambiguous_layouts;                    ///< With the cause.
   std::string conflict;
 };
 
@@ -128,9 +128,16 @@ bool register_operation(const ObjectType& type, Opcode opcode, const std::type_i
         registry.version_1_operations.try_emplace({type.layout_id, opcode}, type.id).first->second;
     if (first_type != type.id) {
       registry.ambiguous_layouts[type.layout_id] =
-          format_names(*registry.types.at(first_type).info, *type.info);
+          fmt::format("gave one id to the object types {}",
+                      format_names(*registry.types.at(first_type).info, *type.info));
     }
   }
+  return true;
+}
+
+bool register_ambiguous_claims(const ObjectType& type) noexcept {
+  get_registry().ambiguous_layouts[type.layout_id] =
+      fmt::format("could take equal keys or owners of `{}` for different ones", get_type_name(*type.info));
   return true;
 }
 
@@ -159,14 +166,12 @@ void check_registered_types() {
 
 void check_version_1_types(BytesView record) {
   // Objects and deferred updates contain their ids verbatim, and a chance match of 64 bits is negligible.
-  for (const auto& [layout, names] : get_registry().ambiguous_layouts) {
+  for (const auto& [layout, cause] : get_registry().ambiguous_layouts) {
     if (record.find(encode(layout)) != BytesView::npos) {
       throw std::runtime_error(
-          fmt::format("ambiguous_snapshot: the snapshot has format version 1, which does not distinguish the "
-                      "object types "
-                      "{}, so their values may be wrong. The snapshot is kept; start the job again in a new "
-                      "job directory",
-                      names));
+          fmt::format("ambiguous_snapshot: the snapshot has format version 1, which {}, so its objects may "
+                      "be wrong. It is kept; start the job again in a new job directory",
+                      cause));
     }
   }
 }

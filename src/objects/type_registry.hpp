@@ -23,7 +23,7 @@ OperationFunction find_operation(TypeId type, Opcode opcode);
 void check_registered_types();
 
 /// Throws std::runtime_error if `record`, of a shard in a snapshot of version 1, holds an object or an update
-/// for which the build that wrote it may have run the operations of another type.
+/// for which the build that wrote it may have run the operations of another type, or granted a claim twice.
 void check_version_1_types(BytesView record);
 
 }  // namespace lifeline::detail

@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <string_view>
 #include <type_traits>
 #include <unordered_map>
 #include <unordered_set>
@@ -34,13 +35,15 @@ template <typename T, typename Base>
 concept AddsFields = !std::is_same_v<T, Base> && !std::is_empty_v<Base> &&
                      (std::is_abstract_v<Base> || data_size<T> != data_size<Base>);
 
-/// Returns the class that declares the member. Of an overload set, it accepts the one with `Parameter`.
-template <typename Parameter, typename Result, typename Class>
-Class* find_declaring_class(Result (Class::*)(Parameter) const);
-
-template <typename Parameter = void, typename Member, typename Class>
-  requires std::is_void_v<Parameter>
+/// Returns the class that declares the member.
+template <typename Member, typename Class>
 Class* find_declaring_class(Member Class::*);
+
+/// These select one member of an overload set.
+template <typename Parameter, typename Result, typename Class>
+Class* find_class_with_parameter(Result (Class::*)(Parameter) const);
+template <typename Result, typename Class>
+Class* find_class_with_operand(Result (Class::*)(const Class&));
 
 #define LIFELINE_DECLARE_CONTAINER(name) \
   template <typename... Arguments>       \
@@ -112,10 +115,20 @@ template <typename T>
 concept HasPointerArray =
     requires { requires has_pointer_in_spelling<__builtin_bit_cast(T, ZeroBytes<sizeof(T)>{})>(); };
 
+template <typename T>
+consteval bool is_in_namespace_std() {
+  return std::string_view(__PRETTY_FUNCTION__).find("T = std::") != std::string_view::npos;
+}
+
+/// Recognized without <random>, which is slow to compile.
+template <typename T>
+concept StandardRandomEngine = requires(T engine) { engine.discard(engine()); } && is_in_namespace_std<T>();
+
 /// Requires a trivially copyable T. An alignment of 1 can result from packing, so it counts only where the
 /// bit cast cannot be tried.
 template <typename T>
-concept PointerFree = (alignof(T) < alignof(void*) && (alignof(T) > 1 || !__is_literal_type(T))) ||
-                      sizeof(T) < sizeof(void*) || (ConstantFromBytes<T> && !HasPointerArray<T>);
+concept PointerFree =
+    (alignof(T) < alignof(void*) && (alignof(T) > 1 || !__is_literal_type(T))) || sizeof(T) < sizeof(void*) ||
+    StandardRandomEngine<T> || (ConstantFromBytes<T> && !HasPointerArray<T>);
 
 }  // namespace lifeline::detail

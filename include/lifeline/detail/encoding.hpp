@@ -83,7 +83,9 @@ void clear_padding(auto& /*value*/) {}
 
 template <typename T>
 concept InheritsPartialEncode =
-    AddsFields<T, std::remove_pointer_t<decltype(detail::find_declaring_class<Encoder&>(&T::encode))>>;
+    AddsFields<T, std::remove_pointer_t<decltype(detail::find_class_with_parameter<Encoder&>(&T::encode))>> ||
+    AddsFields<T,
+               std::remove_pointer_t<decltype(detail::find_declaring_class(&T::template encode<Encoder>))>>;
 
 /// Snapshots store hashes of these numbers.
 enum class Encoding : std::uint8_t {

@@ -14,8 +14,8 @@ namespace lifeline::detail {
 
 template <Number T>
 std::string describe_number_type() {
-  const char* const kind = !Integer<T> ? "floating-point number"
-                                       : (static_cast<T>(-1) < T{1} ? "signed integer" : "unsigned integer");
+  const char* const kind =
+      !Integer<T> ? "floating-point number" : (is_signed_number<T> ? "signed integer" : "unsigned integer");
   return std::string(kind) + " of " + std::to_string(ExtendedFloat<T> ? 80 : 8 * sizeof(T)) + " bits";
 }
 

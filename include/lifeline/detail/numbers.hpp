@@ -117,9 +117,17 @@ std::optional<T> get_adjacent_value(T value, bool is_upward) {
   }
 }
 
+template <typename T>
+inline constexpr bool is_signed_number = std::is_signed_v<T> || std::is_same_v<T, Int128>;
+
+template <Integer T>
+bool is_negative(T value) {
+  return is_signed_number<T> && static_cast<Int128>(value) < 0;
+}
+
 template <Integer T>
 UInt128 get_absolute_value(T value) {
-  return value > 0 ? static_cast<UInt128>(value) : -static_cast<UInt128>(static_cast<Int128>(value));
+  return is_negative(value) ? -static_cast<UInt128>(value) : static_cast<UInt128>(value);
 }
 
 /// Appends the shortest decimal text from which `value` can be parsed.
@@ -127,7 +135,7 @@ template <Number T>
 void append_decimal(std::string& output, T value) {
   if constexpr (Integer<T> && sizeof(T) > sizeof(std::uint64_t)) {
     // std::to_chars accepts these only with -std=gnu++20.
-    output += value < 1 && value != 0 ? "-" : "";
+    output += is_negative(value) ? "-" : "";
     const auto offset = static_cast<std::ptrdiff_t>(output.size());
     UInt128 magnitude = get_absolute_value(value);
     do {

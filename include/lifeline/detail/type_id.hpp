@@ -32,9 +32,8 @@ consteval std::uint64_t hash_encoding() {
   constexpr Encoding encoding = get_encoding<T>();
   std::uint64_t hash = mix_hash(1, static_cast<std::uint64_t>(encoding));
   if constexpr (encoding == Encoding::scalar || encoding == Encoding::opaque) {
-    // The signedness of `char` and `wchar_t` depends on the processor, and that of Int128 on -std.
-    constexpr bool is_signed = std::is_signed_v<T> || std::is_same_v<T, char> || std::is_same_v<T, wchar_t> ||
-                               std::is_same_v<T, Int128>;
+    // The signedness of `char` and `wchar_t` depends on the processor and on compiler options.
+    constexpr bool is_signed = is_signed_number<T> || std::is_same_v<T, char> || std::is_same_v<T, wchar_t>;
     return mix_hash(hash, (sizeof(T) * 4) + (std::is_floating_point_v<T> ? 2 : 0) + (is_signed ? 1 : 0));
   } else if constexpr ((std::is_same_v<T, Ancestors> || ...)) {
     return hash;
@@ -104,6 +103,12 @@ bool register_type(const ObjectType& type) noexcept;
 /// Taking the address of this variable registers the type.
 template <typename Kind>
 inline const bool type_registration = register_type(get_object_type<Kind>());
+
+/// Called during static initialization only, for a Table whose claims version 1 did not compare by value.
+bool register_ambiguous_claims(const ObjectType& type) noexcept;
+
+template <typename Kind>
+inline const bool ambiguous_claim_registration = register_ambiguous_claims(get_object_type<Kind>());
 
 /// Called during static initialization only. Returns true.
 bool register_operation(const ObjectType& type, Opcode opcode, const std::type_info& operation,

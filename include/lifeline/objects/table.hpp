@@ -63,6 +63,11 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
   }
 
   Future<bool> claim_async(detail::Caller caller, KeyParameter key, ValueParameter owner) const {
+    if constexpr (detail::contains_type<std::pair<Key, Value>>([]<typename Part>() {
+                    return std::is_floating_point_v<Part> || detail::UnorderedContainer<Part>;
+                  })) {
+      static_cast<void>(&detail::ambiguous_claim_registration<Table<Key, Value>>);
+    }
     return caller.start_call<bool>(
         make_entry_call(key, detail::Opcode::get_or_insert,
                         detail::encode_key<Value>(owner, "the owner of a claim")),

@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include <boost/container/flat_set.hpp>
+#include <random>
 
 #include "lifeline/serialization.hpp"
 
@@ -49,6 +50,15 @@ struct InTailPadding : Encoded {
   std::int32_t third = 0;
 };
 
+struct EncodedByTemplate {
+  int first = 0;
+  void encode(auto& encoder) const { encoder.write(first); }
+};
+
+struct BeyondTemplate : EncodedByTemplate {
+  int second = 0;
+};
+
 struct ByDistance {
   int origin = 0;
   bool operator()(int left, int right) const { return std::abs(left - origin) < std::abs(right - origin); }
@@ -88,6 +98,7 @@ class Point {
 
 static_assert(refusal<LabeledPath> == Encoding::added_fields && Serializable<Path>);
 static_assert(refusal<InTailPadding> == Encoding::added_fields && Serializable<SameAsEncoded>);
+static_assert(refusal<BeyondTemplate> == Encoding::added_fields && Serializable<EncodedByTemplate>);
 static_assert(refusal<std::set<int, ByDistance>> == Encoding::stateful_function);
 static_assert(refusal<std::map<int, int, bool (*)(int, int)>> == Encoding::stateful_function);
 static_assert(refusal<std::unordered_set<int, SeededHash>> == Encoding::stateful_function);
@@ -97,6 +108,7 @@ static_assert(refusal<PublicField<std::array<const int*, 2>>> == Encoding::hidde
 static_assert(refusal<PublicField<std::string_view>> == Encoding::hidden_pointer);
 static_assert(refusal<std::vector<PrivateField<const int*>>> == Encoding::hidden_pointer);
 static_assert(Serializable<PublicField<std::uint64_t>> && Serializable<PrivateField<std::array<char, 16>>>);
+static_assert(Serializable<std::mt19937> && Serializable<std::minstd_rand>);
 static_assert(Serializable<Mask> && Serializable<std::chrono::steady_clock::time_point>);
 static_assert(!can_clear_padding || (!has_key_form<PublicField<double>> && has_key_form<Point>));
 

@@ -30,6 +30,17 @@ struct LabeledSum : Sum<> {
   int label = 0;
 };
 
+struct Overloaded {
+  int count = 0;
+  void combine(const Overloaded& other);
+  void combine(Overloaded&& other);
+};
+
+struct LabeledOverloaded : Overloaded {
+  int label = 0;
+};
+
+static_assert(Combinable<Overloaded> && !Combinable<LabeledOverloaded>);
 static_assert(get_json_form<LabeledPath>() == JsonForm::unsupported);
 static_assert(get_json_form<LabeledSum>() == JsonForm::unsupported && !Combinable<LabeledSum>);
 

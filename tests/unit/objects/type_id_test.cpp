@@ -133,6 +133,16 @@ TEST(TypeIds, OnlyAnAmbiguousIdOfVersion1IsRefused) {
               ThrowsMessage<std::runtime_error>(AllOf(HasSubstr("std::less"), HasSubstr("std::greater"))));
 }
 
+TEST_F(GlobalRefs, ClaimsOfVersion1OnFloatingPointKeysAreRefused) {
+  using Claims = Table<float, char>;
+  using Memo = Table<float, short>;
+  EXPECT_TRUE(GlobalRef<Claims>("claims").claim(task, 0, 'a'));
+  EXPECT_EQ(GlobalRef<Memo>("memo").get_or_insert(task, 0, 1), 1);
+  check_version_1_types(encode(layout_id<Memo>));
+  EXPECT_THAT([] { check_version_1_types(encode(layout_id<Claims>)); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("Table<float, char>")));
+}
+
 /// Runs in a child process, because a conflict stays in the registry.
 [[noreturn]] void exit_after_registration(void (*register_types)()) {
   try {
