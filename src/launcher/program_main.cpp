@@ -11,6 +11,7 @@
 #include "launcher/problem_options.hpp"
 #include "launcher/problem_source.hpp"
 #include "launcher/replay.hpp"
+#include "launcher/rollback_check.hpp"
 #include "launcher/search_check.hpp"
 #include "lifeline/detail/program.hpp"
 #include "objects/type_registry.hpp"
@@ -74,6 +75,13 @@ class ProgramCommands {
         application.add_subcommand("replay", "Run only the task that failed a job, in one thread");
     if (selected_name == "sequential") {
       add_common_options(*sequential);
+      add_parsed_option(*sequential, "--roll-back", "SCOPE",
+                        "Roll back and repeat each `task`, or each `round`, as after a crash",
+                        [this](const std::string& text) { rollback_scope_ = parse_rollback_scope(text); });
+    } else if (selected_name == rollback_pass_command) {
+      application.add_subcommand(rollback_pass_command)
+          ->add_option("request", rollback_request_path_)
+          ->required();
     } else if (selected_name == "check") {
       add_problem_options(*check, program_->describe_arguments(), problem_values_);
       add_check_options(*check, check_);
@@ -96,6 +104,10 @@ class ProgramCommands {
     if (command.get_name() == "sequential") {
       parse_problem_arguments(*program_, problem_values_, node_);
       return report_only_result(run_sequential_search(*node_.problem));
+    }
+    if (command.get_name() == rollback_pass_command) {
+      run_rollback_pass(*program_, rollback_request_path_);
+      return ExitCode::success;
     }
     if (command.get_name() == "replay") {
       failed_task_ = load_failed_task(*program_, JobDirectory(node_.job_directory));
@@ -258,11 +270,16 @@ class ProgramCommands {
                                              .invocation = node_.invocation},
                             .start_unix_time_ns = get_unix_time_ns(),
                             .solutions = {.path = program_->get_solution_path()}};
+    std::optional<RepeatingProgram> repeating_program;
+    if (rollback_scope_) {
+      repeating_program.emplace(*program_, *rollback_scope_);
+    }
     const CrashHandler crash_handler(print_crash);
     View view;
     try {
       SolutionDigest solutions;
-      SequentialOutcome outcome = run_sequential_with_solutions(*program_, job, solutions);
+      SequentialOutcome outcome =
+          run_sequential_with_solutions(repeating_program ? *repeating_program : *program_, job, solutions);
       view.outcome = {.state = RunState::finished,
                       .text = SharedBytes(std::move(outcome.result_json)),
                       .statistics = {.task_count = outcome.task_count},
@@ -350,6 +367,8 @@ class ProgramCommands {
   NodeSettings node_;
   LauncherSettings launcher_;
   CheckSettings check_;
+  std::optional<RollbackScope> rollback_scope_;
+  std::string rollback_request_path_;
   std::optional<SavedBag> failed_task_;
   MachineShare machine_{.base_port = default_base_port};
 };

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <string_view>
 
 namespace lifeline::detail {
 
@@ -19,6 +20,9 @@ std::optional<std::string> find_result_difference(const std::string& expected_do
 struct LineDigest {
   std::uint64_t line_count = 0;
   std::uint64_t hash_sum = 0;
+
+  /// `lines` ends with a line break.
+  void add_lines(std::string_view lines);
 
   friend bool operator==(const LineDigest&, const LineDigest&) = default;
 };

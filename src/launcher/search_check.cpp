@@ -12,6 +12,7 @@
 #include "client/job_client.hpp"
 #include "launcher/launcher.hpp"
 #include "launcher/result_comparison.hpp"
+#include "launcher/rollback_check.hpp"
 #include "os/console.hpp"
 #include "os/files.hpp"
 #include "os/signals.hpp"
@@ -163,6 +164,7 @@ class SearchCheck {
 
   ExitCode run_trials(const ArgumentValues& problem_values, const SequentialRunner& run_reference) {
     parse_problem(problem_values);
+    std::optional<RollbackCheck> rollback_check(std::in_place, directory_.get_path(), problem_);
     const Time start_time = get_monotonic_time();
     reference_ = run_reference(problem_);
     const Duration sequential_duration = get_monotonic_time() - start_time;
@@ -176,6 +178,10 @@ class SearchCheck {
     duration_ = std::chrono::ceil<std::chrono::milliseconds>(
         settings_.schedule_duration > 0s ? settings_.schedule_duration : sequential_duration / speedup);
     install_signal_handlers();
+    if (!pass_rollback_check(*rollback_check)) {
+      return ExitCode::failure;
+    }
+    rollback_check.reset();
     const std::uint64_t first_seed = settings_.schedule_seed.value_or(generate_random_number() % 1'000'000);
     for (std::uint32_t index = 0; index < settings_.trial_count; ++index) {
       if (!run_trial(first_seed + index)) {
@@ -211,6 +217,16 @@ class SearchCheck {
     std::error_code ignored_error;
     std::filesystem::rename(directory_.get_path() / "solutions", path, ignored_error);
     return compute_line_digest(path);
+  }
+
+  bool pass_rollback_check(RollbackCheck& check) const {
+    const std::optional<std::string> failure = check.find_failure([this](const RollbackOutcome& outcome) {
+      return outcome.error ? fmt::format("the search failed: {}", *outcome.error)
+                           : find_difference(outcome.document, outcome.solutions);
+    });
+    print_output(
+        fmt::format("every task repeated: {}\n", failure ? "different\nFAILED: " + *failure : "equal"));
+    return !failure;
   }
 
   bool run_trial(std::uint64_t seed) {
@@ -266,12 +282,16 @@ class SearchCheck {
     if (!result || result->state != RunState::finished) {
       return fmt::format("the job did not finish: {}", result ? result->error : "all nodes exited");
     }
-    if (const LineDigest solutions = take_solution_digest("trial"); solutions != reference_solutions_) {
+    return find_difference(result->text, take_solution_digest("trial"));
+  }
+
+  [[nodiscard]] std::optional<std::string> find_difference(const std::string& document,
+                                                           const LineDigest& solutions) const {
+    if (solutions != reference_solutions_) {
       return fmt::format("the {} emitted solutions differ from the {} of the sequential search",
                          solutions.line_count, reference_solutions_.line_count);
     }
-    return find_result_difference(reference_.text, result->text, settings_.ignored_fields,
-                                  settings_.tolerance);
+    return find_result_difference(reference_.text, document, settings_.ignored_fields, settings_.tolerance);
   }
 
   const CheckSettings& settings_;

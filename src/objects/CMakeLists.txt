@@ -24,6 +24,7 @@ lifeline_add_layer(objects
     packed_updates.cpp
     provisional_update.cpp
     request_stream.cpp
+    rollback_access.cpp
     routing_table.cpp
     sequential_access.cpp
     type_registry.cpp

@@ -25,7 +25,7 @@ void BoundSpreader::on_view(const TreePosition& tree) {
                             ? Proposer{}
                             : Proposer{context_.get_job().run_number, own_shard->term, own_shard->id});
   for (auto& [address, entry] : entries_) {
-    entry.update.resolve_mark(phase_index_, is_rolled_back_);
+    entry.update.discard_provisional_record(is_rolled_back_);
   }
   gateway_.discard_provisional_records(is_rolled_back_);
 }
@@ -55,7 +55,7 @@ void BoundSpreader::merge_updates(std::uint64_t phase_index, const std::vector<B
     return;
   }
   for (BoundUpdate update : updates) {
-    update.resolve_mark(phase_index_, is_rolled_back_);
+    update.discard_provisional_record(is_rolled_back_);
     const auto [position, is_new] =
         entries_.try_emplace(remove_home(update.address), Entry{.update = update});
     Entry& entry = position->second;

@@ -37,8 +37,7 @@ class BoundSpreader {
   MemberContext& context_;
   Messenger& messenger_;
   ObjectGateway& gateway_;
-  std::function<bool(const Proposer&)> is_rolled_back_ =
-      std::bind_front(&BoundSpreader::is_rolled_back, this);
+  ProposerPredicate is_rolled_back_ = std::bind_front(&BoundSpreader::is_rolled_back, this);
   std::uint64_t phase_index_ = 0;
   std::map<ObjectAddress, Entry> entries_;
   bool has_unsent_entries_ = false;

@@ -34,7 +34,7 @@ void ConfirmationLog::clear() {
   is_empty_.store(true, std::memory_order_relaxed);
 }
 
-bool ConfirmationLog::take_updates(Bytes& batch, std::uint64_t phase_index) {
+bool ConfirmationLog::take_updates(Bytes& batch) {
   if (is_empty()) {
     return false;
   }
@@ -53,7 +53,7 @@ bool ConfirmationLog::take_updates(Bytes& batch, std::uint64_t phase_index) {
     }
     if (entry.read_value_key) {
       append(Opcode::note_provisional_read,
-             encode(ProvisionalRead{phase_index, *entry.read_value_key, describe_object(address.id_high)}));
+             encode(ProvisionalRead{*entry.read_value_key, describe_object(address.id_high)}));
     }
   }
   is_empty_.store(true, std::memory_order_relaxed);

@@ -19,7 +19,7 @@ class ConfirmationLog {
 
   /// Appends the entries to a batch of deferred updates, and clears them. Returns whether they confirm the
   /// value of a record.
-  bool take_updates(Bytes& batch, std::uint64_t phase_index);
+  bool take_updates(Bytes& batch);
 
   void clear();
 

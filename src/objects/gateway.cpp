@@ -10,7 +10,7 @@ CallPointer make_proposal_call(const BoundUpdate& proposal) {
   CallPointer call =
       make_call({.address = proposal.address}, proposal.type, Opcode::combine, proposal.record);
   if (proposal.mark) {
-    make_call_provisional(*call, *proposal.mark);
+    make_call_provisional(*call, proposal.mark->proposer);
   }
   return call;
 }
@@ -143,12 +143,10 @@ void ObjectGateway::set_proposer(const Proposer& proposer) {
   proposer_ = proposer;
 }
 
-void ObjectGateway::discard_provisional_records(const std::function<bool(const Proposer&)>& is_rolled_back) {
+void ObjectGateway::discard_provisional_records(const ProposerPredicate& is_rolled_back) {
   const std::scoped_lock lock(mutex_);
   for (auto& [address, bound] : bounds_) {
-    if (const auto& mark = bound.get_state().mark; mark && is_rolled_back(mark->proposer)) {
-      bound.discard_provisional_record();
-    }
+    bound.discard_provisional_record(is_rolled_back);
   }
 }
 

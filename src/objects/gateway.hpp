@@ -61,7 +61,7 @@ class ObjectGateway {
 
   /// From now on the proposals of workers with an earlier proposer are ignored.
   void set_proposer(const Proposer& proposer);
-  void discard_provisional_records(const std::function<bool(const Proposer&)>& is_rolled_back);
+  void discard_provisional_records(const ProposerPredicate& is_rolled_back);
 
   [[nodiscard]] bool has_checkpoint_request() const { return has_checkpoint_request_; }
   void clear_checkpoint_request() { has_checkpoint_request_ = false; }

@@ -24,9 +24,10 @@ bool NodeBound::merge_update(const BoundUpdate& update) {
   return has_changed;
 }
 
-void NodeBound::discard_provisional_record() {
-  state_.discard_provisional_record();
-  update_cells();
+void NodeBound::discard_provisional_record(const ProposerPredicate& is_rolled_back) {
+  if (state_.discard_provisional_record(is_rolled_back)) {
+    update_cells();
+  }
 }
 
 void NodeBound::update_cells() {

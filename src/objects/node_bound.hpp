@@ -30,8 +30,7 @@ class NodeBound {
   /// Returns whether `update` has changed the state.
   bool merge_update(const BoundUpdate& update);
 
-  /// Requires a provisional record.
-  void discard_provisional_record();
+  void discard_provisional_record(const ProposerPredicate& is_rolled_back);
 
  private:
   void update_cells();

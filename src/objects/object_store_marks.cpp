@@ -48,12 +48,8 @@ BytesView ObjectStore::get_committed_record(const Operation& watch, const Stored
 OperationResult ObjectStore::execute_provisional_update(const Operation& operation,
                                                         const StoredObject* object) {
   const ObjectAddress& address = operation.key.address;
-  auto [mark, opcode, operand] = decode<ProvisionalUpdate>(operation.argument);
-  std::optional<ProvisionalMark> previous_mark = find_mark(address);
-  if (previous_mark && previous_mark->phase_index < mark.phase_index) {
-    previous_mark.reset();
-    erase_mark(address);
-  }
+  const auto [proposer, opcode, operand] = decode<ProvisionalUpdate>(operation.argument);
+  const std::optional<ProvisionalMark> previous_mark = find_mark(address);
   const Bytes previous_state(object == nullptr ? BytesView() : object->state.get_view());
   const Operation update{{.key = operation.key, .type = operation.type, .opcode = opcode}, operand};
   OperationResult result = opcode == Opcode::create ? OperationResult{create_object(update, object)}
@@ -65,6 +61,7 @@ OperationResult ObjectStore::execute_provisional_update(const Operation& operati
   const bool has_changed = state != previous_state;
   if (get_value_key(operation.type, state) == get_value_key(operation.type, operand) &&
       (has_changed || previous_mark)) {
+    ProvisionalMark mark{.proposer = proposer};
     if (is_record_type(operation.type)) {
       mark.committed_record = previous_mark ? previous_mark->committed_record : previous_state;
     }
@@ -90,8 +87,7 @@ void ObjectStore::confirm_value(const Operation& operation) {
 
 void ObjectStore::note_provisional_read(const Operation& operation) {
   const auto read = decode<ProvisionalRead>(operation.argument);
-  const std::optional<ProvisionalMark> mark = find_mark(operation.key.address);
-  if (mark && mark->phase_index == read.phase_index &&
+  if (find_mark(operation.key.address) &&
       get_value_key(operation.type, find_object(operation.key)->state.get_view()) == read.value_key) {
     groups_[provisional_read_group].upsert_object(operation.key.address).state.assign(read.object_name);
   }

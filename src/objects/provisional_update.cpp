@@ -37,7 +37,7 @@ bool BoundUpdate::merge(const BoundUpdate& other) {
     for (const BoundUpdate* update : {&std::as_const(*this), &other}) {
       if (update->mark && get_value_key(type, update->record) == best_key &&
           (!best_mark || best_mark->proposer < update->mark->proposer)) {
-        best_mark = {update->mark->phase_index, update->mark->proposer};
+        best_mark = {.proposer = update->mark->proposer};
       }
     }
     if (best_mark && get_value_key(type, committed_record) != best_key) {
@@ -52,18 +52,13 @@ bool BoundUpdate::merge(const BoundUpdate& other) {
   return has_changed;
 }
 
-void BoundUpdate::discard_provisional_record() {
-  record = std::move(mark.value().committed_record);
-  mark.reset();
-}
-
-void BoundUpdate::resolve_mark(std::uint64_t phase_index,
-                               const std::function<bool(const Proposer&)>& is_rolled_back) {
-  if (mark && mark->phase_index != phase_index) {
-    mark.reset();
-  } else if (mark && is_rolled_back(mark->proposer)) {
-    discard_provisional_record();
+bool BoundUpdate::discard_provisional_record(const ProposerPredicate& is_rolled_back) {
+  if (!mark || !is_rolled_back(mark->proposer)) {
+    return false;
   }
+  record = std::move(mark->committed_record);
+  mark.reset();
+  return true;
 }
 
 std::uint64_t BoundUpdate::get_bound_bits() const {
@@ -94,8 +89,8 @@ void append_deferred_operation(Bytes& batch, const Operation& operation) {
   append_deferred_update(batch, operation.key.address, operation_batch_type, operand);
 }
 
-void make_call_provisional(Call& call, const ProvisionalMark& mark) {
-  call.argument = encode(ProvisionalUpdate{mark, call.opcode, call.argument});
+void make_call_provisional(Call& call, const Proposer& proposer) {
+  call.argument = encode(ProvisionalUpdate{proposer, call.opcode, call.argument});
   call.opcode = Opcode::provisional_update;
 }
 

@@ -20,9 +20,11 @@ struct Proposer {
   friend auto operator<=>(const Proposer&, const Proposer&) = default;
 };
 
-/// States that no task that has stored an object's value has committed yet.
+using ProposerPredicate = std::function<bool(const Proposer&)>;
+
+/// States that no task that has stored an object's value has committed yet. It outlasts its round, because
+/// the tasks of a later one may have to find that value again.
 struct ProvisionalMark {
-  std::uint64_t phase_index = 0;  ///< No task is repeated after its phase, so the mark ends with it.
   Proposer proposer;
   Bytes committed_record;  ///< The best record that is not provisional. Empty if none, and for a register.
 
@@ -31,14 +33,13 @@ struct ProvisionalMark {
 
 /// The argument of Opcode::provisional_update.
 struct ProvisionalUpdate {
-  ProvisionalMark mark;
+  Proposer proposer;
   Opcode opcode = Opcode::combine;  ///< Or `create`, `update_min` or `update_max`.
   BytesView operand;
 };
 
 /// The argument of Opcode::note_provisional_read.
 struct ProvisionalRead {
-  std::uint64_t phase_index = 0;
   std::uint64_t value_key = 0;
   std::string object_name;
 };
@@ -53,11 +54,9 @@ struct BoundUpdate {
   /// Combines `other` into this. Returns whether that has changed anything.
   bool merge(const BoundUpdate& other);
 
-  /// Replaces a provisional record by the committed one (R28).
-  void discard_provisional_record();
-
-  /// Removes the mark unless its proposer may still commit in the phase `phase_index`.
-  void resolve_mark(std::uint64_t phase_index, const std::function<bool(const Proposer&)>& is_rolled_back);
+  /// Replaces a provisional record by the committed one if its proposer `is_rolled_back` (R28). Returns
+  /// whether it has.
+  bool discard_provisional_record(const ProposerPredicate& is_rolled_back);
 
   /// Returns the contents of a BoundCell. Ties with a provisional value must not be pruned (R27).
   [[nodiscard]] std::uint64_t get_bound_bits() const;
@@ -78,6 +77,6 @@ inline constexpr TypeId operation_batch_type = 2;
 void append_deferred_operation(Bytes& batch, const Operation& operation);
 
 /// Wraps the update of `call` in an Opcode::provisional_update.
-void make_call_provisional(Call& call, const ProvisionalMark& mark);
+void make_call_provisional(Call& call, const Proposer& proposer);
 
 }  // namespace lifeline::detail

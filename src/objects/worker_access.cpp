@@ -10,13 +10,6 @@ namespace {
 
 bool has_constants = false;  // NOLINT(*-avoid-non-const-global-variables): set during static initialization.
 
-}  // namespace
-
-bool enable_constant_collection() noexcept {
-  return has_constants = true;
-}
-namespace {
-
 /// Whether a task's `call` stores a value by which other tasks may prune.
 bool stores_bound(const Call& call) {
   if (call.opcode == Opcode::create) {
@@ -28,6 +21,10 @@ bool stores_bound(const Call& call) {
 }
 
 }  // namespace
+
+bool enable_constant_collection() noexcept {
+  return has_constants = true;
+}
 
 /// While it exists, another thread may run in place of the worker.
 class WorkerAccess::BlockingScope {
@@ -60,14 +57,13 @@ void WorkerAccess::begin_phase(const Phase& phase) {
   confirmations_.clear();
   const auto [generation, proposer] = gateway_->get_session(phase.index);
   generation_ = generation;
-  phase_index_ = phase.index;
-  mark_ = proposer ? std::optional(ProvisionalMark{phase.index, *proposer}) : std::nullopt;
+  proposer_ = proposer;
   set_up_step_count_ = wait_ns_ = 0;
 }
 
 Bytes WorkerAccess::take_deferred_updates() {
   Bytes batch = ObjectAccess::take_deferred_updates();
-  if (confirmations_.take_updates(batch, phase_index_)) {
+  if (confirmations_.take_updates(batch)) {
     gateway_->request_checkpoint();
   }
   return batch;
@@ -85,7 +81,7 @@ void WorkerAccess::track_provisional_value(Call& call) {
         call.opcode == Opcode::combine && bound != bounds_.end() && bound->second->type == call.type) {
       gateway_->add_own_record(generation_, call.key.address, *bound->second, call.argument);
     }
-    make_call_provisional(call, *mark_);
+    make_call_provisional(call, *proposer_);
     call.on_provisional = [this, is_record](const Call& update, bool has_changed_object) {
       confirmations_.add_update(update.key.address, update.type,
                                 decode<ProvisionalUpdate>(update.argument).operand, has_changed_object);
@@ -108,7 +104,7 @@ PhaseOutcome WorkerAccess::run_set_up(const Phase& phase, const std::function<Ph
 }
 
 void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
-  if (!is_set_up && mark_) {
+  if (!is_set_up && proposer_) {
     track_provisional_value(*call);
   }
   call->set_up_step = is_set_up ? ++set_up_step_count_ : 0;
@@ -162,11 +158,11 @@ Bytes WorkerAccess::get_cached_record(ObjectAddress address) {
 }
 
 void WorkerAccess::propose_record(ObjectAddress address, TypeId type, BytesView record) {
-  const bool is_provisional = find_operation(type, Opcode::get_provisional_bound) != nullptr;
-  const BoundUpdate proposal{.address = address,
-                             .type = type,
-                             .record = Bytes(record),
-                             .mark = is_provisional ? mark_ : std::nullopt};
+  std::optional<ProvisionalMark> mark;
+  if (proposer_ && find_operation(type, Opcode::get_provisional_bound) != nullptr) {
+    mark = {.proposer = *proposer_};
+  }
+  const BoundUpdate proposal{.address = address, .type = type, .record = Bytes(record), .mark = mark};
   const CallPointer call = gateway_->propose_record(generation_, proposal);
   if (proposal.mark) {
     gateway_->add_own_record(generation_, address, *bounds_.at(remove_home(address)), record);

@@ -56,8 +56,7 @@ class WorkerAccess : public ObjectAccess {
   WaitListener* wait_listener_ = nullptr;
   bool is_blocking_ = false;
   std::uint64_t generation_ = 0;
-  std::uint64_t phase_index_ = 0;
-  std::optional<ProvisionalMark> mark_;  ///< For the updates of this worker's tasks.
+  std::optional<Proposer> proposer_;
   ConfirmationLog confirmations_;
   std::uint64_t set_up_step_count_ = 0;
   std::uint64_t wait_ns_ = 0;

@@ -15,4 +15,4 @@ lifeline_add_layer(os
     reclaim_delay.cpp
     signals.cpp
     system.cpp
-  DEPENDS lifeline_wire external_asio nlohmann_json::nlohmann_json)
+  DEPENDS lifeline_wire external_asio nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})

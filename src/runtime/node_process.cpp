@@ -20,6 +20,7 @@
 #include "runtime/run_storage.hpp"
 #include "storage/failure_file.hpp"
 #include "storage/solution_location.hpp"
+#include "workers/derived_data.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -80,6 +81,9 @@ class NodeProcess {
       exit_code = report_error(error.what(), ExitCode::bad_input);
     } catch (const std::exception& error) {
       exit_code = report_error(error.what(), ExitCode::failure);
+    }
+    if (const std::optional<std::string> refusal = require_search_agreement().get_refusal()) {
+      exit_code = report_error(*refusal, ExitCode::failure);
     }
     context_.get_log().flush_lines();
     return exit_code;

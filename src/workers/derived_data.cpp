@@ -65,11 +65,12 @@ void DerivedDataHasher::add_pointer(const volatile void* pointer) {
       pointer != nullptr && (is_below(pointer, problem_.begin()) || !is_below(pointer, problem_.end()));
 }
 
-// Every machine rounds the basic operations alike, so data that cannot be listed is equal if the functions of
-// the mathematical library are.
+// Every machine rounds the basic operations alike, so what cannot be listed is equal if the functions of the
+// mathematical library are. They are exempt only if the listed data accounts for the program's use of them.
 std::uint64_t DerivedDataHasher::finish_hash() const {
-  const bool depends_on_library = has_static_rounding || (has_opaque_value_ && has_thread_rounded());
-  return hash_ + (depends_on_library ? compute_math_fingerprint() : 0);
+  const bool is_complete =
+      !has_opaque_value_ && (has_declaration_ || (has_thread_rounded() && !has_static_rounding));
+  return hash_ + (is_complete ? 0 : compute_math_fingerprint());
 }
 
 }  // namespace lifeline::detail

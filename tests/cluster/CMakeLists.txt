@@ -8,6 +8,7 @@ lifeline_set_warnings(sample_search)
 lifeline_add_program(lifeline-sample-search NO_INSTALL DEPENDS sample_search)
 lifeline_add_program(lifeline-ambiguous-search NO_INSTALL SOURCES ambiguous_types.cpp DEPENDS sample_search)
 lifeline_add_program(lifeline-repeated-search NO_INSTALL SOURCES repeated_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(lifeline-derived-search NO_INSTALL SOURCES derived_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(closure-search NO_INSTALL SOURCES closure_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(object-host NO_INSTALL SOURCES object_host.cpp DEPENDS lifeline::lifeline lifeline_simulation)
 lifeline_add_program(object-load NO_INSTALL SOURCES object_load.cpp

@@ -37,6 +37,7 @@ def test_faulty_search_fails(cluster, defect, expected_message):
     process = run_check(cluster, *SLOW_PROBLEM, "--defect", defect)
     process.assert_exit_code(1)
     assert f"FAILED: {expected_message}" in process.read_stdout()
+    assert ("No global reference causes it" in process.read_stdout()) == defect.startswith("global")
 
 
 def test_ignored_field_may_differ(cluster):

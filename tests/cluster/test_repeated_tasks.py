@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from processes import wait_until
+from processes import BIN_DIRECTORY, wait_until
 
 PROGRAM = "lifeline-repeated-search"
 OPTIMUM = [0, 105]
@@ -99,9 +99,34 @@ def test_read_of_an_update_that_commits_later_is_accepted(cluster, pattern):
 @pytest.mark.parametrize("command", ["sequential", "run"])
 @pytest.mark.parametrize(
     ("pattern", "expected_message"),
-    [("insert_if_new", "is not idempotent")],
+    [("client", "lifeline::Client cannot be used in a task"), ("insert_if_new", "is not idempotent")],
 )
 def test_operation_that_cannot_be_repeated_is_refused(cluster, command, pattern, expected_message):
     process = cluster.run_process(PROGRAM, command, pattern)
     process.assert_exit_code(1)
     assert expected_message in process.read_stderr()
+
+
+@pytest.mark.parametrize("scope", ["task", "round"])
+@pytest.mark.parametrize("pattern", ["propose", "update", "tolerance", "cached_record", "claim"])
+def test_sequential_rollbacks_change_no_result(cluster, pattern, scope):
+    process = cluster.run_process(PROGRAM, "sequential", "--json", "--roll-back", scope, pattern)
+    process.assert_exit_code(0)
+    assert json.loads(process.read_stdout())["result"] == {"optimum": OPTIMUM}
+
+
+@pytest.mark.parametrize(
+    ("pattern", "name"),
+    [
+        ("visited", "visited"),
+        ("read_register", "integer"),
+        ("read_record", "record"),
+        ("distance", "distance/1"),
+    ],
+)
+def test_check_names_the_object_that_changes_the_outcome(cluster, pattern, name):
+    process = cluster.run_process(
+        "/usr/bin/env", f"TMPDIR={cluster.directory}", BIN_DIRECTORY / PROGRAM, "check", pattern
+    )
+    process.assert_exit_code(1)
+    assert f'its first execution has stored in the object "{name}". ' in process.read_stdout()

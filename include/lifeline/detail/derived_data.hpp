@@ -32,6 +32,8 @@ class DerivedDataHasher {
 
   /// For a value whose contents cannot be listed.
   void add_opaque_value() { has_opaque_value_ = true; }
+  /// For a value whose `get_derived_data` states what the results of tasks depend on.
+  void add_declaration() { has_declaration_ = true; }
   void add_pointer(const volatile void* pointer);
 
   /// Returns 0 if the process has derived nothing that may differ between machines.
@@ -41,6 +43,7 @@ class DerivedDataHasher {
   BytesView problem_;
   std::uint64_t hash_ = 0;
   bool has_opaque_value_ = false;
+  bool has_declaration_ = false;
 };
 
 // NOLINTBEGIN(google-explicit-constructor, hicpp-explicit-conversions)
@@ -61,19 +64,25 @@ concept ListableAggregate = Aggregate<T> && !requires { T{AnyBase<T>()}; } &&
                             !FieldAccess<count_fields<T>()>::template has_further_field<T, AnyValue> &&
                             !FieldAccess<count_fields<T>()>::template has_further_field<T, AnyReference>;
 
-/// The member is that of a base class, which does not know the other fields.
 template <typename T>
-concept InheritsDerivedData =
-    AddsFields<T, std::remove_pointer_t<decltype(detail::find_declaring_class(&T::get_derived_data))>>;
+concept DeclaresDerivedData = requires(const T& value) { value.get_derived_data(); };
+
+/// A class derives from a skeleton, which does not know the other fields.
+template <typename T>
+concept ExtendsSkeleton =
+    AddsFields<T, std::remove_pointer_t<decltype(detail::find_declaring_class(&T::tie_parts))>>;
 
 /// Unless `IsElement` of a container, flags and enums are taken to select code for the processor.
 template <bool IsElement = false, typename T>
 void hash_derived_data(DerivedDataHasher& hasher,
                        const T& value) {  // NOLINT(*-cognitive-complexity): a table.
   const auto hash_parts = [&](const auto&... parts) { (hash_derived_data<IsElement>(hasher, parts), ...); };
-  if constexpr (requires { value.get_derived_data(); }) {
-    hash_parts(value.get_derived_data());
-    if constexpr (InheritsDerivedData<T>) {
+  if constexpr (DeclaresDerivedData<T>) {
+    hasher.add_declaration();
+    hash_derived_data<true>(hasher, value.get_derived_data());
+  } else if constexpr (requires { value.tie_parts(); }) {
+    hash_parts(value.tie_parts());
+    if constexpr (ExtendsSkeleton<T>) {
       hasher.add_opaque_value();
     }
   } else if constexpr (std::is_empty_v<T> || std::is_function_v<std::remove_pointer_t<T>> ||

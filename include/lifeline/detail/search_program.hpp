@@ -12,6 +12,7 @@
 #include <string>
 #include <thread>
 
+#include "lifeline/detail/derived_data.hpp"
 #include "lifeline/detail/json.hpp"
 #include "lifeline/detail/search_bag.hpp"
 #include "lifeline/input_file.hpp"
@@ -226,6 +227,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
       return Program::start_finishing_phase(phase, result);
     }
     return compute_in_background([self = this->shared_from_this(), phase, result] {
+      static_cast<void>(self->get_verified_searches());
       return self->finish_phase(phase, result.get_view());
     });
   }
@@ -243,7 +245,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
           return std::make_unique<SearchBag<Search>>(search, this->template get_round<Search>(phase), service,
                                                      !solution_path_.empty());
         },
-        get_searches());
+        get_verified_searches());
   }
 
  private:
@@ -273,13 +275,31 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     const std::scoped_lock lock(search_mutex_);
     if (!searches_) {
       auto problem = decode<Problem>(encoded_problem_.value().get_view());
-      if constexpr (HasMakeSearch<Problem>) {
-        searches_.emplace(make_searches(problem_.emplace(std::move(problem))));
-      } else {
-        searches_.emplace(std::move(problem));
+      DerivedDataHasher hasher({reinterpret_cast<const char*>(&problem_), sizeof(problem_)},
+                               sizeof(Searches));
+      construct_searches(std::move(problem));
+      if constexpr (HasMakeSearch<Problem> || DeclaresDerivedData<Problem>) {
+        hash_derived_data(hasher, *searches_);
       }
+      search_fingerprint_ = hasher.finish_hash();
     }
     return *searches_;
+  }
+
+  /// Not inlined, so that its temporaries are in the part of the stack that DerivedDataHasher has zeroed.
+  [[gnu::noinline]] void construct_searches(Problem&& problem) const {
+    if constexpr (HasMakeSearch<Problem>) {
+      searches_.emplace(make_searches(problem_.emplace(std::move(problem))));
+    } else {
+      searches_.emplace(std::move(problem));
+    }
+  }
+
+  /// May wait for the network thread.
+  const Searches& get_verified_searches() const {
+    const Searches& searches = get_searches();
+    verify_search_fingerprint(search_fingerprint_);
+    return searches;
   }
 
   /// The workers share one decoded copy, because a round may hold large tables.
@@ -299,6 +319,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   mutable std::mutex search_mutex_;
   mutable std::optional<Problem> problem_;  ///< The search may point into it.
   mutable std::optional<Searches> searches_;
+  mutable std::uint64_t search_fingerprint_ = 0;
   mutable std::mutex round_mutex_;
   mutable SharedBytes round_input_;
   mutable std::shared_ptr<const void> round_;
@@ -308,6 +329,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
 template <typename Problem>
 std::shared_ptr<Program> make_program() {
   if constexpr (check_problem<Problem>()) {
+    record_static_rounding();
     return std::make_shared<SearchProgram<Problem>>();
   } else {
     return nullptr;

@@ -89,9 +89,9 @@ class BranchAndBound {
   }
 
   [[nodiscard]] const Space& get_space() const { return space_; }
-  [[nodiscard]] std::tuple<const Space&, const Options&> get_derived_data() const {
-    return {space_, options_};
-  }
+
+  /// For the fingerprint of the search.
+  [[nodiscard]] std::tuple<const Space&, const Options&> tie_parts() const { return {space_, options_}; }
 
   [[nodiscard]] Bag make_root_bag() const { return Bag(space_.make_root()); }
 

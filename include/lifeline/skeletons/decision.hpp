@@ -27,7 +27,7 @@ struct DecisionAdapter {
 
   Space space;
 
-  [[nodiscard]] const Space& get_derived_data() const { return space; }
+  [[nodiscard]] const Space& tie_parts() const { return space; }
   [[nodiscard]] State make_root() const { return space.make_root(); }
   bool make_next_child(State& parent, State& child) const { return space.make_next_child(parent, child); }
   [[nodiscard]] static Value get_bound(const State& /*state*/) { return 1; }

@@ -40,7 +40,9 @@ class Enumeration {
 
   explicit Enumeration(Space space) : space_(std::move(space)) {}
 
-  [[nodiscard]] const Space& get_derived_data() const { return space_; }
+  /// For the fingerprint of the search.
+  [[nodiscard]] const Space& tie_parts() const { return space_; }
+
   [[nodiscard]] Bag make_root_bag() const { return Bag(space_.make_root()); }
 
  private:

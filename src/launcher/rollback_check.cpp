@@ -1,0 +1,125 @@
+#include "launcher/rollback_check.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "launcher/crash_printer.hpp"
+#include "os/files.hpp"
+#include "os/signals.hpp"
+#include "workers/worker_coordinator.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// Each takes a process, and twice the sequential time.
+constexpr std::size_t max_tested_family_count = 16;
+
+struct RollbackRequest {
+  RollbackScope scope = RollbackScope::task;
+  std::optional<std::string> kept_family;
+};
+
+std::filesystem::path get_outcome_path(std::filesystem::path request_path) {
+  return request_path.replace_extension("outcome");
+}
+
+std::filesystem::path get_problem_path(const std::filesystem::path& directory) {
+  return directory / "problem";
+}
+
+}  // namespace
+
+RollbackCheck::RollbackCheck(std::filesystem::path directory, const Bytes& problem)
+    : directory_(std::move(directory)), children_(directory_ / "rollback-processes.jsonl", 1) {
+  replace_file(get_problem_path(directory_), problem);
+  for (const RollbackScope scope : {RollbackScope::task, RollbackScope::round}) {
+    first_passes_[scope] = start_pass(scope, std::nullopt);
+  }
+}
+
+std::filesystem::path RollbackCheck::start_pass(RollbackScope scope, std::optional<std::string> kept_family) {
+  std::filesystem::path path = directory_ / fmt::format("rollback-{}.request", pass_count_);
+  replace_file(path, encode(RollbackRequest{scope, std::move(kept_family)}));
+  children_.start_child({.number = pass_count_++}, {rollback_pass_command, path}, {});
+  return path;
+}
+
+RollbackOutcome RollbackCheck::wait_for_pass(const std::filesystem::path& request_path) {
+  for (children_.reap_children(); !children_.get_children().empty(); children_.reap_children()) {
+    if (get_interrupt_count() > 0 || is_leave_requested()) {
+      throw std::runtime_error("interrupted");
+    }
+    wait_for_notification(never);
+  }
+  const std::filesystem::path path = get_outcome_path(request_path);
+  return std::filesystem::exists(path) ? decode<RollbackOutcome>(read_file(path))
+                                       : RollbackOutcome{.error = "the process has crashed"};
+}
+
+std::optional<std::string> RollbackCheck::find_failure(const Comparer& find_difference) {
+  for (const auto& [scope, path] : first_passes_) {
+    const RollbackOutcome outcome = wait_for_pass(path);
+    if (const std::optional<std::string> difference = find_difference(outcome)) {
+      return fmt::format("{}\nThis happens when {} rolled back and repeated, as after a crash. {}",
+                         *difference,
+                         scope == RollbackScope::task ? "each task is" : "all tasks of a round are",
+                         describe_cause(scope, outcome, find_difference));
+    }
+  }
+  return std::nullopt;
+}
+
+/// Repeats the pass with rollbacks that restore all objects, or all but those of one family.
+std::string RollbackCheck::describe_cause(RollbackScope scope, const RollbackOutcome& outcome,
+                                          const Comparer& find_difference) {
+  constexpr const char* other_state_message =
+      "No global reference causes it: tasks keep state outside their fields, the result and the objects, "
+      "such "
+      "as in a static variable or a file.";
+  if (outcome.updated_objects.empty()) {
+    return other_state_message;
+  }
+  const std::filesystem::path restoring_pass = start_pass(scope, "");
+  std::map<std::string, std::filesystem::path> passes;
+  for (const auto& [family, object] : outcome.updated_objects | std::views::take(max_tested_family_count)) {
+    passes[object] = start_pass(scope, family);
+  }
+  if (find_difference(wait_for_pass(restoring_pass))) {
+    return other_state_message;
+  }
+  std::vector<std::string> objects;
+  for (const auto& [object, path] : passes) {
+    if (find_difference(wait_for_pass(path))) {
+      objects.push_back(object);
+    }
+  }
+  return fmt::format(
+      "A repeated task finds what its first execution has stored in {}. A stored value must stay true if the "
+      "task is rolled back: remove duplicates with `claim`, and prune by `get_cached_bound`.",
+      objects.empty() ? fmt::format("several of these together: {}",
+                                    fmt::join(outcome.updated_objects | std::views::values, ", "))
+                      : fmt::to_string(fmt::join(objects, ", and in ")));
+}
+
+void run_rollback_pass(Program& program, const std::filesystem::path& request_path) {
+  const sigset_t signals = get_handled_signals();
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  const CrashHandler crash_handler(print_crash);
+  auto [scope, kept_family] = decode<RollbackRequest>(read_file(request_path));
+  program.load_problem(read_file(get_problem_path(request_path.parent_path())));
+  const RepeatingProgram repeating_program(program, scope, std::move(kept_family));
+  RollbackOutcome outcome;
+  try {
+    const auto add_solutions = [&](const Bytes& lines) { outcome.solutions.add_lines(lines); };
+    outcome.document = fmt::format(R"({{"result":{}}})",
+                                   run_sequential(repeating_program, nullptr, add_solutions).result_json);
+  } catch (...) {
+    outcome.error = describe_current_exception();
+  }
+  outcome.updated_objects = repeating_program.get_access().get_updated_objects();
+  replace_file(get_outcome_path(request_path), encode(outcome));
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "objects/sequential_access.hpp"
+
+namespace lifeline::detail {
+
+/// The objects of a sequential search whose tasks are rolled back on purpose. As after a crash, a rollback
+/// discards the deferred updates, and keeps the effects of all other operations.
+class RollbackAccess final : public SequentialAccess {
+ public:
+  /// An object's *family* is its name up to the first '/'. With `kept_family`, a rollback also restores the
+  /// objects of every other family, which shows whether that one changes the outcome.
+  explicit RollbackAccess(std::optional<std::string> kept_family);
+
+  /// The operations between these two calls belong to an execution that is rolled back. Returns whether it
+  /// has sent an update.
+  void begin_speculation();
+  bool roll_back(std::uint64_t phase_index);
+
+  /// Throws std::runtime_error if a job would fail at the end of this phase (R28).
+  void check_provisional_reads();
+
+  /// For each family that a rolled-back execution has updated, the name of its first such object.
+  [[nodiscard]] const std::map<std::string, std::string>& get_updated_objects() const {
+    return updated_objects_;
+  }
+
+ private:
+  struct PreviousState {
+    ObjectKey key;
+    TypeId type = 0;
+    std::optional<Bytes> state;
+  };
+
+  void on_call(const Call& call) override;
+
+  std::optional<std::string> kept_family_;
+  Proposer proposer_{.run_number = 1};
+  bool is_speculating_ = false;
+  bool has_update_ = false;
+  std::vector<PreviousState> undo_log_;
+  std::map<std::string, std::string> updated_objects_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,99 @@
+#include "workers/repeating_program.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace lifeline::detail {
+namespace {
+
+/// Copying the bag would otherwise dominate the time of short tasks.
+constexpr std::uint64_t max_batch_size = 4096;
+
+/// Before its tasks run, a copy of them runs and is rolled back.
+class RepeatingBag final : public WorkerBag {
+ public:
+  RepeatingBag(const Program& program, Phase phase, RollbackAccess& access, RollbackScope scope,
+               std::unique_ptr<WorkerBag> bag)
+      : program_(&program), phase_(std::move(phase)), access_(&access), scope_(scope), bag_(std::move(bag)) {}
+
+  void load_chunk(BytesView chunk) override { bag_->load_chunk(chunk); }
+  [[nodiscard]] bool is_empty() const override { return bag_->is_empty() && spilled_bags_.empty(); }
+
+  std::uint64_t process_tasks(const YieldCondition& condition) override {
+    if (bag_->is_empty()) {
+      bag_->load_chunk(spilled_bags_.back().bytes);
+      spilled_bags_.pop_back();
+    }
+    YieldCondition batch = condition;
+    batch.task_limit = scope_ == RollbackScope::task ? batch_size_ : max_batch_size;
+    if (scope_ == RollbackScope::task || !std::exchange(has_rolled_back_round_, true)) {
+      const bool has_update = run_and_roll_back(batch);
+      batch_size_ = has_update ? 1 : std::min(2 * batch_size_, max_batch_size);
+    }
+    const std::uint64_t task_count = bag_->process_tasks(batch);
+    access_->commit_updates();
+    return task_count;
+  }
+
+  Bytes take_result() override {
+    access_->check_provisional_reads();
+    return bag_->take_result();
+  }
+
+  Bytes take_solutions() override { return bag_->take_solutions(); }
+  [[nodiscard]] std::size_t get_solution_size() const override { return bag_->get_solution_size(); }
+
+  // A sequential search shares no tasks.
+  void split_shares(std::uint32_t /*share_count*/, std::vector<EncodedBag>& /*output*/) override {}
+  void isolate_next_task(std::vector<EncodedBag>& /*output*/) override {}
+  void release_all_tasks(std::vector<EncodedBag>& /*output*/) override {}
+  EncodedBag spill_and_encode(std::vector<EncodedBag>& /*output*/) override { return {}; }
+
+ private:
+  /// Returns whether the tasks have updated an object.
+  bool run_and_roll_back(const YieldCondition& batch) {
+    access_->begin_speculation();
+    const EncodedBag next_tasks = bag_->spill_and_encode(spilled_bags_);
+    std::vector<EncodedBag> chunks =
+        scope_ == RollbackScope::round ? spilled_bags_ : std::vector<EncodedBag>();
+    for (chunks.push_back(next_tasks); !chunks.empty(); chunks.pop_back()) {
+      const std::unique_ptr<WorkerBag> copy = program_->make_bag(phase_, access_);
+      copy->load_chunk(chunks.back().bytes);
+      do {
+        copy->process_tasks(batch);
+        copy->take_solutions();
+      } while (scope_ == RollbackScope::round && !copy->is_empty());
+    }
+    return access_->roll_back(phase_.index);
+  }
+
+  const Program* program_;
+  Phase phase_;
+  RollbackAccess* access_;
+  RollbackScope scope_;
+  std::unique_ptr<WorkerBag> bag_;
+  std::vector<EncodedBag> spilled_bags_;  ///< The last one runs first.
+  std::uint64_t batch_size_ = 1;
+  bool has_rolled_back_round_ = false;
+};
+
+}  // namespace
+
+RollbackScope parse_rollback_scope(std::string_view text) {
+  if (text != "task" && text != "round") {
+    throw InputError("expected task or round, got '" + std::string(text) + "'");
+  }
+  return text == "task" ? RollbackScope::task : RollbackScope::round;
+}
+
+std::unique_ptr<WorkerBag> RepeatingProgram::make_bag(const Phase& phase, WorkerService* /*service*/) const {
+  access_->begin_phase(phase);
+  std::unique_ptr<WorkerBag> bag = program_->make_bag(phase, access_.get());
+  // The operations of set-up code take effect once, so a repetition sees nothing new.
+  if (bag->is_set_up()) {
+    return bag;
+  }
+  return std::make_unique<RepeatingBag>(*program_, phase, *access_, scope_, std::move(bag));
+}
+
+}  // namespace lifeline::detail

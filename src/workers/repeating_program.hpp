@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+
+#include "lifeline/detail/program.hpp"
+#include "objects/rollback_access.hpp"
+
+namespace lifeline::detail {
+
+/// What a rollback on purpose takes back.
+enum class RollbackScope : std::uint8_t {
+  task,   ///< One task, or a batch of tasks while none of them updates an object.
+  round,  ///< All tasks of a round, so that the ancestors of a task see its updates too.
+};
+
+/// Throws InputError unless `text` is the name of a scope.
+RollbackScope parse_rollback_scope(std::string_view text);
+
+/// A program for run_sequential() that runs all tasks, rolls them back, and runs them again.
+class RepeatingProgram final : public Program {
+ public:
+  /// `program` must outlive this object. See RollbackAccess for `kept_family`.
+  RepeatingProgram(Program& program, RollbackScope scope,
+                   std::optional<std::string> kept_family = std::nullopt)
+      : program_(&program),
+        access_(std::make_unique<RollbackAccess>(std::move(kept_family))),
+        scope_(scope) {}
+
+  [[nodiscard]] const RollbackAccess& get_access() const { return *access_; }
+
+  /// Ignores `service`.
+  [[nodiscard]] std::unique_ptr<WorkerBag> make_bag(const Phase& phase,
+                                                    WorkerService* service) const override;
+
+  void load_problem(BytesView problem) override { program_->load_problem(problem); }
+  [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override {
+    return program_->make_accumulator();
+  }
+  [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override {
+    return program_->finish_phase(phase, result);
+  }
+  [[nodiscard]] std::vector<ArgumentDescription> describe_arguments() const override {
+    return program_->describe_arguments();
+  }
+  [[nodiscard]] Bytes parse_problem(const ArgumentValues& values) const override {
+    return program_->parse_problem(values);
+  }
+  [[nodiscard]] std::string get_solution_path() const override { return program_->get_solution_path(); }
+
+ private:
+  Program* program_;
+  std::unique_ptr<RollbackAccess> access_;
+  RollbackScope scope_;
+};
+
+}  // namespace lifeline::detail

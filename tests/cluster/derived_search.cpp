@@ -1,0 +1,127 @@
+// Sums indices in an order that each node derives by itself. A task holds a range of ranks in that order, so
+// nodes with different orders count some indices twice.
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <cstdint>
+#include <cstdlib>
+#include <filesystem>
+#include <numeric>
+#include <string>
+#include <thread>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "lifeline/lifeline.hpp"
+
+namespace {
+
+constexpr std::uint32_t index_count = 1 << 15;
+
+/// Sorts by the last bits of `sin`, or by values that differ by far more than a rounding error.
+std::vector<std::uint32_t> make_order(bool is_robust) {
+  std::vector<std::pair<double, std::uint32_t>> keys;
+  for (std::uint32_t index = 0; index < index_count; ++index) {
+    const double value = std::sin(index);
+    keys.emplace_back(is_robust ? value : std::fmod(value, 0x1p-40), index);
+  }
+  std::ranges::sort(keys);
+  std::vector<std::uint32_t> order(index_count);
+  std::ranges::transform(keys, order.begin(), [](const auto& key) { return key.second; });
+  return order;
+}
+
+/// Its contents cannot be listed.
+class PrivateOrder {
+ public:
+  explicit PrivateOrder(bool is_robust) : order_(make_order(is_robust)) {}
+  std::uint32_t operator[](std::uint32_t rank) const { return order_[rank]; }
+
+ protected:
+  std::vector<std::uint32_t> order_;
+};
+
+struct DeclaredOrder : PrivateOrder {
+  using PrivateOrder::PrivateOrder;
+  [[nodiscard]] const std::vector<std::uint32_t>& get_derived_data() const { return order_; }
+};
+
+/// The first task computes the order.
+struct StaticOrder {
+  std::uint32_t operator[](std::uint32_t rank) const {
+    static const std::vector<std::uint32_t> order = make_order(false);
+    return order[rank];
+  }
+};
+
+enum class Kernel : std::uint8_t { plain, fused };
+
+struct DerivedProblem;
+
+struct RankSum {
+  struct Task {
+    std::uint32_t begin = 0;
+    std::uint32_t end = index_count;
+  };
+  using Result = std::uint64_t;
+
+  struct Report {
+    Result sum;
+  };
+
+  const DerivedProblem* problem = nullptr;
+  Kernel kernel = Kernel::plain;  ///< Depends on the node, as if on its processor.
+  std::variant<std::vector<std::uint32_t>, PrivateOrder, DeclaredOrder, StaticOrder> order;
+
+  [[nodiscard]] static Task make_root() { return {}; }
+  [[nodiscard]] static Report report(Result sum) { return {sum}; }
+  void execute(const Task& task, lifeline::Context<RankSum>& context) const;
+};
+
+struct DerivedProblem {
+  std::string source;
+  std::string finish_path;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("source", "vector, robust, environment, private, declared or static", source);
+    arguments.add("finish", "Tasks are slow until this file exists", finish_path);
+  }
+
+  [[nodiscard]] RankSum make_search() const {
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
+    const bool has_tunables = std::getenv("GLIBC_TUNABLES") != nullptr;
+    RankSum search{.problem = this, .kernel = has_tunables ? Kernel::plain : Kernel::fused};
+    if (source == "private") {
+      search.order = PrivateOrder(false);
+    } else if (source == "declared") {
+      search.order = DeclaredOrder(true);
+    } else if (source == "static") {
+      search.order = StaticOrder();
+    } else {
+      std::vector<std::uint32_t> order = make_order(source != "vector");
+      std::swap(order.front(), order[source == "environment" && has_tunables ? 1 : 0]);
+      search.order = std::move(order);
+    }
+    return search;
+  }
+};
+
+void RankSum::execute(const Task& task, lifeline::Context<RankSum>& context) const {
+  if (task.end - task.begin > 1) {
+    const std::uint32_t middle = std::midpoint(task.begin, task.end);
+    context.spawn({task.begin, middle});
+    context.spawn({middle, task.end});
+    return;
+  }
+  if (!std::filesystem::exists(problem->finish_path)) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  context.add(std::visit([&](const auto& indices) { return indices[task.begin]; }, order));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return lifeline::run_main<DerivedProblem>(argc, argv);
+}
