@@ -35,5 +35,5 @@ lifeline_add_program(lifeline-user-code-search NO_INSTALL SOURCES user_code_sear
 
 lifeline_add_program(shared-state-search NO_INSTALL SOURCES shared_state_search.cpp DEPENDS lifeline::lifeline)
 add_library(slow-resolver MODULE slow_resolver.cpp)
-target_link_libraries(slow-resolver PRIVATE ${CMAKE_DL_LIBS})
+target_link_libraries(slow-resolver PRIVATE lifeline_headers ${CMAKE_DL_LIBS})
 set_target_properties(slow-resolver PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

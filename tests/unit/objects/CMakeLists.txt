@@ -6,6 +6,6 @@ lifeline_add_test(objects_test
 foreach(mistake IN ITEMS WRITE FETCH_ADD COMPARE_EXCHANGE APPLY)
   lifeline_add_mistake_test(${mistake}_IN_TASK "a task may run twice after a crash[^\n]*Use `add`")
 endforeach()
-lifeline_add_mistake_test(PREVIOUS_VALUE_IN_TASK "update_min and update_max return no value")
+lifeline_add_mistake_test(PREVIOUS_VALUE_IN_TASK "in a task, update_min and update_max return no value")
 lifeline_add_mistake_test(DESTROY_IN_TASK "only set-up code can")
 lifeline_add_mistake_test(CACHED_BOUND_IN_SET_UP "only tasks have local copies")
