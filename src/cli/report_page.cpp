@@ -11,6 +11,7 @@
 #include "cli/time_chart.hpp"
 #include "os/quantities.hpp"
 #include "storage/invocation_json.hpp"
+#include "storage/json_members.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -66,7 +67,8 @@ WorkStatistics get_final_statistics(const ReportData& data) {
   if (!data.result || data.result->task_count == 0) {
     return data.timeline.empty() ? WorkStatistics{} : data.timeline.back().totals.work;
   }
-  const nlohmann::json statistics = nlohmann::json::parse(data.result->text).at("statistics");
+  const nlohmann::json statistics =
+      nlohmann::json::parse(get_json_member(data.result->text, R"("statistics")"));
   const auto get_time_ns = [&statistics](const char* field) {
     return static_cast<std::uint64_t>(statistics.value(field, 0.0) * nanoseconds_per_second);
   };

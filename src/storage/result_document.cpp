@@ -18,9 +18,10 @@ namespace {
 
 constexpr std::string_view result_name = R"("result")";
 
-/// Appends a string without its quotes and escapes, and any other value unchanged.
+/// Appends a string without its quotes and escapes, and any other value unchanged. A string keeps them if it
+/// would otherwise read as "no value", or as a string that has kept them.
 void append_readable_value(std::string& output, std::string_view json_text) {
-  if (json_text.starts_with('"')) {
+  if (json_text.starts_with('"') && json_text != R"("null")" && !json_text.starts_with(R"("\")")) {
     output += decode_json_string(json_text);
   } else {
     output += json_text;

@@ -33,6 +33,11 @@ def test_result_keeps_every_digit_in_each_output(cluster):
         "greatest": LEAF_COUNT - 1,
     }
     assert cluster.run_tool("wait").read_stdout() == document_text
+    page_path = cluster.directory / "report.html"
+    cluster.run_tool("report", "--output", page_path).assert_exit_code(0)
+    for text in [process.read_stdout(), page_path.read_text()]:
+        for number in [f"{huge_sum:e}", LEAF_COUNT * (2**64 - 1), 2**60 + 1]:
+            assert str(number) in text
 
 
 def test_check_compares_numbers_beyond_a_double(cluster):

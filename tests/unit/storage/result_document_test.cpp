@@ -40,6 +40,8 @@ TEST(ResultDocument, FieldsArePrintedInTheirOrderWithoutRounding) {
     return format_result_fields(make_document(RunState::finished, result).text);
   };
   EXPECT_EQ(format_fields("724"), "724\n");
+  EXPECT_NE(format_fields(R"("null")"), format_fields("null"));
+  EXPECT_NE(format_fields(R"("\"null\"")"), format_fields(R"("null")"));
   EXPECT_EQ(format_fields(R"("a\"b")"), "a\"b\n");
   EXPECT_EQ(format_fields("[1,{\"a\":null}]"), "[1,{\"a\":null}]\n");
   EXPECT_EQ(format_fields(R"({"z":18446744073709551617,"sum":"0a","m":{"2":[1.5,true],"10":"x"},"e":[]})"),
