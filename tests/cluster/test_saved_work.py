@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from processes import BIN_DIRECTORY
@@ -247,3 +248,19 @@ def test_partial_file_is_the_only_copy_through_suspensions_and_kills(cluster):
     assert part_path.name.endswith("-4")
     project.assert_resumed()
     assert list(project.solution_path.parent.iterdir()) == [project.solution_path]
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_job_that_release_0_1_suspended_resumes_at_another_path(cluster, is_damaged):
+    """Two runs of that release, with SEARCH_ARGUMENTS, wrote the sample. Each left a partial file."""
+    shutil.unpack_archive(Path(__file__).parent / "snapshots/version-1-solutions.tar.gz", cluster.directory)
+    project = Project(cluster, cluster.directory / "project")
+    project.run_tool("restart", "--accept-build").assert_exit_code(0)
+    if is_damaged:
+        (part_path,) = project.solution_path.parent.glob("*.part-*-2")
+        part_path.write_bytes(bytes(4096) + part_path.read_bytes()[4096:])
+        assert f"{part_path} was changed" in project.resume_job(*project.get_arguments()).read_stderr()
+    else:
+        project.suspend_after_progress(*project.get_arguments())
+        assert len(project.list_parts()) == 1
+        project.assert_resumed()
