@@ -106,8 +106,9 @@ void DirectoryAgent::start_pass(std::optional<RunContacts> contacts) {
       report_errors([&] { directory->write_contacts(run_number, *contacts); });
     }
     std::optional<DirectoryObservation> observation;
-    report_errors(
-        [&] { observation = {.read_time = get_monotonic_time(), .state = directory->read_state()}; });
+    report_errors([&] {
+      observation = {.read_time = get_monotonic_time(), .state = directory->read_unchecked_state()};
+    });
     {
       const std::lock_guard lock(exchange->mutex);
       exchange->observation = std::move(observation);

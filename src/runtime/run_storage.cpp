@@ -30,7 +30,7 @@ DirectoryState wait_for_stored_end(const JobDirectory& directory, std::uint32_t 
   const Time deadline = get_monotonic_time() + timeout;
   Backoff backoff(500us, 100ms);
   while (true) {
-    DirectoryState state = directory.read_state();
+    DirectoryState state = directory.read_unchecked_state();
     if (state.result || state.run_end || state.run_number > run_number || get_monotonic_time() >= deadline) {
       return state;
     }

@@ -222,8 +222,9 @@ DirectoryState JobDirectory::read_unchecked_state() const {
   }
   if (std::optional<std::string> text =
           contains_name(names, result_name) ? read_file_if_present(get_result_path()) : std::nullopt) {
+    const bool is_empty = text->empty();  // As after a shell's redirection. It holds nothing to lose.
     state.result = parse_result_document(std::move(*text));
-    state.has_damaged_result = !state.result;
+    state.has_damaged_result = !state.result && !is_empty;
   }
   return state;
 }

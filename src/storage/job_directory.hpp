@@ -76,7 +76,7 @@ class JobDirectory {
   /// A directory that does not exist has the empty state. Throws std::runtime_error if result.json is
   /// damaged.
   [[nodiscard]] DirectoryState read_state() const;
-  /// Like read_state, but reports a damaged result in the state.
+  /// Like read_state, but reports a damaged result in the state. Such a file must not stop a running job.
   [[nodiscard]] DirectoryState read_unchecked_state() const;
 
   /// Returns the N of every entry run-N, also of those that are not in sequence and so belong to no run.

@@ -53,7 +53,7 @@ void RecoveryFiles::write_marker(std::uint32_t run_number, SnapshotId snapshot,
   replace_file(get_marker_path(run_number, snapshot), "", {.is_durable = true});
   sync_path(run_path);
   directory_->sync_job(problem_fingerprint);
-  if (const std::uint32_t latest_run_number = directory_->read_state().run_number;
+  if (const std::uint32_t latest_run_number = directory_->read_unchecked_state().run_number;
       latest_run_number > run_number) {
     throw std::runtime_error(fmt::format("run {} supersedes this run", latest_run_number));
   }

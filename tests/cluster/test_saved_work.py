@@ -157,6 +157,17 @@ def test_empty_job_description_admits_no_build_until_it_is_accepted(cluster, pro
     assert "from snapshot 1 of run 2" in process.read_stderr()
 
 
+def test_running_job_survives_the_damage_of_all_its_records(cluster, search):
+    nodes = search.start_job(2)
+    for name in ("job.json", "result.json", "run-1/contacts.json"):
+        (cluster.job_directory / name).write_text("damaged")
+    search.accelerate()
+    search.release_final_task()
+    for node in nodes:
+        node.assert_exit_code(0)
+    assert cluster.read_result()["result"] == search.get_result()
+
+
 def test_backups_inside_the_directory_are_not_taken_for_the_job(project):
     backups = [
         shutil.copytree(project.job_directory / "run-1", project.job_directory / "run-20270108"),

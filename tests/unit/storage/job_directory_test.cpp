@@ -92,9 +92,11 @@ TEST_F(JobDirectoryTest, DamagedFilesOtherThanTheResultCountAsAbsentAndAreRepair
                                   "problem-" + job.fingerprints.problem}) {
       replace_file(path / name, contents);
     }
-    EXPECT_THAT([&] { static_cast<void>(directory.read_state()); },
-                ThrowsMessage<std::runtime_error>(HasSubstr("result.json is damaged")));
-    directory.rename_damaged_result(1);
+    if (*contents != '\0') {
+      EXPECT_THAT([&] { static_cast<void>(directory.read_state()); },
+                  ThrowsMessage<std::runtime_error>(HasSubstr("result.json is damaged")));
+      directory.rename_damaged_result(1);
+    }
     const DirectoryState state = directory.read_state();
     EXPECT_FALSE(state.contacts || state.run_end || state.description || state.result) << contents;
     EXPECT_FALSE(directory.read_problem(job.fingerprints.problem));
