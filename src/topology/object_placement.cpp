@@ -3,16 +3,28 @@
 #include <algorithm>
 #include <span>
 
+#include "topology/memory_usage.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
 namespace {
 
+struct OwnerLoad {
+  std::size_t shard_count = 0;
+  MemoryUsage memory;
+
+  void add_shard(const ShardConfig& shard) {
+    ++shard_count;
+    memory.used_bytes += shard.memory_bytes;
+  }
+};
+
 void balance_owners(View& view, std::span<const ShardId> pool) {
-  std::map<NodeId, std::size_t> loads;
+  std::map<NodeId, OwnerLoad> loads;
   for (const Member& member : view.members) {
     if (!member.is_leaving) {
-      loads.emplace_hint(loads.end(), member.id, 0);
+      loads.emplace_hint(loads.end(), member.id,
+                         OwnerLoad{.memory = {.limit_bytes = member.process.memory_limit_bytes}});
     }
   }
   if (loads.empty()) {
@@ -23,8 +35,10 @@ void balance_owners(View& view, std::span<const ShardId> pool) {
   std::vector<ShardConfig*> unowned_shards;
   for (const ShardId id : pool) {
     ShardConfig& shard = view.get_shard(id);
-    if (shard.owner != NodeId::none && loads[shard.owner] < max_load) {
-      ++loads[shard.owner];
+    if (const auto owner = loads.find(shard.owner);
+        owner != loads.end() && owner->second.shard_count < max_load &&
+        owner->second.memory.get_pressure(shard.memory_bytes) == 0) {
+      owner->second.add_shard(shard);
     } else {
       unowned_shards.push_back(&shard);
     }
@@ -32,11 +46,12 @@ void balance_owners(View& view, std::span<const ShardId> pool) {
   for (ShardConfig* shard : unowned_shards) {
     const auto best = std::ranges::min_element(loads, {}, [&](const auto& entry) {
       const auto& [node, load] = entry;
-      return std::tuple(load >= max_load || !shard->has_replica(node), load,
+      return std::tuple(load.memory.get_pressure(shard->memory_bytes),
+                        load.shard_count >= max_load || !shard->has_replica(node), load.shard_count,
                         hash_pair(to_number(node), to_number(shard->id)));
     });
     shard->owner = best->first;
-    ++best->second;
+    best->second.add_shard(*shard);
   }
 }
 

@@ -1,12 +1,14 @@
 #include "topology/replica_placement.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 #include <set>
 #include <tuple>
 #include <unordered_map>
 
 #include "topology/failure_domains.hpp"
+#include "topology/memory_usage.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -14,11 +16,15 @@ namespace {
 using Candidate = FailureDomains::Candidate;
 using Selection = FailureDomains::Selection;
 
+/// A replica moves only if that lowers the higher memory pressure of the two members by this much, so that
+/// the growth of shards causes few copies.
+constexpr double min_pressure_gain = 1.0 / 32;
+
 bool contains(const Selection& selection, const Candidate* candidate) {
   return std::ranges::find(selection, candidate) != selection.end();
 }
 
-/// Chooses the target set of every shard, and counts the replicas per member.
+/// Chooses the target set of every shard, and counts the replicas and their bytes per member.
 class TargetSelector {
  public:
   TargetSelector(const View& view, const FailureDomains& domains, std::uint32_t replica_count)
@@ -27,13 +33,25 @@ class TargetSelector {
         set_size_(std::min<std::size_t>(replica_count, domains.get_candidates().size())),
         load_limit_(2 * set_size_ * view.shards.size() / domains.get_candidates().size() + 3),
         loads_(domains.get_candidates().size()) {
-    for (const ShardConfig& shard : view.shards) {
-      for (const NodeId replica : shard.replicas) {
-        ++held_counts_[replica];
-      }
-    }
     for (const Candidate& candidate : domains.get_candidates()) {
       by_load_.insert(make_key(&candidate));
+      usages_.push_back({.limit_bytes = candidate.member->process.memory_limit_bytes});
+    }
+    for (const ShardConfig& shard : view.shards) {
+      for (const NodeId replica : shard.replicas) {
+        Holdings& holdings = holdings_[replica];
+        ++holdings.count;
+        holdings.memory.used_bytes += shard.memory_bytes;
+      }
+      if (const Candidate* reader =
+              shard.is_unloaded
+                  ? domains.find_candidate(shard.loader != NodeId::none ? shard.loader : shard.owner)
+                  : nullptr) {
+        usages_[get_index(reader)].used_bytes += shard.memory_bytes;
+      }
+    }
+    for (auto& [id, holdings] : holdings_) {
+      holdings.memory.limit_bytes = view.find_member(id)->process.memory_limit_bytes;
     }
   }
 
@@ -47,8 +65,10 @@ class TargetSelector {
     if (shard.replicas.size() + shard.learners.size() > set_size_) {
       // The most loaded replica is the surplus one. Dropping the one just promoted would undo shed_load
       // forever.
-      std::ranges::stable_sort(first_replica, holders.end(), {},
-                               [this](NodeId id) { return held_counts_.at(id); });
+      std::ranges::stable_sort(first_replica, holders.end(), {}, [this](NodeId id) {
+        const Holdings& holdings = holdings_.at(id);
+        return std::pair(holdings.memory.get_pressure(), holdings.count);
+      });
     }
     Selection target;
     const auto fits_target = [&](NodeId id) {
@@ -61,23 +81,32 @@ class TargetSelector {
       if (holder == holders.end()) {
         break;
       }
-      add_candidate(target, domains_.find_candidate(*holder));
+      add_candidate(shard, target, domains_.find_candidate(*holder));
     }
     return target;
   }
 
-  /// Replaces one overloaded member other than the owner, if a much less loaded one fits.
+  /// Replaces one member other than the owner that has too many replicas or bytes, if a better one fits.
   void shed_load(const ShardConfig& shard, Selection& target) {
     for (const Candidate* holder : target) {
-      if (get_load(holder) <= load_limit_ || holder->id == shard.owner || !shard.learners.empty()) {
+      const MemoryUsage& usage = get_usage(holder);
+      const bool has_too_many = get_load(holder) > load_limit_;
+      const bool is_too_full =
+          usage.get_pressure() > 0 && usage.get_share(shard.memory_bytes) * 8 >= min_pressure_gain;
+      if (!(has_too_many || is_too_full) || holder->id == shard.owner || !shard.learners.empty()) {
         continue;
       }
       Selection others = target;
       std::erase(others, holder);
-      const Candidate* replacement = find_next_member(others);
-      if (replacement != nullptr && get_load(replacement) * 2 <= get_load(holder)) {
-        change_load(holder, -1);
-        add_candidate(others, replacement);
+      const Candidate* replacement = find_next_member(shard, others);
+      if (replacement == nullptr) {
+        continue;
+      }
+      const double pressure = get_usage(replacement).get_pressure(shard.memory_bytes);
+      if ((has_too_many && pressure == 0 && get_load(replacement) * 2 <= get_load(holder)) ||
+          (is_too_full && pressure + min_pressure_gain <= usage.get_pressure())) {
+        change_load(holder, shard, -1);
+        add_candidate(shard, others, replacement);
         target = std::move(others);
         return;
       }
@@ -86,13 +115,13 @@ class TargetSelector {
 
   void complete_target(const ShardConfig& shard, Selection& target) {
     while (target.size() < set_size_) {
-      const Candidate* candidate = find_preferred(shard.replicas, target);
+      const Candidate* candidate = find_preferred(shard, shard.replicas, target);
       if (candidate == nullptr && !target.empty()) {
         // The shards of one node share its backups, which keeps the number of replica sets small.
         const ShardConfig* active_shard = view_.find_shard(target.front()->member->task_shard);
-        candidate = active_shard == nullptr ? nullptr : find_preferred(active_shard->replicas, target);
+        candidate = active_shard == nullptr ? nullptr : find_preferred(shard, active_shard->replicas, target);
       }
-      add_candidate(target, candidate != nullptr ? candidate : find_next_member(target));
+      add_candidate(shard, target, candidate != nullptr ? candidate : find_next_member(shard, target));
     }
   }
 
@@ -120,13 +149,13 @@ class TargetSelector {
         replacement = find_least_loaded(is_eligible);
       }
       if (replacement != nullptr) {
-        change_load(std::exchange(member, replacement), -1);
-        change_load(replacement, 1);
+        change_load(std::exchange(member, replacement), shard, -1);
+        change_load(replacement, shard, 1);
       }
     }
   }
 
-  void add_established_member(Selection& target, NodeId last_established_id,
+  void add_established_member(const ShardConfig& shard, Selection& target, NodeId last_established_id,
                               const std::set<NodeId>& silent_nodes) {
     const std::vector<Candidate>& candidates = domains_.get_candidates();
     const auto established_count =
@@ -137,7 +166,7 @@ class TargetSelector {
                can_add(candidate, target);
       };
       if (const Candidate* candidate = find_least_loaded(is_eligible)) {
-        add_candidate(target, candidate);
+        add_candidate(shard, target, candidate);
       }
     }
   }
@@ -145,37 +174,47 @@ class TargetSelector {
  private:
   using Key = std::tuple<std::size_t, std::uint64_t, const Candidate*>;
 
+  struct Holdings {
+    std::size_t count = 0;
+    MemoryUsage memory;
+  };
+
   [[nodiscard]] std::size_t get_index(const Candidate* candidate) const {
     return static_cast<std::size_t>(candidate - domains_.get_candidates().data());
   }
   [[nodiscard]] std::size_t get_load(const Candidate* candidate) const {
     return loads_[get_index(candidate)];
   }
+  [[nodiscard]] const MemoryUsage& get_usage(const Candidate* candidate) const {
+    return usages_[get_index(candidate)];
+  }
   [[nodiscard]] Key make_key(const Candidate* candidate) const {
     return {get_load(candidate), candidate->tie_breaker, candidate};
   }
 
-  void change_load(const Candidate* candidate, int difference) {
+  void change_load(const Candidate* candidate, const ShardConfig& shard, int difference) {
+    usages_[get_index(candidate)].used_bytes += static_cast<std::uint64_t>(difference) * shard.memory_bytes;
     auto entry = by_load_.extract(make_key(candidate));
     loads_[get_index(candidate)] += static_cast<std::size_t>(difference);
     entry.value() = make_key(candidate);
     by_load_.insert(std::move(entry));
   }
 
-  void add_candidate(Selection& target, const Candidate* candidate) {
+  void add_candidate(const ShardConfig& shard, Selection& target, const Candidate* candidate) {
     target.push_back(candidate);
-    change_load(candidate, 1);
+    change_load(candidate, shard, 1);
   }
 
   [[nodiscard]] bool can_add(const Candidate& candidate, const Selection& target) const {
     return !contains(target, &candidate) && domains_.is_well_spread(candidate, target);
   }
 
-  [[nodiscard]] const Candidate* find_preferred(const std::vector<NodeId>& nodes,
+  [[nodiscard]] const Candidate* find_preferred(const ShardConfig& shard, const std::vector<NodeId>& nodes,
                                                 const Selection& target) const {
     for (const NodeId id : nodes) {
       const Candidate* candidate = domains_.find_candidate(id);
-      if (candidate != nullptr && get_load(candidate) < load_limit_ && can_add(*candidate, target)) {
+      if (candidate != nullptr && get_load(candidate) < load_limit_ &&
+          get_usage(candidate).get_pressure(shard.memory_bytes) == 0 && can_add(*candidate, target)) {
         return candidate;
       }
     }
@@ -191,8 +230,19 @@ class TargetSelector {
     return nullptr;
   }
 
-  [[nodiscard]] const Candidate* find_next_member(const Selection& target) const {
-    return find_least_loaded([&](const Candidate& candidate) { return can_add(candidate, target); });
+  /// Returns the member with the lowest memory pressure after the addition, and of those the least loaded.
+  [[nodiscard]] const Candidate* find_next_member(const ShardConfig& shard, const Selection& target) const {
+    const Candidate* best = nullptr;
+    double best_pressure = std::numeric_limits<double>::infinity();
+    for (auto key = by_load_.begin(); key != by_load_.end() && best_pressure > 0; ++key) {
+      const Candidate* candidate = std::get<const Candidate*>(*key);
+      const double pressure = get_usage(candidate).get_pressure(shard.memory_bytes);
+      if (pressure < best_pressure && can_add(*candidate, target)) {
+        best = candidate;
+        best_pressure = pressure;
+      }
+    }
+    return best;
   }
 
   const View& view_;
@@ -200,8 +250,9 @@ class TargetSelector {
   std::size_t set_size_;
   std::size_t load_limit_;
   std::vector<std::size_t> loads_;
+  std::vector<MemoryUsage> usages_;
   std::set<Key> by_load_;
-  std::unordered_map<NodeId, std::size_t> held_counts_;  ///< In-sync replicas before this plan.
+  std::unordered_map<NodeId, Holdings> holdings_;  ///< In-sync replicas before this plan.
 };
 
 /// Makes the missing members of `target` learners.
@@ -282,7 +333,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
     ShardConfig& shard = view.shards[index];
     Selection& target = targets[index];
     if (shard.id >= first_new_shard) {
-      selector.add_established_member(target, requests.last_established_id, requests.silent_nodes);
+      selector.add_established_member(shard, target, requests.last_established_id, requests.silent_nodes);
       selector.complete_target(shard, target);
       avoid_silent_nodes(shard, target);
       for (const Candidate* candidate : target) {

@@ -16,6 +16,15 @@ class PlannedCluster {
                               [](std::uint32_t) { return ""; })
       : get_rack_(std::move(get_rack)), view_(planner_.make_first_view(RunId{1}, make_process())) {}
 
+  /// Starts from `restored`, on processes with `memory_limit_bytes` each.
+  PlannedCluster(const RestoredShards& restored, std::uint64_t memory_limit_bytes)
+      : get_rack_([](std::uint32_t) { return ""; }),
+        memory_limit_bytes_(memory_limit_bytes),
+        view_(planner_.make_first_view(RunId{1}, make_process(), restored)) {}
+
+  /// Applies to the processes that are made from now on.
+  void set_memory_limit(std::uint64_t bytes) { memory_limit_bytes_ = bytes; }
+
   [[nodiscard]] const View& get_view() const { return view_; }
 
   ProcessInfo make_process() {
@@ -23,7 +32,8 @@ class PlannedCluster {
     return {.nonce = ProcessNonce{number},
             .worker_count = 4,
             .host = "host" + std::to_string(number),
-            .failure_domain = get_rack_(number)};
+            .failure_domain = get_rack_(number),
+            .memory_limit_bytes = memory_limit_bytes_};
   }
 
   void join_nodes(std::size_t count, const std::set<NodeId>& silent_nodes = {}) {
@@ -61,8 +71,8 @@ class PlannedCluster {
            view_.voters != previous.voters;
   }
 
-  /// Promotes every learner and deletes every retiring shard until the view is stable. Returns the number of
-  /// views that this took, at most 50.
+  /// Completes every load, promotes every learner and deletes every retiring shard until the view is stable.
+  /// Returns the number of views that this took, at most 50.
   int settle_view(const std::set<NodeId>& silent_nodes = {}) {
     int view_count = 0;
     for (; view_count < 50; ++view_count) {
@@ -70,6 +80,9 @@ class PlannedCluster {
       for (const ShardConfig& shard : view_.shards) {
         if (shard.is_retiring()) {
           requests.deletions[shard.id] = {};
+        }
+        if (shard.loader != NodeId::none) {
+          requests.loaded_shards.insert({.shard = shard.id, .loader = shard.loader});
         }
         for (const Learner& learner : shard.learners) {
           requests.promotions.insert({.shard = shard.id, .version = shard.version, .learner = learner.node});
@@ -86,6 +99,7 @@ class PlannedCluster {
   Planner planner_{3};
   std::function<std::string(std::uint32_t)> get_rack_;
   std::uint32_t process_count_ = 0;
+  std::uint64_t memory_limit_bytes_ = unlimited_memory_bytes;
   View view_;
 };
 

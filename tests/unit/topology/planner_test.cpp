@@ -269,29 +269,36 @@ TEST(Planner, FounderOwnsTheRootOfRestoredShardsWithSparseIds) {
   EXPECT_FALSE(view.is_shard_deleted(ShardId{90}));
 }
 
-/// Returns a run that restores 8 task shards and 8 object shards of 100 MB each, on nodes with 1 GB each.
-View start_restore(std::uint32_t node_count) {
-  RestoredShards restored{.next_shard_id = ShardId{16}};
-  for (std::uint32_t id = 0; id < 16; ++id) {
+constexpr std::uint64_t gigabyte = 1'000'000'000;
+
+/// Returns a run on nodes with 1 GB each. It restores 20 small task shards, and 4 GB of objects.
+PlannedCluster start_restore(std::uint32_t node_count) {
+  RestoredShards restored{.next_shard_id = ShardId{20 + default_object_shard_count}};
+  for (std::uint32_t id = 0; id < to_number(restored.next_shard_id); ++id) {
     restored.shards.push_back({.id = ShardId{id},
-                               .kind = id < 8 ? ShardKind::tasks : ShardKind::objects,
-                               .memory_bytes = 100'000'000});
+                               .kind = id < 20 ? ShardKind::tasks : ShardKind::objects,
+                               .memory_bytes = id < 20 ? 1000 : 4 * gigabyte / default_object_shard_count});
   }
-  const auto make_process = [](std::uint32_t number) {
-    return ProcessInfo{.nonce = ProcessNonce{number}, .worker_count = 1, .memory_limit_bytes = 1'000'000'000};
-  };
-  const Planner planner(3, 8);
-  const View view = planner.make_first_view(RunId{1}, make_process(1), restored);
-  ViewRequests requests{.voters = view.voters};
-  for (std::uint32_t number = 2; number <= node_count; ++number) {
-    requests.joins[ProcessNonce{number}] = make_process(number);
+  PlannedCluster cluster(restored, gigabyte);
+  cluster.join_nodes(node_count - 1);
+  return cluster;
+}
+
+/// Returns the highest share of a member's memory limit that its replicas fill.
+double find_highest_memory_share(const View& view) {
+  std::map<NodeId, double> shares;
+  for (const ShardConfig& shard : view.shards) {
+    for (const NodeId replica : shard.replicas) {
+      shares[replica] += static_cast<double>(shard.memory_bytes) /
+                         static_cast<double>(view.find_member(replica)->process.memory_limit_bytes);
+    }
   }
-  return apply_delta(view, planner.plan_delta(view, requests));
+  return std::ranges::max(std::views::values(shares));
 }
 
 TEST(Planner, EachJoinerLoadsAnUnloadedTaskShardAsItsOwn) {
-  const View view = start_restore(8);
-  EXPECT_EQ(view.shards.size(), 16U);
+  const View view = start_restore(20).get_view();
+  EXPECT_EQ(view.shards.size(), 20 + default_object_shard_count);
   for (const Member& member : view.members) {
     EXPECT_EQ(view.get_shard(member.task_shard).loader, member.id);
   }
@@ -299,9 +306,28 @@ TEST(Planner, EachJoinerLoadsAnUnloadedTaskShardAsItsOwn) {
 }
 
 TEST(Planner, NothingIsLoadedUntilAllObjectsFit) {
-  const MemoryDemand demand = find_memory_shortage(start_restore(3), 3).value_or(MemoryDemand{});
-  EXPECT_EQ(demand.available_bytes, 3'000'000'000U);
-  EXPECT_EQ(demand.required_bytes, 6'400'000'000U);
+  const MemoryDemand demand = find_memory_shortage(start_restore(15).get_view(), 3).value_or(MemoryDemand{});
+  EXPECT_EQ(demand.available_bytes, 15 * gigabyte);
+  EXPECT_EQ(demand.required_bytes / gigabyte, 16U);
+}
+
+TEST(Planner, RestoredReplicasFillTheMemoryLimitsEvenly) {
+  for (const std::uint32_t node_count : {17U, 20U, 24U, 48U}) {
+    PlannedCluster cluster = start_restore(node_count);
+    EXPECT_LT(cluster.settle_view(), 20);
+    EXPECT_FALSE(cluster.get_view().has_unloaded_shard());
+    EXPECT_LE(find_highest_memory_share(cluster.get_view()), std::max(12.0 / node_count, 0.5) + 0.07);
+  }
+}
+
+TEST(Planner, NodeWithLittleMemoryGetsFewReplicas) {
+  PlannedCluster cluster = start_restore(30);
+  cluster.settle_view();
+  cluster.set_memory_limit(gigabyte / 10);
+  cluster.join_nodes(10);
+  cluster.apply_requests({.leaves = {NodeId{2}, NodeId{3}, NodeId{4}, NodeId{5}}});
+  EXPECT_LT(cluster.settle_view(), 20);
+  EXPECT_LE(find_highest_memory_share(cluster.get_view()), 0.57);
 }
 
 TEST(ViewInvariants, RefuseEachFaultyPlan) {
