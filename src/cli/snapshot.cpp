@@ -2,7 +2,6 @@
 
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
-#include "client/job_status.hpp"
 #include "os/backoff.hpp"
 #include "os/console.hpp"
 
@@ -24,8 +23,8 @@ RunDescription fetch_running_job(JobClient& client, Duration timeout) {
 /// Returns a run whose latest saved snapshot started after the call, or nothing if the snapshot failed.
 std::optional<RunDescription> take_snapshot(JobClient& client, Duration timeout) {
   RunDescription run = fetch_running_job(client, timeout);
-  if (const std::optional<std::string> reason = find_snapshot_blocker(run.view)) {
-    throw std::runtime_error(fmt::format("cannot take a snapshot, because {}", *reason));
+  if (const char* reason = run.view.find_snapshot_blocker()) {
+    throw std::runtime_error(fmt::format("cannot take a snapshot, because {}", reason));
   }
   const SnapshotRequest request{.run_id = run.view.run_id,
                                 .snapshot = run.view.recovery.started_snapshot + 1};
@@ -55,9 +54,8 @@ CommandAction define_snapshot_command(CLI::App& command) {
       client.follow_job(100ms * attempt, job->timeout);
     }
     throw std::runtime_error(
-        fmt::format("{} snapshots in a row failed; the event snapshot_failed in the coordinator's event log "
-                    "has the cause",
-                    max_attempt_count));
+        fmt::format("{} snapshots in a row failed: {}", max_attempt_count,
+                    fetch_running_job(client, job->timeout).view.recovery.failure.cause));
   };
 }
 

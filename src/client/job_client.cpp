@@ -8,6 +8,7 @@
 
 #include "os/backoff.hpp"
 #include "os/system.hpp"
+#include "storage/saved_work.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -74,6 +75,7 @@ void JobClient::read_directory() {
   } else if (state.run_end && state.run_end->kind == RunEndKind::restarting) {
     pending_restart_ = std::move(state.run_end);
   } else if (state.run_end) {
+    state.run_end->cause += "; " + describe_saved_work(*location_.directory);
     end_ = std::move(*state.run_end);
   } else if (state.contacts) {
     const std::optional<std::string> token =

@@ -23,6 +23,7 @@
 #include "os/system.hpp"
 #include "storage/failure_file.hpp"
 #include "storage/recovery_files.hpp"
+#include "storage/saved_work.hpp"
 #include "storage/solution_location.hpp"
 #include "workers/mapped_files.hpp"
 
@@ -122,8 +123,8 @@ class Launcher {
   }
 
   /// Continues the paused nodes, since their `resume` actions no longer run.
-  void stop_schedule(Duration kill_delay) {
-    kill_time_ = std::min(kill_time_, get_monotonic_time() + kill_delay);
+  void stop_schedule(std::optional<Duration> kill_delay) {
+    kill_time_ = std::min(kill_time_, kill_delay ? get_monotonic_time() + *kill_delay : never);
     is_schedule_active_ = false;
     for (const std::uint32_t number : std::exchange(paused_numbers_, {})) {
       children_.signal_child(number, SIGCONT, "resume");
@@ -133,10 +134,10 @@ class Launcher {
   void handle_signals() {
     if (get_interrupt_count() > 0 && !std::exchange(has_forwarded_interrupt_, true)) {
       children_.signal_all_children(SIGINT, "interrupt");
-      stop_schedule(suspension_timeout + exit_timeout);
+      stop_schedule(std::nullopt);  // A final snapshot may take any time.
     }
     if (get_interrupt_count() > 1) {
-      stop_schedule({});
+      stop_schedule(Duration{});
     }
     if (is_leave_requested() && !std::exchange(has_forwarded_leave_, true)) {
       children_.signal_all_children(SIGTERM, "leave");
@@ -175,7 +176,7 @@ class Launcher {
     // Further nodes would most probably fail in the same way, or would undo the suspension.
     if (children_.get_children().empty() && !settings_.machine &&
         (has_failed_node_ || (has_suspended_node_ && is_job_suspended()))) {
-      stop_schedule({});
+      stop_schedule(Duration{});
     }
   }
 
@@ -408,9 +409,9 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
     print_diagnostic("this machine has no node left, and the job has no result");
     return is_leave_requested() ? ExitCode::success : ExitCode::suspended;
   }
-  print_diagnostic(fmt::format("the job is suspended{}; to resume it, run:\n  {}",
-                               state.run_end ? ": " + state.run_end->cause : "",
-                               format_resume_command(settings, directory)));
+  print_diagnostic(fmt::format("the job is suspended{}; {}; to resume it, run:\n  {}",
+                               state.run_end ? ": " + state.run_end->cause : " without a final snapshot",
+                               describe_saved_work(directory), format_resume_command(settings, directory)));
   return ExitCode::suspended;
 }
 

@@ -10,13 +10,20 @@
 #include <cerrno>
 #include <optional>
 #include <system_error>
+#include <vector>
 
 #include "os/system.hpp"
 
 namespace lifeline::detail {
 namespace {
 
-constexpr std::array handled_signals{SIGTERM, SIGUSR1, SIGINT};
+std::vector<int> list_handled_signals() {
+  std::vector<int> signals{SIGTERM, SIGUSR1, SIGINT};
+  if (struct sigaction action{}; ::sigaction(SIGHUP, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
+    signals.push_back(SIGHUP);
+  }
+  return signals;
+}
 
 std::atomic<int> notification_descriptor = -1;
 std::atomic<bool> has_leave_signal = false;
@@ -51,6 +58,8 @@ void on_signal(int signal_number) {
   }
   if (signal_number == SIGINT) {
     ++interrupt_count;
+  } else if (unsigned no_count = 0; signal_number == SIGHUP) {
+    interrupt_count.compare_exchange_strong(no_count, 1);
   } else if (signal_number != SIGCHLD) {
     has_leave_signal = true;
   }
@@ -74,7 +83,7 @@ void install_handler(int signal_number) {
 sigset_t get_handled_signals() {
   sigset_t signals;
   ::sigemptyset(&signals);
-  for (const int signal_number : handled_signals) {
+  for (const int signal_number : list_handled_signals()) {
     ::sigaddset(&signals, signal_number);
   }
   return signals;
@@ -109,7 +118,7 @@ void install_signal_handlers() {
   if (notification_descriptor < 0) {
     throw std::system_error(errno, std::generic_category(), "eventfd");
   }
-  std::ranges::for_each(handled_signals, install_handler);
+  std::ranges::for_each(list_handled_signals(), install_handler);
   disarm_write_signals();
 }
 

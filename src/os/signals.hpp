@@ -7,7 +7,7 @@
 
 namespace lifeline::detail {
 
-/// SIGTERM, SIGUSR1 and SIGINT.
+/// SIGTERM, SIGUSR1, SIGINT, and SIGHUP unless it is ignored, as under nohup.
 sigset_t get_handled_signals();
 
 /// Like sigaction(), but a forked child has the previous action again.
@@ -29,7 +29,7 @@ void install_child_signal_handler();
 bool is_leave_requested();
 void request_leave();
 
-/// The number of SIGINTs so far.
+/// The number of SIGINTs so far. A SIGHUP counts only as the first, since a closing terminal sends several.
 unsigned get_interrupt_count();
 
 /// The monotonic time of the first SIGINT or request to leave, or `never`.

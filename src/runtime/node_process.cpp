@@ -19,6 +19,7 @@
 #include "runtime/run_session.hpp"
 #include "runtime/run_storage.hpp"
 #include "storage/failure_file.hpp"
+#include "storage/saved_work.hpp"
 #include "storage/solution_location.hpp"
 #include "workers/derived_data.hpp"
 
@@ -156,7 +157,9 @@ class NodeProcess {
       context_.log_event("left", "while not a member", statistics_);
       return ExitCode::success;
     }
-    return get_interrupt_count() > 0 ? NextStep(report_suspension(interrupt_cause)) : std::nullopt;
+    return get_interrupt_count() > 0
+               ? NextStep(report_suspension(interrupt_cause, "stopped without a final snapshot"))
+               : std::nullopt;
   }
 
   /// The run's founder has not yet written its files, or they are damaged.
@@ -428,12 +431,14 @@ class NodeProcess {
     return settings_.is_quiet ? result.get_exit_code() : detail::report_result(result, settings_.prints_json);
   }
 
-  ExitCode report_suspension(std::string_view cause) {
+  ExitCode report_suspension(std::string_view cause, std::string_view summary = "the job is suspended") {
     context_.log_event("suspended", cause);
     if (!settings_.is_quiet) {
       context_.get_log().write_diagnostic(fmt::format(
-          "the job is suspended: {}{}", cause,
-          settings_.has_shared_directory() ? "; start a node on its job directory to resume it" : ""));
+          "{}: {}; {}", summary, cause,
+          settings_.has_shared_directory()
+              ? describe_saved_work(directory_) + "; start a node on its job directory to resume it"
+              : "nothing is saved while a node that was started with --seed is a member"));
     }
     return ExitCode::suspended;
   }

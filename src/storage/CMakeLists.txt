@@ -1,5 +1,6 @@
 lifeline_add_layer(storage
   SOURCES
+    disk_shard_reader.cpp
     disk_snapshot_store.cpp
     failure_file.cpp
     invocation_json.cpp
@@ -13,6 +14,7 @@ lifeline_add_layer(storage
     run_liveness.cpp
     run_lock.cpp
     snapshot_catalog.cpp
+    saved_work.cpp
     snapshot_files.cpp
     solution_file.cpp
     solution_location.cpp

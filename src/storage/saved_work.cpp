@@ -1,0 +1,58 @@
+#include "storage/saved_work.hpp"
+
+#include <fmt/format.h>
+
+#include "os/quantities.hpp"
+#include "os/system.hpp"
+#include "storage/snapshot_catalog.hpp"
+#include "storage/snapshot_files.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+std::optional<SnapshotName> find_latest_snapshot(const JobDirectory& directory) {
+  const JobDescription description = directory.read_description().value_or(JobDescription{.run_number = 0});
+  std::optional<SnapshotName> latest;
+  if (!description.snapshots.empty()) {
+    latest = description.snapshots.front();
+  }
+  for (const std::uint32_t run_number : directory.list_run_numbers()) {
+    if (run_number >= description.run_number) {
+      for (const SnapshotName snapshot : SnapshotCatalog(directory).list_complete_snapshots(run_number)) {
+        latest = std::max(latest, std::optional(snapshot));
+      }
+    }
+  }
+  return latest;
+}
+
+std::string describe_contents(const JobDirectory& directory, SnapshotName snapshot) {
+  const auto reader = SnapshotReader::open_snapshot(SnapshotCatalog(directory).get_snapshot_path(snapshot));
+  if (!reader) {
+    return fmt::format("{} has no manifest", describe_snapshot(snapshot));
+  }
+  const std::optional<std::uint64_t> unix_time_ns = reader->get_unix_time_ns();
+  if (!unix_time_ns) {
+    return fmt::format("{}, from release 0.1, holds the saved work", describe_snapshot(snapshot));
+  }
+  std::uint64_t task_count = reader->get_manifest().deleted_totals.statistics.task_count;
+  for (const SavedShard& shard : reader->get_manifest().shards) {
+    task_count += shard.size.completed_task_count;
+  }
+  const Duration age = std::max(Duration(get_unix_time_ns()) - Duration(*unix_time_ns), Duration{});
+  return fmt::format("{}, written {} ago, holds {} completed tasks", describe_snapshot(snapshot),
+                     format_duration(std::round(to_seconds(age))), task_count);
+}
+
+}  // namespace
+
+std::string describe_saved_work(const JobDirectory& directory) {
+  try {
+    const std::optional<SnapshotName> snapshot = find_latest_snapshot(directory);
+    return snapshot ? describe_contents(directory, *snapshot) : "no snapshot exists, so no work is saved";
+  } catch (const std::exception& error) {
+    return fmt::format("the latest snapshot cannot be read ({})", error.what());
+  }
+}
+
+}  // namespace lifeline::detail
