@@ -6,8 +6,9 @@ import math
 import os
 import signal
 import subprocess
+import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -155,3 +156,24 @@ class Process:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
         self._popen.wait()
+
+
+@contextlib.contextmanager
+def throttle_process(process: Process, running_s: float = 0.005, stopped_s: float = 0.495) -> Iterator[None]:
+    """Stop and continue `process` in turn. The defaults leave it 1% of the time."""
+    is_done = threading.Event()
+
+    def alternate_signals() -> None:
+        while not is_done.is_set():
+            process.send_signal(signal.SIGSTOP)
+            is_done.wait(stopped_s)
+            process.send_signal(signal.SIGCONT)
+            is_done.wait(running_s)
+
+    thread = threading.Thread(target=alternate_signals)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_done.set()
+        thread.join()

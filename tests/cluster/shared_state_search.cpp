@@ -25,6 +25,7 @@ struct SharedStateSearch {
   Integer task_count = 1'000'000'000;
   Integer round_count = 1;
   Integer sleep_us = 0;
+  Integer step_count = 1;
   Integer compute_us = 0;
   Integer value_size = 0;
   Integer key_count = 1000;
@@ -45,6 +46,7 @@ struct SharedStateSearch {
     arguments.add("--task-count", "The number of tasks in each round", task_count, 1);
     arguments.add("--rounds", "The number of rounds", round_count, 1);
     arguments.add("--sleep-us", "The time that each task sleeps", sleep_us);
+    arguments.add("--steps", "Repeats the sleep, so that a stopped process falls behind", step_count);
     arguments.add("--compute-us", "The CPU time of each task", compute_us);
     arguments.add("--value-size", "The size of the table value that each task inserts", value_size);
     arguments.add("--key-count", "The number of distinct table keys", key_count, 1);
@@ -56,7 +58,9 @@ struct SharedStateSearch {
   [[nodiscard]] Task make_root() const { return {0, task_count}; }
 
   void execute(const Task& task, lifeline::Context<SharedStateSearch>& context) const {
+    for (Integer step = 0; step < step_count; ++step) {
     std::this_thread::sleep_for(std::chrono::microseconds(sleep_us));
+}
     const auto end_time = get_thread_cpu_time() + std::chrono::microseconds(compute_us);
     while (get_thread_cpu_time() < end_time) {
     }
