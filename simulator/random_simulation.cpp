@@ -48,7 +48,8 @@ NetworkConditions draw_network_conditions(Random& random) {
           .maximum_jitter = random.draw_log_uniform_duration(10us, 3ms),
           .duplication_probability = random.draw_element({0.0, 0.0, 0.02}),
           .reordering_probability = random.draw_element({0.0, 0.0, 0.05}),
-          .maximum_reordering_delay = random.draw_log_uniform_duration(1ms, 30ms)};
+          .maximum_reordering_delay = random.draw_log_uniform_duration(1ms, 30ms),
+          .unread_data_probability = random.draw_element({0.0, 0.2, 1.0})};
 }
 
 /// Sizes the work so that the run often ends during the fault phase, and sometimes at its very start.

@@ -105,7 +105,8 @@ def measure_add_delay(options: argparse.Namespace) -> None:
     with create_cluster() as cluster:
         arguments = ["--count-tasks", "--sleep-us", 5000]
         nodes = cluster.start_busy_nodes(NODE_COUNT, *arguments)
-        command = [str(BIN_DIRECTORY / "lifeline"), "client", "--monitor", f"--job-dir={cluster.job_directory}"]
+        command = [str(BIN_DIRECTORY / "lifeline"), "client", "--monitor"]
+        command += ["--job-dir", str(cluster.job_directory)]
         counts: dict[str, int] = {}
         max_delay_s = 0.0
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as client:

@@ -111,6 +111,12 @@ void LivenessChecker::check_process(const Process& process) {
   if (process.is_leaving()) {
     check_property(!is_overdue(history.leave_time, leave_timeout), "liveness", "leaver p{} has not exited",
                    process.get_index());
+  } else if (history.is_straggler) {
+    const Duration backoff = history.straggler_count > 1 ? 16min : 1min;
+    check_property(
+        !is_overdue(process.get_id() == NodeId::none ? activity.last_member_time : history.straggler_time,
+                    process.get_id() == NodeId::none ? admission_timeout + backoff : leave_timeout),
+        "liveness", "straggler p{} has not left, or not returned", process.get_index());
   } else if (process.get_id() == NodeId::none) {
     const Duration backoff =
         history.fencing_count > 1 ? rejoin_backoff_lease_count * cluster_->get_settings().job.lease : 0s;

@@ -66,7 +66,8 @@ void MembershipChecker::check_evictions(const View& view) {
   }
   for (const Member& member : previous_view_.members) {
     const Process& process = cluster_->get_process(member.id);
-    if (view.find_member(member.id) == nullptr && process.is_alive() && !process.is_leaving()) {
+    if (view.find_member(member.id) == nullptr && process.is_alive() && !process.is_leaving() &&
+        !process.get_history().is_straggler) {
       check_property(budget.is_impaired(process) || cluster_->get_time() <= quorum_repair_time_,
                      "false eviction", "view {} evicts n{}, which had no fault", view.epoch,
                      to_number(member.id));
@@ -104,6 +105,11 @@ void MembershipChecker::check_outcome(const View& view) const {
   }
   check_property(is_justified, "unjustified outcome", "the run ends as {}: {}", get_name(view.outcome.state),
                  text);
+}
+
+void MembershipChecker::on_branch(const Process& process, std::string_view branch) {
+  check_property(branch != "straggler_detected" || faults_->get_budget().is_impaired(process),
+                 "false straggler", "p{} finds itself slow, but had no fault", process.get_index());
 }
 
 void MembershipChecker::on_end(const Process& process) {

@@ -11,6 +11,7 @@ class MembershipChecker final : public Observer {
   MembershipChecker(Cluster& cluster, const FaultInjector& faults) : cluster_(&cluster), faults_(&faults) {}
 
   void on_view(const View& view) override;
+  void on_branch(const Process& process, std::string_view branch) override;
   void on_end(const Process& process) override;
 
  private:

@@ -14,9 +14,6 @@ constexpr int handshake_message_count = 5;
 /// A control message overtakes the data lane, but not what the kernel and the switches have queued.
 constexpr Duration maximum_control_queueing_delay = 200ms;
 
-/// The kernel resets the connections of an ended process that have unread data, and closes the others.
-constexpr double unread_data_probability = 0.2;
-
 }  // namespace
 
 Time Network::Link::pass_packet(const Packet& packet, Time time) {
@@ -73,7 +70,7 @@ void Network::close_endpoint(EndpointIndex endpoint, CloseMode mode) {
                            [this, endpoint, destination = peer] {
                              endpoints_[destination].connections.erase(endpoint);
                              notify_listener(endpoint, destination,
-                                             random_->draw_boolean(unread_data_probability)
+                                             random_->draw_boolean(conditions_.unread_data_probability)
                                                  ? &NetworkListener::on_connection_lost
                                                  : &NetworkListener::on_connection_closed);
                            });

@@ -28,6 +28,8 @@ struct NetworkConditions {
   /// The CPU time of sending or receiving one message. An endpoint handles its messages one after another.
   Duration message_cpu_time{};
   double cpu_share = 1;  ///< The share of a core that an endpoint gets for its messages.
+  /// The kernel resets the connections of an ended process that have unread data, and closes the others.
+  double unread_data_probability = 0;
 };
 
 struct Packet {

@@ -167,6 +167,11 @@ void Process::send(const Address& address, Bytes message, Lane lane) {
 
 void Process::log_event(std::string_view event, std::string_view detail) {
   cluster_->trace(this, "event {} {}", event, detail);
+  if (event == "slow") {
+    ++history_.straggler_count;
+    history_.straggler_time = cluster_->get_time();
+  }
+  history_.is_straggler = event == "slow" || (history_.is_straggler && event != "joined");
 }
 
 void Process::trace_branch(std::string_view branch) {
@@ -190,7 +195,10 @@ void Process::on_packet(const Packet& packet) {
 }
 
 void Process::on_connection_closed(EndpointIndex peer) {
-  on_connection_lost(peer);
+  apply_input([this, peer](Node& node) {
+    node.on_connection_closed(cluster_->get_network().get_address(peer));
+    node.on_connection_lost(cluster_->get_network().get_address(peer));
+  });
 }
 
 void Process::on_connection_lost(EndpointIndex peer) {

@@ -80,6 +80,9 @@ bool FaultBudget::is_within_tolerance(const Fault& fault, const std::vector<Proc
   for (const Process* process : cluster_->get_live_processes()) {
     const bool is_leaver = process->is_leaving() || std::ranges::count(leavers, process) > 0;
     has_leaver = has_leaver || is_leaver;
+    if (process->get_history().is_straggler) {
+      continue;
+    }
     staying_count +=
         !is_leaver && process->get_history().join_time <= outage_start_time - integration_time ? 1 : 0;
   }

@@ -178,6 +178,12 @@ void FaultInjector::suspend_run(Process& process) {
       [](Node& node) { node.request_end(RunState::suspended, "requested by the simulator"); });
 }
 
+void FaultInjector::on_branch(const Process& process, std::string_view branch) {
+  if (branch == "straggler_detected") {
+    budget_.record_leave({&cluster_->get_process(process.get_nonce())});
+  }
+}
+
 void FaultInjector::on_end(const Process& process) {
   const std::optional<NodeExit>& exit = process.get_history().exit;
   const bool is_member = cluster_->get_latest_view().find_process(process.get_nonce()) != nullptr;

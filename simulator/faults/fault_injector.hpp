@@ -62,6 +62,9 @@ class FaultInjector final : public Observer {
   void suspend_run(Process& process);
   [[nodiscard]] bool has_requested_suspension() const { return has_requested_suspension_; }
 
+  /// A straggler is a leaver.
+  void on_branch(const Process& process, std::string_view branch) override;
+
   /// A process that gives up after a timeout is a crash for the rest of the run.
   void on_end(const Process& process) override;
 

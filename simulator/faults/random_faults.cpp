@@ -12,10 +12,11 @@ constexpr std::size_t maximum_process_count = 24;
 RandomFaults::RandomFaults(Cluster& cluster, FaultInjector& faults, ProcessMix mix)
     : cluster_(&cluster), faults_(&faults), random_(&cluster.get_random()), mix_(mix) {
   const std::vector<Action> all_actions{
-      &RandomFaults::join_processes,  &RandomFaults::reclaim_processes, &RandomFaults::replace_processes,
-      &RandomFaults::crash_processes, &RandomFaults::crash_processes,   &RandomFaults::pause_processes,
-      &RandomFaults::break_link,      &RandomFaults::isolate_processes, &RandomFaults::reset_connections,
-      &RandomFaults::degrade_network, &RandomFaults::request_snapshot,  &RandomFaults::starve_processes};
+      &RandomFaults::join_processes,   &RandomFaults::reclaim_processes, &RandomFaults::replace_processes,
+      &RandomFaults::crash_processes,  &RandomFaults::crash_processes,   &RandomFaults::pause_processes,
+      &RandomFaults::break_link,       &RandomFaults::isolate_processes, &RandomFaults::reset_connections,
+      &RandomFaults::degrade_network,  &RandomFaults::request_snapshot,  &RandomFaults::starve_processes,
+      &RandomFaults::throttle_workers, &RandomFaults::limit_links};
   actions_ = random_->draw_sample(all_actions, random_->draw_integer<std::size_t>(2, all_actions.size()));
   if (random_->draw_boolean(0.04)) {
     actions_.push_back(&RandomFaults::suspend_run);
@@ -111,7 +112,7 @@ Duration RandomFaults::draw_fault_duration() {
 
 CutOptions RandomFaults::draw_cut_options() {
   return {random_->draw_element({Direction::both, Direction::both, Direction::inbound, Direction::outbound}),
-          random_->draw_boolean(0.5)};
+          random_->draw_boolean(0.5), random_->draw_boolean(0.2)};
 }
 
 void RandomFaults::on_packet(const Packet& packet) {
@@ -169,6 +170,16 @@ void RandomFaults::starve_processes(const ProcessList& victims) {
   const Duration duration = 2 * draw_fault_duration();
   const Duration lease = cluster_->get_settings().job.lease;
   faults_->starve_processes(victims, duration, random_->draw_log_uniform_duration(lease / 32, lease));
+}
+
+void RandomFaults::throttle_workers(const ProcessList& victims) {
+  const Duration duration = 2 * draw_fault_duration();
+  faults_->throttle_workers(victims, duration, random_->draw_element({0.01, 0.05, 0.5}));
+}
+
+void RandomFaults::limit_links(const ProcessList& victims) {
+  const Duration duration = 2 * draw_fault_duration();
+  faults_->limit_links(victims, duration, random_->draw_element({5e3, 150e3, 1e6}));
 }
 
 void RandomFaults::isolate_processes(const ProcessList& victims) {

@@ -38,6 +38,8 @@ class RandomFaults {
   void crash_processes(const ProcessList& victims);
   void pause_processes(const ProcessList& victims);
   void starve_processes(const ProcessList& victims);
+  void throttle_workers(const ProcessList& victims);
+  void limit_links(const ProcessList& victims);
   void isolate_processes(const ProcessList& victims);
   void break_link(const ProcessList& victims);
   void reset_connections(const ProcessList& victims);

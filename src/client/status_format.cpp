@@ -54,6 +54,18 @@ nlohmann::ordered_json make_member_json(const MemberStatus& status, const RunDes
           {"statistics", make_statistics_json(node.own_statistics)}};
 }
 
+nlohmann::ordered_json list_stragglers(const View& view) {
+  auto stragglers = nlohmann::ordered_json::array();
+  for (const Straggler& straggler : view.stragglers) {
+    stragglers.push_back({{"id", straggler.id},
+                          {"pid", straggler.process.pid},
+                          {"address", straggler.process.address},
+                          {"host", straggler.process.host},
+                          {"cause", straggler.cause}});
+  }
+  return stragglers;
+}
+
 std::string format_count(std::uint64_t count, std::string_view singular, std::string_view plural) {
   return fmt::format("{} {}", count, count == 1 ? singular : plural);
 }
@@ -124,6 +136,11 @@ std::string format_summary(const JobStatus& status) {
   };
   text += describe_invocation(status.invocation);
   add_line("nodes", describe_nodes(status));
+  for (const Straggler& straggler : view.stragglers) {
+    const ProcessInfo& process = straggler.process;
+    add_line("slow node", fmt::format("{} at {} on {}, pid {}: {}", to_number(straggler.id), process.address,
+                                      process.host, process.pid, straggler.cause));
+  }
   add_line("tasks",
            fmt::format("{} committed{}", format_quantity(static_cast<double>(status.work.task_count)),
                        status.tasks_per_second
@@ -187,6 +204,7 @@ std::string format_status_json(const JobStatus& status) {
     document["run_count"] = status.run->run_number;
     document["elapsed_seconds"] = to_seconds(status.run->elapsed_time);
     document["tolerated_crash_count"] = get_tolerated_crash_count(status.run->view);
+    document["slow_nodes"] = list_stragglers(status.run->view);
     document["has_snapshots"] = status.run->view.has_shared_directory();
     document["latest_snapshot"] = status.run->view.recovery.saved_snapshot;
     document["task_shard_count"] = status.run->view.count_task_shards();

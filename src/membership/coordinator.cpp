@@ -14,9 +14,9 @@ constexpr std::uint8_t max_forward_count = 2;
 constexpr Duration batch_time_per_member = microseconds(20);
 
 bool is_empty(const ViewDelta& delta, const View& view) {
-  return delta.removed_members.empty() && delta.changed_members.empty() && delta.changed_shards.empty() &&
-         delta.deleted_shards.empty() && delta.voters == view.voters && !delta.completes_phase &&
-         !delta.phase && !delta.outcome && !delta.recovery;
+  return delta.removed_members.empty() && delta.changed_members.empty() && delta.new_stragglers.empty() &&
+         delta.changed_shards.empty() && delta.deleted_shards.empty() && delta.voters == view.voters &&
+         !delta.completes_phase && !delta.phase && !delta.outcome && !delta.recovery;
 }
 
 }  // namespace
@@ -93,6 +93,12 @@ void Coordinator::on_report(Report report) {
   for (const NodeId id : report.leaves) {
     needs_plan_ |= requests_.leaves.insert(id).second;
   }
+  for (Straggler& straggler : report.stragglers) {
+    if (context_.get_view().find_member(straggler.id) != nullptr) {
+      requests_.leaves.insert(straggler.id);
+      needs_plan_ |= eviction_policy_.record_straggler(std::move(straggler));
+    }
+  }
   for (const Promotion& promotion : report.promotions) {
     if (const ShardConfig* shard = context_.get_view().find_shard(promotion.shard);
         shard == nullptr || shard->version != promotion.version) {
@@ -130,6 +136,9 @@ std::string Coordinator::describe_eviction(NodeId node) const {
   const auto eviction = std::ranges::find(requests_.evictions, node, &Eviction::node);
   if (eviction == requests_.evictions.end()) {
     return "an earlier coordinator proposed it";
+  }
+  if (context_.get_view().is_straggler(node)) {
+    return "it is slow";
   }
   if (eviction->broken_link_peer != NodeId::none) {
     return fmt::format("its link to node {} is broken", to_number(eviction->broken_link_peer));
@@ -295,6 +304,7 @@ void Coordinator::propose_next_view() {
   if (!outcome_) {
     requests_.voters = select_voters();
     delta = planner_.plan_delta(view, requests_);
+    delta.new_stragglers = eviction_policy_.get_new_stragglers();
     delta.completes_phase = completes_phase_;
     delta.phase = next_phase_;
     if (recovery_ != view.recovery) {

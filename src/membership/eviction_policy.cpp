@@ -24,8 +24,23 @@ void EvictionPolicy::record_suspicion(const Suspicion& suspicion) {
   suspicion_times_[suspicion.suspect] = context_.get_time();
   suspected_link_times_[std::minmax(suspicion.observer, suspicion.suspect)] = context_.get_time();
   if (suspicion.is_accusation) {
-    accusations_[Link(suspicion.observer, suspicion.suspect)].last_report_time = context_.get_time();
+    Accusation& accusation = accusations_[Link(suspicion.observer, suspicion.suspect)];
+    accusation.last_report_time = context_.get_time();
+    accusation.has_exited = suspicion.has_exited;
   }
+}
+
+bool EvictionPolicy::record_straggler(Straggler straggler) {
+  const NodeId id = straggler.id;
+  return stragglers_.emplace(id, std::move(straggler)).second;
+}
+
+std::vector<Straggler> EvictionPolicy::get_new_stragglers() const {
+  std::vector<Straggler> new_stragglers;
+  std::ranges::copy_if(
+      std::views::values(stragglers_), std::back_inserter(new_stragglers),
+      [this](const Straggler& straggler) { return !context_.get_view().is_straggler(straggler.id); });
+  return new_stragglers;
 }
 
 void EvictionPolicy::poll() {
@@ -38,6 +53,12 @@ void EvictionPolicy::poll() {
 
 bool EvictionPolicy::has_missed_probe(NodeId suspect) const {
   return detector_.get_silence(suspect) >= context_.get_settings().get_retry_interval();
+}
+
+bool EvictionPolicy::has_exited(NodeId suspect) const {
+  return detector_.is_refusing(suspect) && std::ranges::any_of(accusations_, [suspect](const auto& entry) {
+           return entry.first.second == suspect && entry.second.has_exited;
+         });
 }
 
 std::set<NodeId> EvictionPolicy::find_silent_suspects() const {
@@ -59,7 +80,7 @@ std::set<NodeId> EvictionPolicy::find_silent_suspects() const {
 void EvictionPolicy::request_probes() {
   std::map<NodeId, std::vector<NodeId>> suspects_by_witness;
   for (const NodeId suspect : std::views::keys(suspicion_times_)) {
-    if (has_missed_probe(suspect) && !detector_.is_dead(suspect)) {
+    if (has_missed_probe(suspect) && !has_exited(suspect)) {
       for (const NodeId voter : context_.get_view().voters) {
         if (voter != context_.get_self() && voter != suspect) {
           suspects_by_witness[voter].push_back(suspect);
@@ -110,13 +131,18 @@ std::vector<Eviction> EvictionPolicy::find_evictions() {
   }
   std::vector<Eviction> evictions;
   for (const NodeId node : accused_nodes) {
-    if (detector_.is_dead(node) || prober_.is_silent_to_majority(node)) {
-      evictions.push_back({.node = node, .is_dead = detector_.is_dead(node)});
+    if (has_exited(node) || prober_.is_silent_to_majority(node)) {
+      evictions.push_back({.node = node, .is_dead = has_exited(node)});
     }
   }
   if (const std::optional<Eviction> endpoint = evictions.empty() ? choose_endpoint() : std::nullopt) {
     context_.trace_branch("link_endpoint_evicted");
     evictions.push_back(*endpoint);
+  }
+  if (const auto straggler = std::ranges::find_if(
+          stragglers_, [&](const auto& entry) { return evictions.empty() && is_dispensable(entry.first); });
+      straggler != stragglers_.end()) {
+    evictions.push_back({.node = straggler->first});
   }
   return evictions.empty() || keeps_voter_majority(evictions) ? evictions : std::vector<Eviction>();
 }
@@ -143,6 +169,7 @@ void EvictionPolicy::remove_obsolete_entries() {
   std::erase_if(suspicion_times_, [&](const auto& entry) {
     return entry.second < oldest_time || view.find_member(entry.first) == nullptr;
   });
+  std::erase_if(stragglers_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
   std::erase_if(suspected_link_times_, [&](const auto& entry) {
     return context_.get_time() - entry.second > context_.get_settings().lease * outage_history_lease_count ||
            view.find_member(entry.first.first) == nullptr || view.find_member(entry.first.second) == nullptr;
@@ -187,6 +214,21 @@ std::optional<Eviction> EvictionPolicy::choose_endpoint() {
     return std::tuple(peer_count, suspected_link_count, node != context_.get_self(),
                       !leaves_single_replica(node), !view.is_voter(node), node);
   });
+}
+
+// R29: a leave runs at the straggler's pace, and every commit of its shards waits for it meanwhile. An
+// eviction takes one view, but costs redundancy, so it must leave enough to survive a crash.
+bool EvictionPolicy::is_dispensable(NodeId node) const {
+  const View& view = context_.get_view();
+  const auto count_others = [&](const std::vector<NodeId>& nodes) {
+    return std::ranges::count_if(nodes, [&](NodeId id) {
+      return !stragglers_.contains(id) && !suspicion_times_.contains(id) && !view.find_member(id)->is_leaving;
+    });
+  };
+  return (!view.is_voter(node) || count_others(view.voters) * 2 > std::ssize(view.voters)) &&
+         std::ranges::all_of(view.shards, [&](const ShardConfig& shard) {
+           return !shard.has_replica(node) || count_others(shard.replicas) >= 2;
+         });
 }
 
 bool EvictionPolicy::leaves_single_replica(NodeId node) const {

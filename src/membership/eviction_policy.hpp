@@ -13,12 +13,18 @@ namespace lifeline::detail {
 
 /// The coordinator's evaluation of suspicions. It evicts an accused node that a majority of the voters finds
 /// silent too (R3), and one endpoint of a link that stays broken while both endpoints answer (R4). That
-/// endpoint can be the coordinator itself.
+/// endpoint can be the coordinator itself. It also evicts a straggler that no shard depends on (R29).
 class EvictionPolicy {
  public:
   EvictionPolicy(MemberContext& context, Messenger& messenger, FailureDetector& detector);
 
   void record_suspicion(const Suspicion& suspicion);
+
+  /// Returns false if it was known.
+  bool record_straggler(Straggler straggler);
+
+  /// Returns the recorded stragglers that the view does not list yet.
+  [[nodiscard]] std::vector<Straggler> get_new_stragglers() const;
 
   /// Must run in every poll of the coordinator, also while a proposal is pending.
   void poll();
@@ -39,14 +45,17 @@ class EvictionPolicy {
     Time first_confirmation_time{};
     Time last_confirmation_time{};
     std::uint32_t confirmation_count = 0;
+    bool has_exited = false;
   };
 
   [[nodiscard]] bool has_missed_probe(NodeId suspect) const;
+  [[nodiscard]] bool has_exited(NodeId suspect) const;
   void request_probes();
   void on_probe_reply(NodeId observer, const ProbeReply& reply);
   void remove_obsolete_entries();
   [[nodiscard]] bool keeps_voter_majority(const std::vector<Eviction>& evictions) const;
   std::optional<Eviction> choose_endpoint();
+  [[nodiscard]] bool is_dispensable(NodeId node) const;
   [[nodiscard]] bool leaves_single_replica(NodeId node) const;
 
   MemberContext& context_;
@@ -55,6 +64,7 @@ class EvictionPolicy {
   std::map<NodeId, Time> suspicion_times_;  ///< When each suspect was last reported.
   std::map<Link, Accusation> accusations_;
   std::map<Link, Time> suspected_link_times_;  ///< The lower id comes first.
+  std::map<NodeId, Straggler> stragglers_;     ///< Those that are members.
   Time next_probe_time_{};
   /// When each link last led to an eviction, in both directions. A process keeps its nonce when it joins
   /// again.

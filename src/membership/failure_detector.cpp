@@ -68,7 +68,7 @@ void FailureDetector::record_answer(Peer& peer) {
   peer.first_unanswered_time = never;
   peer.last_answer_time = context_.get_time();
   peer.has_answered = true;
-  peer.is_dead = false;
+  peer.is_refusing = peer.has_closed = false;
   if (!suspicions_.empty()) {
     schedule_check(context_.get_time());
   }
@@ -105,6 +105,10 @@ void FailureDetector::update_peers_at(const Address& address, Function update) {
   }
 }
 
+void FailureDetector::on_connection_closed(const Address& address) {
+  update_peers_at(address, [](NodeId /*node*/, Peer& peer) { peer.has_closed = true; });
+}
+
 void FailureDetector::on_connection_lost(const Address& address) {
   // The ping opens a new connection, which is refused if the process has crashed.
   update_peers_at(address, [](NodeId /*node*/, Peer& peer) { peer.next_ping_time = {}; });
@@ -117,7 +121,7 @@ void FailureDetector::on_connection_refused(const Address& address) {
       context_.trace_branch("early_refusal_ignored");
       peer.next_ping_time = std::min(peer.next_ping_time, admission_expiry_time_);
     } else {
-      peer.is_dead = true;
+      peer.is_refusing = true;
     }
   });
 }
@@ -125,7 +129,7 @@ void FailureDetector::on_connection_refused(const Address& address) {
 void FailureDetector::on_wrong_recipient(NodeId node, ProcessNonce nonce) {
   const Member* member = context_.get_view().find_member(node);
   if (member != nullptr && member->process.nonce != nonce && peers_.contains(node)) {
-    peers_[node].is_dead = true;
+    peers_[node].is_refusing = peers_[node].has_closed = true;
     schedule_check(context_.get_time());
   }
 }
@@ -201,11 +205,11 @@ void FailureDetector::poll() {
 void FailureDetector::replace_dead_neighbors() {
   const View& view = context_.get_view();
   if (view.has_ended() || peers_.empty() ||
-      !std::ranges::all_of(std::views::values(peers_), &Peer::is_dead)) {
+      !std::ranges::all_of(std::views::values(peers_), &Peer::is_refusing)) {
     return;
   }
   std::vector<NodeId> candidates = view.slots;
-  std::erase_if(candidates, [this](NodeId id) { return id == context_.get_self() || is_dead(id); });
+  std::erase_if(candidates, [this](NodeId id) { return id == context_.get_self() || is_refusing(id); });
   if (!candidates.empty()) {
     context_.trace_branch("dead_neighbors_replaced");
     watch_node(candidates[context_.draw_index(candidates.size())]);
@@ -268,11 +272,13 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
   }
   schedule_check(peer.next_ping_time);
   const bool has_allowance =
-      !peer.has_answered && !peer.is_dead && peer.first_unanswered_time >= allowance_start_time_;
+      !peer.has_answered && !peer.is_refusing && peer.first_unanswered_time >= allowance_start_time_;
   const Duration silence = get_silence(node) - (has_allowance ? get_first_contact_allowance() : Duration{});
   if (silence >= settings.get_suspicion_timeout()) {
-    suspicions_.push_back(
-        {.observer = context_.get_self(), .suspect = node, .is_accusation = silence >= settings.lease});
+    suspicions_.push_back({.observer = context_.get_self(),
+                           .suspect = node,
+                           .is_accusation = silence >= settings.lease,
+                           .has_exited = peer.has_exited()});
   }
   for (const Duration threshold :
        {settings.get_takeover_timeout(), settings.get_suspicion_timeout(), settings.lease}) {
@@ -301,10 +307,17 @@ Duration FailureDetector::get_silence(NodeId node) const {
     return {};
   }
   const Peer& peer = entry->second;
-  if (peer.is_dead) {
+  if (peer.has_exited()) {
     return Duration::max();
   }
-  return peer.first_unanswered_time == never ? Duration{} : context_.get_time() - peer.first_unanswered_time;
+  const Duration silence =
+      peer.first_unanswered_time == never ? Duration{} : context_.get_time() - peer.first_unanswered_time;
+  return peer.is_refusing ? std::max(silence, context_.get_settings().get_takeover_timeout()) : silence;
+}
+
+bool FailureDetector::is_refusing(NodeId node) const {
+  const auto entry = peers_.find(node);
+  return entry != peers_.end() && entry->second.is_refusing;
 }
 
 bool FailureDetector::is_responsive(NodeId node) const {
@@ -367,14 +380,16 @@ bool FailureDetector::is_quorum_lost() const {
     return false;
   }
   const std::vector<NodeId>& voters = context_.get_view().voters;
-  const auto dead_count = std::ranges::count_if(voters, [this](NodeId id) { return is_dead(id); });
-  return dead_count * 2 >= std::ssize(voters) || quorum_tracker_.is_expired();
+  const auto refusal_count = std::ranges::count_if(voters, [this](NodeId id) { return is_refusing(id); });
+  // R30: few nodes had connections to the voters. The others see their neighbors end the run.
+  const bool has_seen_exit = std::ranges::any_of(std::views::values(peers_), &Peer::has_closed);
+  return (refusal_count * 2 >= std::ssize(voters) && has_seen_exit) || quorum_tracker_.is_expired();
 }
 
 bool FailureDetector::have_neighbors_reached(Epoch epoch) const {
   return std::ranges::all_of(peers_, [epoch](const auto& entry) {
     const Peer& peer = entry.second;
-    return peer.epoch >= epoch || peer.is_dead || !peer.is_neighbor;
+    return peer.epoch >= epoch || peer.is_refusing || !peer.is_neighbor;
   });
 }
 

@@ -36,6 +36,7 @@ class FailureDetector {
   void record_round_trip(NodeId node, Time start_time = never);
 
   void ping_all_nodes();
+  void on_connection_closed(const Address& address);
   void on_connection_lost(const Address& address);
   void on_connection_refused(const Address& address);
   void on_wrong_recipient(NodeId node, ProcessNonce nonce);
@@ -49,9 +50,12 @@ class FailureDetector {
   /// Logs a long gap since the previous call, and forgets the silence that was observed. Every poll calls it.
   void discount_own_stall();
 
-  /// Zero for a node that is not watched. `Duration::max()` for one whose process has exited.
+  /// Zero for a node that is not watched. A refused connection counts as the takeover timeout at least, and
+  /// an exit as `Duration::max()`.
   [[nodiscard]] Duration get_silence(NodeId node) const;
-  [[nodiscard]] bool is_dead(NodeId node) const { return get_silence(node) == Duration::max(); }
+
+  /// Whether a dial to `node` was refused since its last answer. A firewall can cause that too.
+  [[nodiscard]] bool is_refusing(NodeId node) const;
 
   /// Whether `node` is this node, or is watched and has answered a recent ping.
   [[nodiscard]] bool is_responsive(NodeId node) const;
@@ -65,7 +69,7 @@ class FailureDetector {
   /// Whether no majority of the voters has been reachable for longer than a quorum report takes to spread.
   [[nodiscard]] bool is_quorum_overdue() const;
 
-  /// Whether no majority of the voters has been reachable for the recovery timeout, or a majority is dead.
+  /// Whether no majority of the voters has been reachable for the recovery timeout, or a majority has exited.
   [[nodiscard]] bool is_quorum_lost() const;
 
   [[nodiscard]] bool has_recent_outage() const { return quorum_tracker_.has_recent_outage(); }
@@ -86,8 +90,13 @@ class FailureDetector {
     Time last_answer_time{};
     Epoch epoch = 0;
     bool has_answered = false;
-    bool is_dead = false;
+    // Since its last answer:
+    bool is_refusing = false;
+    bool has_closed = false;  ///< Its host has sent a FIN.
     bool lacks_quorum = false;
+
+    /// R30: a firewall can refuse and reset connections, but closes none.
+    [[nodiscard]] bool has_exited() const { return is_refusing && has_closed; }
   };
 
   void on_ping(const Sender& sender, const Ping& ping);

@@ -232,7 +232,8 @@ Neighborhood Membership::update_layers() {
 void Membership::notify_removed_nodes(const View& previous) {
   for (const NodeId node : detector_.get_watched_nodes()) {
     const Member* member = previous.find_member(node);
-    if (member != nullptr && context_.get_view().find_member(node) == nullptr && !detector_.is_dead(node)) {
+    if (member != nullptr && context_.get_view().find_member(node) == nullptr &&
+        !detector_.is_refusing(node)) {
       notify_removed_node(node, member->process.address);
     }
   }

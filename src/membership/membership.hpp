@@ -37,6 +37,7 @@ class Membership {
 
   void on_message(const Address& source, BytesView message);
   void on_connection_lost(const Address& address) { detector_.on_connection_lost(address); }
+  void on_connection_closed(const Address& address) { detector_.on_connection_closed(address); }
   void on_connection_refused(const Address& address);
 
   /// Handles the messages that this node sent to itself, and those that waited for a view.

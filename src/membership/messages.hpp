@@ -114,8 +114,9 @@ struct Pong {
 struct Suspicion {
   NodeId observer = NodeId::none;
   NodeId suspect = NodeId::none;
-  /// The suspect was silent for a lease, or refused a connection. Otherwise this only starts the probe.
+  /// The suspect was silent for a lease, or has exited. Otherwise this only starts the probe.
   bool is_accusation = false;
+  bool has_exited = false;  ///< It has closed a connection, and refused the next.
 
   friend bool operator==(const Suspicion&, const Suspicion&) = default;
 };
@@ -152,6 +153,7 @@ struct Report {
   static constexpr Lane lane = Lane::control;
   std::vector<ProcessInfo> joins;
   std::vector<NodeId> leaves;
+  std::vector<Straggler> stragglers;
   std::vector<Suspicion> suspicions;
   std::vector<Promotion> promotions;
   std::vector<LoadedShard> loaded_shards;

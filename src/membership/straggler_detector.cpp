@@ -9,12 +9,17 @@ constexpr double max_slow_cpu_ratio = 0.1;
 /// Higher than the CPU's, because a short test underestimates a fast link, and not a saturated one.
 constexpr double max_slow_link_ratio = 0.25;
 
+constexpr double megabits_per_byte = 8e-6;
 constexpr std::size_t max_peer_count = 3;
 
 /// One long pause is one sample, and says nothing about the speed afterwards.
 constexpr std::uint32_t min_slow_sample_count = 3;
 constexpr int max_comparison_period_count = 3;
 constexpr int max_interval_period_count = 30;
+
+bool has_slow_link(const SpeedSample& sample) {
+  return sample.link && sample.link->echo_time >= SpeedMeter::min_slow_echo_time;
+}
 
 /// Returns the value that a majority of `neighbor_count` neighbors reach, if that many have replied.
 template <typename Value, typename Compare>
@@ -76,6 +81,7 @@ void StragglerDetector::on_reply(const Sender& sender, const SpeedReply& reply) 
   }
   SpeedReply& known = comparison_->replies[sender.id];
   known.cpu_share = reply.cpu_share ? reply.cpu_share : known.cpu_share;
+  known.is_link_slow = reply.is_link_slow;
   // Noise only slows a link test, so the best one counts.
   if (reply.link && (!known.link || reply.link->bytes_per_second > known.link->bytes_per_second)) {
     known.link = reply.link;
@@ -88,8 +94,9 @@ void StragglerDetector::poll() {
     return;
   }
   for (const NodeId requester : std::exchange(requesters_, {})) {
-    messenger_.send(requester,
-                    SpeedReply{.cpu_share = sample->cpu_share, .link = sample->completed_link_test});
+    messenger_.send(requester, SpeedReply{.cpu_share = sample->cpu_share,
+                                          .link = sample->completed_link_test,
+                                          .is_link_slow = has_slow_link(*sample)});
   }
   const Time now = context_.get_time();
   if (!comparison_ && sample->link.value_or(LinkSpeed{.echo_time = never}).echo_time >= get_period()) {
@@ -107,7 +114,7 @@ void StragglerDetector::poll() {
 
 void StragglerDetector::continue_comparison(const SpeedSample& sample) {
   const bool is_cpu_slow = sample.cpu_share && *sample.cpu_share < max_slow_cpu_ratio;
-  const bool is_link_slow = sample.link && sample.link->echo_time >= SpeedMeter::min_slow_echo_time;
+  const bool is_link_slow = has_slow_link(sample);
   if (!is_cpu_slow && !is_link_slow) {
     comparison_.reset();
     return;
@@ -126,6 +133,14 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
   comparison_->cpu.add_sample(sample, is_cpu_slow ? sample.cpu_share : std::nullopt);
   comparison_->link.add_sample(sample,
                                is_link_slow ? std::optional(sample.link->bytes_per_second) : std::nullopt);
+  if (is_link_slow && comparison_->link.sample_count > 1) {
+    const auto slow_count =
+        std::ranges::count(std::views::values(comparison_->replies), true, &SpeedReply::is_link_slow);
+    const bool is_alone =
+        slow_count * 2 < std::ssize(comparison_->replies) && comparison_->replies.size() > 1;
+    saturation_end_time_ = is_alone ? context_.get_time() + get_period() : Time{};
+    saturated_speed_ = sample.link->bytes_per_second;
+  }
   cause_ = find_cause(sample);
   if (cause_) {
     return;
@@ -145,6 +160,13 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
   if (is_link_slow) {
     meter_.start_link_test(choose_peers());
   }
+}
+
+std::optional<std::string> StragglerDetector::find_eviction_cause() const {
+  if (context_.get_time() >= saturation_end_time_) {
+    return std::nullopt;
+  }
+  return fmt::format("its link was saturated at {:.1f} Mbit/s", saturated_speed_ * megabits_per_byte);
 }
 
 bool StragglerDetector::has_lasted(const Streak& streak, int period_count) const {
@@ -176,7 +198,6 @@ std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& samp
   if (has_lasted(link, 1) && sample.link &&
       sample.link->bytes_per_second < max_slow_link_ratio * link_speed &&
       max_slow_link_ratio * sample.link->echo_time > echo_time) {
-    constexpr double megabits_per_byte = 8e-6;
     return fmt::format("its link carried {:.1f} Mbit/s, and those of its neighbors {:.0f} Mbit/s",
                        sample.link->bytes_per_second * megabits_per_byte, link_speed * megabits_per_byte);
   }

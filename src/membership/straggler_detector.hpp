@@ -21,7 +21,8 @@ struct SpeedReply {
   static constexpr MessageType type = MessageType::speed_reply;
   static constexpr Lane lane = Lane::control;
   std::optional<double> cpu_share;
-  std::optional<LinkSpeed> link;
+  std::optional<LinkSpeed> link;  ///< Of a completed test.
+  bool is_link_slow = false;
 };
 
 /// Decides whether this node stays far behind its neighbors. A node whose own measurement looks slow asks
@@ -35,6 +36,10 @@ class StragglerDetector {
 
   /// Has a value, for good, once this node is a straggler.
   [[nodiscard]] const std::optional<std::string>& get_cause() const { return cause_; }
+
+  /// A saturated link can delay the pings and the comparison until the node is evicted for silence. Returns
+  /// the cause if that explains an eviction at this time.
+  [[nodiscard]] std::optional<std::string> find_eviction_cause() const;
 
  private:
   /// Consecutive samples that look slow.
@@ -69,6 +74,8 @@ class StragglerDetector {
   Time next_comparison_time_{};
   Time next_link_test_time_{};
   Duration comparison_interval_{};  ///< Grows while this node is slow, and so are its neighbors.
+  Time saturation_end_time_{};      ///< Until then, `saturated_speed_` explains an eviction.
+  double saturated_speed_ = 0;
   std::optional<std::string> cause_;
 };
 

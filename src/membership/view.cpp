@@ -64,6 +64,22 @@ void update_snapshots(View& next, const View& view) {
   }
 }
 
+void update_stragglers(View& view, const ViewDelta& delta) {
+  constexpr std::size_t max_straggler_count = 32;
+  std::vector<Straggler>& stragglers = view.stragglers;
+  std::erase_if(stragglers, [&](const Straggler& straggler) {
+    return std::ranges::any_of(delta.changed_members, [&](const Member& member) {
+      return member.process.nonce == straggler.process.nonce && member.id != straggler.id;
+    });
+  });
+  stragglers.insert(stragglers.end(), delta.new_stragglers.begin(), delta.new_stragglers.end());
+  // One that is still a member stays, since the coordinator would add it again.
+  for (auto entry = stragglers.begin();
+       entry != stragglers.end() && stragglers.size() > max_straggler_count;) {
+    entry = view.find_member(entry->id) == nullptr ? stragglers.erase(entry) : std::next(entry);
+  }
+}
+
 }  // namespace
 
 bool ShardConfig::has_replica(NodeId node) const {
@@ -112,6 +128,10 @@ std::size_t View::count_task_shards() const {
   return static_cast<std::size_t>(std::ranges::count(shards, ShardKind::tasks, &ShardConfig::kind));
 }
 
+bool View::is_straggler(NodeId id) const {
+  return std::ranges::count(stragglers, id, &Straggler::id) > 0;
+}
+
 bool View::is_voter(NodeId id) const {
   return std::ranges::find(voters, id) != voters.end();
 }
@@ -156,8 +176,6 @@ View apply_delta(const View& view, const ViewDelta& delta) {
   View next = view;
   next.epoch = delta.epoch;
   const std::unordered_set<NodeId> removed(delta.removed_members.begin(), delta.removed_members.end());
-  next.crash_count += std::ranges::count_if(
-      view.members, [&](const Member& member) { return !member.is_leaving && removed.contains(member.id); });
   std::erase_if(next.members, [&](const Member& member) { return removed.contains(member.id); });
   for (const Member& member : delta.changed_members) {
     const auto position = std::ranges::lower_bound(next.members, member.id, {}, &Member::id);
@@ -170,6 +188,10 @@ View apply_delta(const View& view, const ViewDelta& delta) {
   }
   update_slots(next, delta.changed_members, view.last_node_id);
   update_shards(next, delta);
+  update_stragglers(next, delta);
+  next.crash_count += std::ranges::count_if(view.members, [&](const Member& member) {
+    return !member.is_leaving && removed.contains(member.id) && !next.is_straggler(member.id);
+  });
   next.voters = delta.voters;
   next.phase = delta.phase.value_or(view.phase);
   next.is_phase_complete = !delta.phase && (view.is_phase_complete || delta.completes_phase);

@@ -42,6 +42,16 @@ struct Member {
   friend bool operator==(const Member&, const Member&) = default;
 };
 
+/// A process that has left the run because it stayed far behind its neighbors. It joins again after a
+/// backoff.
+struct Straggler {
+  NodeId id = NodeId::none;
+  ProcessInfo process;
+  std::string cause;
+
+  friend bool operator==(const Straggler&, const Straggler&) = default;
+};
+
 enum class ShardKind : std::uint8_t { tasks, objects };
 
 struct Learner {
@@ -126,6 +136,7 @@ struct ViewDelta {
   std::vector<ShardId> deleted_shards;        ///< In order of id.
   std::optional<ShardTotals> deleted_totals;  ///< The sum over `deleted_shards`.
   std::vector<NodeId> voters;
+  std::vector<Straggler> new_stragglers;
   bool completes_phase = false;
   std::optional<Phase> phase;
   std::optional<RunOutcome> outcome;
@@ -152,12 +163,14 @@ struct View {
   SnapshotOrigin snapshot_origin;
   /// While needs_evacuation(): the first snapshot that was not settled when that began. Otherwise 0.
   SnapshotId evacuation_snapshot = 0;
-  std::uint32_t crash_count = 0;  ///< Members that were removed without having announced a leave.
+  std::vector<Straggler> stragglers;  ///< The latest ones that have not joined again.
+  std::uint32_t crash_count = 0;      ///< Members that were removed without having announced a leave.
 
   [[nodiscard]] const Member* find_member(NodeId id) const;
   [[nodiscard]] const Member* find_process(ProcessNonce nonce) const;
   [[nodiscard]] const ShardConfig* find_shard(ShardId id) const;
   [[nodiscard]] bool is_voter(NodeId id) const;
+  [[nodiscard]] bool is_straggler(NodeId id) const;
 
   /// These require that the shard exists.
   [[nodiscard]] const ShardConfig& get_shard(ShardId id) const;

@@ -11,6 +11,10 @@ constexpr std::size_t rejoin_contact_count = 16;
 /// How long a process that is told to leave still waits for its admission, so that it can leave in order.
 constexpr Duration admission_timeout = std::chrono::seconds(1);
 
+/// Each return of a straggler slows the job for about two leases, so it stays away much longer than that.
+constexpr Duration min_straggler_delay = std::chrono::minutes(1);
+constexpr Duration max_straggler_delay = std::chrono::minutes(16);
+
 }  // namespace
 
 Node::Lifecycle::Lifecycle(NodeOptions options, NodeDependencies dependencies)
@@ -80,6 +84,9 @@ void Node::Lifecycle::start_member(ViewPointer view) {
     member_->get_membership().get_detector().disable_first_contact_allowance();
   }
   environment_.log_event("joined", {});
+  if (std::optional<std::string> cause = std::exchange(unreported_straggler_cause_, std::nullopt)) {
+    member_->declare_straggler(std::move(*cause));
+  }
   if (leave_start_time_ != never) {
     member_->begin_leave();
   }
@@ -187,6 +194,12 @@ Time Node::Lifecycle::poll_member(MemberStack& member) {
   if (agree_on_search(view)) {
     return now;
   }
+  if (member.is_straggler() && view.are_all_leaving() &&
+      !(requests_.recovery && requests_.recovery->suspension)) {
+    // No member is left to take its shards. It resumes the job in a new run.
+    add_recovery_request({.suspension = Suspension{.cause = "every node has left", .may_continue = true}});
+    return now;
+  }
   if (member.has_leave_command() && leave_start_time_ == never) {
     begin_leave();
     return now;
@@ -245,8 +258,14 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
       std::views::transform([](const Member& other) -> const Address& { return other.process.address; });
   std::ranges::sample(addresses, std::back_inserter(contacts), rejoin_contact_count, random_);
 
-  suspects_broken_link_ = !detector.has_recent_outage();
-  const Duration delay = choose_rejoin_delay(member);
+  if (!last_view_->is_straggler(last_id_)) {
+    unreported_straggler_cause_ = member.get_straggler_detector().find_eviction_cause();
+  }
+  suspects_broken_link_ = !detector.has_recent_outage() && !member.is_straggler();
+  Duration delay{};
+  if (!unreported_straggler_cause_) {
+    delay = member.is_straggler() ? choose_straggler_delay() : choose_rejoin_delay(member);
+  }
   earlier_rejected_message_count_ += member.get_status().rejected_message_count;
   member_.reset();
   start_joiner(std::move(contacts), delay);
@@ -270,6 +289,15 @@ Duration Node::Lifecycle::choose_rejoin_delay(MemberStack& member) {
   }
   last_fence_time_ = get_time();
   return rejoin_delay_;
+}
+
+Duration Node::Lifecycle::choose_straggler_delay() {
+  const bool is_repeated = get_time() - straggler_return_time_ < max_straggler_delay;
+  straggler_delay_ =
+      std::clamp(is_repeated ? straggler_delay_ * 4 : Duration{}, min_straggler_delay, max_straggler_delay);
+  straggler_return_time_ = get_time() + straggler_delay_;
+  environment_.log_event("rejoin_delayed", fmt::format("by {:.0f} s", to_seconds(straggler_delay_)));
+  return straggler_delay_;
 }
 
 void Node::Lifecycle::finish_run(ExitReason reason, std::string message) {

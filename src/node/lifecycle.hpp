@@ -31,6 +31,7 @@ class Node::Lifecycle {
   Time poll_leave();
   void on_removed(MemberStack& member);
   Duration choose_rejoin_delay(MemberStack& member);
+  Duration choose_straggler_delay();
   void finish_run(ExitReason reason, std::string message);
   [[nodiscard]] Time get_time() const { return environment_.get_time(); }
 
@@ -52,6 +53,10 @@ class Node::Lifecycle {
   Time linger_deadline_ = never;
   Time last_fence_time_ = never;
   Duration rejoin_delay_{};
+  /// Only a member can report, so a straggler that may have been evicted first joins again to do that.
+  std::optional<std::string> unreported_straggler_cause_;
+  Duration straggler_delay_{};
+  Time straggler_return_time_{};
   bool suspects_broken_link_ = false;  ///< The latest eviction happened without an outage.
   std::uint64_t earlier_rejected_message_count_ = 0;
 };

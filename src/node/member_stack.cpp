@@ -29,6 +29,7 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       messenger_(context_),
       planner_(job.settings.replica_count, job.settings.object_shard_count),
       membership_(context_, messenger_, *dependencies.view_factory, planner_, [this] { return on_view(); }),
+      straggler_detector_(context_, messenger_, membership_.get_detector()),
       replication_(context_, messenger_, membership_.get_detector(), replicas,
                    make_machine_factory(dependencies)),
       snapshots_(context_, messenger_, membership_.get_coordinator(), replication_,
@@ -75,6 +76,11 @@ void MemberStack::on_message(const Address& source, BytesView message) {
   }
   membership_.on_message(source, message);
   membership_.deliver_queued_messages();
+}
+
+void MemberStack::on_connection_closed(const Address& address) {
+  context_.update_time();
+  membership_.on_connection_closed(address);
 }
 
 void MemberStack::on_connection_lost(const Address& address) {
@@ -141,9 +147,10 @@ void MemberStack::poll_layers(Report report) {
   victim_.poll(thief_.get_steal_latency());
   thief_.poll(sources, victim_.find_unserved_hop_count());
   solutions_.poll(report);
-  // What the workers did after a final capture would be repeated, and would enlarge the held captures.
-  workers_.set_paused(solutions_.is_backlogged() || context_.get_view().snapshot_origin.is_final);
   flusher_.poll();
+  // What the workers did after a final capture would be repeated, and would enlarge the held captures.
+  workers_.set_paused(solutions_.is_backlogged() || flusher_.is_backlogged() ||
+                      context_.get_view().snapshot_origin.is_final);
   objects_.poll(report);
   replication_.poll();
   report.promotions = replication_.get_promotions();
@@ -153,6 +160,7 @@ void MemberStack::poll_layers(Report report) {
   recovery.merge(report.recovery.value_or(RecoveryState{}));
   snapshots_.poll(recovery);
   report.recovery = recovery == decided_recovery ? std::nullopt : std::optional(std::move(recovery));
+  poll_speed(report);
   if (should_report_leave()) {
     report.leaves.push_back(context_.get_self());
   }
@@ -160,6 +168,25 @@ void MemberStack::poll_layers(Report report) {
   termination_.poll();
   deleter_.poll();
   timeline_.poll();
+}
+
+void MemberStack::declare_straggler(std::string cause) {
+  context_.trace_branch("straggler_detected");
+  context_.get_environment().log_event("slow", cause);
+  const NodeId self = context_.get_self();
+  straggler_ = {
+      .id = self, .process = context_.get_view().find_member(self)->process, .cause = std::move(cause)};
+  tasks_.stop_workers();
+}
+
+void MemberStack::poll_speed(Report& report) {
+  straggler_detector_.poll();
+  if (const std::optional<std::string>& cause = straggler_detector_.get_cause(); cause && !straggler_) {
+    declare_straggler(*cause);
+  }
+  if (straggler_) {
+    report.stragglers.push_back(*straggler_);
+  }
 }
 
 bool MemberStack::should_report_leave() {

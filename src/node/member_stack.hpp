@@ -5,6 +5,7 @@
 #include "balancer/thief.hpp"
 #include "balancer/victim.hpp"
 #include "membership/membership.hpp"
+#include "membership/straggler_detector.hpp"
 #include "node/node.hpp"
 #include "node/timeline_sampler.hpp"
 #include "replication/replication.hpp"
@@ -23,6 +24,7 @@ class MemberStack {
               NodeId self, ViewPointer view, std::uint64_t random_seed);
 
   void on_message(const Address& source, BytesView message);
+  void on_connection_closed(const Address& address);
   void on_connection_lost(const Address& address);
   void on_connection_refused(const Address& address);
 
@@ -35,6 +37,14 @@ class MemberStack {
   /// Tells another member to leave.
   void command_leave(NodeId id);
   [[nodiscard]] bool has_leave_command() const { return has_leave_command_; }
+
+  /// Stops the workers, and asks the coordinator to remove this node and to list it as a straggler.
+  void declare_straggler(std::string cause);
+
+  [[nodiscard]] const StragglerDetector& get_straggler_detector() const { return straggler_detector_; }
+
+  /// Whether this node leaves because it is slow.
+  [[nodiscard]] bool is_straggler() const { return straggler_.has_value(); }
 
   SnapshotId request_snapshot() { return snapshots_.request_snapshot(); }
   [[nodiscard]] Duration get_snapshot_age() const { return snapshots_.get_snapshot_age(); }
@@ -51,12 +61,14 @@ class MemberStack {
   void on_leave_command(const Sender& sender, const LeaveCommand& command);
   void poll_layers(Report report);
   [[nodiscard]] bool should_report_leave();
+  void poll_speed(Report& report);
 
   Workers& workers_;
   MemberContext context_;
   Messenger messenger_;
   Planner planner_;
   Membership membership_;
+  StragglerDetector straggler_detector_;
   Replication replication_;
   SnapshotService snapshots_;
   ShardLoader loader_;
@@ -70,6 +82,7 @@ class MemberStack {
   ShardDeleter deleter_;
   TimelineSampler timeline_;
   Time leave_report_time_ = never;
+  std::optional<Straggler> straggler_;  ///< This node.
   bool has_leave_command_ = false;
   std::uint64_t received_transfer_count_ = 0;
 };

@@ -75,6 +75,12 @@ void Node::on_message(const Address& source, BytesView message) {
   }
 }
 
+void Node::on_connection_closed(const Address& address) {
+  if (lifecycle_->member_) {
+    lifecycle_->member_->on_connection_closed(address);
+  }
+}
+
 void Node::on_connection_lost(const Address& address) {
   if (lifecycle_->member_) {
     lifecycle_->member_->on_connection_lost(address);

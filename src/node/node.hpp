@@ -79,8 +79,8 @@ struct NodeStatus {
 /// events and at the time that poll() last returned. Once get_exit() has a value, the owner flushes the
 /// queued messages and destroys the node. A fenced node joins again under a new id by itself.
 ///
-/// Logs the events "joined", "leaving", "left" and "fenced"; on the coordinator also "evicted" and
-/// "view_changed".
+/// Logs the events "joined", "leaving", "left", "slow", "rejoin_delayed" and "fenced"; on the coordinator
+/// also "evicted" and "view_changed".
 class Node {
  public:
   Node(NodeOptions options, NodeDependencies dependencies);
@@ -121,10 +121,13 @@ class Node {
   /// Counts a malformed message as rejected.
   void on_message(const Address& source, BytesView message);
 
+  /// The host at `address` has ended an established connection with a FIN.
+  void on_connection_closed(const Address& address);
+
   /// An established connection to `address` was closed or reset by the peer.
   void on_connection_lost(const Address& address);
 
-  /// No process listens at `address`.
+  /// No process listens at `address`, or a firewall imitates that.
   void on_connection_refused(const Address& address);
 
   /// Does all work that is due, and returns the time of the next call.

@@ -1,6 +1,6 @@
 lifeline_add_layer(runtime
   SOURCES
-    contact_prober.cpp
+    contact_prober.cpp cpu_meter.cpp
     crash_tally.cpp
     delayed_worker_access.cpp
     directory_agent.cpp

@@ -11,6 +11,7 @@
 #include "os/signals.hpp"
 #include "os/system.hpp"
 #include "runtime/listen_address.hpp"
+#include "workers/derived_data.hpp"
 #include "workers/mapped_files.hpp"
 
 namespace lifeline::detail {
@@ -45,7 +46,8 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
       options_(std::move(options)),
       loop_([this] { return poll(); }),
       transport_(loop_.get_io_context(),
-                 {.token = options_.token, .stall_timeout = context.get_settings().job.lease / 2},
+                 {.token = options_.token,
+                  .stall_timeout = context.get_settings().job.get_connection_stall_timeout()},
                  make_transport_callbacks()),
       address_(
           start_listening(transport_, context.get_settings(), options_.contacts, options_.previous_address)),
@@ -61,7 +63,8 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .snapshot_store = context.get_settings().has_shared_directory() ? &snapshot_store_ : nullptr,
              .timeline_observer = &context.get_timeline_recorder(),
              .object_gateway = context.get_object_gateway(),
-             .solution_store = &context.get_solution_store()}),
+             .solution_store = &context.get_solution_store(),
+             .search_agreement = &require_search_agreement()}),
       tool_server_(node_, transport_, context, crash_tally_),
       memory_alerts_(
           node_, transport_, context,
@@ -101,6 +104,11 @@ TransportCallbacks RunSession::make_transport_callbacks() {
                 if (directory_agent_ && node_.get_id() == NodeId::none) {
                   directory_agent_->request_pass();
                 }
+                loop_.schedule_poll();
+              },
+          .on_connection_closed =
+              [this](const Address& address) {
+                node_.on_connection_closed(address);
                 loop_.schedule_poll();
               },
           .on_connection_refused = [this](const Address& address) { on_connection_refused(address); },
@@ -181,8 +189,20 @@ void RunSession::send_spliced(const Address& address, Bytes message, const Splic
   transport_.send(address, std::move(message), lane, splices);
 }
 
+ResourceUsage RunSession::read_usage() {
+  ResourceUsage usage = cpu_meter_.read_usage();
+  const TransportCounters counters = transport_.get_counters();
+  usage.sent_bytes = counters.sent_bytes;
+  usage.received_bytes = counters.received_bytes;
+  return usage;
+}
+
 void RunSession::log_event(std::string_view event, std::string_view detail) {
   update_identity();
+  if (event == "slow") {
+    context_->get_log().write_diagnostic(
+        fmt::format("this node leaves the job for a while, because {}", detail));
+  }
   context_->log_event(
       event, detail,
       event == "left" || event == "fenced" ? std::optional(collect_statistics()) : std::nullopt);

@@ -7,6 +7,7 @@
 #include "node/node.hpp"
 #include "os/event_loop.hpp"
 #include "runtime/contact_prober.hpp"
+#include "runtime/cpu_meter.hpp"
 #include "runtime/directory_agent.hpp"
 #include "runtime/guarded_application.hpp"
 #include "runtime/memory_alerts.hpp"
@@ -79,6 +80,8 @@ class RunSession final : private Environment {
   [[nodiscard]] Time get_time() const override;
   void send(const Address& address, Bytes message, Lane lane) override;
   void send_spliced(const Address& address, Bytes message, const Splices& splices, Lane lane) override;
+  ResourceUsage read_usage() override;
+  void start_cpu_load(Duration duration) override { cpu_meter_.start_load(duration); }
   void log_event(std::string_view event, std::string_view detail) override;
 
   TransportCallbacks make_transport_callbacks();
@@ -110,6 +113,7 @@ class RunSession final : private Environment {
   ProcessNonce nonce_;
   ViewFactory view_factory_;
   GuardedApplication application_;
+  CpuMeter cpu_meter_;
   Node node_;
   CrashTally crash_tally_{node_};
   ToolServer tool_server_;

@@ -5,8 +5,13 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr int checkpoints_per_flush = 12;
+/// With the default interval, an update waits 0.8 s for its checkpoint and 8 s for its flush.
+constexpr int checkpoints_per_flush = 10;
 constexpr std::size_t max_deferred_byte_count = std::size_t{4} << 20U;
+
+/// A shard whose outboxes hold this much does not flush, so its updates keep combining.
+constexpr std::size_t max_outbox_byte_count = 2 * max_deferred_byte_count;
+constexpr std::size_t max_outbox_item_count = 64;
 
 /// In a deep, narrow tree a node is idle thousands of times per second.
 constexpr Duration min_idle_flush_interval = std::chrono::milliseconds(10);
@@ -14,23 +19,47 @@ constexpr Duration min_idle_flush_interval = std::chrono::milliseconds(10);
 }  // namespace
 
 void DeferredFlusher::poll() {
+  is_backlogged_ = false;
+  const Time idle_flush_time = idle_flush_time_;
   for (Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
     const TaskMachine& machine = get_task_machine(*primary);
-    if (machine.get_deferred_updates().is_empty() || !primary->is_serving() ||
-        objects_.request_routes().routes.empty()) {
+    const DeferredUpdates& updates = machine.get_deferred_updates();
+    if (updates.is_empty() || !primary->is_serving()) {
       continue;
     }
-    if (busy_flush_time_ == never) {
+    // The updates of a departed owner have an unknown age, and no more will join them.
+    const bool is_own = primary->get_config().owner == context_.get_self();
+    if (is_own && busy_flush_time_ == never) {
       busy_flush_time_ =
           context_.get_time() + context_.get_settings().checkpoint_interval * checkpoints_per_flush;
     }
-    if (machine.get_deferred_updates().get_byte_count() >= max_deferred_byte_count ||
-        ((machine.get_chunks().empty() || machine.get_deferred_updates().has_record()) &&
-         context_.is_due(idle_flush_time_)) ||
-        context_.is_due(busy_flush_time_)) {
+    const bool is_full = updates.get_byte_count() >= max_deferred_byte_count;
+    const bool is_urgent = !is_own || machine.get_chunks().empty() || updates.has_record();
+    const bool is_due = is_full || context_.is_due(is_urgent ? idle_flush_time : busy_flush_time_);
+    if (!objects_.request_routes().routes.empty() && is_due && !has_full_outbox(*primary)) {
       flush_shard(*primary);
+      busy_flush_time_ = is_own ? never : busy_flush_time_;
+    } else {
+      is_backlogged_ |= is_full;
     }
   }
+}
+
+bool DeferredFlusher::has_full_outbox(const Primary& primary) const {
+  std::size_t byte_count = 0;
+  for (const auto& [target, outbox] : primary.get_replica().get_channels().outboxes) {
+    const ShardConfig* config = context_.get_view().find_shard(target);
+    if (config == nullptr || config->kind != ShardKind::objects) {
+      continue;
+    }
+    if (outbox.size() >= max_outbox_item_count) {
+      return true;
+    }
+    for (const OutboxItem& item : outbox) {
+      byte_count += item.payload.size();
+    }
+  }
+  return byte_count >= max_outbox_byte_count;
 }
 
 void DeferredFlusher::flush_shard(Primary& primary) {
@@ -41,7 +70,6 @@ void DeferredFlusher::flush_shard(Primary& primary) {
     command.flush.object_shards.push_back(route.shard);
   }
   primary.submit_command(encode(command), Urgency::immediate);
-  busy_flush_time_ = never;
   idle_flush_time_ = context_.get_time() + min_idle_flush_interval;
 }
 

@@ -14,14 +14,19 @@ class DeferredFlusher {
 
   void poll();
 
+  /// Whether the workers must pause, because the homes do not keep up with their updates.
+  [[nodiscard]] bool is_backlogged() const { return is_backlogged_; }
+
  private:
+  [[nodiscard]] bool has_full_outbox(const Primary& primary) const;
   void flush_shard(Primary& primary);
 
   MemberContext& context_;
   Replication& replication_;
   ObjectService& objects_;
-  Time busy_flush_time_ = never;
+  Time busy_flush_time_ = never;  ///< Of this node's own shard.
   Time idle_flush_time_{};
+  bool is_backlogged_ = false;
 };
 
 }  // namespace lifeline::detail

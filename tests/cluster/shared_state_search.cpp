@@ -59,8 +59,8 @@ struct SharedStateSearch {
 
   void execute(const Task& task, lifeline::Context<SharedStateSearch>& context) const {
     for (Integer step = 0; step < step_count; ++step) {
-    std::this_thread::sleep_for(std::chrono::microseconds(sleep_us));
-}
+      std::this_thread::sleep_for(std::chrono::microseconds(sleep_us));
+    }
     const auto end_time = get_thread_cpu_time() + std::chrono::microseconds(compute_us);
     while (get_thread_cpu_time() < end_time) {
     }

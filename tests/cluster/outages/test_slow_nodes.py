@@ -83,8 +83,8 @@ def test_deferred_updates_wait_in_bounded_memory_while_their_home_is_paused(clus
     arguments = ["--addend-size", 5000, "--sleep-us", 1000, "--lease-ms", 60_000]
     (worker,) = cluster.start_busy_nodes(1, *arguments)
     home = cluster.start_node(worker_count=0)
-    cluster.wait_for_status(lambda status: all(node["object_count"] for node in status["nodes"][1:2]), "a home")
     cluster.wait_for_members([worker, home])
+    cluster.wait_for_status(lambda status: status["nodes"][1]["object_count"], "objects on the second node")
     home.send_signal(signal.SIGSTOP)
     time.sleep(4)
     peak_mib = worker.read_peak_memory_mib()

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+
+#include "os/background_thread.hpp"
+#include "wire/resource_usage.hpp"
+
+namespace lifeline::detail {
+
+/// Measures how much of the CPU time that this process asks for it gets. Only the network thread may call it.
+class CpuMeter {
+ public:
+  /// Returns the thread times, which stay zero on a kernel without scheduler statistics.
+  ResourceUsage read_usage();
+
+  /// Keeps one thread runnable for `duration`, unless an earlier call still does.
+  void start_load(Duration duration);
+
+ private:
+  std::map<pid_t, ThreadTimes> last_times_;  ///< By thread id.
+  ResourceUsage usage_;
+  Time load_end_time_{};
+  BackgroundThread load_thread_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,172 @@
+// A node that stays far behind its neighbors leaves the run, and no other node does.
+#include "membership/messages.hpp"
+#include "scenario.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+class SlowNode : public Scenario {
+ protected:
+  /// Every checkpoint then sends hundreds of kilobytes to each backup.
+  void start_run_with_traffic(std::uint32_t node_count, Duration work_time) {
+    get_settings().workload.padding_size = piece_bytes * 3 / 2;
+    start_run(node_count, work_time);
+  }
+
+  void expect_removal(const Process& process, std::string_view cause, Duration timeout = 5s) {
+    const NodeId id = process.get_id();
+    wait_until([&] { return get_view().find_member(id) == nullptr; }, timeout);
+    ASSERT_EQ(get_view().stragglers.size(), 1);
+    EXPECT_EQ(get_view().stragglers.front().id, id);
+    EXPECT_NE(get_view().stragglers.front().cause.find(cause), std::string::npos);
+    EXPECT_EQ(get_view().crash_count, 0);
+  }
+
+  void expect_fencing_count(std::uint32_t count) {
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+    EXPECT_EQ(count_fencings(), count);
+  }
+};
+
+TEST_P(SlowNode, StoppedCoordinatorIsRemoved) {
+  start_run(6, 10s);
+  Process& slow = get_coordinator();
+  get_faults().starve_processes({&slow}, 15s, 500ms);
+  expect_removal(slow, "CPU");
+  expect_fencing_count(1);
+}
+
+TEST_P(SlowNode, NodeWithThrottledWorkersReturnsAfterAGrowingBackoff) {
+  get_settings().workload.task_duration = 50ms;
+  start_run(4, 300s);
+  Process& slow = *get_non_voters().front();
+  get_faults().throttle_workers({&slow}, 80s, 0.05);
+  for (const Duration backoff : {60s, 240s}) {
+    expect_removal(slow, "CPU");
+    get_cluster().run_for(backoff - 1s);
+    EXPECT_EQ(slow.get_id(), NodeId::none);
+    wait_until([&] { return slow.get_id() != NodeId::none; }, 2s);
+    EXPECT_TRUE(get_view().stragglers.empty());
+  }
+  expect_fencing_count(2);
+}
+
+TEST_P(SlowNode, NodeBehindASlowLinkIsRemoved) {
+  start_run_with_traffic(6, 8s);
+  Process& slow = *get_non_voters().front();
+  get_faults().limit_links({&slow}, 10s, 0.5e6);
+  expect_removal(slow, "link");
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(count_fencings(), slow.get_history().fencing_count);
+}
+
+TEST_P(SlowNode, NodeWhoseSaturatedLinkGetsItEvictedIsListedAndStaysAway) {
+  start_run_with_traffic(6, 12s);
+  Process& slow = *get_non_voters().front();
+  get_faults().limit_links({&slow}, 10s, 0.5e6);
+  get_faults().block_packets({.matches =
+                                  [&, id = slow.get_id()](const Packet& packet) {
+                                    return packet.lane == Lane::control && read_header(packet).sender == id;
+                                  }},
+                             {&slow}, 10s);
+  wait_until([&] { return !get_view().stragglers.empty(); });
+  get_cluster().run_for(8s);
+  EXPECT_EQ(slow.get_id(), NodeId::none);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(SlowNode, NodeWithAThirdOfTheSpeedStays) {
+  start_run_with_traffic(6, 10s);
+  Process& slow = *get_non_voters().front();
+  get_faults().limit_links({&slow}, 12s, 1e6);
+  get_faults().limit_links(get_cluster().get_live_processes(), 12s, 3e6);
+  get_faults().throttle_workers({&slow}, 12s, 0.3);
+  expect_fencing_count(0);
+}
+
+TEST_P(SlowNode, ClusterThatIsSlowAsAWholeLosesNobody) {
+  start_run_with_traffic(6, 5s);
+  get_faults().limit_links(get_cluster().get_live_processes(), 15s, 0.5e6);
+  get_faults().throttle_workers(get_cluster().get_live_processes(), 15s, 0.02);
+  expect_fencing_count(0);
+  EXPECT_GT(count_branch("slow_node_has_slow_neighbors"), 0);
+}
+
+TEST_P(SlowNode, SlownessBelowTheLeaseIsTolerated) {
+  start_run(6, 10s);
+  Process& slow = get_coordinator();
+  get_faults().pause_processes({&slow}, 1900ms);
+  get_cluster().run_for(3s);
+  get_faults().throttle_workers({&slow}, 1700ms, 0.01);
+  expect_fencing_count(0);
+}
+
+TEST_P(SlowNode, R29StragglerThatAShardDependsOnHandsItOver) {
+  get_settings().job.replica_count = 1;
+  start_run(4, 10s);
+  Process& slow = *get_non_voters().front();
+  const NodeId id = slow.get_id();
+  get_faults().throttle_workers({&slow}, 15s, 0.01);
+  wait_until([&] { return get_view().is_straggler(id); });
+  ASSERT_NE(get_view().find_member(id), nullptr);
+  expect_removal(slow, "CPU");
+  expect_fencing_count(1);
+}
+
+TEST_P(SlowNode, LargeAnswerToARepeatedRequestIsSentAgainOnlyIfItWasLost) {
+  get_settings().workload.padding_size = 20'000;
+  for (const bool is_lost : {false, true}) {
+    start_run(2, 2s);
+    const auto is_large_reply = [](const Packet& packet) {
+      return packet.get_type() == MessageType::wave_reply && packet.message.size() > 20'000;
+    };
+    std::size_t reply_count = 0;
+    Time block_end_time{};
+    get_cluster().get_network().add_interceptor([&](Packet& packet) {
+      const Time now = get_cluster().get_time();
+      if (is_large_reply(packet) && reply_count++ == 0) {
+        block_end_time = now + 1800ms;
+        packet.is_dropped = is_lost;
+      }
+      if (packet.lane == Lane::data && now < block_end_time && !is_lost) {
+        packet.extra_delay = block_end_time - now;
+      }
+    });
+    expect_fencing_count(0);
+    EXPECT_EQ(reply_count, is_lost ? 2 : 1);
+    EXPECT_TRUE(is_lost || count_branch("answer_in_transit_not_repeated") > 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowNode, get_scenario_seeds());
+
+class RejectingFirewall : public Scenario {};
+
+TEST_P(RejectingFirewall, R30EvictsNobodyWithinTheLease) {
+  start_run(7, 8s);
+  get_faults().isolate_processes({&get_coordinator()}, 1500ms, {.rejects_packets = true});
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(count_fencings(), 0);
+}
+
+TEST_P(RejectingFirewall, R30LosesNoShardWhoseReplicasAreAllBehindIt) {
+  start_run(7, 12s);
+  const ProcessList replicas = get_processes(get_config(root_shard).replicas);
+  get_faults().isolate_processes(replicas, 8s, {.rejects_packets = true});
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_GT(count_branch("frozen_replica_resumed"), 0);
+}
+
+TEST_P(RejectingFirewall, R30DoesNotEndTheRunWhenItSeparatesAllNodes) {
+  start_run(7, 12s);
+  get_faults().block_packets(
+      {.matches = [](const Packet& /*packet*/) { return true; }, .rejects_packets = true},
+      get_cluster().get_live_processes(), 10s);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(count_fencings(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RejectingFirewall, get_scenario_seeds());
+
+}  // namespace
+}  // namespace lifeline::detail::simulator
