@@ -28,7 +28,7 @@ HAZARDOUS_FACTORIES: dict[str, ProgramFactory] = {
     skeletons.NARROWED_VALUE: skeletons.generate_branch_and_bound,
     skeletons.NAN_VALUE: skeletons.generate_branch_and_bound,
 }
-MODES = ("sequential", "faults", "repeats")
+MODES = ("sequential", "faults", "repeated-task", "repeated-round")
 # The sum of the tasks' sleeps under faults, with which a job outlasts most of its schedule.
 TOTAL_SLEEP_US = 16_000_000
 RUN_TIMEOUT_S = 120
@@ -69,13 +69,12 @@ def make_schedule(seed: int) -> str:
 def run_program(executable: Path, seed: int, program: Program, mode: str, directory: Path) -> str:
     """Return "exact", "refused", or the description of a fault."""
     directory.mkdir(parents=True)
-    cluster_options = ["run", "--nodes=5", "--workers=2", "--job-dir=job"]
     if mode == "faults":
         (directory / "schedule.txt").write_text(make_schedule(seed))
-        arguments = [*cluster_options, "--schedule=schedule.txt", "--crash-marker=crashed"]
-        arguments += [f"--sleep-us={TOTAL_SLEEP_US // program.task_count}"]
+        arguments = ["run", "--nodes=5", "--workers=2", "--job-dir=job", "--schedule=schedule.txt"]
+        arguments += ["--crash-marker=crashed", f"--sleep-us={TOTAL_SLEEP_US // program.task_count}"]
     else:
-        arguments = ["sequential"] if mode == "sequential" else [*cluster_options, "--repeat-tasks"]
+        arguments = ["sequential", *([f"--roll-back={mode.split('-')[1]}"] if "-" in mode else [])]
     arguments += ["--json", *program.arguments, *(["--solutions=lines"] if program.accepts_solutions else [])]
     try:
         process = subprocess.run(
@@ -108,16 +107,25 @@ def run_program(executable: Path, seed: int, program: Program, mode: str, direct
     return "exact"
 
 
-def check_program(directory: Path, seed: int, program: Program, modes: list[str]) -> dict[str, str]:
-    """Return the outcome of each mode. Keep the files of a program with a fault."""
+def count_removals(process_log: Path) -> int:
+    """Return the number of crashes and leaves that the schedule executed before the job ended."""
+    lines = process_log.read_text().splitlines() if process_log.exists() else []
+    return sum(json.loads(line)["event"] in ("crash", "leave") for line in lines)
+
+
+def check_program(
+    directory: Path, seed: int, program: Program, modes: list[str]
+) -> tuple[dict[str, str], int]:
+    """Return the outcome of each mode, and the count of removed nodes. Keep the files of a wrong program."""
     executable = directory / "build" / f"seed_{seed}"
     if executable.exists():
         runs = directory / f"runs_{seed}"
         outcomes = {mode: run_program(executable, seed, program, mode, runs / mode) for mode in modes}
+        removal_count = count_removals(runs / "faults/job/processes.jsonl")
         if set(outcomes.values()) <= {"exact", "refused"}:
             shutil.rmtree(runs)
             executable.unlink()
-        return outcomes
+        return outcomes, removal_count
     log = (
         (directory / "build.log")
         .read_text()
@@ -125,7 +133,7 @@ def check_program(directory: Path, seed: int, program: Program, modes: list[str]
         .split("FAILED: ")[0]
     )
     error = next((line for line in log.splitlines() if "error" in line), log[:300])
-    return {"build": "refused" if program.hazard and "lifeline: " in error else error}
+    return {"build": "refused" if program.hazard and "lifeline: " in error else error}, 0
 
 
 def main() -> int:
@@ -152,7 +160,8 @@ def main() -> int:
         all_outcomes = pool.map(
             lambda seed: check_program(directory, seed, programs[seed], options.modes), programs
         )
-        for (seed, program), outcomes in zip(programs.items(), all_outcomes):
+        for (seed, program), (outcomes, removal_count) in zip(programs.items(), all_outcomes):
+            counts["removed"] += removal_count
             faults = {mode: text for mode, text in outcomes.items() if text not in ("exact", "refused")}
             verdict = "wrong" if faults else "refused" if "refused" in outcomes.values() else "exact"
             counts[verdict] += 1
@@ -163,6 +172,7 @@ def main() -> int:
                 flush=True,
             )
     print(f"{counts['exact']} exact, {counts['refused']} refused, {counts['wrong']} wrong")
+    print(f"{counts['removed']} scheduled crashes and leaves")
     return 1 if counts["wrong"] else 0
 
 
