@@ -19,7 +19,9 @@ constexpr std::array status_texts{
     StatusText{"ok", "the operation succeeded"},
     StatusText{"not_found", "the object has not been created, or was destroyed"},
     StatusText{"already_exists", "an object of this name exists"},
-    StatusText{"type_mismatch", "the object of this name has another type than the reference"},
+    StatusText{"type_mismatch",
+               "the object of this name has another type than the reference; their C++ names and fields must "
+               "be equal in the job, its clients and its earlier builds"},
     StatusText{"unknown_operation", "the job's program does not contain this operation"},
     StatusText{"operation_failed", "the operation has changed nothing"},
     StatusText{"too_large", "an object or argument exceeds 16 MiB; use a Table or a Constant"},

@@ -98,8 +98,7 @@ template <typename T, Narrowing Mode = Narrowing::fail, typename Source>
     return convert_exactly<typename T::value_type>(source);
   } else if constexpr (TupleLike<T> && TupleLike<Plain> && !std::is_same_v<T, Plain>) {
     return [&]<std::size_t... Index>(std::index_sequence<Index...>) {
-      return T(
-          convert_exactly<std::tuple_element_t<Index, T>>(std::get<Index>(std::forward<Source>(source)))...);
+      return T(convert_exactly<std::tuple_element_t<Index, T>>(std::get<Index>(source))...);
     }(std::make_index_sequence<std::tuple_size_v<T>>());
   } else {
     return std::forward<Source>(source);
@@ -131,9 +130,11 @@ inline constexpr bool has_exact_parameter<std::pair<First, Second>> = true;
 template <typename First, typename Second, typename... Others>
 inline constexpr bool has_exact_parameter<std::tuple<First, Second, Others...>> = true;
 
-/// In place of a parameter of type `Plain`.
-template <typename T, typename Plain = const T&>
-using ExactParameter = std::conditional_t<has_exact_parameter<T>, Exact<T>, Plain>;
+/// These replace parameters of the types `T` and `const T&`.
+template <typename T>
+using ExactValue = std::conditional_t<has_exact_parameter<T>, Exact<T>, T>;
+template <typename T>
+using ExactParameter = const ExactValue<T>&;
 
 /// The converting constructors of pairs and tuples narrow silently, also from a braced list.
 template <template <typename...> typename Tuple, typename... Elements>
@@ -142,7 +143,7 @@ class Exact<Tuple<Elements...>> {
 
  public:
   Exact() = default;
-  Exact(ExactParameter<Elements, Elements>... elements) : value_(Elements(std::move(elements))...) {}
+  Exact(ExactValue<Elements>... elements) : value_(Elements(std::move(elements))...) {}
 
   template <std::convertible_to<T> Source>
     requires(!std::is_same_v<std::remove_cvref_t<Source>, Exact>)

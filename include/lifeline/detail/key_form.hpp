@@ -3,6 +3,7 @@
 
 #include <concepts>
 #include <cstring>
+#include <span>
 #include <stdexcept>
 #include <string>
 
@@ -75,7 +76,7 @@ void normalize_class(T& value, const char* role) {
     throw_nan_error(role);
   }
   clear_padding(value);
-  auto* const bytes = static_cast<char*>(static_cast<void*>(&value));
+  std::byte* const bytes = std::as_writable_bytes(std::span(&value, 1)).data();
   for (std::size_t offset = 0; offset + 4 <= sizeof(T); offset += 4) {
     std::uint32_t word = 0;
     std::memcpy(&word, bytes + offset, 4);
