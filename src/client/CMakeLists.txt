@@ -6,5 +6,6 @@ lifeline_add_layer(client
     job_status.cpp
     object_connection.cpp
     progress_estimator.cpp
+    snapshot_health.cpp
     status_format.cpp
   DEPENDS lifeline_storage)

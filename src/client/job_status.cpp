@@ -36,16 +36,6 @@ JobStatus make_final_status(const JobEnd& end) {
   return {.state = RunState::suspended, .cause = std::get<RunEnd>(end).cause};
 }
 
-std::optional<std::string> find_snapshot_blocker(const View& view) {
-  if (!view.has_shared_directory()) {
-    return "a node that was started with --seed does not share the job directory";
-  }
-  if (std::ranges::any_of(view.shards, [](const ShardConfig& shard) { return shard.replicas.empty(); })) {
-    return "a shard has no reachable replica";
-  }
-  return std::nullopt;
-}
-
 std::string_view MemberStatus::get_state_name() const {
   if (member.is_leaving) {
     return "leaving";
@@ -132,7 +122,7 @@ JobStatus StatusCollector::collect_once(Duration timeout) {
     status.members.back().node = reply->second.node;
     status.members.back().remaining_task_count = reply->second.remaining_task_count;
     status.best_bound = status.best_bound ? status.best_bound : reply->second.node.best_bound;
-    status.snapshot_age = std::max(status.snapshot_age, reply->second.snapshot_age);
+    status.snapshot_age = std::max(status.snapshot_age, reply->second.node.snapshot_age);
     for (const auto& [shard, statistics] : reply->second.node.shard_statistics) {
       reported_shards.insert(shard);
       if (statistics.task_count >= shard_statistics_[shard].task_count) {

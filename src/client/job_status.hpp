@@ -10,9 +10,6 @@
 
 namespace lifeline::detail {
 
-/// Returns why the run cannot take snapshots now, if it cannot.
-std::optional<std::string> find_snapshot_blocker(const View& view);
-
 struct MemberStatus {
   Member member;
   std::optional<NodeStatus> node;  ///< Empty if the member did not answer.
@@ -35,7 +32,7 @@ struct JobStatus {
   WorkStatistics work;  ///< Committed.
   /// Task shards whose primary did not answer. `work` holds their last known statistics, if any.
   std::size_t unreported_shard_count = 0;
-  std::optional<Duration> snapshot_age;     ///< Of the latest one in this run, if a member knows it.
+  Duration snapshot_age{};                  ///< The highest NodeStatus::snapshot_age.
   std::optional<double> tasks_per_second;   ///< Over the latest collections.
   std::optional<double> recent_efficiency;  ///< Likewise.
   std::optional<double> best_bound;

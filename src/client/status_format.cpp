@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/job_status.hpp"
+#include "client/snapshot_health.hpp"
 #include "os/json_text.hpp"
 #include "os/quantities.hpp"
 #include "os/system.hpp"
@@ -70,20 +71,17 @@ std::string format_count(std::uint64_t count, std::string_view singular, std::st
   return fmt::format("{} {}", count, count == 1 ? singular : plural);
 }
 
+std::optional<SnapshotProblem> find_snapshot_problem(const JobStatus& status) {
+  return find_snapshot_problem(status.run->view, status.run->settings, status.snapshot_age);
+}
+
 std::string describe_snapshots(const JobStatus& status) {
-  const RecoveryState& recovery = status.run->view.recovery;
-  std::string text = recovery.saved_snapshot == 0
-                         ? "no snapshot in this run"
-                         : fmt::format("latest snapshot: {}", recovery.saved_snapshot);
-  if (status.snapshot_age) {
-    text += fmt::format(", {:.0f} s ago", to_seconds(*status.snapshot_age));
-  }
-  if (const std::optional<std::string> reason = find_snapshot_blocker(status.run->view)) {
-    text += fmt::format("; no snapshots are taken, because {}", *reason);
-  } else if (recovery.settled_snapshot > recovery.saved_snapshot) {
-    text += fmt::format("; snapshot {} failed", recovery.settled_snapshot);
-  }
-  return text;
+  const SnapshotId snapshot = status.run->view.recovery.saved_snapshot;
+  const std::string text = snapshot == 0 ? "no snapshot in this run"
+                                         : fmt::format("latest snapshot: {}, {:.0f} s ago", snapshot,
+                                                       to_seconds(status.snapshot_age));
+  const std::optional<SnapshotProblem> problem = find_snapshot_problem(status);
+  return problem ? fmt::format("{}; {}", text, problem->text) : text;
 }
 
 std::string describe_nodes(const JobStatus& status) {
@@ -208,12 +206,16 @@ std::string format_status_json(const JobStatus& status) {
     document["has_snapshots"] = status.run->view.has_shared_directory();
     document["latest_snapshot"] = status.run->view.recovery.saved_snapshot;
     document["task_shard_count"] = status.run->view.count_task_shards();
+    if (status.run->view.recovery.saved_snapshot > 0) {
+      document["snapshot_age_seconds"] = to_seconds(status.snapshot_age);
+    }
+    if (const std::optional<SnapshotProblem> problem = find_snapshot_problem(status)) {
+      document["snapshot_problem"] = problem->text;
+    }
+    document["unloaded_shard_count"] = status.run->view.count_unloaded_shards();
     document["unreported_shard_count"] = status.unreported_shard_count;
     document["granted_worker_seconds"] = to_seconds(Duration(status.work.granted_worker_ns));
     document["busy_worker_seconds"] = to_seconds(Duration(status.work.busy_worker_ns));
-  }
-  if (status.snapshot_age) {
-    document["snapshot_age_seconds"] = to_seconds(*status.snapshot_age);
   }
   if (status.tasks_per_second) {
     document["tasks_per_second"] = *status.tasks_per_second;

@@ -67,7 +67,6 @@ struct RunDescriptionRequest {
 
 struct MemberReport {
   NodeStatus node;
-  std::optional<Duration> snapshot_age;        ///< Of the latest snapshot, if the node was a member then.
   std::optional<double> remaining_task_count;  ///< See ProgressSampler::request_estimate.
 };
 

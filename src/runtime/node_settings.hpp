@@ -10,9 +10,6 @@
 
 namespace lifeline::detail {
 
-/// From SIGINT to the exit of a node whose job has not suspended. It exceeds the timeout of a snapshot.
-inline constexpr Duration suspension_timeout = std::chrono::seconds(70);
-
 /// Returns the host that stands for all interfaces in the address family of `host`.
 inline std::string get_wildcard_host(const std::string& host) {
   return host.find(':') == std::string::npos ? "0.0.0.0" : "::";

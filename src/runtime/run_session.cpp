@@ -344,7 +344,8 @@ Time RunSession::poll() {
     return is_lingering_ ? poll_lingering_node() : never;
   }
   const Time now = get_monotonic_time();
-  Time next_time = poll_signals(now);
+  Time next_time = never;
+  poll_signals();
   report_task_failures();
   if (found_member_) {
     join_found_member();
@@ -370,6 +371,9 @@ Time RunSession::poll() {
   next_time = std::min({next_time, tool_server_.poll(now), memory_alerts_.poll(now), crash_tally_.poll(now),
                         context_->get_workers().poll(now)});
   reap_orphans(now);
+  if (!end_ && node_.get_id() != NodeId::none) {
+    next_time = std::min(next_time, snapshot_monitor_.poll(now));
+  }
   transport_.flush();
   if (now >= next_connection_sample_time_) {
     next_connection_sample_time_ = now + connection_sample_interval;
@@ -422,16 +426,12 @@ Time RunSession::poll_lingering_node() {
   return next_time;
 }
 
-Time RunSession::poll_signals(Time now) {
+void RunSession::poll_signals() {
   const bool is_interrupted = get_interrupt_count() > 0;
   const bool is_aborted = get_interrupt_count() > 1 && !context_->get_settings().is_quiet;
-  if (now >= suspension_deadline_ || is_aborted ||
-      (!has_started_node_ && (is_interrupted || is_leave_requested()))) {
+  if (is_aborted || (!has_started_node_ && (is_interrupted || is_leave_requested()))) {
     end_session(SessionEnd::Reason::signal);
-    return never;
-  }
-  if (is_interrupted && suspension_deadline_ == never) {
-    suspension_deadline_ = now + suspension_timeout;
+    return;
   }
   if (is_interrupted && node_.get_id() != NodeId::none && !std::exchange(has_requested_suspension_, true)) {
     node_.request_end(RunState::suspended, interrupt_cause);
@@ -439,7 +439,6 @@ Time RunSession::poll_signals(Time now) {
   if (is_leave_requested() && !std::exchange(has_requested_leave_, true)) {
     node_.leave_run();
   }
-  return suspension_deadline_;
 }
 
 Time RunSession::poll_joining(Time now) {

@@ -12,6 +12,7 @@
 #include "runtime/guarded_application.hpp"
 #include "runtime/memory_alerts.hpp"
 #include "runtime/node_context.hpp"
+#include "runtime/snapshot_monitor.hpp"
 #include "runtime/tool_server.hpp"
 #include "storage/disk_snapshot_store.hpp"
 #include "storage/run_liveness.hpp"
@@ -45,7 +46,7 @@ struct SessionEnd {
     run_dead,           ///< See RunLiveness.
     run_silent,         ///< Like `run_dead`, but some contacts may only be paused or cut off.
     start_failed,       ///< Like `run_silent`, for a run that never tolerated a crash. See StartWatch.
-    signal,             ///< A signal arrived before the join, or a requested suspension timed out.
+    signal,             ///< A signal arrived before the join, or a second Ctrl-C after it.
   };
 
   Reason reason = Reason::run_ended;
@@ -98,7 +99,7 @@ class RunSession final : private Environment {
   void watch_start(const std::optional<RunContacts>& contacts, Time now);
   Time poll();
   Time poll_lingering_node();
-  Time poll_signals(Time now);
+  void poll_signals();
   Time poll_joining(Time now);
   void join_found_member();
   void update_identity();
@@ -118,6 +119,7 @@ class RunSession final : private Environment {
   CrashTally crash_tally_{node_};
   ToolServer tool_server_;
   MemoryAlerts memory_alerts_;
+  SnapshotMonitor snapshot_monitor_{node_, *context_};
   ContactProber prober_;
   std::optional<DirectoryAgent> directory_agent_;
   RunLiveness liveness_;
@@ -134,7 +136,6 @@ class RunSession final : private Environment {
   bool has_requested_leave_ = false;
   bool has_requested_suspension_ = false;
   bool has_contacts_of_last_view_ = false;
-  Time suspension_deadline_ = never;
   std::optional<SessionEnd> end_;
   bool is_lingering_ = false;  ///< The run has ended, and the node still tells its neighbors.
 };

@@ -70,10 +70,6 @@ void ToolServer::on_view_change() {
   if (!node_->get_view()) {
     return;
   }
-  const SnapshotId snapshot = node_->get_view()->recovery.saved_snapshot;
-  if (std::exchange(saved_snapshot_, snapshot).value_or(snapshot) < snapshot) {
-    snapshot_time_ = get_monotonic_time();
-  }
   for (const auto& [address, request_id] : subscriptions_) {
     send_reply(address, request_id, make_summary());
   }
@@ -128,12 +124,10 @@ RunSummary ToolServer::make_summary() {
 }
 
 MemberReport ToolServer::make_member_report(const StatusRequest& request) const {
-  return {
-      .node = node_->get_status(),
-      .snapshot_age = snapshot_time_ ? std::optional(get_monotonic_time() - *snapshot_time_) : std::nullopt,
-      .remaining_task_count = request.estimates_progress
-                                  ? context_->get_progress_sampler().request_estimate(*node_)
-                                  : std::nullopt};
+  return {.node = node_->get_status(),
+          .remaining_task_count = request.estimates_progress
+                                      ? context_->get_progress_sampler().request_estimate(*node_)
+                                      : std::nullopt};
 }
 
 RunDescription ToolServer::make_description() const {

@@ -47,8 +47,6 @@ class ToolServer {
   std::map<ProcessNonce, Address> evicted_nodes_;
   Time keep_alive_time_{};
   ViewPointer previous_view_;
-  std::optional<SnapshotId> saved_snapshot_;
-  std::optional<Time> snapshot_time_;  ///< Unknown for a snapshot that preceded the join.
 };
 
 }  // namespace lifeline::detail
