@@ -16,6 +16,11 @@ constexpr Duration deletion_timeout = 2s;
 /// A process that was fenced repeatedly waits up to this many leases before it joins again.
 constexpr int rejoin_backoff_lease_count = 4;
 
+Duration get_straggler_backoff(const ProcessHistory& history) {
+  const Duration backoff = history.straggler_count > 1 ? 16min : 1min;
+  return history.is_straggler ? backoff : 0s;
+}
+
 }  // namespace
 
 LivenessChecker::LivenessChecker(Cluster& cluster, const FaultBudget& budget)
@@ -49,7 +54,11 @@ void LivenessChecker::on_view(const View& view) {
                     view.is_evacuating() || view.has_unloaded_shard() || view.snapshot_origin.is_final)) {
     disk_wait_end_time_ = cluster_->get_time();
   }
-  if (members_ != view.members) {
+  // A member with little memory also gains or loses replicas when their sizes change.
+  const bool has_small_member = std::ranges::any_of(view.members, [](const Member& member) {
+    return member.process.memory_limit_bytes < unlimited_memory_bytes;
+  });
+  if (members_ != view.members || has_small_member) {
     members_ = view.members;
     last_membership_change_time_ = cluster_->get_time();
   }
@@ -90,6 +99,11 @@ void LivenessChecker::check_progress() {
   Duration timeout = done_timeout;
   if (budget_->is_exceeded()) {
     timeout += job.recovery_timeout + NodeOptions().join_timeout;
+    // The model has no restart, so a straggler that survives alone waits for its backoff first.
+    timeout +=
+        std::ranges::max(cluster_->get_live_processes() | std::views::transform([](const Process* process) {
+                           return get_straggler_backoff(process->get_history());
+                         }));
   } else if (view.has_ended()) {
     timeout += done_timeout;
   } else if (view.slots.empty() || view.recovery.suspension) {
@@ -112,7 +126,7 @@ void LivenessChecker::check_process(const Process& process) {
     check_property(!is_overdue(history.leave_time, leave_timeout), "liveness", "leaver p{} has not exited",
                    process.get_index());
   } else if (history.is_straggler) {
-    const Duration backoff = history.straggler_count > 1 ? 16min : 1min;
+    const Duration backoff = get_straggler_backoff(history);
     check_property(
         !is_overdue(process.get_id() == NodeId::none ? activity.last_member_time : history.straggler_time,
                     process.get_id() == NodeId::none ? admission_timeout + backoff : leave_timeout),

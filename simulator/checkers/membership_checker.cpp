@@ -49,7 +49,8 @@ void MembershipChecker::check_redundancy(const View& view, const ShardConfig& sh
   }
   const auto staying_count = std::ranges::count_if(previous->replicas, [&](NodeId id) {
     const Member* member = view.find_member(id);
-    return member != nullptr && !member->is_leaving;
+    return member != nullptr && !member->is_leaving &&
+           member->process.memory_limit_bytes == unlimited_memory_bytes;
   });
   check_property(std::ssize(shard.replicas) >= staying_count, "redundancy",
                  "view {} reduces shard {} to {} replicas, although {} of the previous ones stay", view.epoch,

@@ -43,7 +43,13 @@ void Network::limit_link(EndpointIndex endpoint, double bytes_per_second, Time e
 }
 
 ResourceUsage Network::get_link_usage(EndpointIndex endpoint) const {
-  return {.sent_bytes = endpoints_[endpoint].outbound_link.count_passed_bytes(events_->get_time()),
+  const Endpoint& source = endpoints_[endpoint];
+  const Link data_lane{.bytes_per_second = conditions_.bytes_per_second,
+                       .limit_end_time = never,
+                       .free_time = source.data_lane_free_time,
+                       .byte_count = source.outbound_link.byte_count};
+  return {.sent_bytes = std::min(data_lane.count_passed_bytes(events_->get_time()),
+                                 source.outbound_link.count_passed_bytes(events_->get_time())),
           .received_bytes = endpoints_[endpoint].inbound_link.count_passed_bytes(events_->get_time())};
 }
 

@@ -10,6 +10,11 @@ constexpr std::size_t maximum_voter_count = 7;
 /// The time in which a joiner must have become a replica and a voter where one was missing.
 constexpr Duration integration_time = 1s;
 
+/// A process with little memory may hold no replica of another's shard.
+bool is_small(const Process& process) {
+  return process.get_spec().memory_limit_bytes < unlimited_memory_bytes;
+}
+
 }  // namespace
 
 bool FaultBudget::covers_fault(const Fault& fault) const {
@@ -80,7 +85,7 @@ bool FaultBudget::is_within_tolerance(const Fault& fault, const std::vector<Proc
   for (const Process* process : cluster_->get_live_processes()) {
     const bool is_leaver = process->is_leaving() || std::ranges::count(leavers, process) > 0;
     has_leaver = has_leaver || is_leaver;
-    if (process->get_history().is_straggler) {
+    if (process->get_history().is_straggler || is_small(*process)) {
       continue;
     }
     staying_count +=
@@ -92,8 +97,8 @@ bool FaultBudget::is_within_tolerance(const Fault& fault, const std::vector<Proc
   // A process that crashed before it was a member must not raise the tolerance.
   for (const std::uint32_t index : impaired_indices) {
     const ProcessHistory& history = cluster_->get_processes()[index].get_history();
-    if (crash_count > 0 && history.end_time != never && history.leave_time == never &&
-        history.join_time <= outage_start_time - integration_time) {
+    if (crash_count > 0 && !is_small(cluster_->get_processes()[index]) && history.end_time != never &&
+        history.leave_time == never && history.join_time <= outage_start_time - integration_time) {
       ++staying_count;
     }
   }

@@ -51,6 +51,11 @@ void RandomFaults::start_process() {
   if (random_->draw_boolean(mix_.zero_worker_probability)) {
     spec.worker_count = 0;
   }
+  // Such a node has room for a few of the model's tiny shards. A restore would wait for larger nodes.
+  if (!cluster_->get_processes().empty() && cluster_->get_latest_view().restored_snapshot.id == 0 &&
+      cluster_->get_settings().seed % 5 == 0 && random_->draw_boolean(0.4)) {
+    spec.memory_limit_bytes = (std::uint64_t{64} << 20U) + random_->draw_element({0U, 300U, 3000U});
+  }
   if (mix_.rack_count > 0) {
     spec.failure_domain = fmt::format("rack{}", random_->draw_integer(1U, mix_.rack_count));
   }

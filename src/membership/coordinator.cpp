@@ -110,6 +110,9 @@ void Coordinator::on_report(Report report) {
   for (const LoadedShard& loaded : report.loaded_shards) {
     needs_plan_ |= requests_.loaded_shards.insert(loaded).second;
   }
+  for (const auto& [shard, size] : report.shard_sizes) {
+    requests_.shard_sizes[shard] = size;
+  }
   needs_plan_ |= report.needs_object_pool && !std::exchange(requests_.needs_object_pool, true);
   for (const NodeId id : report.object_homes) {
     needs_plan_ |= requests_.object_homes.insert(id).second;
@@ -206,6 +209,9 @@ void Coordinator::poll() {
           return detector_.get_silence(id) >= context_.get_settings().get_takeover_timeout();
         });
   }
+  // Sizes change all the time, so they mostly wait for a view with another cause.
+  needs_plan_ |=
+      !requests_.shard_sizes.empty() && context_.is_due(last_view_time_ + context_.get_settings().lease / 4);
   const Time batch_end_time = last_view_time_ + batch_time_per_member * context_.get_view().members.size();
   if (outcome_ || completes_phase_ || next_phase_ ||
       ((!requests_.evictions.empty() || (needs_plan_ && context_.is_due(deferral_end_time_))) &&
@@ -304,6 +310,7 @@ void Coordinator::propose_next_view() {
   if (!outcome_) {
     requests_.voters = select_voters();
     delta = planner_.plan_delta(view, requests_);
+    requests_.shard_sizes.clear();
     delta.new_stragglers = eviction_policy_.get_new_stragglers();
     delta.completes_phase = completes_phase_;
     delta.phase = next_phase_;

@@ -157,6 +157,7 @@ struct Report {
   std::vector<Suspicion> suspicions;
   std::vector<Promotion> promotions;
   std::vector<LoadedShard> loaded_shards;
+  std::map<ShardId, std::uint64_t> shard_sizes;  ///< New values of ShardConfig::memory_bytes.
   bool needs_object_pool = false;
   std::vector<NodeId> object_homes;  ///< Members that a creator of objects has chosen.
   std::optional<EndRequest> end;

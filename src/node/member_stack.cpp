@@ -32,6 +32,7 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       straggler_detector_(context_, messenger_, membership_.get_detector()),
       replication_(context_, messenger_, membership_.get_detector(), replicas,
                    make_machine_factory(dependencies)),
+      size_reporter_(context_, replication_),
       snapshots_(context_, messenger_, membership_.get_coordinator(), replication_,
                  dependencies.snapshot_store),
       loader_(context_, replicas, make_machine_factory(dependencies), dependencies.snapshot_store),
@@ -54,6 +55,7 @@ Neighborhood MemberStack::on_view() {
   const View& view = context_.get_view();
   const TreePosition tree = get_tree_position(view, context_.get_self());
   replication_.on_view();
+  size_reporter_.on_view();
   snapshots_.on_view(tree);
   loader_.on_view();
   objects_.on_view(tree);
@@ -154,6 +156,7 @@ void MemberStack::poll_layers(Report report) {
   objects_.poll(report);
   replication_.poll();
   report.promotions = replication_.get_promotions();
+  size_reporter_.poll(report);
   loader_.poll(report);
   const RecoveryState& decided_recovery = context_.get_view().recovery;
   RecoveryState recovery = decided_recovery;

@@ -7,6 +7,7 @@
 #include "membership/membership.hpp"
 #include "membership/straggler_detector.hpp"
 #include "node/node.hpp"
+#include "node/size_reporter.hpp"
 #include "node/timeline_sampler.hpp"
 #include "replication/replication.hpp"
 #include "snapshots/shard_loader.hpp"
@@ -70,6 +71,7 @@ class MemberStack {
   Membership membership_;
   StragglerDetector straggler_detector_;
   Replication replication_;
+  SizeReporter size_reporter_;
   SnapshotService snapshots_;
   ShardLoader loader_;
   SolutionService solutions_;

@@ -153,6 +153,11 @@ std::unique_ptr<StateCapture> ObjectMachine::capture_state() const {
       std::vector<SessionEntry>(sessions_.begin(), sessions_.end()), store_.capture_state());
 }
 
+std::uint64_t ObjectMachine::get_content_bytes() const {
+  constexpr std::uint64_t key_bytes = 32;
+  return store_.get_state_bytes() + store_.get_object_count() * key_bytes;
+}
+
 ShardSize ObjectMachine::get_size() const {
   return {.overhead_bytes = store_.get_object_count() * overhead_bytes_per_object};
 }

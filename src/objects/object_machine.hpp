@@ -23,6 +23,7 @@ class ObjectMachine final : public ShardMachine {
   void apply_delivery(ShardId source, BytesView payload, ChannelWriter& channels) override;
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const override;
   [[nodiscard]] ShardSize get_size() const override;
+  [[nodiscard]] std::uint64_t get_content_bytes() const override;
   void restore_piece(BytesView piece) override;
 
   /// Returns the reply to the last command; nothing if it was ahead of its session's sequence, or obsolete.

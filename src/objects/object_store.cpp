@@ -140,7 +140,7 @@ CallStatus ObjectStore::store_state(const ObjectKey& key, TypeId type, BytesView
     erase_mark(key.address);
   }
   object.type = type;
-  object.state.assign(state);
+  groups_[key.group].assign_state(object, state);
   return CallStatus::ok;
 }
 
@@ -221,7 +221,7 @@ OperationResult ObjectStore::execute_update(const Operation& operation, const St
       StoredObject& record = groups_[operation.key.group].upsert_object(operation.key.address);
       if (object == nullptr) {
         record.type = operation.type;
-        record.state.assign(operation.argument);
+        groups_[operation.key.group].assign_state(record, operation.argument);
       }
       record.is_watched = true;
       return {CallStatus::ok, get_committed_record(operation, record)};
@@ -311,7 +311,7 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
   if (result.status != CallStatus::has_home) {
     StoredObject& record = groups_[set_up_group].upsert_object(step);
     record.type = operation_hash;
-    record.state.assign(encode(result));
+    groups_[set_up_group].assign_state(record, encode(result));
   }
   return result;
 }
@@ -332,6 +332,14 @@ void ObjectStore::apply_deferred_updates(BytesView batch) {
       summary_.failure = std::string("a task's `add` or `propose` failed with ") + error.what();
     }
   });
+}
+
+std::uint64_t ObjectStore::get_state_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [group, table] : groups_) {
+    byte_count += table.get_state_bytes();
+  }
+  return byte_count;
 }
 
 std::uint64_t ObjectStore::get_object_count() const {
@@ -376,7 +384,7 @@ void ObjectStore::restore_piece(BytesView piece) {
         groups_[captured.group].upsert_object({.id_high = captured.id_high, .id_low = captured.id_low});
     object.is_watched = captured.is_watched;
     object.type = captured.type;
-    object.state.assign(captured.state);
+    groups_[captured.group].assign_state(object, captured.state);
   }
 }
 

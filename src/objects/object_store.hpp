@@ -42,6 +42,7 @@ class ObjectStore {
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
 
   [[nodiscard]] std::uint64_t get_object_count() const;
+  [[nodiscard]] std::uint64_t get_state_bytes() const;
 
   /// Returns the watched records that have changed since the last call. This is not replicated state.
   std::vector<BoundUpdate> take_bound_updates();

@@ -14,7 +14,8 @@ std::optional<ProvisionalMark> ObjectStore::find_mark(const ObjectAddress& addre
 }
 
 void ObjectStore::store_mark(const ObjectAddress& address, const ProvisionalMark& mark) {
-  groups_[mark_group].upsert_object(address).state.assign(encode(mark));
+  ObjectTable& marks = groups_[mark_group];
+  marks.assign_state(marks.upsert_object(address), encode(mark));
   announce_if_watched(address);
 }
 
@@ -89,7 +90,8 @@ void ObjectStore::note_provisional_read(const Operation& operation) {
   const auto read = decode<ProvisionalRead>(operation.argument);
   if (find_mark(operation.key.address) &&
       get_value_key(operation.type, find_object(operation.key)->state.get_view()) == read.value_key) {
-    groups_[provisional_read_group].upsert_object(operation.key.address).state.assign(read.object_name);
+    ObjectTable& reads = groups_[provisional_read_group];
+    reads.assign_state(reads.upsert_object(operation.key.address), read.object_name);
   }
 }
 

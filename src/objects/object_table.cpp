@@ -113,6 +113,11 @@ void ObjectTable::make_room(Page& page, std::uint64_t id_high) {
   }
 }
 
+void ObjectTable::assign_state(StoredObject& object, BytesView state) {
+  state_bytes_ += state.size() - object.state.get_view().size();
+  object.state.assign(state);
+}
+
 void ObjectTable::erase_object(const ObjectAddress& address) {
   if (find_object(address) == nullptr) {
     return;
@@ -120,6 +125,7 @@ void ObjectTable::erase_object(const ObjectAddress& address) {
   Page& page = get_writable_page(address.id_high);
   const std::size_t mask = page.slots.size() - 1;
   std::size_t index = find_slot(page, address.id_high, address.id_low);
+  state_bytes_ -= page.slots[index].state.get_view().size();
   page.slots[index] = {};
   --page.object_count;
   --object_count_;

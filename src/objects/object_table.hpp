@@ -46,6 +46,7 @@ class ObjectTable {
 
   /// Returns the object for modification. A new one has type 0.
   StoredObject& upsert_object(const ObjectAddress& address);
+  void assign_state(StoredObject& object, BytesView state);
   void erase_object(const ObjectAddress& address);
 
   /// Returns the page for `id_high`, which has all objects whose id starts with the same `prefix_length`
@@ -55,6 +56,7 @@ class ObjectTable {
   }
 
   [[nodiscard]] std::size_t size() const { return object_count_; }
+  [[nodiscard]] std::uint64_t get_state_bytes() const { return state_bytes_; }
 
   /// A copy of these pointers is a capture: the table never modifies a shared page.
   [[nodiscard]] const std::vector<std::shared_ptr<Page>>& get_pages() const { return pages_; }
@@ -68,6 +70,7 @@ class ObjectTable {
   std::vector<std::uint32_t> directory_;  ///< Maps the leading `prefix_length_` bits to an index in `pages_`.
   std::uint32_t prefix_length_ = 0;
   std::size_t object_count_ = 0;
+  std::uint64_t state_bytes_ = 0;
 };
 
 }  // namespace lifeline::detail

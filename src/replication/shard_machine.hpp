@@ -80,6 +80,9 @@ class ShardMachine {
   /// Must be as quick as capture_state().
   [[nodiscard]] virtual ShardSize get_size() const = 0;
 
+  /// Estimates the size of a capture. Must be quick, and may differ between replicas.
+  [[nodiscard]] virtual std::uint64_t get_content_bytes() const = 0;
+
   /// Called on a new machine with each piece of a capture, in order.
   virtual void restore_piece(BytesView piece) = 0;
 };

@@ -6,6 +6,7 @@
 #include <system_error>
 #include <utility>
 
+#include "node/size_reporter.hpp"
 #include "os/memory.hpp"
 #include "os/system.hpp"
 
@@ -64,7 +65,10 @@ MemoryAlerts::~MemoryAlerts() {
 
 Time MemoryAlerts::poll(Time now) {
   const Time sample_time = monitor_.poll(now);
-  set_alerting(monitor_.is_exhaustion_near(now));
+  const bool is_near = monitor_.is_exhaustion_near(now);
+  // Replicas that have moved away stay resident for a while, so the cause holds until the growth has ended.
+  is_caused_by_replicas_ = is_near && (is_caused_by_replicas_ || is_filled_by_replicas());
+  set_alerting(is_near && !is_caused_by_replicas_);
   if (!is_alerting_ || node_->get_id() == NodeId::none) {
     return sample_time;
   }
@@ -79,6 +83,30 @@ Time MemoryAlerts::poll(Time now) {
     }
   }
   return std::min(sample_time, send_time_);
+}
+
+/// The death of this node would then say nothing about the tasks. Without a larger member, it says that the
+/// job's state exceeds the cluster's memory, and the job must not restart forever.
+bool MemoryAlerts::is_filled_by_replicas() const {
+  const ViewPointer view = node_->get_view();
+  const Member* self = view ? view->find_member(node_->get_id()) : nullptr;
+  if (self == nullptr) {
+    return false;
+  }
+  std::uint64_t replica_bytes = 0;
+  for (const ShardConfig& shard : view->shards) {
+    if (shard.id != self->task_shard &&
+        (shard.has_replica(self->id) || shard.find_learner(self->id) != nullptr)) {
+      const auto replica = node_->get_replicas().find(shard.id);
+      replica_bytes +=
+          replica != node_->get_replicas().end() ? get_memory_bytes(*replica->second) : shard.memory_bytes;
+    }
+  }
+  const std::uint64_t limit = self->process.memory_limit_bytes;
+  // A replica that grows quickly also has log entries and messages of several times its size.
+  return replica_bytes >= limit / 16 && std::ranges::any_of(view->members, [limit](const Member& member) {
+           return member.process.memory_limit_bytes >= limit + limit / 4;
+         });
 }
 
 void MemoryAlerts::set_alerting(bool is_alerting) {

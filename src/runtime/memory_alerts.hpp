@@ -54,6 +54,7 @@ class MemoryAlerts {
     Time time{};
   };
 
+  [[nodiscard]] bool is_filled_by_replicas() const;
   void set_alerting(bool is_alerting);
 
   Node* node_;
@@ -64,6 +65,7 @@ class MemoryAlerts {
   std::shared_ptr<std::optional<LivenessFile>> record_ = std::make_shared<std::optional<LivenessFile>>();
   MemoryMonitor monitor_;
   bool is_alerting_ = false;
+  bool is_caused_by_replicas_ = false;
   Time send_time_{};
   std::map<NodeId, ReceivedAlert> received_alerts_;  ///< The latest of each member.
   Address last_crashed_address_;                     ///< Empty until this node has reported a crash.

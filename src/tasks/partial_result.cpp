@@ -25,6 +25,7 @@ void PartialResult::clear_value() {
   ++revision_;
   encoding_ = {};
   accumulator_.reset();
+  min_size_ = 0;
 }
 
 ResultAccumulator& PartialResult::begin_change() {
@@ -37,10 +38,16 @@ ResultAccumulator& PartialResult::begin_change() {
 }
 
 void PartialResult::merge_delta(BytesView delta) {
+  min_size_ = std::max<std::uint64_t>(min_size_, delta.size());
   begin_change().merge(delta);
 }
 
 void PartialResult::merge_fragments(std::vector<SharedBytes> fragments) {
+  std::uint64_t size = 0;
+  for (const SharedBytes& fragment : fragments) {
+    size += fragment.size();
+  }
+  min_size_ = std::max(min_size_, size);
   begin_change().merge_fragments(std::move(fragments));
 }
 

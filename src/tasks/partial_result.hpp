@@ -52,6 +52,9 @@ class PartialResult {
   }
   [[nodiscard]] bool is_congested() const { return accumulator_ != nullptr && accumulator_->is_congested(); }
 
+  /// The size of the largest encoding that was merged. The value's own size is unknown until it is encoded.
+  [[nodiscard]] std::uint64_t get_min_size() const { return min_size_; }
+
   /// Increases with each change of the value. It is not replicated.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
 
@@ -70,6 +73,7 @@ class PartialResult {
   const Application* application_;
   std::uint64_t phase_index_ = 0;
   std::uint64_t revision_ = 0;
+  std::uint64_t min_size_ = 0;
   std::unique_ptr<ResultAccumulator> accumulator_;  ///< Null while the value is the identity.
   PendingValue<SharedBytes> encoding_;              ///< Of `revision_`, or empty.
   std::map<ShardId, std::vector<SharedBytes>> fragments_;

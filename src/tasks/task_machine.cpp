@@ -145,12 +145,14 @@ void TaskMachine::receive_chunks(ShardId source, std::vector<Chunk> chunks) {
 
 void TaskMachine::add_chunk(Chunk chunk) {
   const ChunkId id = chunk.id;
+  chunk_bytes_ += chunk.bytes.size();
   check_invariant(chunks_.emplace(id, std::move(chunk)).second, "a shard holds a chunk at most once");
 }
 
 Chunk TaskMachine::remove_chunk(ChunkId id) {
   auto entry = chunks_.extract(id);
   check_invariant(!entry.empty(), "a checkpoint removes only chunks that its shard holds");
+  chunk_bytes_ -= entry.mapped().bytes.size();
   return std::move(entry.mapped());
 }
 

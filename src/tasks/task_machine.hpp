@@ -62,6 +62,9 @@ class TaskMachine final : public ShardMachine {
   [[nodiscard]] ShardSize get_size() const override {
     return {.completed_task_count = summary_.totals.statistics.task_count};
   }
+  [[nodiscard]] std::uint64_t get_content_bytes() const override {
+    return chunk_bytes_ + result_.get_min_size() + deferred_updates_.get_byte_count();
+  }
   void restore_piece(BytesView piece) override;
 
   [[nodiscard]] const std::map<ChunkId, Chunk>& get_chunks() const { return chunks_; }
@@ -89,6 +92,7 @@ class TaskMachine final : public ShardMachine {
   void send_result_fragment(const ResultTransfer& transfer, ChannelWriter& channels);
 
   std::map<ChunkId, Chunk> chunks_;
+  std::uint64_t chunk_bytes_ = 0;
   PartialResult result_;
   TaskSummary summary_;
   SolutionLog solutions_;

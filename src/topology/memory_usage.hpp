@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "membership/view.hpp"
+
 namespace lifeline::detail {
 
 /// The bytes of the replicas that placement has assigned to one member, against its memory limit.
@@ -21,6 +23,18 @@ struct MemoryUsage {
   [[nodiscard]] double get_pressure(std::uint64_t added_bytes = 0) const {
     return std::max(get_share(used_bytes + added_bytes) - max_free_share, 0.0);
   }
+
+  /// A member keeps a replica for longer than it would accept one, so that small changes move none.
+  [[nodiscard]] bool has_room(std::uint64_t added_bytes, bool is_held) const {
+    return added_bytes == 0 || get_share(used_bytes + added_bytes) <= (is_held ? 15.0 / 16 : 7.0 / 8);
+  }
 };
+
+/// In a small process, the program, its threads and its connections need more than a share of the limit.
+inline MemoryUsage make_memory_usage(const ProcessInfo& process) {
+  constexpr std::uint64_t base_bytes = std::uint64_t{64} << 20U;
+  const std::uint64_t limit = process.memory_limit_bytes;
+  return {.limit_bytes = std::min(limit, (limit - std::min(limit, base_bytes)) / 3 * 4)};
+}
 
 }  // namespace lifeline::detail

@@ -23,8 +23,7 @@ void balance_owners(View& view, std::span<const ShardId> pool) {
   std::map<NodeId, OwnerLoad> loads;
   for (const Member& member : view.members) {
     if (!member.is_leaving) {
-      loads.emplace_hint(loads.end(), member.id,
-                         OwnerLoad{.memory = {.limit_bytes = member.process.memory_limit_bytes}});
+      loads.emplace_hint(loads.end(), member.id, OwnerLoad{.memory = make_memory_usage(member.process)});
     }
   }
   if (loads.empty()) {

@@ -51,6 +51,14 @@ void apply_promotions(View& next, const ViewRequests& requests, std::size_t repl
   }
 }
 
+void apply_sizes(View& next, const std::map<ShardId, std::uint64_t>& sizes) {
+  for (const auto& [id, size] : sizes) {
+    if (next.find_shard(id) != nullptr) {
+      next.get_shard(id).memory_bytes = size;
+    }
+  }
+}
+
 void apply_evictions(View& next, const std::vector<Eviction>& evictions) {
   std::unordered_map<NodeId, bool> is_dead;
   for (const Eviction& eviction : evictions) {
@@ -179,7 +187,10 @@ ViewDelta compute_delta(const View& view, const View& next) {
     const ShardConfig* previous = view.find_shard(shard.id);
     if (previous == nullptr || *previous != shard) {
       ShardConfig& changed = delta.changed_shards.emplace_back(shard);
-      changed.version = next.epoch;
+      // A new version would void the shard's pending promotions and reads.
+      changed.memory_bytes = previous != nullptr ? previous->memory_bytes : 0;
+      changed.version = previous != nullptr && *previous == changed ? shard.version : next.epoch;
+      changed.memory_bytes = shard.memory_bytes;
       if (previous == nullptr || previous->get_primary() != shard.get_primary()) {
         changed.term = next.epoch;
         changed.is_first_term = previous == nullptr;
@@ -229,6 +240,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   const std::optional<ShardTotals> deleted_totals = apply_deletions(next, requests.deletions);
   apply_promotions(next, requests, replica_count_);
   apply_loads(next, requests);
+  apply_sizes(next, requests.shard_sizes);
   apply_evictions(next, requests.evictions);
   apply_leaves(next, requests.leaves);
   apply_joins(next, view, requests.joins);

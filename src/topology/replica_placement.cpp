@@ -24,6 +24,10 @@ bool contains(const Selection& selection, const Candidate* candidate) {
   return std::ranges::find(selection, candidate) != selection.end();
 }
 
+bool is_holder(const ShardConfig& shard, NodeId node) {
+  return shard.has_replica(node) || shard.find_learner(node) != nullptr;
+}
+
 /// Chooses the target set of every shard, and counts the replicas and their bytes per member.
 class TargetSelector {
  public:
@@ -35,7 +39,7 @@ class TargetSelector {
         loads_(domains.get_candidates().size()) {
     for (const Candidate& candidate : domains.get_candidates()) {
       by_load_.insert(make_key(&candidate));
-      usages_.push_back({.limit_bytes = candidate.member->process.memory_limit_bytes});
+      usages_.push_back(make_memory_usage(candidate.member->process));
     }
     for (const ShardConfig& shard : view.shards) {
       for (const NodeId replica : shard.replicas) {
@@ -43,15 +47,14 @@ class TargetSelector {
         ++holdings.count;
         holdings.memory.used_bytes += shard.memory_bytes;
       }
-      if (const Candidate* reader =
-              shard.is_unloaded
-                  ? domains.find_candidate(shard.loader != NodeId::none ? shard.loader : shard.owner)
-                  : nullptr) {
-        usages_[get_index(reader)].used_bytes += shard.memory_bytes;
+      // Owners and loaders cannot be replaced, so their memory is reserved first.
+      if (const Candidate* reserver =
+              domains.find_candidate(shard.loader != NodeId::none ? shard.loader : shard.owner)) {
+        usages_[get_index(reserver)].used_bytes += shard.memory_bytes;
       }
     }
     for (auto& [id, holdings] : holdings_) {
-      holdings.memory.limit_bytes = view.find_member(id)->process.memory_limit_bytes;
+      holdings.memory.limit_bytes = make_memory_usage(view.find_member(id)->process).limit_bytes;
     }
   }
 
@@ -73,7 +76,7 @@ class TargetSelector {
     Selection target;
     const auto fits_target = [&](NodeId id) {
       const Candidate* candidate = domains_.find_candidate(id);
-      return candidate != nullptr && can_add(*candidate, target);
+      return candidate != nullptr && can_add(shard, *candidate, target);
     };
     // Each search starts over, because a holder that shares a domain fits once the other domains are covered.
     while (target.size() < set_size_) {
@@ -121,7 +124,12 @@ class TargetSelector {
         const ShardConfig* active_shard = view_.find_shard(target.front()->member->task_shard);
         candidate = active_shard == nullptr ? nullptr : find_preferred(shard, active_shard->replicas, target);
       }
-      add_candidate(shard, target, candidate != nullptr ? candidate : find_next_member(shard, target));
+      candidate = candidate != nullptr ? candidate : find_next_member(shard, target);
+      candidate = candidate != nullptr ? candidate : find_member_in_shortage(shard, target);
+      if (candidate == nullptr) {
+        return;
+      }
+      add_candidate(shard, target, candidate);
     }
   }
 
@@ -138,17 +146,11 @@ class TargetSelector {
       std::erase(others, member);
       const auto is_eligible = [&](const Candidate& candidate) {
         return !silent_nodes.contains(candidate.id) && !contains(others, &candidate) &&
+               has_room(shard, candidate) &&
                (FailureDomains::count_conflicts(candidate, others).front() < others.size() ||
                 domains_.is_well_spread(candidate, others));
       };
-      const Candidate* replacement = find_least_loaded([&](const Candidate& candidate) {
-        return (shard.has_replica(candidate.id) || shard.find_learner(candidate.id) != nullptr) &&
-               is_eligible(candidate);
-      });
-      if (replacement == nullptr) {
-        replacement = find_least_loaded(is_eligible);
-      }
-      if (replacement != nullptr) {
+      if (const Candidate* replacement = find_holder_first(shard, is_eligible)) {
         change_load(std::exchange(member, replacement), shard, -1);
         change_load(replacement, shard, 1);
       }
@@ -163,7 +165,7 @@ class TargetSelector {
     if (target.size() < set_size_ && established_count * 8 >= std::ssize(candidates)) {
       const auto is_eligible = [&](const Candidate& candidate) {
         return candidate.id <= last_established_id && !silent_nodes.contains(candidate.id) &&
-               can_add(candidate, target);
+               can_add(shard, candidate, target);
       };
       if (const Candidate* candidate = find_least_loaded(is_eligible)) {
         add_candidate(shard, target, candidate);
@@ -193,7 +195,9 @@ class TargetSelector {
   }
 
   void change_load(const Candidate* candidate, const ShardConfig& shard, int difference) {
-    usages_[get_index(candidate)].used_bytes += static_cast<std::uint64_t>(difference) * shard.memory_bytes;
+    if (candidate->id != shard.owner) {
+      usages_[get_index(candidate)].used_bytes += static_cast<std::uint64_t>(difference) * shard.memory_bytes;
+    }
     auto entry = by_load_.extract(make_key(candidate));
     loads_[get_index(candidate)] += static_cast<std::size_t>(difference);
     entry.value() = make_key(candidate);
@@ -205,8 +209,15 @@ class TargetSelector {
     change_load(candidate, shard, 1);
   }
 
-  [[nodiscard]] bool can_add(const Candidate& candidate, const Selection& target) const {
-    return !contains(target, &candidate) && domains_.is_well_spread(candidate, target);
+  [[nodiscard]] bool can_add(const ShardConfig& shard, const Candidate& candidate,
+                             const Selection& target) const {
+    return !contains(target, &candidate) && domains_.is_well_spread(candidate, target) &&
+           has_room(shard, candidate);
+  }
+
+  [[nodiscard]] bool has_room(const ShardConfig& shard, const Candidate& candidate) const {
+    return candidate.id == shard.owner ||
+           get_usage(&candidate).has_room(shard.memory_bytes, is_holder(shard, candidate.id));
   }
 
   [[nodiscard]] const Candidate* find_preferred(const ShardConfig& shard, const std::vector<NodeId>& nodes,
@@ -214,7 +225,7 @@ class TargetSelector {
     for (const NodeId id : nodes) {
       const Candidate* candidate = domains_.find_candidate(id);
       if (candidate != nullptr && get_load(candidate) < load_limit_ &&
-          get_usage(candidate).get_pressure(shard.memory_bytes) == 0 && can_add(*candidate, target)) {
+          get_usage(candidate).get_pressure(shard.memory_bytes) == 0 && can_add(shard, *candidate, target)) {
         return candidate;
       }
     }
@@ -237,12 +248,45 @@ class TargetSelector {
     for (auto key = by_load_.begin(); key != by_load_.end() && best_pressure > 0; ++key) {
       const Candidate* candidate = std::get<const Candidate*>(*key);
       const double pressure = get_usage(candidate).get_pressure(shard.memory_bytes);
-      if (pressure < best_pressure && can_add(*candidate, target)) {
+      if (pressure < best_pressure && can_add(shard, *candidate, target)) {
         best = candidate;
         best_pressure = pressure;
       }
     }
     return best;
+  }
+
+  [[nodiscard]] const Candidate* find_holder_first(const ShardConfig& shard, const auto& is_eligible) const {
+    const Candidate* holder = find_least_loaded(
+        [&](const Candidate& candidate) { return is_holder(shard, candidate.id) && is_eligible(candidate); });
+    return holder != nullptr ? holder : find_least_loaded(is_eligible);
+  }
+
+  /// For a shard that no member of a further domain has room for. Returns null if it must do with `target`.
+  [[nodiscard]] const Candidate* find_member_in_shortage(const ShardConfig& shard,
+                                                         const Selection& target) const {
+    if (const Candidate* candidate = find_holder_first(shard, [&](const Candidate& other) {
+          return !contains(target, &other) && has_room(shard, other);
+        })) {
+      return candidate;
+    }
+    // Redundancy is given up only to save a node that is much smaller than another replica.
+    const auto get_limit = [](const Candidate* candidate) {
+      return candidate->member->process.memory_limit_bytes;
+    };
+    const Candidate* replica = find_least_loaded([&](const Candidate& other) {
+      return shard.has_replica(other.id) && !contains(target, &other) &&
+             std::ranges::none_of(target, [&](const Candidate* chosen) {
+               return shard.has_replica(chosen->id) && get_limit(chosen) >= 2 * get_limit(&other);
+             });
+    });
+    if (replica != nullptr || !target.empty()) {
+      return replica;
+    }
+    // All replicas are leaving, so the shard must go somewhere.
+    return &*std::ranges::min_element(domains_.get_candidates(), {}, [&](const Candidate& other) {
+      return std::pair(!is_holder(shard, other.id), get_usage(&other).get_pressure(shard.memory_bytes));
+    });
   }
 
   const View& view_;

@@ -148,3 +148,41 @@ def test_proposals_wait_in_bounded_memory_while_a_replica_is_paused(cluster, tri
     cluster.signal_nodes(replicas, signal.SIGCONT)
     assert cluster.wait_for_result()["state"] == "finished"
     assert trigger_path.with_suffix(".proposed").exists()
+
+
+@pytest.mark.parametrize("large_node_count", [1, 3])
+def test_small_joiners_get_only_the_replicas_that_fit(cluster, large_node_count):
+    cluster.program = "shared-state-search"
+    arguments = ["--value-size", 100_000, "--key-count", 3000, "--sleep-us", 5000]
+    large_nodes = cluster.start_busy_nodes(large_node_count, *arguments)
+    cluster.wait_for_status(
+        lambda status: sum(node["object_count"] for node in status["nodes"]) == 3000, "a table of 300 MB"
+    )
+    cluster.command_prefix = ["prlimit", f"--rss={100 << 20}"]
+    small_nodes = cluster.start_busy_nodes(3)
+    time.sleep(3)
+    status = cluster.wait_for_members(large_nodes + small_nodes)
+    assert status["tolerated_crash_count"] == large_node_count - 1
+    assert max(node.read_peak_memory_mib() for node in small_nodes) < 100
+    cluster.kill_processes()
+
+
+def test_small_nodes_that_die_of_their_replicas_do_not_fail_the_job(cluster):
+    """With this lease, placement learns the sizes too late. The test acts as the OOM killer."""
+    cluster.program = "shared-state-search"
+    arguments = ["--value-size", 1_000_000, "--key-count", 400, "--sleep-us", 5000, "--lease-ms", 60_000]
+    large_nodes = cluster.start_nodes(1, *arguments, worker_count=0)
+    cluster.wait_for_members(large_nodes)
+    large_nodes += cluster.start_nodes(2, worker_count=0)
+    cluster.wait_for_stable_members(large_nodes)
+    cluster.command_prefix = ["prlimit", f"--rss={100 << 20}"]
+    small_nodes = cluster.start_nodes(3, worker_count=0)
+    cluster.command_prefix = []
+    cluster.wait_for_stable_members(large_nodes + small_nodes)
+    large_nodes.append(cluster.start_node())
+    wait_until(lambda: all(node.read_peak_memory_mib() > 100 for node in small_nodes), "the memory limits")
+    while small_nodes:
+        cluster.kill_nodes([small_nodes.pop()])
+        cluster.wait_for_stable_members(large_nodes + small_nodes)
+    assert not any(node.read_events("memory_alert") for node in cluster.nodes)
+    cluster.kill_processes()

@@ -19,6 +19,7 @@ class ForwardingMachine final : public ShardMachine {
     return make_encoded_capture({});
   }
   [[nodiscard]] ShardSize get_size() const override { return {}; }
+  [[nodiscard]] std::uint64_t get_content_bytes() const override { return 0; }
   void restore_piece(BytesView /*piece*/) override {}
 };
 
