@@ -78,7 +78,7 @@ def test_interrupt_of_the_process_group_suspends_without_the_killed_children(clu
     assert cluster.read_result()["result"] == 4
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGHUP])
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGUSR2])
 def test_node_that_alone_gets_a_signal_leaves_no_child(cluster, log_path, signal_number):
     other_node = cluster.start_node("table", 2, 600_000, log_path, worker_count=0)
     other_node.wait_for_event("founded")

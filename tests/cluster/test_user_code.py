@@ -108,7 +108,7 @@ def test_crashes_of_lone_nodes_end_the_job_with_their_cause(cluster):
 def test_signals_from_other_processes_do_not_count(cluster):
     trigger_path = cluster.directory / "trigger"
     nodes = cluster.start_nodes(5, "--site", "none", "--trigger", trigger_path)
-    for signal_number in [signal.SIGSEGV, signal.SIGABRT, signal.SIGHUP, signal.SIGALRM]:
+    for signal_number in [signal.SIGSEGV, signal.SIGABRT, signal.SIGUSR2, signal.SIGALRM]:
         cluster.wait_for_stable_members(nodes)
         nodes[0].send_signal(signal_number)
         nodes[0].assert_exit_code(-signal_number)
