@@ -48,8 +48,8 @@ FounderHeartbeat::FounderHeartbeat(const JobDirectory& directory, std::uint32_t 
           try {
             directory.write_contacts(run_number,
                                      {.refresh_unix_time_ns = get_unix_time_ns(), .start_age_ms = 0});
-          } catch (
-              const std::system_error&) {  // NOLINT(bugprone-empty-catch): the founder's writes fail too.
+          } catch (const std::system_error&) {
+            continue;  // The founder's own writes report the cause.
           }
         }
       }) {}

@@ -1,11 +1,22 @@
 #include "storage/job_description.hpp"
 
 #include "os/json_text.hpp"
+#include "os/system.hpp"
 #include "storage/invocation_json.hpp"
 
 namespace lifeline::detail {
+namespace {
 
 using Json = nlohmann::ordered_json;
+
+/// Covers the values, and neither the layout of the text nor the order of members.
+std::string compute_checksum(const std::string& text) {
+  nlohmann::json json = nlohmann::json::parse(text);
+  json.erase("checksum");
+  return compute_fingerprint(json.dump());
+}
+
+}  // namespace
 
 std::string format_job_description(const JobDescription& description) {
   Json json = make_fingerprints_json(description.fingerprints);
@@ -22,12 +33,16 @@ std::string format_job_description(const JobDescription& description) {
                          {"job_directory_inode", solutions->job_directory_inode},
                          {"output_directory_inode", solutions->output_directory_inode}};
   }
+  json["checksum"] = compute_checksum(dump_json(json));
   return dump_json(json) + '\n';
 }
 
 std::optional<JobDescription> parse_job_description(const std::string& text) {
   try {
     const Json json = Json::parse(text);
+    if (json.contains("checksum") && json.at("checksum") != compute_checksum(text)) {
+      return std::nullopt;
+    }
     JobDescription description{.fingerprints = parse_fingerprints(json),
                                .start_unix_time_ns = json.at("start_unix_time_ns"),
                                .run_number = 0};

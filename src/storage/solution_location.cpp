@@ -40,9 +40,10 @@ fs::path relocate_path(const JobDirectory& directory, const SolutionRecord& reco
   return is_same_file_name(relocated_path, path) ? path : relocated_path;
 }
 
-fs::path choose_path(const fs::path& recorded_path, const fs::path& relocated_path,
-                     const fs::path& requested_path) {
-  for (const fs::path& path : {requested_path, relocated_path, recorded_path}) {
+/// `recorded_path` has passed through JSON, so only `original_path` keeps bytes that are not UTF-8.
+fs::path choose_path(const fs::path& original_path, const fs::path& recorded_path,
+                     const fs::path& relocated_path, const fs::path& requested_path) {
+  for (const fs::path& path : {requested_path, relocated_path, recorded_path, original_path}) {
     if (path.empty() || !has_partial_solutions(path)) {
       continue;
     }
@@ -89,9 +90,9 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
   if (original_path.empty()) {
     return std::nullopt;
   }
-  const fs::path path =
-      previous ? choose_path(previous->location.path, relocate_path(directory, *previous), requested_path)
-               : choose_path(original_path, original_path, requested_path);
+  const fs::path path = previous ? choose_path(original_path, previous->location.path,
+                                               relocate_path(directory, *previous), requested_path)
+                                 : choose_path(original_path, original_path, original_path, requested_path);
   SolutionRecord record{.location = {.path = path},
                         .job_directory = fs::canonical(directory.get_path()),
                         .job_directory_inode = read_inode_number(directory.get_path()),

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "os/files.hpp"
+#include "os/json_text.hpp"
 #include "os/system.hpp"
 
 namespace lifeline::detail {
@@ -104,6 +105,15 @@ TEST_F(JobDirectoryTest, DamagedFilesOtherThanTheResultCountAsAbsentAndAreRepair
     EXPECT_TRUE(directory.read_state().description);
     EXPECT_EQ(directory.read_problem(job.fingerprints.problem), "problem");
   }
+}
+
+TEST(JobDescription, ChangedValueIsDamageButAnotherLayoutIsNot) {
+  const std::string text =
+      format_job_description({.fingerprints = {"program", "problem"}, .snapshots = {{1, 7}}});
+  nlohmann::json json = nlohmann::json::parse(text);
+  EXPECT_EQ(format_job_description(parse_job_description(json.dump(1, '\t') + "\r\n").value()), text);
+  json["snapshots"][0]["snapshot"] = 6;
+  EXPECT_FALSE(parse_job_description(json.dump()));
 }
 
 TEST_F(JobDirectoryTest, TokenIsKeptOnlyIfItIsIntactAndPrivate) {
