@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "faults/random_faults.hpp"
+#include "superseded_run.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -21,6 +22,10 @@ constexpr std::size_t large_state_padding_size = piece_bytes / 4;
 /// These seeds have a problem that each joiner downloads in pieces.
 constexpr std::uint64_t large_problem_seed_period = 23;
 constexpr std::size_t large_problem_size = 2'200'000;
+/// These seeds have a solution file. In the odd ones, which have no objects, the first run is superseded
+/// while alive.
+constexpr std::uint64_t solution_seed_period = 3;
+constexpr std::uint64_t max_solution_count = 500;
 
 struct RandomPlan {
   ClusterSettings cluster;
@@ -115,18 +120,58 @@ void trace_plan(const Cluster& cluster, const RandomPlan& plan) {
                 workload.long_task_period, to_seconds(workload.long_task_duration));
 }
 
+/// One run of a random job.
+class RandomRun {
+ public:
+  RandomRun(RandomPlan plan, JobDirectory& directory, const RandomSimulationOptions& options)
+      : plan_(std::move(plan)),
+        simulation_(plan_.cluster, directory, {.respects_budget = plan_.respects_budget}),
+        faults_(simulation_.get_cluster(), simulation_.get_faults(), plan_.mix) {
+    trace_plan(simulation_.get_cluster(), plan_);
+    if (options.prepare) {
+      options.prepare(simulation_);
+    }
+  }
+
+  Simulation& get_simulation() { return simulation_; }
+
+  /// Starts the initial nodes, and returns at the end of the fault phase.
+  void inject_faults() {
+    for (std::uint32_t count = 0; count < plan_.initial_node_count; ++count) {
+      faults_.start_process();
+    }
+    if (plan_.cluster.workload.uses_objects) {
+      simulation_.get_objects().start_traffic(20ms, NodeId{1});
+    }
+    simulation_.get_cluster().run_for(plan_.settling_time);
+    faults_.inject_faults(plan_.fault_phase_duration);
+  }
+
+ private:
+  RandomPlan plan_;
+  Simulation simulation_;
+  RandomFaults faults_;
+};
+
+void record_failure(Simulation& simulation, const std::function<void()>& drive, SimulationReport& report) {
+  try {
+    drive();
+  } catch (const std::exception& error) {
+    report.failure = fmt::format("{} (run {}, {:.6f} s)", error.what(), report.run_statuses.size() + 1,
+                                 to_seconds(simulation.get_cluster().get_time()));
+  }
+}
+
 }  // namespace
 
 void complete_run(Simulation& simulation, const std::function<void()>& drive, SimulationReport& report) {
   Cluster& cluster = simulation.get_cluster();
-  try {
+  const auto drive_to_end = [&] {
     drive();
     report.run_statuses.push_back(simulation.finish_run());
     cluster.trace(nullptr, "RUN {} {}", report.run_statuses.size(), get_name(report.run_statuses.back()));
-  } catch (const std::exception& error) {
-    report.failure = fmt::format("{} (run {}, {:.6f} s)", error.what(), report.run_statuses.size() + 1,
-                                 to_seconds(cluster.get_time()));
-  }
+  };
+  record_failure(simulation, drive_to_end, report);
   report.has_exceeded_budget =
       report.has_exceeded_budget || simulation.get_faults().get_budget().is_exceeded();
   report.simulated_time += cluster.get_time();
@@ -150,14 +195,31 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   if (seed % large_problem_seed_period == 0) {
     workload.problem_padding = SharedBytes(Bytes(large_problem_size, '\0'));
   }
-  JobDirectory directory(draw_disk_conditions(random, workload));
-  SimulationReport report;
-  for (; report.failure.empty() &&
-         (report.run_statuses.empty() || report.run_statuses.back() != RunStatus::finished);
-       plan = draw_plan(random)) {
+  const bool has_solutions = seed % solution_seed_period == 0;
+  workload.solution_period =
+      has_solutions ? 1 + (workload.get_all_tasks().get_size() / max_solution_count) : 0;
+  const auto solution_files = has_solutions ? std::make_shared<ModelSolutionFiles>() : nullptr;
+  const auto make_run = [&](JobDirectory& directory) {
     plan.cluster.workload = workload;
+    plan.cluster.solution_files = solution_files;
     plan.cluster.job.object_shard_count = 1 + (seed % 5);
     plan.cluster.trace_level = options.trace_level;
+    return std::make_unique<RandomRun>(std::exchange(plan, draw_plan(random)), directory, options);
+  };
+  JobDirectory directory(draw_disk_conditions(random, workload));
+  SimulationReport report;
+
+  JobDirectory first_directory = directory;
+  std::unique_ptr<RandomRun> first_run;
+  std::optional<SupersededRun> superseded_run;
+  if (has_solutions && seed % 2 == 1) {
+    first_run = make_run(first_directory);
+    record_failure(first_run->get_simulation(), [&] { first_run->inject_faults(); }, report);
+    superseded_run.emplace(first_run->get_simulation());
+    directory = first_directory;
+  }
+  while (report.failure.empty() &&
+         (report.run_statuses.empty() || report.run_statuses.back() != RunStatus::finished)) {
     if (report.run_statuses.size() >= maximum_faulty_run_count) {
       plan.fault_phase_duration = 0s;
     }
@@ -166,23 +228,22 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
         random.draw_boolean(damage_probability)) {
       directory.damage_shard(random.draw_element(shards).id);
     }
-    Simulation simulation(plan.cluster, directory, {.respects_budget = plan.respects_budget});
-    RandomFaults faults(simulation.get_cluster(), simulation.get_faults(), plan.mix);
-    trace_plan(simulation.get_cluster(), plan);
-    if (options.prepare) {
-      options.prepare(simulation);
+    const std::unique_ptr<RandomRun> run = make_run(directory);
+    Simulation& simulation = run->get_simulation();
+    if (superseded_run) {
+      superseded_run->continue_beside(simulation.get_cluster(), random.draw_log_uniform_duration(1ms, 20s));
     }
-    const auto drive = [&] {
-      for (std::uint32_t count = 0; count < plan.initial_node_count; ++count) {
-        faults.start_process();
-      }
-      if (workload.uses_objects) {
-        simulation.get_objects().start_traffic(20ms, NodeId{1});
-      }
-      simulation.get_cluster().run_for(plan.settling_time);
-      faults.inject_faults(plan.fault_phase_duration);
-    };
-    complete_run(simulation, drive, report);
+    complete_run(simulation, [&] { run->inject_faults(); }, report);
+    if (superseded_run && report.failure.empty() && report.run_statuses.back() == RunStatus::finished) {
+      const auto check_late_writes = [&] {
+        superseded_run->finish_run();
+        simulation.check_solution_file();
+      };
+      record_failure(simulation, check_late_writes, report);
+    }
+  }
+  if (solution_files && solution_files->get_move_count() > 0) {
+    report.branch_counts["solution_file_moved"] = solution_files->get_move_count();
   }
   return report;
 }

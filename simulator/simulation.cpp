@@ -45,6 +45,7 @@ RunStatus Simulation::finish_run() {
   switch (cluster_.get_report_time() == never ? RunState::running
                                               : cluster_.get_latest_view().outcome.state) {
     case RunState::finished:
+      check_solution_file();
       return RunStatus::finished;
     case RunState::suspended:
       return RunStatus::suspended;
@@ -54,6 +55,13 @@ RunStatus Simulation::finish_run() {
       check_property(faults_.get_budget().is_exceeded(), "unjustified outcome",
                      "all processes ended, and none reported an outcome");
       return RunStatus::abandoned;
+  }
+}
+
+void Simulation::check_solution_file() const {
+  if (const ClusterSettings& settings = cluster_.get_settings(); settings.solution_files) {
+    settings.solution_files->check_published_file(settings.workload,
+                                                  cluster_.get_latest_view().outcome.solutions);
   }
 }
 

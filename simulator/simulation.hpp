@@ -46,6 +46,9 @@ class Simulation {
   /// The liveness phase: waits for the injected faults to end, and then for all processes to exit.
   RunStatus finish_run();
 
+  /// Requires a finished run. finish_run() calls it; call it again once a superseded run has ended.
+  void check_solution_file() const;
+
  private:
   void supply_worker();
 

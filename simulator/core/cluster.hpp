@@ -18,6 +18,7 @@ struct ClusterSettings {
   std::uint64_t seed = 1;
   JobSettings job;
   Workload workload;
+  std::shared_ptr<ModelSolutionFiles> solution_files;  ///< Null for a job without a solution file.
   NetworkConditions network;
   double batching_probability = 0.2;  ///< That a node is not polled directly after an input.
   TraceLevel trace_level = TraceLevel::none;
@@ -56,6 +57,7 @@ class Cluster {
 
   [[nodiscard]] const ClusterSettings& get_settings() const { return settings_; }
   [[nodiscard]] Time get_time() const { return events_.get_time(); }
+  [[nodiscard]] std::uint32_t get_run_number() const { return to_number(latest_view_->run_id); }
   EventQueue& get_events() { return events_; }
   Random& get_random() { return random_; }
   Network& get_network() { return network_; }

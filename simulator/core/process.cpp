@@ -26,7 +26,10 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
           std::make_unique<ModelWorkers>(cluster.get_work_context(), application_, spec_.worker_count,
                                          cluster.get_settings().workload.uses_objects ? &objects_ : nullptr)),
       store_(cluster.get_directory(), cluster.get_events(), cluster.get_random(),
-             [this] { apply_input([](Node& /*node*/) {}); }) {
+             [this] { apply_input([](Node& /*node*/) {}); }),
+      solution_store_(
+          cluster.get_settings().solution_files.get(), cluster.get_events(), cluster.get_random(),
+          [this](const ModelSolutionStore::Step& step) { apply_input([step](Node& /*node*/) { step(); }); }) {
   Network& network = cluster.get_network();
   if (!spec_.endpoint) {
     spec_.endpoint = network.add_endpoint();
@@ -47,7 +50,8 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
                                                                   .application = &application_,
                                                                   .view_factory = &cluster.get_views(),
                                                                   .snapshot_store = &store_,
-                                                                  .object_gateway = objects_.get_gateway()});
+                                                                  .object_gateway = objects_.get_gateway(),
+                                                                  .solution_store = &solution_store_});
 }
 
 void Process::apply_input(std::function<void(Node&)> input) {
@@ -135,6 +139,7 @@ void Process::terminate(ProcessState final_state, CloseMode mode) {
   cluster_->get_network().close_endpoint(get_endpoint(), mode);
   workers_->discard_bags();
   store_.shut_down();
+  solution_store_.shut_down();
   cluster_->notify_end(*this);
   node_.reset();
   workers_.reset();

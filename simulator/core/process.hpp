@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/network.hpp"
+#include "model/model_solutions.hpp"
 #include "model/model_store.hpp"
 #include "model/model_workers.hpp"
 #include "node/node.hpp"
@@ -116,6 +117,7 @@ class Process final : public Environment, public NetworkListener {
   ModelObjects objects_;
   std::unique_ptr<ModelWorkers> workers_;
   ModelStore store_;
+  ModelSolutionStore solution_store_;
   std::unique_ptr<Node> node_;
   std::vector<std::function<void(Node&)>> deferred_inputs_;
   std::uint32_t worker_pause_count_ = 0;  ///< Includes a pause of the process.

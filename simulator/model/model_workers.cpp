@@ -236,6 +236,7 @@ void ModelWorkers::publish_bag(Worker& worker) {
   if (objects_ != nullptr) {
     publication.deferred_updates = objects_->run_tasks(completed, workload, *context_->random, get_time());
   }
+  publication.solutions = workload.emit_solutions(completed);
   for (; share_count > 0; --share_count) {
     // The mean size is an equal share, and one task remains for each later share and for this worker.
     const auto size = context_->random->draw_integer<std::uint64_t>(

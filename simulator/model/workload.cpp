@@ -62,6 +62,17 @@ TaskSum decode_task_sum(BytesView bytes) {
   return bytes.empty() ? TaskSum() : Decoder(bytes).read<TaskSum>();
 }
 
+Bytes Workload::emit_solutions(TaskRange range) const {
+  Bytes lines;
+  if (solution_period > 0) {
+    const std::uint64_t first_task = (range.begin + solution_period - 1) / solution_period * solution_period;
+    for (std::uint64_t task = first_task; task < range.end; task += solution_period) {
+      lines += std::to_string(task) + '\n';
+    }
+  }
+  return lines;
+}
+
 TaskRange Workload::get_phase_range(std::uint64_t phase_index) const {
   const std::uint64_t begin =
       std::accumulate(phase_task_counts.begin(),

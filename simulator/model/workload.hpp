@@ -53,6 +53,10 @@ struct Workload {
   std::size_t padding_size = 0;
   SharedBytes problem_padding;         ///< Enlarges what each joiner receives.
   std::size_t input_padding_size = 0;  ///< Bytes added to the input of each later phase.
+  /// Every task whose index is a multiple of this emits a line. 0 means none.
+  std::uint64_t solution_period = 0;
+
+  [[nodiscard]] Bytes emit_solutions(TaskRange range) const;
 
   [[nodiscard]] Bytes add_padding(const Bytes& bytes) const { return bytes + Bytes(padding_size, '\0'); }
 

@@ -37,6 +37,7 @@ class Scenario : public testing::TestWithParam<std::uint64_t> {
   /// Changes take effect in the next run.
   ClusterSettings& get_settings() { return settings_; }
   JobDirectory& get_directory() { return directory_; }
+  Simulation& get_simulation() { return *simulation_; }
   Cluster& get_cluster() { return simulation_->get_cluster(); }
   FaultInjector& get_faults() { return simulation_->get_faults(); }
   ObjectChecker& get_objects() { return simulation_->get_objects(); }
