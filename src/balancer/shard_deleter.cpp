@@ -73,8 +73,9 @@ void ShardDeleter::on_wave_complete(const Query& /*query*/, const Summary& summa
     return;
   }
   for (const ShardConfig& shard : view.shards) {
-    if (shard.is_retiring() && !summary.referenced_shards.contains(shard.id)) {
-      unreferenced_shards_.insert(shard.id);
+    if (shard.is_retiring() && !summary.referenced_shards.contains(shard.id) &&
+        unreferenced_shards_.insert(shard.id).second) {
+      next_wave_time_ = {};  // Only a wave that would repeat this one's question needs a delay.
     }
   }
   context_.wake_at(context_.get_time());
