@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Shrink a job of real processes on this machine, and print its shard count, memory and snapshot size.
+"""Shrink a job of real processes on this machine, and print its shards, memory, snapshot size and join time.
 
 Every node's partial result is a histogram of the same keys. LIFELINE_BIN_DIR selects the build.
 """
@@ -19,6 +19,7 @@ from processes import Document, Process  # noqa: E402
 
 TASK_DURATION_S = 0.001
 SETTLING_TIME_S = 10
+JOINER_COUNT = 20
 
 
 def read_anonymous_memory_mb(node: Process) -> float:
@@ -40,6 +41,13 @@ def measure_state(cluster: Cluster, nodes: list[Process]) -> Document:
     }
 
 
+def measure_join_ms(cluster: Cluster) -> float:
+    """Return the time from a new node's first event to the one at which its workers are busy."""
+    node = cluster.start_node(worker_count=1)
+    busy_time_ns = node.wait_for_event("all_workers_busy")["unix_time_ns"]
+    return float(busy_time_ns - node.wait_for_event("started")["unix_time_ns"]) / 1e6
+
+
 def measure_shrink(cluster: Cluster, peak_count: int, final_count: int, key_count: int) -> None:
     cluster.program = "synthetic-search"
     arguments = ["--task-count", 10**9, "--key-count", key_count, "--sleep"]
@@ -54,6 +62,8 @@ def measure_shrink(cluster: Cluster, peak_count: int, final_count: int, key_coun
     cluster.remove_nodes(leavers)
     time.sleep(SETTLING_TIME_S)
     print(json.dumps({"step": "after", **measure_state(cluster, nodes)}), flush=True)
+    join_times_ms = [measure_join_ms(cluster) for _ in range(JOINER_COUNT)]
+    print(json.dumps({"median_join_ms": statistics.median(join_times_ms), "max_join_ms": max(join_times_ms)}))
 
 
 def main() -> None:

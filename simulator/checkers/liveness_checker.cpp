@@ -65,11 +65,10 @@ void LivenessChecker::on_view(const View& view) {
   check_property(std::ranges::count(view.shards, view.epoch, &ShardConfig::version) == 0 ||
                      !is_overdue(last_membership_change_time_, placement_timeout),
                  "liveness", "view {} still moves replicas", view.epoch);
-  last_view_time_ = cluster_->get_time();
   std::erase_if(retirement_times_, [&](const auto& entry) { return view.is_shard_deleted(entry.first); });
   for (const ShardConfig& shard : view.shards) {
     if (shard.is_retiring()) {
-      retirement_times_.try_emplace(shard.id, last_view_time_);
+      retirement_times_.try_emplace(shard.id, cluster_->get_time());
     }
   }
 }
@@ -149,7 +148,9 @@ void LivenessChecker::check_retiring_shards() {
   for (auto& [shard, time] : retirement_times_) {
     if (view.slots.empty() || view.is_phase_complete) {
       time = now;  // Its contents cannot move.
-    } else if (!view.recovery.has_running_snapshot() && now - last_view_time_ >= check_interval) {
+    } else if (view.recovery.has_running_snapshot() && shard < view.snapshot_origin.next_shard_id) {
+      time += check_interval;
+    } else {
       check_property(!is_overdue(time, deletion_timeout), "shard count", "retiring shard {} is not deleted",
                      to_number(shard));
     }

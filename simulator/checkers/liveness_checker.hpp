@@ -48,8 +48,7 @@ class LivenessChecker final : public Observer {
   Time last_progress_time_{};
   Time last_membership_change_time_{};
   std::vector<Member> members_;
-  std::map<ShardId, Time> retirement_times_;
-  Time last_view_time_{};
+  std::map<ShardId, Time> retirement_times_;  ///< Plus the time for which the deletion had to wait.
   /// The run loads a snapshot, or its leavers or workers wait for one. No deadline runs meanwhile.
   bool is_waiting_for_disk_ = false;
   Time disk_wait_end_time_{};
