@@ -1,0 +1,5 @@
+lifeline_add_program(lifeline-state-search NO_INSTALL SOURCES state_search.cpp DEPENDS lifeline::lifeline)
+add_library(slow-storage MODULE slow_storage.cpp)
+lifeline_set_warnings(slow-storage)
+set_target_properties(slow-storage PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_dependencies(lifeline-state-search slow-storage)

@@ -1,0 +1,61 @@
+// For LD_PRELOAD: makes the files of snapshots behave as on a slow or full file server.
+//
+//   SLOW_STORAGE_BYTES_PER_SECOND  The rate of each thread's reads and writes.
+//   SLOW_STORAGE_FULL_PATH         While this file exists, writes fail with ENOSPC.
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <chrono>
+#include <cstdlib>
+#include <filesystem>
+#include <string>
+#include <thread>
+
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// A late wake-up is made up for within this time, so that the mean rate does not depend on the scheduler.
+constexpr std::chrono::milliseconds max_credit(20);
+
+bool is_snapshot_file(int descriptor) {
+  std::error_code ignored;
+  const std::string path =
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor), ignored);
+  return path.find("/snapshot-") != std::string::npos;
+}
+
+void wait_for_transfer(std::size_t size) {
+  thread_local Clock::time_point end_time;
+  if (const char* rate = ::secure_getenv("SLOW_STORAGE_BYTES_PER_SECOND")) {
+    const std::chrono::duration<double> duration(static_cast<double>(size) / std::stod(rate));
+    end_time = std::max(end_time, Clock::now() - max_credit) + std::chrono::round<Clock::duration>(duration);
+    std::this_thread::sleep_until(end_time);
+  }
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): those of the C library are reserved.
+extern "C" ssize_t write(int descriptor, const void* bytes, std::size_t size) {
+  // Smaller writes include the notifications that signal handlers send.
+  if (size > sizeof(std::uint64_t) && is_snapshot_file(descriptor)) {
+    if (const char* path = ::secure_getenv("SLOW_STORAGE_FULL_PATH");
+        path != nullptr && ::access(path, F_OK) == 0) {
+      errno = ENOSPC;
+      return -1;
+    }
+    wait_for_transfer(size);
+  }
+  return ::syscall(SYS_write, descriptor, bytes, size);
+}
+
+extern "C" ssize_t pread(int descriptor, void* bytes, std::size_t size, off_t offset) {
+  if (is_snapshot_file(descriptor)) {
+    wait_for_transfer(size);
+  }
+  return ::syscall(SYS_pread64, descriptor, bytes, size, offset);
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
