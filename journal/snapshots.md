@@ -1,5 +1,8 @@
 # Snapshots and the restart marker
 
+The first three sections and "When every node leaves" describe release 0.1. [snapshot-capture.md](snapshot-capture.md) and
+[parallel-restore.md](parallel-restore.md) say what replaced them, and why.
+
 ## Capture without a log entry
 
 The starting design logs each capture, so that a new primary knows whether one was taken. But a primary change aborts

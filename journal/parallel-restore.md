@@ -1,0 +1,64 @@
+# The parallel restore
+
+## Problem
+
+The founder of a run loaded every shard. The largest snapshot that could be resumed was about 40% of one node's memory, and a histogram of 16 MB on 2,000 nodes
+was a 32 GB restore in one process.
+
+## Design (R22)
+
+The first view lists the shards as unloaded, with no replicas. A view names a loader for each. The loader reads and reports it, and the next view makes it the only replica.
+That is the path by which a frozen replica revives a shard (R12), so backups, routing, termination and deletion needed no change: all of them already wait for a shard without
+a primary.
+
+The first idea kept a loaded shard in the loader's own state until that view. If the node is fenced before it sees the view, R12 later revives the shard from a process that has
+no replica, and it starts empty. So a loaded shard goes into the process's replica store before it is reported. The checker `durability` caught the related mistake, in which a view
+between the load and the promotion erased it.
+
+## Who loads what
+
+| Option | Verdict |
+|---|---|
+| Wait until the expected nodes have joined | The job does not know how many will come. |
+| Assign everything at once | The founder is alone in the first view, and would get all that fits. |
+| A node gets another shard while it has less than 8 MiB left to read | Chosen. First arrivals take only what they can read before the others join, without a timer. |
+
+A joiner takes an unloaded task shard as its own. Otherwise the shard would retire, and its result would move to the first arrivals.
+
+Nothing is loaded until three quarters of the members' memory hold all replicas of all object shards. A partial load would run tasks that block on unloaded objects and cannot be saved. Task
+shards count one by one, because surplus ones merge their results, and 2,000 histograms then need the room of a few.
+
+The size of a shard is its section, plus 90 bytes for each object. That is an estimate. It is too low for results whose containers are much larger than their encoding.
+
+## Placement by bytes
+
+Placement balanced counts of replicas, and tolerated twice the mean. With a snapshot of 858 MB on 48 nodes, one node peaked at 185 MB, against a mean of 77 MB. That would not
+have fitted on 24 nodes. Now a member above half of its limit gets a replica only if no other has more room, and passes replicas on while that gains 1/32 of a limit. Below half, placement is as before.
+
+## Damage that is found late
+
+The founder checks the manifest and the file sizes. A loader that finds a wrong checksum creates `suspect-I` and ends the run. The next founder reads the suspect shards, and so decides
+as it would have with the whole snapshot.
+
+| Option | Verdict |
+|---|---|
+| Mark the snapshot as damaged | A transfer that was merely incomplete would condemn it for good. |
+| The founder checks small snapshots completely | A second path, and the first would then run only at sizes that no test has. |
+| Mark the shard as suspect | Chosen. If the mark exists already, the founder has found the shard intact, so the job suspends instead of restarting for ever. |
+
+A snapshot of version 1 has no sizes, and fitted on one node. Its founder still reads all of it, one shard at a time.
+
+## Measurements
+
+`measure_snapshots.py restore`: 860 MB from 48 nodes, onto nodes with a limit of 200 MB that read 20 MB/s each. Six nodes wait, and say that they need 3.5 GB. The host's load average was 80 to 140
+on 32 cores. Times count from the founding, which follows a kill by 3 to 5 s: that is the wait for a sign of the previous run.
+
+| Nodes | Parallel read time, s | First task, s | All loaded, s | Highest peak memory, MB |
+|---|---|---|---|---|
+| 48 | 0.9 | 0.14; 0.14 | 2.4; 6.7 | 133; 134 |
+| 24 | 1.8 | 0.15; 0.28 | 3.0; 3.3 | 154; 144 |
+
+The last load is later than the parallel read time because 64 object shards do not divide evenly: an owner may have three or four.
+
+In the first of these runs, the memory of the 24 nodes rose to a mean of 308 MB within the following 5 s and one snapshot, and the job had not ended when the run was stopped. Its logs were not kept,
+and two further runs did not repeat it.
