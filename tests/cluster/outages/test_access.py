@@ -97,6 +97,7 @@ def test_idle_connections_leave_descriptors_for_snapshots_and_joins(cluster, sea
                 connection = stack.enter_context(socket.create_connection(("127.0.0.1", get_port(node))))
                 connection.send(b"\x16")  # The kernel holds a connection until its first byte.
         cluster.take_snapshot()
+        assert max(len(os.listdir(f"/proc/{node.pid}/fd")) for node in nodes) < 128
         nodes.append(cluster.start_node())
         cluster.wait_for_progress(nodes)
         search.finish_job()
