@@ -106,12 +106,23 @@ void FailureDetector::update_peers_at(const Address& address, Function update) {
 }
 
 void FailureDetector::on_connection_closed(const Address& address) {
-  update_peers_at(address, [](NodeId /*node*/, Peer& peer) { peer.has_closed = true; });
+  // The next poll drops the entry of a member that is not watched, unless the close turns out to be a loss.
+  for (const Member& member : context_.get_view().members) {
+    if (member.process.address == address && member.id != context_.get_self()) {
+      peers_[member.id].has_closed = true;
+      schedule_check(context_.get_time());
+    }
+  }
 }
 
 void FailureDetector::on_connection_lost(const Address& address) {
   // The ping opens a new connection, which is refused if the process has crashed.
-  update_peers_at(address, [](NodeId /*node*/, Peer& peer) { peer.next_ping_time = {}; });
+  update_peers_at(address, [this](NodeId node, Peer& peer) {
+    peer.next_ping_time = {};
+    if (peer.has_closed) {
+      watch_node(node);
+    }
+  });
 }
 
 void FailureDetector::on_connection_refused(const Address& address) {

@@ -10,8 +10,12 @@ namespace {
 /// A stall lasts at least this many round trips, so that slow links get time to retransmit.
 constexpr int min_stall_round_trips = 8;
 
-/// Client connections never close for idleness, so only the kernel can notice that the other host is down.
-constexpr std::chrono::seconds client_keepalive_interval(10);
+constexpr std::chrono::seconds keepalive_interval(10);
+
+/// Such a connection never closes for idleness, so only the kernel can notice that the other host is down.
+bool is_permanent(const Hello& hello) {
+  return hello.advertised_address.empty() || hello.purpose == Purpose::sentinel;
+}
 
 }  // namespace
 
@@ -83,8 +87,8 @@ void Connection::complete_handshake() {
   phase_ = Phase::established;
   was_established_ = true;
   ++context_.counters.established_connection_count;
-  if (hello_.advertised_address.empty()) {
-    enable_keepalive(socket_, client_keepalive_interval);
+  if (is_permanent(hello_)) {
+    enable_keepalive(socket_, keepalive_interval);
   }
   observer_->on_established(*this);
 }
@@ -180,7 +184,7 @@ void Connection::on_tick() {
     enable_reset_on_close(socket_);
     close(CloseCause::unreachable, "the peer's host stopped acknowledging data");
   } else if (phase_ == Phase::established) {
-    if (idle_duration >= options.idle_timeout && !hello_.advertised_address.empty()) {
+    if (idle_duration >= options.idle_timeout && !is_permanent(hello_)) {
       ++context_.counters.idle_close_count;
       begin_close();
     }

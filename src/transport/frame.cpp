@@ -12,7 +12,7 @@ void append_frame(Bytes& record, FrameKind kind, BytesView payload) {
 
 Hello decode_hello(BytesView payload) {
   auto hello = decode<Hello>(payload);
-  if (hello.purpose > Purpose::probe_callback) {
+  if (hello.purpose > Purpose::sentinel) {
     throw DecodeError("hello has an unknown purpose");
   }
   if (!hello.advertised_address.empty() && !parse_address(hello.advertised_address)) {

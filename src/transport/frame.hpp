@@ -32,6 +32,7 @@ enum class Purpose : std::uint8_t {
   messages,
   probe_request,   ///< Asks the acceptor to dial `advertised_address` with a probe_callback.
   probe_callback,  ///< Repeats the request's `probe_nonce`.
+  sentinel,        ///< Carries nothing.
 };
 
 struct Hello {

@@ -38,6 +38,7 @@ class Peer final : public ConnectionObserver {
   /// Whether destroying this object would lose nothing.
   [[nodiscard]] bool is_unused() const;
   [[nodiscard]] const SendQueue& get_queue() const { return queue_; }
+  [[nodiscard]] Connection* find_connection(Connection::Phase phase) const;
 
   void on_established(Connection& connection) override;
   void on_message(BytesView message) override { context_.deliver_message(address_, message); }
@@ -51,7 +52,6 @@ class Peer final : public ConnectionObserver {
   void cancel_dials();
   void settle_duplicate(Connection& older, Connection& newer) const;
   void drop_queue();
-  [[nodiscard]] Connection* find_connection(Connection::Phase phase) const;
 
   TransportContext& context_;
   const Address address_;

@@ -10,6 +10,7 @@
 #include "transport/listener.hpp"
 #include "transport/peer.hpp"
 #include "transport/prober.hpp"
+#include "transport/sentinels.hpp"
 
 namespace lifeline::detail {
 
@@ -21,6 +22,7 @@ class Router {
       : context_(io_context, std::move(options), std::move(callbacks)),
         listener_(context_, [this](Connection& connection) { route_connection(connection); }),
         prober_(context_),
+        sentinels_(context_),
         tick_timer_(io_context),
         close_timer_(io_context) {
     context_.on_event_end = [this] { on_event_end(); };
@@ -108,7 +110,9 @@ class Router {
     // Shared by all Transports of the process, so that a reply for an earlier one reaches no other client.
     static std::atomic<std::uint64_t> client_count;
     const Hello& hello = connection.get_hello();
-    if (hello.purpose != Purpose::messages) {
+    if (hello.purpose == Purpose::sentinel) {
+      connection.set_observer(sentinels_);
+    } else if (hello.purpose != Purpose::messages) {
       prober_.adopt_connection(connection);
     } else if (hello.advertised_address.empty()) {
       get_peer(make_client_address(++client_count)).adopt_connection(connection);
@@ -142,6 +146,7 @@ class Router {
       peer.on_tick();
     }
     listener_.on_tick();
+    sentinels_.on_tick(peers_);
   }
 
   void on_event_end() {
@@ -174,6 +179,7 @@ class Router {
   TransportContext context_;
   Listener listener_;
   Prober prober_;
+  Sentinels sentinels_;
   std::unordered_map<Address, Peer> peers_;
   asio::steady_timer tick_timer_;
   asio::steady_timer close_timer_;

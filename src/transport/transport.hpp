@@ -42,6 +42,9 @@ struct TransportOptions {
   /// Limit for accepted connections that have not yet proved that they hold the token. It is lower in a
   /// process with few descriptors.
   std::size_t max_unauthenticated_connections = 256;
+
+  /// How many connected nodes get a second, silent connection, so that a crash causes on_connection_closed.
+  std::size_t sentinel_count = 2;
 };
 
 /// Each callback is optional, runs on the thread of the io_context and never from inside send() or flush().

@@ -220,3 +220,14 @@ def test_unrelated_kills_of_the_nodes_that_run_one_task_do_not_fail_the_job(clus
         nodes = [*exclude_nodes(nodes, [victim]), cluster.start_node()]
         cluster.wait_for_stable_members(nodes)
     search.finish_job()
+
+
+def test_crash_with_unread_data_on_every_connection_does_not_wait_for_the_lease(cluster):
+    cluster.program = "shared-state-search"
+    *survivors, node = cluster.start_busy_nodes(3, "--value-size", 100, "--sleep-us", 1000, "--lease-ms", 20_000)
+    cluster.wait_for_progress([*survivors, node])
+    node.send_signal(signal.SIGSTOP)
+    time.sleep(0.5)
+    cluster.kill_nodes([node])
+    cluster.wait_for_members(survivors, timeout_s=10)
+    cluster.kill_processes()

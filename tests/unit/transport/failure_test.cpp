@@ -72,6 +72,31 @@ TEST_F(Failure, ResetIsNotReportedAsAClose) {
   EXPECT_THAT(node.closed_peers, IsEmpty());
 }
 
+TEST_F(Failure, SentinelReportsACloseAlthoughACrashLeavesDataUnread) {
+  TestProcess& node = add_node();
+  options_.sentinel_count = 1;
+  TestProcess& crashed = add_node();
+  ASSERT_TRUE(deliver_message(node, crashed));
+  ASSERT_TRUE(run_until([&] { return node.get_counters().established_connection_count == 2; }));
+  run_for(50ms);
+  node.transport->send(crashed.address, "unread message", Lane::control);
+  node.transport->flush();
+  crashed.transport.reset();
+  ASSERT_TRUE(run_until([&] { return node.get_counters().open_connection_count == 0; }));
+  EXPECT_THAT(node.closed_peers, ElementsAre(crashed.address));
+}
+
+TEST_F(Failure, SentinelEndsWithItsIdleConnectionAndReportsNoLoss) {
+  options_.sentinel_count = 1;
+  options_.idle_timeout = 1s;
+  TestProcess& node = add_node();
+  TestProcess& peer = add_node();
+  ASSERT_TRUE(deliver_message(node, peer));
+  ASSERT_TRUE(run_until([&] { return node.get_counters().established_connection_count == 3; }));
+  ASSERT_TRUE(run_until([&] { return node.get_counters().open_connection_count == 0; }));
+  EXPECT_THAT(node.failures, IsEmpty());
+}
+
 TEST_F(Failure, CrashDuringTheHandshakeIsReportedAsRefusal) {
   TestProcess& node = add_node();
   TestProcess& crashed = add_node();
