@@ -37,3 +37,14 @@ one run with 700,000 tasks and one with 100,000, per 1,000 tasks. I had expected
 
 On 16 one-core machines the packed version reached 85.7% without reads, against 92% for a search without objects. So a busy shard
 now flushes at every twelfth checkpoint interval (9.6 s) instead of every fourth. That change's gain is not measured by itself.
+
+## The delay of an `add` under churn
+
+With a join or leave every 3 s, reads included an `add` after up to 18 s, against the promised 10 s. All task shards of a node shared one timer, so each flush of a departed
+node's shard restarted that of the node's own. The timer now belongs to the own shard, and other shards flush at once. Twelve intervals plus a checkpoint were 10.4 s even
+without churn, so a busy shard flushes at every tenth. That is a fifth more flushes; their cost was not measured again. The longest delay is now 9.9 s, with leaves or crashes.
+
+## Back pressure
+
+Outboxes grew without limit while a home was slow. A shard now does not flush while its outboxes hold 8 MiB, or one of them 64 items, so its updates keep combining. At 4 MiB of
+combined updates the workers pause. Pausing on the outboxes alone would also stop a job whose updates combine into a few bytes.

@@ -110,3 +110,28 @@ Seconds from a silent crash to the eviction, with 9 nodes and a coordinator that
 A view at each takeover, to keep the predecessor from resuming, changed none of these figures and was dropped. The remaining delay comes from stalls of
 0.75 to 1.08 s: the coordinator discards its observations, while its successor has not yet seen a ping go unanswered for 0.75 s. Handing over after
 one's own stall would close that. I did not build it, because on a large cluster the role itself causes the stalls, and I could not measure there.
+
+## A short outage of one node evicted another
+
+One record had a healthy node evicted while another lost its outbound packets for 1.5 s, during a crash and a join. Its logs were gone, so
+this is a reproduction and no trace. On real processes in network namespaces, 430 such steps on 4 to 10 nodes evicted nobody. Neither did
+5,999 simulated ones. My guess was a race between the three events, and it was wrong.
+
+The simulator lacked the time that TCP needs after the loss: up to a heartbeat for the next ping and a quarter of a second for the next dial, or a
+keepalive interval for a handshake that the loss has cut in half. With a random extra time for each link, two causes appeared:
+
+- The crash leaves a job of three with one voter, until the joiner is a voter too. That voter's probe is a majority, so it evicted the peer
+  whose link recovered last. A node that hears from nobody for half a lease now treats that as its own outage, and restarts the other silences
+  at the takeover timeout when the first answer arrives.
+- The last link to recover is a broken link with one history entry at each endpoint. The tie went to the higher id, which is often the joiner. It now goes
+  to the endpoint with more links that were suspected in the last three leases.
+
+Runs with a healthy node evicted (**simulated**, 3 to 10 nodes; the two changes were not measured apart):
+
+| Extra time for each link, up to | Before | After |
+|---|---|---|
+| 0.6 s | 3 of 5,999 | 0 of 3,000, which had no failure before either |
+| 1.2 s | 141 of 3,000 | 8 |
+| 2 s | 238 of 3,000 | 25 |
+
+In the remaining eight, a link was down for 1.9 to 2.7 s, and either the only voter had the fault, or the coordinator had changed and lacked the history.

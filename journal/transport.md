@@ -116,3 +116,14 @@ and holds one of 256 slots for 1 s, so a sustained replay delays new connections
 The two were only timed together. The hash was about 4% of the profile, and the probe two of a joiner's roughly 13 handshakes.
 Not built: a provider that offers only the needed algorithms, since the default provider's own look-ups would still build the
 tables; and skipping OpenSSL's legacy names, which would change OpenSSL for the user's program too.
+
+## Host names
+
+Asio resolves all names of an `io_context` on one thread, and joins it at the end, so one slow name blocked every other dial and the exit. c-ares would bypass the
+system's name service switch, and `getaddrinfo_a` has no completion that fits an event loop. Each name now gets a detached thread, up to 32 at once, and concurrent dials share
+a lookup. The choice of the local address also takes the first seed that resolves. There is no cache, since a stale address would look like a crash.
+
+## Descriptors
+
+The limit of 256 connections without the token ignored the descriptor limit. With a hard limit of 256, they left one descriptor for all files, and snapshots failed. Sockets now
+leave 128 descriptors, or half of a lower limit, and connections without the token get a quarter of the rest.

@@ -224,7 +224,8 @@ def test_unrelated_kills_of_the_nodes_that_run_one_task_do_not_fail_the_job(clus
 
 def test_crash_with_unread_data_on_every_connection_does_not_wait_for_the_lease(cluster):
     cluster.program = "shared-state-search"
-    *survivors, node = cluster.start_busy_nodes(3, "--value-size", 100, "--sleep-us", 1000, "--lease-ms", 20_000)
+    arguments = ["--value-size", 100, "--sleep-us", 1000, "--lease-ms", 20_000]
+    *survivors, node = cluster.start_busy_nodes(3, *arguments)
     cluster.wait_for_progress([*survivors, node])
     node.send_signal(signal.SIGSTOP)
     time.sleep(0.5)
