@@ -50,6 +50,8 @@ class ChildCountTable {
   /// Returns the least random value of a node that has children.
   [[nodiscard]] std::uint32_t get_parent_threshold() const { return upper_bounds_[0]; }
 
+  [[nodiscard]] const auto& get_derived_data() const { return upper_bounds_; }
+
  private:
   static constexpr unsigned bucket_shift = 21;
 

@@ -46,12 +46,17 @@ struct BoundEcho {
     }
   }
 
+  /// No task commits during the measurement, so the cached bound would be the next worse value.
+  [[nodiscard]] std::int64_t get_cached_value(Context& context) const {
+    return bound.get_cached_record(context).value.value_or(0);
+  }
+
   void measure_echoes(Context& context) const {
     std::this_thread::sleep_for(start_delay);
     for (std::int64_t value = 1; value < 2 * echo_count; value += 2) {
       const Clock::time_point start_time = Clock::now();
       bound.propose(context, value);
-      while (bound.get_cached_bound(context) <= value && Clock::now() < start_time + echo_timeout) {
+      while (get_cached_value(context) <= value && Clock::now() < start_time + echo_timeout) {
         std::this_thread::sleep_for(poll_interval);
       }
       context.get_result().insert(
@@ -61,7 +66,7 @@ struct BoundEcho {
   }
 
   void answer_proposals(std::uint64_t index, Context& context) const {
-    for (std::int64_t value = 0; value < 2 * echo_count; value = bound.get_cached_bound(context)) {
+    for (std::int64_t value = 0; value < 2 * echo_count; value = get_cached_value(context)) {
       if (value % 2 == 1 &&
           static_cast<std::uint64_t>(value) * responder_stride % (task_count - 1) == index - 1) {
         bound.propose(context, value + 1);

@@ -87,6 +87,11 @@ std::uint64_t compute_math_fingerprint() {
   hash_functions<float>(hash, imports, "f");
   hash_functions<double>(hash, imports, "");
   hash_functions<long double>(hash, imports, "l");
+  // The variants of some functions differ too rarely for a sample. Those of `exp` show which ones are
+  // selected.
+  if (hash != 0) {
+    hash_samples<double>(hash, {"exp"}, "exp", "");
+  }
   return hash;
 }
 

@@ -15,6 +15,8 @@ constexpr std::size_t max_outbox_item_count = 64;
 
 /// In a deep, narrow tree a node is idle thousands of times per second.
 constexpr Duration min_idle_flush_interval = std::chrono::milliseconds(10);
+/// A burst, as of improvements of a bound, may use the flushes of this much earlier time.
+constexpr Duration flush_burst_duration = 16 * min_idle_flush_interval;
 
 }  // namespace
 
@@ -70,7 +72,8 @@ void DeferredFlusher::flush_shard(Primary& primary) {
     command.flush.object_shards.push_back(route.shard);
   }
   primary.submit_command(encode(command), Urgency::immediate);
-  idle_flush_time_ = context_.get_time() + min_idle_flush_interval;
+  idle_flush_time_ =
+      std::max(idle_flush_time_, context_.get_time() - flush_burst_duration) + min_idle_flush_interval;
 }
 
 }  // namespace lifeline::detail
