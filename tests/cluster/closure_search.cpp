@@ -1,9 +1,10 @@
 // Visits the vertices that are reachable in a random graph, once per round, with every kind of global
 // reference. The result is the same in every run, whatever crashes.
-#include <fcntl.h>
+#include <unistd.h>
 
 #include <chrono>
-#include <csignal>
+#include <filesystem>
+#include <fstream>
 #include <lifeline/lifeline.hpp>
 #include <set>
 #include <thread>
@@ -73,7 +74,7 @@ struct ClosureSearch {
     arguments.add("--vertices", "The number of vertices", vertex_count, 1);
     arguments.add("--rounds", "The number of rounds", round_count, 1);
     arguments.add("--task-duration-us", "The time that each task sleeps", task_duration_us);
-    arguments.add("--crash-file", "Set-up code kills its node once per round, and records that here",
+    arguments.add("--crash-file", "Once per round, set-up code writes its pid to FILE<round> and blocks",
                   crash_file);
   }
 
@@ -120,8 +121,9 @@ struct ClosureSearch {
     Bin("bin", 0).add(context, 1000U);
     owners.destroy(context);
     const std::string path = crash_file + std::to_string(round.index);
-    if (!crash_file.empty() && ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600) >= 0) {
-      static_cast<void>(std::raise(SIGKILL));
+    if (!crash_file.empty() && !std::filesystem::exists(path)) {
+      std::ofstream(path) << ::getpid() << '\n';
+      std::this_thread::sleep_for(std::chrono::hours(1));
     }
     return round.index + 1 == round_count ? std::nullopt
                                           : std::optional(Round{round.index + 1, round.edges, round.counter});

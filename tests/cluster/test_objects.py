@@ -160,8 +160,10 @@ def test_claims_and_accumulators_are_exact_through_crashes(cluster):
 def test_set_up_code_takes_effect_once_when_its_node_crashes(cluster):
     options = ["--task-duration-us", 20_000, "--crash-file", cluster.directory / "crash"]
     nodes, expected = start_closure_search(cluster, 7, 3000, *options)
-    assert cluster.wait_for_result()["result"] == expected
-    cluster.killed_nodes = [node for node in nodes if node.wait_for_exit() == -signal.SIGKILL]
+    for index in range(3):
+        path = cluster.directory / f"crash{index}"
+        pid = int(wait_until(lambda: path.exists() and path.read_text(), f"the set-up after round {index}"))
+        cluster.kill_nodes([node for node in nodes if node.pid == pid])
     assert len(cluster.killed_nodes) == 3
     cluster.assert_finished(expected)
 
