@@ -47,6 +47,9 @@ class TargetSelector {
         ++holdings.count;
         holdings.memory.used_bytes += shard.memory_bytes;
       }
+      if (!shard.learners.empty() || shard.replicas.size() > set_size_) {
+        mark_moving(shard);
+      }
       // Owners and loaders cannot be replaced, so their memory is reserved first.
       if (const Candidate* reserver =
               domains.find_candidate(shard.loader != NodeId::none ? shard.loader : shard.owner)) {
@@ -106,8 +109,13 @@ class TargetSelector {
         continue;
       }
       const double pressure = get_usage(replacement).get_pressure(shard.memory_bytes);
+      const auto is_moving = [this](NodeId id) { return moving_nodes_.contains(id); };
+      const bool may_move =
+          pressure == 0 || !(is_moving(replacement->id) || std::ranges::any_of(shard.replicas, is_moving));
       if ((has_too_many && pressure == 0 && get_load(replacement) * 2 <= get_load(holder)) ||
-          (is_too_full && pressure + min_pressure_gain <= usage.get_pressure())) {
+          (is_too_full && may_move && pressure + min_pressure_gain <= usage.get_pressure())) {
+        mark_moving(shard);
+        moving_nodes_.insert(replacement->id);
         change_load(holder, shard, -1);
         add_candidate(shard, others, replacement);
         target = std::move(others);
@@ -190,6 +198,13 @@ class TargetSelector {
   [[nodiscard]] const MemoryUsage& get_usage(const Candidate* candidate) const {
     return usages_[get_index(candidate)];
   }
+  void mark_moving(const ShardConfig& shard) {
+    moving_nodes_.insert(shard.replicas.begin(), shard.replicas.end());
+    for (const Learner& learner : shard.learners) {
+      moving_nodes_.insert(learner.node);
+    }
+  }
+
   [[nodiscard]] Key make_key(const Candidate* candidate) const {
     return {get_load(candidate), candidate->tie_breaker, candidate};
   }
@@ -296,6 +311,10 @@ class TargetSelector {
   std::vector<std::size_t> loads_;
   std::vector<MemoryUsage> usages_;
   std::set<Key> by_load_;
+  /// The holders of the shards that are moving. Which replica a move drops depends on the bytes of each
+  /// holder at its end, so concurrent moves between members under memory pressure could undo each other for
+  /// ever.
+  std::set<NodeId> moving_nodes_;
   std::unordered_map<NodeId, Holdings> holdings_;  ///< In-sync replicas before this plan.
 };
 

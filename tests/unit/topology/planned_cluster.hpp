@@ -75,24 +75,33 @@ class PlannedCluster {
   /// Returns the number of views that this took, at most 50.
   int settle_view(const std::set<NodeId>& silent_nodes = {}) {
     int view_count = 0;
-    for (; view_count < 50; ++view_count) {
-      ViewRequests requests{.silent_nodes = silent_nodes};
-      for (const ShardConfig& shard : view_.shards) {
-        if (shard.is_retiring()) {
-          requests.deletions[shard.id] = {};
-        }
-        if (shard.loader != NodeId::none) {
-          requests.loaded_shards.insert({.shard = shard.id, .loader = shard.loader});
-        }
-        for (const Learner& learner : shard.learners) {
-          requests.promotions.insert({.shard = shard.id, .version = shard.version, .learner = learner.node});
-        }
-      }
-      if (!apply_requests(requests)) {
-        break;
-      }
+    while (view_count < 50 && complete_moves([] { return true; }, silent_nodes)) {
+      ++view_count;
     }
     return view_count;
+  }
+
+  /// One view of settle_view(), for the shards for which `is_complete` returns true. Returns false if the
+  /// view is stable.
+  bool complete_moves(const std::function<bool()>& is_complete, const std::set<NodeId>& silent_nodes = {}) {
+    ViewRequests requests{.silent_nodes = silent_nodes};
+    bool has_pending_move = false;
+    for (const ShardConfig& shard : view_.shards) {
+      if (!is_complete()) {
+        has_pending_move |= shard.is_retiring() || shard.loader != NodeId::none || !shard.learners.empty();
+        continue;
+      }
+      if (shard.is_retiring()) {
+        requests.deletions[shard.id] = {};
+      }
+      if (shard.loader != NodeId::none) {
+        requests.loaded_shards.insert({.shard = shard.id, .loader = shard.loader});
+      }
+      for (const Learner& learner : shard.learners) {
+        requests.promotions.insert({.shard = shard.id, .version = shard.version, .learner = learner.node});
+      }
+    }
+    return apply_requests(requests) || has_pending_move;
   }
 
  private:

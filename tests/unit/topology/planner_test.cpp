@@ -320,6 +320,18 @@ TEST(Planner, RestoredReplicasFillTheMemoryLimitsEvenly) {
   }
 }
 
+TEST(Planner, MovesForMemoryEndInWhicheverOrderTheCopiesComplete) {
+  for (std::uint32_t seed = 0; seed < 30; ++seed) {
+    std::mt19937 random(seed);
+    PlannedCluster cluster = start_restore(17 + (seed % 6));
+    int view_count = 0;
+    while (view_count < 1000 && cluster.complete_moves([&random] { return random() % 8 == 0; })) {
+      ++view_count;
+    }
+    EXPECT_LT(view_count, 1000) << "seed " << seed;
+  }
+}
+
 TEST(Planner, NodeWithLittleMemoryGetsFewReplicas) {
   PlannedCluster cluster = start_restore(30);
   cluster.settle_view();
