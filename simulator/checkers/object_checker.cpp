@@ -131,7 +131,8 @@ void ObjectChecker::check_client_progress() {
     client_calls_.pop_front();
   }
   if (!client_calls_.empty() && !budget_->is_exceeded()) {
-    const Time start_time = std::max(client_calls_.front().first, budget_->get_last_fault_end_time());
+    const Time start_time = std::max(
+        {client_calls_.front().first, budget_->get_last_fault_end_time(), cluster_->get_load_end_time()});
     check_property(cluster_->get_time() - max_client_wait < start_time, "client liveness",
                    "an operation from {:.6f} s is unanswered", to_seconds(client_calls_.front().first));
   }

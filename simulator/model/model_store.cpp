@@ -110,10 +110,12 @@ void ModelStore::write_marker(SnapshotId snapshot) {
 
 void ModelStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
   const StoredSnapshot& stored = directory_->read_latest_snapshot();
-  check_property(
-      snapshot.run_number == stored.state.snapshot.run_number && snapshot.id == stored.state.snapshot.id,
-      "store interface", "shard {} is loaded from another snapshot than the latest", to_number(shard));
   load_events_.clear();
+  if (snapshot.run_number != stored.state.snapshot.run_number || snapshot.id != stored.state.snapshot.id) {
+    // Only a loader that was evicted can ask for a snapshot that a later one has replaced.
+    load_events_.emplace_back(events_->get_time(), LoadEvent{.kind = LoadEvent::Kind::error});
+    return;
+  }
   for (const Bytes& piece : stored.pieces.at(shard)) {
     load_events_.emplace_back(occupy_disk(get_transfer_time(piece)), LoadEvent{.bytes = piece});
   }
