@@ -2,8 +2,8 @@
 
 **Problem.** "A damaged file counts as absent" suited a power loss at the start, and nothing else. A node that started
 before the manifests of a transferred directory had arrived began from the root tasks. Its first snapshot then deleted both
-intact ones, since they had no manifest when it looked. With an empty `job.json`, any build resumed. 18 of the first
-19 directed tests in `test_saved_work.py` failed on release 0.1.
+intact ones, since they had no manifest when it looked. With an empty `job.json`, any build resumed. 19 of the first
+20 directed tests in `test_saved_work.py` failed on release 0.1.
 
 ## How a founder knows that work was saved (R25)
 
@@ -32,7 +32,15 @@ the nodes that waited for that founder exit, and a later one tries again.
 **`lifeline restart` does not discard.** People run it to reopen any failed job, so starting over needs `--from-root`.
 
 **`result.json`.** One changed digit would print a wrong answer with exit code 0, so the result has a checksum. A damaged
-document used to be computed again and replaced; now it stops the job.
+document used to be computed again and replaced; now it stops the job. My first version also refused an empty one, which
+`APP run --json > DIR/result.json` creates, and let a damaged one keep a running job from storing its result.
+
+**Wrong guess:** that `job.json` needs no checksum, since damage would break its JSON. Two of the first six further seeds of the damage test flipped a
+bit that left it valid, and the job then blamed the solution file. A digit of the list could have changed as well. The checksum covers the values,
+so the file may be reformatted.
+
+**Not solved.** A restart marker is an empty file, so one that arrives late cannot be noticed. Listing it in `job.json` would give that file two
+writers on different nodes, with no lock between them.
 
 **Stray names.** The latest run was the highest `run-N`, which a backup named by its date won. It is now the last of the
 sequence that starts at the run in `job.json`, so deleting old runs stays possible.

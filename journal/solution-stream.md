@@ -80,3 +80,10 @@ its lines are checked for their size and for zero bytes.
 tell: a backup may be restored to the old path. The inode numbers can. The file is shared if the job directory's has changed and
 the output directory's has not. A copy then reads the prefix from any partial or finished file whose checksum matches, so the order
 in which the two resume no longer matters. A directory of release 0.1 has no such record, and counts as the owner.
+
+**Cost.** Alternating with release 0.1 on a heavily loaded host, three runs each: 2 × 10^7 short lines took 5.4 to 5.8 s of CPU time against 4.8 to
+5.8 s, and 1.06 GB of long lines 16.9 to 17.3 s against 16.1 to 17.4 s. Wall times varied twofold in both. 10^8 lines through six resumes, three of
+which had to move the lines, peaked at 1.000 times the output.
+
+**In the simulator** a takeover is one step, and a superseded run gets a copy of the job directory, which models R25. 3,200 seeds pass, and 167 of them move
+the file. One seed showed that a new coordinator paced both waves of a shard's deletion, and so missed that deadline; the second now starts at once.

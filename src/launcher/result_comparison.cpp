@@ -5,7 +5,6 @@
 #include <boost/algorithm/string/erase.hpp>
 #include <cmath>
 #include <cstring>
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 namespace lifeline::detail {
@@ -94,23 +93,6 @@ std::optional<std::string> find_result_difference(const std::string& expected_do
     }
   }
   return std::nullopt;
-}
-
-void LineDigest::add_lines(std::string_view lines) {
-  for (; !lines.empty(); ++line_count) {
-    const std::size_t size = lines.find('\n') + 1;
-    hash_sum += std::hash<std::string_view>()(lines.substr(0, size));
-    lines.remove_prefix(size);
-  }
-}
-
-LineDigest compute_line_digest(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  LineDigest digest;
-  for (std::string line; std::getline(file, line);) {
-    digest.add_lines(line += '\n');
-  }
-  return digest;
 }
 
 }  // namespace lifeline::detail

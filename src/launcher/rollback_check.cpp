@@ -112,7 +112,9 @@ void run_rollback_pass(Program& program, const std::filesystem::path& request_pa
   const RepeatingProgram repeating_program(program, scope, std::move(kept_family));
   RollbackOutcome outcome;
   try {
-    const auto add_solutions = [&](const Bytes& lines) { outcome.solutions.add_lines(lines); };
+    const auto add_solutions = [&](const Bytes& lines) {
+      outcome.solutions.merge(compute_solution_digest(lines));
+    };
     outcome.document = fmt::format(R"({{"result":{}}})",
                                    run_sequential(repeating_program, nullptr, add_solutions).result_json);
   } catch (...) {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "launcher/child_processes.hpp"
-#include "launcher/result_comparison.hpp"
+#include "wire/solution_digest.hpp"
 #include "workers/repeating_program.hpp"
 
 namespace lifeline::detail {
@@ -20,7 +20,7 @@ inline constexpr const char* rollback_pass_command = "rollback-pass";
 struct RollbackOutcome {
   std::optional<std::string> error;
   std::string document;  ///< A result document with only the member `result`.
-  LineDigest solutions;
+  SolutionDigest solutions;
   std::map<std::string, std::string> updated_objects;  ///< As in RollbackAccess.
 };
 

@@ -19,6 +19,7 @@
 #include "os/system.hpp"
 #include "storage/job_directory.hpp"
 #include "storage/json_members.hpp"
+#include "storage/solution_parts.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -212,11 +213,11 @@ class SearchCheck {
     problem_ = program_.parse_problem(values);
   }
 
-  [[nodiscard]] LineDigest take_solution_digest(const std::string& name) const {
+  [[nodiscard]] SolutionDigest take_solution_digest(const std::string& name) const {
     const std::filesystem::path path = directory_.get_path() / (name + "-solutions.jsonl");
-    std::error_code ignored_error;
-    std::filesystem::rename(directory_.get_path() / "solutions", path, ignored_error);
-    return compute_line_digest(path);
+    std::error_code error;  // The program may have no solution file.
+    std::filesystem::rename(directory_.get_path() / "solutions", path, error);
+    return error ? SolutionDigest{} : read_solution_digest(path);
   }
 
   bool pass_rollback_check(RollbackCheck& check) const {
@@ -286,7 +287,7 @@ class SearchCheck {
   }
 
   [[nodiscard]] std::optional<std::string> find_difference(const std::string& document,
-                                                           const LineDigest& solutions) const {
+                                                           const SolutionDigest& solutions) const {
     if (solutions != reference_solutions_) {
       return fmt::format("the {} emitted solutions differ from the {} of the sequential search",
                          solutions.line_count, reference_solutions_.line_count);
@@ -299,7 +300,7 @@ class SearchCheck {
   TemporaryDirectory directory_{"lifeline-check-"};
   Bytes problem_;
   ResultDocument reference_;
-  LineDigest reference_solutions_;
+  SolutionDigest reference_solutions_;
   Duration duration_{};
   FaultCounts faults_;
 };

@@ -284,7 +284,7 @@ std::optional<JobDescription> JobDirectory::read_description() const {
 }
 
 void JobDirectory::write_description(const JobDescription& description) const {
-  const bool is_durable = !is_temporary_ && (description.run_number != 1 || !description.snapshots.empty());
+  const bool is_durable = description.run_number != 1 || !description.snapshots.empty();
   replace_file(get_description_path(), format_job_description(description), {.is_durable = is_durable});
   if (is_durable) {
     sync_path(path_);

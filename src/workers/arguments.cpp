@@ -57,7 +57,7 @@ void Arguments::add_file(std::string name, std::string help, Parser parse_conten
 
 void Arguments::add_file(std::string name, std::string help,
                          std::function<void(std::string_view contents, std::string_view path)> parse_file) {
-  add_parser(name, std::move(help), [name, parse = std::move(parse_file)](std::string_view path) {
+  Parser parse_path = [name, parse = std::move(parse_file)](std::string_view path) {
     try {
       const std::string contents = read_file(path);
       parse(contents, path);
@@ -68,7 +68,8 @@ void Arguments::add_file(std::string name, std::string help,
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", path, error.what()));
     }
-  });
+  };
+  add_parser(std::move(name), std::move(help), std::move(parse_path));
 }
 
 void Arguments::parse_values(const detail::ArgumentValues& values) const {
