@@ -58,8 +58,9 @@ def time_job(workload: list[object], slow_index: int | None) -> float:
             if index == slow_index:
                 stack.enter_context(throttle_process(node))
         assert cluster.wait_for_result(600)["state"] == "finished"
+        duration_s = (time.time_ns() - start_unix_time_ns) / 1e9
         print_events(cluster, start_unix_time_ns)
-        return (time.time_ns() - start_unix_time_ns) / 1e9
+    return duration_s
 
 
 def measure_cpu(options: argparse.Namespace) -> None:

@@ -229,14 +229,18 @@ void Network::deliver_packet(Packet packet) {
   }
 }
 
+/// Like the transport, this reports one failure for each connection, however many packets it held.
 void Network::reject_packet(const Packet& packet) {
-  endpoints_[packet.source].connections.erase(packet.destination);
-  events_->schedule_after(draw_delay(), [this, source = packet.source, destination = packet.destination,
-                                         is_dial = packet.opens_connection] {
-    if (NetworkListener* listener = endpoints_[source].listener) {
-      is_dial ? listener->on_connection_refused(destination) : listener->on_connection_lost(destination);
-    }
-  });
+  constexpr Duration redial_interval = 50ms;
+  const bool is_dial = packet.opens_connection;
+  events_->schedule_after(
+      is_dial ? redial_interval : draw_delay(),
+      [this, source = packet.source, destination = packet.destination, is_dial] {
+        NetworkListener* listener = endpoints_[source].listener;
+        if (listener != nullptr && endpoints_[source].connections.erase(destination) > 0) {
+          is_dial ? listener->on_connection_refused(destination) : listener->on_connection_lost(destination);
+        }
+      });
 }
 
 Network::ActiveBlock* Network::find_block(const Packet& packet) {

@@ -6,6 +6,8 @@ namespace lifeline::detail {
 namespace {
 
 constexpr double max_slow_cpu_ratio = 0.1;
+/// Time slices are uneven, so a sample up to this share continues a streak, whose mean decides.
+constexpr double max_streak_cpu_share = 0.25;
 /// Higher than the CPU's, because a short test underestimates a fast link, and not a saturated one.
 constexpr double max_slow_link_ratio = 0.25;
 
@@ -45,9 +47,8 @@ Duration StragglerDetector::get_period() const {
   return std::max(context_.get_settings().lease, JobSettings().lease);
 }
 
-void StragglerDetector::Streak::add_sample(const SpeedSample& sample, std::optional<double> slow_speed) {
-  *this = slow_speed ? Streak{sample_count + 1, duration + sample.duration, std::max(best_speed, *slow_speed)}
-                     : Streak();
+void StragglerDetector::Streak::add_sample(const SpeedSample& sample, bool is_slow) {
+  *this = is_slow ? Streak{sample_count + 1, duration + sample.duration} : Streak();
 }
 
 /// Returns random working neighbors, responsive ones first. Connections to them exist already.
@@ -113,14 +114,16 @@ void StragglerDetector::poll() {
 }
 
 void StragglerDetector::continue_comparison(const SpeedSample& sample) {
-  const bool is_cpu_slow = sample.cpu_share && *sample.cpu_share < max_slow_cpu_ratio;
+  const bool has_cpu_streak = comparison_ && comparison_->cpu.sample_count > 0;
+  const double cpu_share = sample.cpu_share.value_or(1);
+  const bool is_cpu_slow = cpu_share < (has_cpu_streak ? max_streak_cpu_share : max_slow_cpu_ratio);
   const bool is_link_slow = has_slow_link(sample);
   if (!is_cpu_slow && !is_link_slow) {
     comparison_.reset();
     return;
   }
   if (!comparison_) {
-    comparison_.emplace();
+    comparison_ = Comparison();
   }
   std::erase_if(comparison_->replies, [this](const auto& entry) {
     return context_.get_view().find_member(entry.first) == nullptr;
@@ -130,9 +133,11 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
       comparison_->replies.try_emplace(peer);
     }
   }
-  comparison_->cpu.add_sample(sample, is_cpu_slow ? sample.cpu_share : std::nullopt);
-  comparison_->link.add_sample(sample,
-                               is_link_slow ? std::optional(sample.link->bytes_per_second) : std::nullopt);
+  comparison_->cpu.add_sample(sample, is_cpu_slow);
+  comparison_->link.add_sample(sample, is_link_slow);
+  comparison_->cpu_time = is_cpu_slow
+                              ? comparison_->cpu_time + from_seconds(cpu_share * to_seconds(sample.duration))
+                              : Duration{};
   if (is_link_slow && comparison_->link.sample_count > 1) {
     const auto slow_count =
         std::ranges::count(std::views::values(comparison_->replies), true, &SpeedReply::is_link_slow);
@@ -186,11 +191,11 @@ std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& samp
       echo_times.push_back(reply.link->echo_time);
     }
   }
-  const auto& [replies, cpu, link] = *comparison_;
+  const auto& [replies, cpu, link, cpu_time] = *comparison_;
   const double cpu_share = find_median(cpu_shares, replies.size(), std::greater()).value_or(0);
-  if (has_lasted(cpu, 1) && cpu.best_speed < max_slow_cpu_ratio * cpu_share) {
+  if (has_lasted(cpu, 1) && cpu_time < max_slow_cpu_ratio * cpu_share * cpu.duration) {
     return fmt::format("it got {:.1f}% of the CPU time that it needed, and its neighbors {:.0f}%",
-                       100 * cpu.best_speed, 100 * cpu_share);
+                       100 * to_seconds(cpu_time) / to_seconds(cpu.duration), 100 * cpu_share);
   }
   // A busy node's link has a long echo time, and an idle node's link among busy ones has little traffic.
   const double link_speed = find_median(link_speeds, replies.size(), std::greater()).value_or(0);

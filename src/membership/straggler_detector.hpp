@@ -46,15 +46,15 @@ class StragglerDetector {
   struct Streak {
     std::uint32_t sample_count = 0;
     Duration duration{};
-    double best_speed = 0;
 
-    void add_sample(const SpeedSample& sample, std::optional<double> slow_speed);
+    void add_sample(const SpeedSample& sample, bool is_slow);
   };
 
   struct Comparison {
     std::map<NodeId, SpeedReply> replies;  ///< Has a key for each neighbor that is asked.
     Streak cpu;
     Streak link;
+    Duration cpu_time{};  ///< The CPU shares of `cpu`, each times its sample's duration.
   };
 
   void on_request(const Sender& sender, const SpeedRequest& request);
