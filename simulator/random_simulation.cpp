@@ -26,6 +26,9 @@ constexpr std::size_t large_problem_size = 2'200'000;
 /// while alive.
 constexpr std::uint64_t solution_seed_period = 3;
 constexpr std::uint64_t max_solution_count = 500;
+/// These seeds have rounds and a result that the root shard commits in two parts.
+constexpr std::uint64_t large_output_seed_period = 3;
+constexpr std::size_t large_output_size = piece_bytes + 40'000;
 
 struct RandomPlan {
   ClusterSettings cluster;
@@ -206,6 +209,13 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     plan.cluster.trace_level = options.trace_level;
     return std::make_unique<RandomRun>(std::exchange(plan, draw_plan(random)), directory, options);
   };
+  if (seed % large_output_seed_period == 0) {
+    workload.input_padding_size = workload.result_padding_size = large_output_size;
+  }
+  if (seed % (4 * large_output_seed_period) == 0) {
+    workload.shares_inputs = false;  // Only a phase of one task may have such an input.
+    workload.phase_task_counts = {workload.phase_task_counts.front(), 1, 1, 1, 1};
+  }
   JobDirectory directory(draw_disk_conditions(random, workload));
   SimulationReport report;
 

@@ -39,8 +39,9 @@ class InputFile {
     if (offset > size() || offset % alignof(T) != 0 || (size() - offset) % sizeof(T) != 0) [[unlikely]] {
       throw_array_error(offset, sizeof(T), alignof(T));
     }
-    return {static_cast<const T*>(static_cast<const void*>(contents_.data() + offset)),
-            (size() - offset) / sizeof(T)};
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-reinterpret-cast): the mapping holds objects of any such
+    // type.
+    return {reinterpret_cast<const T*>(contents_.data() + offset), (size() - offset) / sizeof(T)};
   }
 
   /// The absolute path on this node. It may differ between nodes, so a result must not depend on it.

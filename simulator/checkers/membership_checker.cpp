@@ -3,6 +3,7 @@
 #include "checkers/shard_state.hpp"
 #include "core/check.hpp"
 #include "core/trace.hpp"
+#include "tasks/task_machine.hpp"
 
 namespace lifeline::detail::simulator {
 
@@ -23,6 +24,10 @@ void MembershipChecker::on_view(const View& view) {
   }
   check_evictions(view);
   check_outcome(view);
+  check_large_value(view, view.outcome.result_id);
+  if (view.epoch > 1 && view.phase.index != previous_view_.phase.index) {
+    check_large_value(view, view.phase.input.id);
+  }
   const JobDirectory& directory = cluster_->get_directory();
   check_property(view.recovery.saved_snapshot <= directory.get_latest_snapshot_id(), "snapshot",
                  "view {} records snapshot {} as saved, but it has no manifest", view.epoch,
@@ -76,6 +81,24 @@ void MembershipChecker::check_evictions(const View& view) {
   }
 }
 
+// R23
+void MembershipChecker::check_large_value(const View& view, const std::optional<ValueId>& id) const {
+  for (const NodeId node : id ? view.get_shard(root_shard).replicas : std::vector<NodeId>()) {
+    const Process& process = cluster_->get_process(node);
+    if (!process.is_alive()) {
+      continue;
+    }
+    const ReplicaStore& replicas = process.get_node().get_replicas();
+    const auto root = replicas.find(root_shard);
+    check_property(
+        root != replicas.end() &&
+            static_cast<const TaskMachine&>(root->second->get_machine()).get_values().get_stored_size(*id) ==
+                id->size,
+        "committed value", "view {} names a value that the root shard's replica on n{} lacks", view.epoch,
+        to_number(node));
+  }
+}
+
 void MembershipChecker::check_outcome(const View& view) const {
   const bool is_budget_exceeded = faults_->get_budget().is_exceeded();
   const BytesView text = view.outcome.text.get_view();
@@ -85,7 +108,9 @@ void MembershipChecker::check_outcome(const View& view) const {
       return;
     case RunState::finished: {
       const std::string expected = cluster_->get_settings().workload.get_expected_result();
-      check_property(text == expected, "exact result", "the result is {}, expected {}", text, expected);
+      const ValueHandle result{.inline_bytes = view.outcome.text, .id = view.outcome.result_id};
+      check_property(result == ValueStore().add_value(SharedBytes(expected)).get_handle(), "exact result",
+                     "the result is {}, expected {:.100}", result.id ? "a large value" : text, expected);
       const std::uint64_t task_count = cluster_->get_settings().workload.get_all_tasks().get_size();
       check_property(view.outcome.statistics.task_count == task_count, "exact result",
                      "the statistics count {} tasks, expected {}", view.outcome.statistics.task_count,
@@ -125,6 +150,11 @@ void MembershipChecker::on_end(const Process& process) {
   switch (exit->reason) {
     case ExitReason::run_ended:
       is_justified = process.get_node().get_view()->has_ended();
+      // R24
+      check_property(has_had_fault || budget.is_exceeded() || cluster_->get_settings().is_result_disk_full ||
+                         !process.get_spec().has_shared_directory || process.get_id() == NodeId::none ||
+                         !is_final_state(latest_view.outcome.state) || cluster_->is_result_stored(),
+                     "result handover", "p{} exits before the result is stored", process.get_index());
       break;
     case ExitReason::left:
       is_justified = process.is_leaving();

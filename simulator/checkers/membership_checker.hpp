@@ -18,6 +18,7 @@ class MembershipChecker final : public Observer {
   static void check_shard(const View& view, const ShardConfig& shard);
   void check_redundancy(const View& view, const ShardConfig& shard) const;
   void check_evictions(const View& view);
+  void check_large_value(const View& view, const std::optional<ValueId>& id) const;
   void check_outcome(const View& view) const;
 
   /// True if at least half of the voters of `view` have ended or are impaired.

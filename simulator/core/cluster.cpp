@@ -61,6 +61,14 @@ void Cluster::poll_job_directory(Process& process) {
   }
 }
 
+void Cluster::store_result() {
+  is_result_stored_ = true;
+  for (Process* process : live_processes_) {
+    events_.schedule_after(random_.draw_duration(0ms, 5ms),
+                           [process] { process->apply_input([](Node& /*node*/) {}); });
+  }
+}
+
 bool Cluster::run_until(const std::function<bool()>& predicate, Duration timeout) {
   const Time deadline = get_time() + timeout;
   while (!predicate()) {

@@ -21,6 +21,8 @@ struct ClusterSettings {
   std::shared_ptr<ModelSolutionFiles> solution_files;  ///< Null for a job without a solution file.
   NetworkConditions network;
   double batching_probability = 0.2;  ///< That a node is not polled directly after an input.
+  Duration result_write_time = 2ms;
+  bool is_result_disk_full = false;
   TraceLevel trace_level = TraceLevel::none;
 };
 
@@ -79,11 +81,15 @@ class Cluster {
   /// The view with the highest epoch that any node has learned.
   [[nodiscard]] const View& get_latest_view() const { return *latest_view_; }
 
-  /// When the first process exited with the run's outcome, and so stored it in the job directory.
+  /// When the first process exited with the run's outcome.
   [[nodiscard]] Time get_report_time() const { return report_time_; }
 
   /// When the last shard of the snapshot was loaded; `never` before that.
   [[nodiscard]] Time get_load_end_time() const { return load_end_time_; }
+
+  /// Puts the outcome of the job into the shared directory, where the other processes soon see it.
+  void store_result();
+  [[nodiscard]] bool is_result_stored() const { return is_result_stored_; }
 
   [[nodiscard]] const BranchCounts& get_branch_counts() const { return branch_counts_; }
 
@@ -122,6 +128,7 @@ class Cluster {
   std::vector<ProcessNonce> nonce_by_node_id_;
   ViewPointer latest_view_;
   Time report_time_ = never;
+  bool is_result_stored_ = false;
   Time load_end_time_ = Time::min();
   BranchCounts branch_counts_;
   std::vector<Observer*> observers_;

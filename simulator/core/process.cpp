@@ -1,5 +1,6 @@
 #include "core/process.hpp"
 
+#include "core/check.hpp"
 #include "core/cluster.hpp"
 #include "core/trace.hpp"
 
@@ -41,6 +42,7 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
                                   .worker_count = spec_.worker_count,
                                   .host = fmt::format("host{}", get_endpoint()),
                                   .failure_domain = spec_.failure_domain,
+                                  .has_shared_directory = spec_.has_shared_directory,
                                   .memory_limit_bytes = spec_.memory_limit_bytes},
                       .fingerprints = Cluster::get_fingerprints(),
                       .random_seed = cluster.get_random().draw_bits()};
@@ -244,7 +246,37 @@ void Process::finish_step() {
   if (node_->get_exit()) {
     terminate(ProcessState::exited, CloseMode::reset);
   } else {
+    follow_result_duty();
     schedule_timer();
+  }
+}
+
+void Process::follow_result_duty() {
+  if (id_ == NodeId::none || has_ended_result_duty_ || !is_final_state(node_->get_view()->outcome.state)) {
+    return;
+  }
+  const ResultDuty duty = node_->get_result_duty();
+  const bool is_stored = spec_.has_shared_directory ? cluster_->is_result_stored() : has_own_result_;
+  if (is_stored || duty.kind == ResultDuty::Kind::lost) {
+    has_ended_result_duty_ = true;
+    node_->end_result_duty(is_stored);
+    poll_time_ = cluster_->get_time();
+  } else if (duty.kind == ResultDuty::Kind::store && !std::exchange(history_.has_begun_result_write, true)) {
+    check_property(node_->get_view()->outcome.state != RunState::finished ||
+                       duty.text == SharedBytes(cluster_->get_settings().workload.get_expected_result()),
+                   "exact result", "p{} stores another result than the expected one", index_);
+    cluster_->get_events().schedule_after(cluster_->get_settings().result_write_time, [this] {
+      apply_input([this](Node& node) {
+        if (cluster_->get_settings().is_result_disk_full) {
+          has_ended_result_duty_ = true;
+          node.end_result_duty(false);
+        } else if (spec_.has_shared_directory) {
+          cluster_->store_result();
+        } else {
+          has_own_result_ = true;
+        }
+      });
+    });
   }
 }
 

@@ -22,6 +22,7 @@ struct ProcessSpec {
   std::uint64_t memory_limit_bytes = unlimited_memory_bytes;
   /// The address of an ended process to listen at. By default the process gets a new one.
   std::optional<EndpointIndex> endpoint;
+  bool has_shared_directory = true;
 };
 
 enum class ProcessState : std::uint8_t { running, paused, crashed, exited };
@@ -45,6 +46,7 @@ struct ProcessHistory {
   bool is_straggler = false;          ///< From then until it has a new id.
   std::optional<NodeExit> exit;  ///< Empty if it crashed, or exited because the job directory had a result.
   TrafficCounters traffic;
+  bool has_begun_result_write = false;
 };
 
 /// One operating-system process: a production Node, with models of the runtime and the workers around it.
@@ -100,6 +102,7 @@ class Process final : public Environment, public NetworkListener {
   void finish_input();
   void poll_node();
   void finish_step();
+  void follow_result_duty();
   void update_thread_times();
   [[nodiscard]] Time get_worker_event_time() const;
   void schedule_timer();
@@ -112,6 +115,8 @@ class Process final : public Environment, public NetworkListener {
   Duration clock_offset_;
   ProcessState state_ = ProcessState::running;
   ProcessHistory history_;
+  bool has_ended_result_duty_ = false;
+  bool has_own_result_ = false;  ///< In a directory that is not shared.
   NodeId id_ = NodeId::none;
   ModelApplication application_;
   ModelObjects objects_;

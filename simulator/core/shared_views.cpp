@@ -47,7 +47,7 @@ ViewPointer SharedViews::adopt_view(View view) {
   return shared;
 }
 
-SplicedBytes SharedViews::adopt_delta(RunId run_id, Epoch epoch, SplicedBytes delta) {
+SharedBytes SharedViews::adopt_delta(RunId run_id, Epoch epoch, SharedBytes delta) {
   if (recent_deltas_.size() > recent_delta_count) {
     recent_deltas_.erase(recent_deltas_.begin());
   }

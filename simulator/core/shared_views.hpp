@@ -16,7 +16,7 @@ class SharedViews final : public ViewFactory {
 
   ViewPointer make_successor(const View& view, const ViewDelta& delta) override;
   ViewPointer adopt_view(View view) override;
-  SplicedBytes adopt_delta(RunId run_id, Epoch epoch, SplicedBytes delta) override;
+  SharedBytes adopt_delta(RunId run_id, Epoch epoch, SharedBytes delta) override;
 
  private:
   struct Record {
@@ -27,7 +27,7 @@ class SharedViews final : public ViewFactory {
 
   std::function<void(const ViewPointer&)> on_new_view_;
   std::map<std::pair<RunId, Epoch>, Record> records_;
-  std::map<std::pair<RunId, Epoch>, SplicedBytes> recent_deltas_;
+  std::map<std::pair<RunId, Epoch>, SharedBytes> recent_deltas_;
 };
 
 }  // namespace lifeline::detail::simulator

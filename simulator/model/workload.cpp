@@ -100,7 +100,8 @@ std::uint64_t Workload::find_running_task(TaskRange range, Duration elapsed) con
 }
 
 std::string Workload::get_expected_result() const {
-  return format_result(compute_task_sum(get_all_tasks()));
+  const TaskRange range = shares_inputs ? get_all_tasks() : get_phase_range(phase_task_counts.size() - 1);
+  return format_result(compute_task_sum(range)) + std::string(result_padding_size, ' ');
 }
 
 void ModelApplication::load_problem(BytesView problem) {
@@ -108,6 +109,8 @@ void ModelApplication::load_problem(BytesView problem) {
   phase_count_ = workload.phase_task_counts.size();
   padding_size_ = workload.padding_size;
   input_padding_size_ = workload.input_padding_size;
+  result_padding_size_ = workload.result_padding_size;
+  shares_inputs_ = workload.shares_inputs;
 }
 
 std::unique_ptr<ResultAccumulator> ModelApplication::make_accumulator() const {
@@ -119,8 +122,8 @@ PhaseOutcome ModelApplication::finish_phase(const Phase& phase, BytesView result
   TaskSum total = decode_task_sum(phase.input.get_view());
   total += decode_task_sum(result);
   const bool is_final = phase.index + 1 == phase_count_;
-  return {is_final,
-          SharedBytes(is_final ? format_result(total) : encode(total) + Bytes(input_padding_size_, '\0'))};
+  return {is_final, SharedBytes(is_final ? format_result(total) + std::string(result_padding_size_, ' ')
+                                         : encode(total) + Bytes(input_padding_size_, '\0'))};
 }
 
 PendingValue<PhaseOutcome> ModelApplication::start_finishing_phase(const Phase& phase,

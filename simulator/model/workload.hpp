@@ -53,6 +53,9 @@ struct Workload {
   std::size_t padding_size = 0;
   SharedBytes problem_padding;         ///< Enlarges what each joiner receives.
   std::size_t input_padding_size = 0;  ///< Bytes added to the input of each later phase.
+  /// If false, only a node with a chunk gets the input of a phase, and the result is that of the last phase.
+  bool shares_inputs = true;
+  std::size_t result_padding_size = 0;  ///< Spaces added to the final result.
   /// Every task whose index is a multiple of this emits a line. 0 means none.
   std::uint64_t solution_period = 0;
 
@@ -87,6 +90,7 @@ class ModelApplication final : public Application {
  public:
   void load_problem(BytesView problem) override;
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override;
+  [[nodiscard]] bool is_input_shared(std::uint64_t /*phase_index*/) const override { return shares_inputs_; }
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override;
   [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_phase(const Phase& phase,
                                                                  const SharedBytes& result) const override;
@@ -95,6 +99,8 @@ class ModelApplication final : public Application {
   std::size_t phase_count_ = 0;
   std::size_t padding_size_ = 0;
   std::size_t input_padding_size_ = 0;
+  std::size_t result_padding_size_ = 0;
+  bool shares_inputs_ = true;
 };
 
 }  // namespace lifeline::detail::simulator

@@ -3,11 +3,13 @@
 namespace lifeline::detail {
 
 ResultCollector::ResultCollector(MemberContext& context, Messenger& messenger, FailureDetector& detector,
-                                 Replication& replication, const Application& application)
+                                 Replication& replication, ValueService& values,
+                                 const Application& application)
     : context_(context),
       messenger_(messenger),
       detector_(detector),
       replication_(replication),
+      values_(values),
       application_(application) {
   messenger.register_handler(this, &ResultCollector::on_request);
   messenger.register_handler(this, &ResultCollector::on_reply);
@@ -44,10 +46,7 @@ std::optional<SharedBytes> ResultCollector::poll_total_result() {
       }
     }
   }
-  if (!collection.result) {
-    poll_collection(collection);
-  }
-  return collection.result;
+  return poll_collection(collection);
 }
 
 void ResultCollector::on_request(const Sender& sender, ResultRequest request) {
@@ -61,47 +60,63 @@ void ResultCollector::on_request(const Sender& sender, ResultRequest request) {
   send_reply(entry->first, entry->second);
 }
 
-void ResultCollector::on_reply(const Sender& /*sender*/, ResultReply reply) {
+void ResultCollector::on_reply(const Sender& /*sender*/, const ResultReply& reply) {
   for (auto& [key, collection] : collections_) {
-    if (collection.delegations.erase(reply.number) > 0) {
-      add_part(collection, std::move(reply.result));
-      return;
+    if (const auto entry = collection.delegations.find(reply.number); entry != collection.delegations.end()) {
+      entry->second.result = values_.get_store().open_value(reply.result);
     }
   }
 }
 
 void ResultCollector::poll() {
   for (auto& [key, collection] : collections_) {
-    if (!collection.result) {
-      poll_collection(collection);
+    const std::optional<SharedBytes> result = collection.reply ? std::nullopt : poll_collection(collection);
+    if (result && key.first != context_.get_self()) {
+      if (!collection.pending_reply) {
+        collection.pending_reply = values_.get_store().start_adding(*result);
+      }
+      collection.reply = context_.retry_unless_ready(collection.pending_reply());
       send_reply(key, collection);
     }
   }
 }
 
 void ResultCollector::send_reply(const CollectionKey& key, const Collection& collection) {
-  if (collection.result && key.first != context_.get_self()) {
-    messenger_.send(key.first, ResultReply{.number = key.second, .result = *collection.result});
+  if (collection.reply) {
+    messenger_.send(key.first, ResultReply{.number = key.second, .result = collection.reply->get_handle()});
   }
 }
 
-void ResultCollector::poll_collection(Collection& collection) {
+std::optional<SharedBytes> ResultCollector::poll_delegation(Delegation& delegation) {
+  detector_.watch_node(delegation.node);  // R4
+  if (delegation.result) {
+    return values_.poll_download(*delegation.result, {delegation.node});
+  }
+  if (context_.is_due(delegation.retry_time)) {
+    messenger_.send(delegation.node, delegation.request);
+    delegation.retry_time = context_.schedule_after(context_.get_settings().lease / 2);
+  }
+  return std::nullopt;
+}
+
+std::optional<SharedBytes> ResultCollector::poll_collection(Collection& collection) {
   assign_shards(collection);
-  for (auto& [number, delegation] : collection.delegations) {
-    detector_.watch_node(delegation.node);  // R4
-    if (context_.is_due(delegation.retry_time)) {
-      messenger_.send(delegation.node, delegation.request);
-      delegation.retry_time = context_.schedule_after(context_.get_settings().lease / 2);
+  for (auto entry = collection.delegations.begin(); entry != collection.delegations.end();) {
+    if (std::optional<SharedBytes> part = poll_delegation(entry->second)) {
+      add_part(collection, std::move(*part));
+      entry = collection.delegations.erase(entry);
+    } else {
+      ++entry;
     }
   }
   if (!collection.unassigned_shards.empty() || !collection.delegations.empty()) {
-    return;
+    return std::nullopt;
   }
   if (!collection.encoding) {
     collection.encoding = collection.accumulator ? std::exchange(collection.accumulator, {})->start_encoding()
                                                  : make_ready_value(collection.only_part);
   }
-  collection.result = context_.retry_unless_ready(collection.encoding());
+  return context_.retry_unless_ready(collection.encoding());
 }
 
 void ResultCollector::assign_shards(Collection& collection) {

@@ -21,9 +21,9 @@ struct ResultRequest {
 
 struct ResultReply {
   static constexpr MessageType type = MessageType::result_reply;
-  static constexpr Lane lane = Lane::data;
+  static constexpr Lane lane = Lane::control;
   std::uint64_t number = 0;
-  SharedBytes result;
+  ValueHandle result;  ///< The requester downloads it from the sender.
 };
 
 /// Combines the results of a completed phase that are too large for a wave. They no longer change, so unlike
@@ -34,7 +34,7 @@ struct ResultReply {
 class ResultCollector {
  public:
   ResultCollector(MemberContext& context, Messenger& messenger, FailureDetector& detector,
-                  Replication& replication, const Application& application);
+                  Replication& replication, ValueService& values, const Application& application);
 
   void on_view();
   void poll();
@@ -47,6 +47,7 @@ class ResultCollector {
     NodeId node = NodeId::none;
     ResultRequest request;
     Time retry_time{};
+    std::optional<Value> result;  ///< Set by the reply.
   };
 
   struct Collection {
@@ -55,15 +56,18 @@ class ResultCollector {
     SharedBytes only_part;                            ///< Moves to `accumulator` when a second one arrives.
     std::unique_ptr<ResultAccumulator> accumulator;
     PendingValue<SharedBytes> encoding;
-    std::optional<SharedBytes> result;
+    PendingValue<Value> pending_reply;
+    std::optional<Value> reply;
   };
 
   /// The requester and its request number.
   using CollectionKey = std::pair<NodeId, std::uint64_t>;
 
   void on_request(const Sender& sender, ResultRequest request);
-  void on_reply(const Sender& sender, ResultReply reply);
-  void poll_collection(Collection& collection);
+  void on_reply(const Sender& sender, const ResultReply& reply);
+  std::optional<SharedBytes> poll_collection(Collection& collection);
+  /// Returns the result of `delegation` once it has arrived.
+  std::optional<SharedBytes> poll_delegation(Delegation& delegation);
   void assign_shards(Collection& collection);
   void add_part(Collection& collection, SharedBytes part) const;
   void send_reply(const CollectionKey& key, const Collection& collection);
@@ -72,6 +76,7 @@ class ResultCollector {
   Messenger& messenger_;
   FailureDetector& detector_;
   Replication& replication_;
+  ValueService& values_;
   const Application& application_;
   std::uint64_t phase_index_ = 0;
   std::uint64_t last_number_ = 0;

@@ -5,9 +5,6 @@
 namespace lifeline::detail {
 namespace {
 
-/// A message holds up to three values of this size: two inputs of phases, and the outcome.
-constexpr std::size_t max_output_size = std::size_t{1} << 38U;
-
 void omit_large_results(IdleSummary& summary) {
   summary.omits_results |= std::ranges::any_of(
       summary.results, [](const SharedBytes& result) { return result.size() > piece_bytes; });
@@ -21,15 +18,17 @@ void omit_large_results(IdleSummary& summary) {
 TerminationDetector::TerminationDetector(MemberContext& context, Messenger& messenger,
                                          FailureDetector& detector, Coordinator& coordinator,
                                          Replication& replication, TaskService& tasks,
-                                         SolutionService& solutions, const Application& application)
+                                         SolutionService& solutions, ValueService& values,
+                                         PhaseValues& phase_values, const Application& application)
     : context_(context),
       detector_(detector),
       coordinator_(coordinator),
       tasks_(tasks),
       solutions_(solutions),
+      phase_values_(phase_values),
       application_(application),
       wave_(context, messenger, *this),
-      collector_(context, messenger, detector, replication, application) {}
+      collector_(context, messenger, detector, replication, values, application) {}
 
 void TerminationDetector::on_view(const TreePosition& position) {
   wave_.on_view(position);
@@ -135,14 +134,16 @@ void TerminationDetector::on_wave_complete(const Query& query, Summary summary) 
 }
 
 std::optional<PhaseOutcome> TerminationDetector::poll_phase_outcome(const Summary& summary) {
-  const Phase& phase = context_.get_view().phase;
+  const PhaseDescriptor& phase = context_.get_view().phase;
   if (!outcome_ || outcome_phase_index_ != phase.index) {
     const std::optional<SharedBytes> result =
         summary.omits_results ? collector_.poll_total_result() : summary.results.at(0);
-    if (!result) {
+    const std::optional<Phase> completed_phase =
+        phase.is_input_shared ? phase_values_.find_phase() : Phase{.index = phase.index};
+    if (!result || !completed_phase) {
       return std::nullopt;
     }
-    outcome_ = application_.start_finishing_phase(phase, *result);
+    outcome_ = application_.start_finishing_phase(*completed_phase, *result);
     outcome_phase_index_ = phase.index;
   }
   return context_.retry_unless_ready(outcome_());
@@ -165,21 +166,25 @@ void TerminationDetector::propose_outcome_when_ready(const Summary& summary) {
     return;
   }
   const SharedBytes& output = outcome->output;
-  if (output.size() > max_output_size) {
+  if (output.size() > max_value_size) {
     return fail_job(fmt::format("result_too_large: the result or round has {} bytes, and the limit is {}",
-                                output.size(), max_output_size));
+                                output.size(), max_value_size));
   }
-  if (outcome->is_final && !solutions_.poll_publication(summary.solutions)) {
+  const std::optional<ValueHandle> handle = phase_values_.poll_output_handle(output);
+  if (!handle || (outcome->is_final && !solutions_.poll_publication(summary.solutions))) {
     return;
   }
   if (outcome->is_final) {
     coordinator_.propose_outcome({.state = RunState::finished,
-                                  .text = output,
+                                  .text = handle->inline_bytes,
+                                  .result_id = handle->id,
                                   .statistics = summary.statistics,
                                   .solutions = summary.solutions});
   } else {
     final_counters_ = summary.counters;
-    coordinator_.propose_phase({.index = context_.get_view().phase.index + 1, .input = output});
+    const std::uint64_t index = context_.get_view().phase.index + 1;
+    coordinator_.propose_phase(
+        {.index = index, .input = *handle, .is_input_shared = application_.is_input_shared(index)});
   }
   final_summary_.reset();
   outcome_ = {};

@@ -22,7 +22,8 @@ class TerminationDetector {
 
   TerminationDetector(MemberContext& context, Messenger& messenger, FailureDetector& detector,
                       Coordinator& coordinator, Replication& replication, TaskService& tasks,
-                      SolutionService& solutions, const Application& application);
+                      SolutionService& solutions, ValueService& values, PhaseValues& phase_values,
+                      const Application& application);
 
   void on_view(const TreePosition& position);
   void poll();
@@ -41,6 +42,7 @@ class TerminationDetector {
   Coordinator& coordinator_;
   TaskService& tasks_;
   SolutionService& solutions_;
+  PhaseValues& phase_values_;
   const Application& application_;
   TreeWave<TerminationDetector> wave_;
   ResultCollector collector_;

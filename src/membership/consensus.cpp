@@ -1,16 +1,6 @@
 #include "membership/consensus.hpp"
 
-#include <span>
-
 namespace lifeline::detail {
-namespace {
-
-/// The proposer's bandwidth limits how fast such a delta is decided (journal/large-results.md).
-bool is_large(const SplicedBytes& delta) {
-  return delta.size() >= min_zero_copy_size;
-}
-
-}  // namespace
 
 Consensus::Consensus(MemberContext& context, Messenger& messenger, DecisionHandler on_decision)
     : context_(context), messenger_(messenger), on_decision_(std::move(on_decision)) {
@@ -18,7 +8,6 @@ Consensus::Consensus(MemberContext& context, Messenger& messenger, DecisionHandl
   messenger.register_handler(this, &Consensus::on_promise);
   messenger.register_handler(this, &Consensus::on_accept);
   messenger.register_handler(this, &Consensus::on_accepted);
-  messenger.register_handler(this, &Consensus::on_decision);
 }
 
 void Consensus::on_view() {
@@ -28,7 +17,7 @@ void Consensus::on_view() {
   next_round_ = context_.get_view().voters.front() == context_.get_self() ? 0 : 1;
 }
 
-void Consensus::propose_delta(SplicedBytes delta) {
+void Consensus::propose_delta(SharedBytes delta) {
   proposal_ = Proposal{.delta = std::move(delta)};
   poll();
 }
@@ -53,22 +42,7 @@ void Consensus::poll() {
 void Consensus::enter_stage(Proposal& proposal, Stage stage) {
   proposal.stage = stage;
   proposal.replied_voters.clear();
-  if (proposal.ballot.round == 0 && is_large(proposal.delta)) {
-    send_to_majority(proposal);
-  } else {
-    send_requests(proposal);
-  }
-}
-
-/// The other voters are asked only if these are slow, at the latest after a lease.
-void Consensus::send_to_majority(Proposal& proposal) {
-  const std::span voters = context_.get_view().voters;
-  for (const NodeId voter : voters.first((voters.size() / 2) + 1)) {
-    messenger_.send(voter, Accept{.ballot = proposal.ballot, .delta = proposal.delta});
-  }
-  const JobSettings& settings = context_.get_settings();
-  proposal.retry_time = context_.schedule_after(std::min(
-      settings.lease, settings.get_retry_interval() + get_transfer_allowance(proposal.delta.size())));
+  send_requests(proposal);
 }
 
 void Consensus::send_requests(Proposal& proposal) {
@@ -82,8 +56,7 @@ void Consensus::send_requests(Proposal& proposal) {
       messenger_.send(voter, Accept{.ballot = proposal.ballot, .delta = proposal.delta});
     }
   }
-  const Duration transfer_time = get_transfer_allowance(proposal.delta.size());
-  proposal.retry_time = context_.schedule_after(context_.get_settings().get_retry_interval() + transfer_time);
+  proposal.retry_time = context_.schedule_after(context_.get_settings().get_retry_interval());
 }
 
 /// Returns whether `sender` works on this node's instance, and otherwise makes it catch up.
@@ -108,8 +81,7 @@ void Consensus::on_accept(const Sender& sender, const Accept& accept) {
   }
   if (accept.ballot >= acceptor_.promised) {
     acceptor_ = {.promised = accept.ballot, .accepted = accept.ballot, .accepted_delta = accept.delta};
-    decision_deadline_ = context_.schedule_after(context_.get_settings().lease / 4 +
-                                                 get_transfer_allowance(accept.delta.size()));
+    decision_deadline_ = context_.schedule_after(context_.get_settings().lease / 4);
   }
   messenger_.send(sender.id, Accepted{.promised = acceptor_.promised, .proposed = accept.ballot});
 }
@@ -157,25 +129,8 @@ void Consensus::on_promise(const Sender& sender, const Promise& promise) {
 void Consensus::on_accepted(const Sender& sender, const Accepted& accepted) {
   if (proposal_ && accepted.proposed == proposal_->ballot &&
       count_reply(sender, Stage::accept, accepted.promised) && has_majority(*proposal_)) {
-    const SplicedBytes delta = proposal_->delta;
-    Decision decision{.ballot = proposal_->ballot};
-    if (is_large(delta)) {
-      decision.recipients = proposal_->replied_voters;
-      decision.recipients.erase(context_.get_self());
-    }
-    for (const NodeId voter : decision.recipients) {
-      messenger_.send(voter, decision);
-    }
-    on_decision_(delta, context_.get_self(), decision.recipients);
-  }
-}
-
-/// A voter that misses the Decision, or no longer holds its ballot, requests the view like any other node.
-void Consensus::on_decision(const Sender& sender, const Decision& decision) {
-  if (sender.epoch == context_.get_view().epoch && acceptor_.accepted == decision.ballot &&
-      !acceptor_.accepted_delta.empty()) {
-    const SplicedBytes delta = acceptor_.accepted_delta;
-    on_decision_(delta, sender.id, decision.recipients);
+    const SharedBytes delta = proposal_->delta;  // The new view ends the proposal.
+    on_decision_(delta);
   }
 }
 

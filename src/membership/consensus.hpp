@@ -12,9 +12,8 @@ namespace lifeline::detail {
 /// The acceptor and the proposer of the single-decree Paxos instance that decides the next view.
 class Consensus {
  public:
-  /// `proposer` has decided `delta`. The `informed_voters` get a Decision, and need no copy of `delta`.
-  using DecisionHandler = std::function<void(const SplicedBytes& delta, NodeId proposer,
-                                             const std::set<NodeId>& informed_voters)>;
+  /// Runs on the proposer that has decided `delta`.
+  using DecisionHandler = std::function<void(const SharedBytes& delta)>;
 
   Consensus(MemberContext& context, Messenger& messenger, DecisionHandler on_decision);
 
@@ -22,7 +21,7 @@ class Consensus {
   void on_view();
 
   /// Proposes `delta` until a view is decided, which may be another proposer's. Requires !is_proposing().
-  void propose_delta(SplicedBytes delta);
+  void propose_delta(SharedBytes delta);
 
   /// Gives up the current proposal, when another voter coordinates.
   void abandon_proposal() { proposal_.reset(); }
@@ -30,7 +29,7 @@ class Consensus {
   [[nodiscard]] bool is_proposing() const { return proposal_.has_value(); }
 
   /// The value that this voter has accepted for the next epoch; empty if none.
-  [[nodiscard]] const SplicedBytes& get_accepted_delta() const { return acceptor_.accepted_delta; }
+  [[nodiscard]] const SharedBytes& get_accepted_delta() const { return acceptor_.accepted_delta; }
 
   /// Whether this voter accepted a value a while ago. Its proposer may have given up, and a much later
   /// proposal would then adopt it, with evictions whose cause has long ended.
@@ -42,7 +41,7 @@ class Consensus {
   enum class Stage : std::uint8_t { backoff, prepare, accept };
 
   struct Proposal {
-    SplicedBytes delta;
+    SharedBytes delta;
     Stage stage = Stage::backoff;
     Ballot ballot;
     Ballot highest_accepted;
@@ -54,13 +53,11 @@ class Consensus {
   void on_promise(const Sender& sender, const Promise& promise);
   void on_accept(const Sender& sender, const Accept& accept);
   void on_accepted(const Sender& sender, const Accepted& accepted);
-  void on_decision(const Sender& sender, const Decision& decision);
   bool check_instance(const Sender& sender);
   bool count_reply(const Sender& sender, Stage stage, Ballot promised);
   [[nodiscard]] bool has_majority(const Proposal& proposal) const;
   void enter_stage(Proposal& proposal, Stage stage);
   void send_requests(Proposal& proposal);
-  void send_to_majority(Proposal& proposal);
 
   MemberContext& context_;
   Messenger& messenger_;

@@ -170,7 +170,7 @@ void Coordinator::propose_phase_completion() {
   context_.wake_at(context_.get_time());
 }
 
-void Coordinator::propose_phase(Phase phase) {
+void Coordinator::propose_phase(PhaseDescriptor phase) {
   next_phase_ = std::move(phase);
   needs_plan_ = true;
   context_.wake_at(context_.get_time());
@@ -323,13 +323,13 @@ void Coordinator::propose_next_view() {
     // Members report to the first voter, and would need a heartbeat to notice each silent one. The order
     // alone causes no view, because two coordinators behind a broken link would alternate it.
     std::ranges::stable_partition(delta.voters, [this](NodeId id) { return id == context_.get_self(); });
-    consensus_.propose_delta(encode_spliced(delta));
+    consensus_.propose_delta(SharedBytes(encode(delta)));
   } else if (!consensus_.get_accepted_delta().empty()) {
     // An earlier coordinator may have decided this value without telling anyone.
     consensus_.propose_delta(consensus_.get_accepted_delta());
   } else if (has_undecided_value_) {
     context_.trace_branch("undecided_value_resolved");
-    consensus_.propose_delta(encode_spliced(delta));
+    consensus_.propose_delta(SharedBytes(encode(delta)));
   }
 }
 

@@ -34,7 +34,7 @@ class Coordinator {
 
   /// These are proposed only as the view that follows the current one (R9).
   void propose_phase_completion();
-  void propose_phase(Phase phase);
+  void propose_phase(PhaseDescriptor phase);
   void propose_outcome(RunOutcome outcome);
   [[nodiscard]] bool has_outcome() const { return outcome_.has_value(); }
 
@@ -64,7 +64,7 @@ class Coordinator {
 
   ViewRequests requests_;
   bool completes_phase_ = false;
-  std::optional<Phase> next_phase_;
+  std::optional<PhaseDescriptor> next_phase_;
   std::optional<RunOutcome> outcome_;
   RecoveryState recovery_;  ///< The current view's, merged with the reports.
   std::vector<NodeId> voter_candidates_;

@@ -5,6 +5,7 @@
 
 #include "membership/invocation.hpp"
 #include "wire/types.hpp"
+#include "wire/value_handle.hpp"
 
 namespace lifeline::detail {
 
@@ -70,11 +71,6 @@ static_assert(settings.get_idle_ping_interval() + settings.lease < 2 * settings.
               "a node that only replication links watch is accused within two leases");
 }  // namespace timeout_relations
 
-/// What a timeout adds for the transfer of a large value, such as the result of a phase: its time at 10 MB/s.
-inline Duration get_transfer_allowance(std::size_t byte_count) {
-  return std::chrono::nanoseconds(100) * byte_count;
-}
-
 /// Where a run writes its solutions. It differs from the problem's path once the files have been moved.
 struct SolutionLocation {
   std::string path;  ///< Absolute. Empty if the job has no solution file.
@@ -86,6 +82,7 @@ struct SolutionLocation {
 struct JobDefinition {
   Fingerprints fingerprints;
   SharedBytes problem;
+  std::optional<ValueId> problem_id;  ///< Of a large problem. A JoinAcceptance then has no `problem`.
   JobSettings settings;
   std::uint64_t start_unix_time_ns = 0;
   std::uint32_t run_number = 1;

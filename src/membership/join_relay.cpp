@@ -1,13 +1,9 @@
 #include "membership/join_relay.hpp"
 
-#include "membership/input_download.hpp"
+#include "membership/joiner.hpp"
 
 namespace lifeline::detail {
-namespace {
-
-constexpr Duration min_announced_transfer_time = std::chrono::milliseconds(100);
-
-}  // namespace
+namespace {}  // namespace
 
 JoinRelay::JoinRelay(MemberContext& context, Messenger& messenger, Reporter& reporter)
     : context_(context), messenger_(messenger), reporter_(reporter) {
@@ -18,26 +14,22 @@ void JoinRelay::on_join_request(const Sender& sender, JoinRequest request) {
   const View& view = context_.get_view();
   if (auto cause = describe_mismatch(context_.get_job().fingerprints, request.fingerprints)) {
     messenger_.reply(sender, JoinRefusal{.nonce = request.process.nonce, .cause = std::move(*cause)});
+  } else if (std::set<ValueId> values = list_join_values(context_.get_job(), view, request);
+             !std::ranges::includes(request.held_values, values)) {
+    messenger_.reply(sender, JoinValues{.phase_index = view.phase.index, .values = std::move(values)});
   } else if (view.has_ended() || view.find_process(request.process.nonce) != nullptr) {
-    send_acceptance(sender.address, request.received_sizes);
-  } else if (const auto piece = find_next_input_piece(context_.get_job(), view, request.received_sizes)) {
-    messenger_.reply(sender, *piece);
+    send_acceptance(sender.address);
   } else {
     track_joins({request.process});
-    PendingJoin& join = joins_.at(request.process.nonce);
-    join.contact_source = sender.address;
-    join.received_sizes = std::move(request.received_sizes);
+    joins_.at(request.process.nonce).contact_source = sender.address;
     reporter_.relay_report({.joins = {std::move(request.process)}});
   }
 }
 
-void JoinRelay::send_acceptance(const Address& address, const InputSizes& received_sizes) {
-  const JoinAcceptance acceptance =
-      make_join_acceptance(context_.get_job(), context_.get_view(), received_sizes);
-  const Duration transfer_time =
-      get_transfer_allowance(count_input_bytes(acceptance) + acceptance.view.outcome.text.size());
-  if (transfer_time >= min_announced_transfer_time) {
-    messenger_.reply(Sender{.address = address}, AcceptanceNotice{.transfer_time = transfer_time});
+void JoinRelay::send_acceptance(const Address& address) {
+  JoinAcceptance acceptance{.job = context_.get_job(), .view = context_.get_view()};
+  if (acceptance.job.problem_id) {
+    acceptance.job.problem = {};
   }
   messenger_.reply(Sender{.address = address}, acceptance);
 }
@@ -64,7 +56,7 @@ void JoinRelay::on_view() {
     const auto join = joins_.extract(member.process.nonce);
     if (join && is_overdue(join.mapped()) && !join.mapped().contact_source.empty()) {
       context_.trace_branch("overdue_joiner_accepted");
-      send_acceptance(join.mapped().contact_source, join.mapped().received_sizes);
+      send_acceptance(join.mapped().contact_source);
     }
   }
 }

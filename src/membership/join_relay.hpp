@@ -24,12 +24,11 @@ class JoinRelay {
     ProcessInfo process;
     Time start_time{};
     NodeId recipient = NodeId::none;
-    Address contact_source;     ///< Empty unless the joiner itself sent the request to this member.
-    InputSizes received_sizes;  ///< Of that request.
+    Address contact_source;  ///< Empty unless the joiner itself sent the request to this member.
   };
 
   void on_join_request(const Sender& sender, JoinRequest request);
-  void send_acceptance(const Address& address, const InputSizes& received_sizes);
+  void send_acceptance(const Address& address);
   [[nodiscard]] bool is_overdue(const PendingJoin& join) const;
 
   MemberContext& context_;

@@ -6,17 +6,29 @@ namespace lifeline::detail {
 namespace {
 
 constexpr Duration retry_interval = std::chrono::milliseconds(250);
-constexpr Duration max_piece_timeout = std::chrono::seconds(8);
-/// Timeouts alone raise the piece timeout only to this value, since they may come from an outage.
-constexpr Duration max_piece_backoff = std::chrono::seconds(2);
-/// A piece may be twice as large as the previous one, and the bandwidth may halve.
-constexpr int piece_timeout_factor = 4;
 
-/// An acceptance with a large input can take longer than a lease, so a joiner that has waited this long
-/// answers pings.
+/// The view of a large cluster can take longer than a lease on a slow link, so a joiner that has waited this
+/// long answers pings.
 constexpr Duration ping_answer_delay = std::chrono::milliseconds(20);
 
 }  // namespace
+
+std::set<ValueId> list_join_values(const JobDefinition& job, const View& view, const JoinRequest& request) {
+  std::set<ValueId> values;
+  const auto require_value = [&values](const std::optional<ValueId>& id, bool is_required) {
+    if (id && is_required) {
+      values.insert(*id);
+    }
+  };
+  // Only one input is waited for, since the phases may be shorter than a download.
+  const bool is_first_phase = request.first_phase_index.value_or(view.phase.index) == view.phase.index;
+  const bool is_admitted = view.find_process(request.process.nonce) != nullptr;
+  require_value(job.problem_id, !view.has_ended());
+  require_value(view.phase.input.id,
+                !view.has_ended() && view.phase.is_input_shared && is_first_phase && !is_admitted);
+  require_value(view.outcome.result_id, !request.process.has_shared_directory);
+  return values;
+}
 
 Joiner::Joiner(Environment& environment, JoinRequest request, RunId run_id, NodeId previous_id,
                std::uint64_t random_seed, Time first_request_time)
@@ -25,8 +37,6 @@ Joiner::Joiner(Environment& environment, JoinRequest request, RunId run_id, Node
       run_id_(run_id),
       previous_id_(previous_id),
       random_(random_seed),
-      piece_timeout_(retry_interval),
-      base_piece_timeout_(retry_interval),
       next_request_time_(first_request_time) {}
 
 void Joiner::set_contacts(std::vector<Address> contacts) {
@@ -43,27 +53,20 @@ Time Joiner::poll() {
   if (now >= next_request_time_) {
     current_contact_ = contacts_[request_count_++ % contacts_.size()];
     send_request(current_contact_);
-    const bool has_timed_out = next_request_time_ != Time{};  // A lost or refused connection clears it.
-    if (is_downloading_ && has_timed_out) {
-      piece_timeout_ = std::min(2 * piece_timeout_, std::max(base_piece_timeout_, max_piece_backoff));
-    }
-    next_request_time_ = now + (is_downloading_ ? piece_timeout_ : retry_interval);
+    next_request_time_ = now + retry_interval;
   }
   return next_request_time_;
 }
 
 void Joiner::send_request(const Address& address) {
-  if (!is_downloading_) {
-    piece_request_time_ = environment_.get_time();
-  }
-  request_.received_sizes = download_.get_received_sizes();
   send_message(environment_, address, {.run_id = run_id_}, request_);
 }
 
-void Joiner::on_connection_lost(const Address& address) {
-  if (address == transfer_source_) {
-    transfer_source_.clear();
-    next_neighbor_request_time_ = next_request_time_ = {};
+void Joiner::set_held_values(std::set<ValueId> values) {
+  const bool was_complete = std::ranges::includes(request_.held_values, required_values_);
+  request_.held_values = std::move(values);
+  if (!was_complete && std::ranges::includes(request_.held_values, required_values_)) {
+    send_request(value_source_);
   }
 }
 
@@ -88,15 +91,11 @@ void Joiner::on_message(const Address& source, BytesView message) {
     if (auto acceptance = try_decode<JoinAcceptance>(body)) {
       on_join_acceptance(std::move(*acceptance));
     }
-  } else if (header.type == MessageType::acceptance_notice) {
-    if (const auto notice = try_decode<AcceptanceNotice>(body)) {
-      transfer_source_ = source;
-      next_neighbor_request_time_ = next_request_time_ =
-          environment_.get_time() + retry_interval + notice->transfer_time;
-    }
-  } else if (header.type == MessageType::input_piece) {
-    if (auto piece = try_decode<InputPiece>(body)) {
-      on_input_piece(source, std::move(*piece));
+  } else if (header.type == MessageType::join_values) {
+    if (auto answer = try_decode<JoinValues>(body)) {
+      request_.first_phase_index = request_.first_phase_index.value_or(answer->phase_index);
+      required_values_ = std::move(answer->values);
+      value_source_ = source;
     }
   } else if (header.type == MessageType::join_refusal) {
     if (const auto refusal = try_decode<JoinRefusal>(body);
@@ -119,35 +118,12 @@ void Joiner::on_message(const Address& source, BytesView message) {
   }
 }
 
-void Joiner::on_input_piece(const Address& source, InputPiece piece) {
-  const bool is_last = piece.offset + piece.bytes.size() == piece.input_size;
-  const Time now = environment_.get_time();
-  const Duration arrival_interval = now - std::exchange(piece_arrival_time_, now);
-  if (download_.add_piece(std::move(piece))) {
-    const Duration piece_duration = now - std::exchange(piece_request_time_, now);
-    // One piece that an outage has delayed says little about the link, so the timeout at most doubles.
-    base_piece_timeout_ = std::clamp(piece_duration * piece_timeout_factor, retry_interval,
-                                     std::min(2 * base_piece_timeout_, max_piece_timeout));
-    piece_timeout_ = base_piece_timeout_;
-    is_downloading_ = !is_last;
-    transfer_source_ = source;
-    send_request(source);
-    next_request_time_ = now + (is_last ? retry_interval : piece_timeout_);
-  } else if (is_downloading_) {
-    // A duplicate is usually queued behind the previous piece, so their interval measures the link.
-    base_piece_timeout_ =
-        std::clamp(arrival_interval * piece_timeout_factor, base_piece_timeout_, max_piece_timeout);
-    piece_timeout_ = base_piece_timeout_;
-    next_request_time_ = now + piece_timeout_;
-  }
-}
-
 void Joiner::on_join_acceptance(JoinAcceptance acceptance) {
   const View& view = acceptance.view;
   const Member* member = view.find_process(request_.process.nonce);
   if ((run_id_ == RunId::none || run_id_ == view.run_id) &&
-      (view.has_ended() || (member != nullptr && member->id > previous_id_))) {
-    download_.restore_inputs(acceptance);
+      (view.has_ended() || (member != nullptr && member->id > previous_id_)) &&
+      std::ranges::includes(request_.held_values, list_join_values(acceptance.job, view, request_))) {
     acceptance_ = std::move(acceptance);
   }
 }

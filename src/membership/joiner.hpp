@@ -4,16 +4,19 @@
 #include <random>
 #include <vector>
 
-#include "membership/input_download.hpp"
 #include "membership/message_buffer.hpp"
 #include "membership/messages.hpp"
 #include "wire/environment.hpp"
 
 namespace lifeline::detail {
 
-/// The protocol of a process that is not a member yet. It asks a contact for admission, and first gets any
-/// large input in reply. The first member that writes to it afterwards is one of its new neighbors, and is
-/// asked for the view.
+/// Returns the large values that the sender of `request` must have before it gets `view`. A member without
+/// them would hold up the tasks that reach it for the time of the download.
+std::set<ValueId> list_join_values(const JobDefinition& job, const View& view, const JoinRequest& request);
+
+/// The protocol of a process that is not a member yet. It asks a contact for admission, and may first be told
+/// to download large values. The first member that writes to it afterwards is one of its new neighbors, and
+/// is asked for the view.
 class Joiner {
  public:
   /// A fenced process passes the run and the id that it had, and accepts only a later id in that run.
@@ -21,10 +24,13 @@ class Joiner {
          std::uint64_t random_seed, Time first_request_time);
 
   void set_contacts(std::vector<Address> contacts);
-  InputDownload& get_download() { return download_; }
   void on_message(const Address& source, BytesView message);
-  void on_connection_lost(const Address& address);
   void on_connection_refused(const Address& address);
+
+  /// What the latest answer requires, and the member that has sent it. The owner downloads these values.
+  [[nodiscard]] const std::set<ValueId>& get_required_values() const { return required_values_; }
+  [[nodiscard]] const Address& get_value_source() const { return value_source_; }
+  void set_held_values(std::set<ValueId> values);
 
   /// Returns the time of the next call.
   Time poll();
@@ -41,7 +47,6 @@ class Joiner {
 
  private:
   void on_join_acceptance(JoinAcceptance acceptance);
-  void on_input_piece(const Address& source, InputPiece piece);
   void send_request(const Address& address);
 
   Environment& environment_;
@@ -51,17 +56,10 @@ class Joiner {
   std::mt19937_64 random_;
   std::vector<Address> contacts_;
   Address current_contact_;
-  Address transfer_source_;  ///< It has announced a large acceptance, or is sending a piece.
-  InputDownload download_;
-  /// Follows the previous piece's duration and doubles at each expiry, so that repeats do not fill a slow
-  /// link.
-  Duration piece_timeout_;
-  Duration base_piece_timeout_;  ///< The value of `piece_timeout_` for the first request of a piece.
-  Time piece_request_time_{};
-  bool is_downloading_ = false;
+  std::set<ValueId> required_values_;
+  Address value_source_;
   std::size_t request_count_ = 0;
   std::size_t refused_connection_count_ = 0;
-  Time piece_arrival_time_{};
   Time next_request_time_;
   Time next_neighbor_request_time_{};
   Time first_message_time_ = never;  ///< From a member that knows of the admission.

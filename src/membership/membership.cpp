@@ -45,8 +45,7 @@ void Membership::on_message(const Address& source, BytesView message) {
   }
   const auto& [header, body] = *parts;
   const Sender sender{.id = header.sender, .epoch = header.epoch, .address = source};
-  if (is_removed_ || header.type == MessageType::join_acceptance ||
-      header.type == MessageType::acceptance_notice || header.type == MessageType::input_piece ||
+  if (is_removed_ || header.type == MessageType::join_acceptance || header.type == MessageType::join_values ||
       !check_identities(header, sender)) {
     return;
   }
@@ -154,15 +153,9 @@ void Membership::on_rejection(const Sender& sender, const Rejection& rejection) 
   }
 }
 
-void Membership::on_decision(const SplicedBytes& delta, NodeId proposer,
-                             const std::set<NodeId>& informed_voters) {
+void Membership::on_decision(const SharedBytes& delta) {
   const ViewPointer previous = context_.get_view_pointer();
-  informed_voters_ = informed_voters;
-  view_log_.install_decision(delta, proposer);
-  informed_voters_.clear();
-  if (proposer != context_.get_self()) {
-    return;
-  }
+  view_log_.install_decision(delta);
   const View& view = context_.get_view();
   if (std::ranges::none_of(previous->voters, [&](NodeId voter) { return view.is_voter(voter); })) {
     context_.trace_branch("all_voters_replaced");
@@ -208,8 +201,7 @@ void Membership::on_install(const View& previous, NodeId source) {
   }
   for (const NodeId recipient : recipients) {
     // A joiner asks for the whole view when its neighbors ping it.
-    if (recipient != self && recipient != source && !informed_voters_.contains(recipient) &&
-        recipient <= previous.last_node_id) {
+    if (recipient != self && recipient != source && recipient <= previous.last_node_id) {
       view_log_.push_views(recipient, previous.epoch);
     }
   }

@@ -70,7 +70,7 @@ class Membership {
   bool check_identities(const MessageHeader& header, const Sender& sender);
   void on_report(const Sender& sender, Report report);
   void on_rejection(const Sender& sender, const Rejection& rejection);
-  void on_decision(const SplicedBytes& delta, NodeId proposer, const std::set<NodeId>& informed_voters);
+  void on_decision(const SharedBytes& delta);
   void on_install(const View& previous, NodeId source);
   Neighborhood update_layers();
   void notify_removed_nodes(const View& previous);
@@ -88,7 +88,6 @@ class Membership {
   JoinRelay join_relay_;
   MessageBuffer future_messages_;
   std::vector<RemovedLeaver> removed_leavers_;
-  std::set<NodeId> informed_voters_;  ///< Have the view that is being installed.
   bool has_new_view_ = false;
   bool is_removed_ = false;
   Address removal_source_;

@@ -14,25 +14,21 @@
 
 namespace lifeline::detail {
 
-/// A byte count for each large input, by a key that identifies the problem or the phase.
-using InputSizes = std::map<std::string, std::uint64_t>;
-
 struct JoinRequest {
   static constexpr MessageType type = MessageType::join_request;
   static constexpr Lane lane = Lane::control;
   Fingerprints fingerprints;
   ProcessInfo process;
-  InputSizes received_sizes;
+  std::set<ValueId> held_values;
+  std::optional<std::uint64_t> first_phase_index;  ///< Of the first JoinValues that the process has received.
 };
 
-/// Answers the JoinRequest of a process that lacks part of a large input.
-struct InputPiece {
-  static constexpr MessageType type = MessageType::input_piece;
-  static constexpr Lane lane = Lane::data;
-  std::string key;
-  std::uint64_t input_size = 0;
-  std::uint64_t offset = 0;
-  SharedBytes bytes;
+/// Answers the JoinRequest of a process that must download a large value first.
+struct JoinValues {
+  static constexpr MessageType type = MessageType::join_values;
+  static constexpr Lane lane = Lane::control;
+  std::uint64_t phase_index = 0;
+  std::set<ValueId> values;
 };
 
 struct JoinRefusal {
@@ -43,20 +39,11 @@ struct JoinRefusal {
 };
 
 /// Answers the JoinRequest of a process that `view` contains, or of any process once the run has ended.
-/// An input that the process has downloaded is empty.
 struct JoinAcceptance {
   static constexpr MessageType type = MessageType::join_acceptance;
   static constexpr Lane lane = Lane::data;
   JobDefinition job;
   View view;
-};
-
-/// Announces a large JoinAcceptance, so that the joiner requests no further copy while that one is in
-/// transit.
-struct AcceptanceNotice {
-  static constexpr MessageType type = MessageType::acceptance_notice;
-  static constexpr Lane lane = Lane::control;
-  Duration transfer_time{};
 };
 
 struct Rejection {
@@ -76,7 +63,6 @@ struct Rejection {
 struct ViewRequest {
   static constexpr MessageType type = MessageType::view_request;
   static constexpr Lane lane = Lane::control;
-  std::uint64_t lost_transfer_id = 0;  ///< The `previous_transfer_id` of an update that arrived after a gap.
 };
 
 /// Carries consecutive encoded deltas, or an encoded view.
@@ -84,10 +70,8 @@ struct ViewUpdate {
   static constexpr MessageType type = MessageType::view_update;
   static constexpr Lane lane = Lane::data;
   Epoch first_epoch = 0;
-  std::vector<SplicedBytes> deltas;
-  SplicedBytes view;
-  std::uint64_t previous_transfer_id =
-      0;  ///< If not 0, the views before `first_epoch` were sent in a large update.
+  std::vector<SharedBytes> deltas;
+  SharedBytes view;
 };
 
 struct QuorumReport {
@@ -214,14 +198,14 @@ struct Promise {
   static constexpr Lane lane = Lane::control;
   Ballot promised;  ///< Higher than the prepared ballot if that was refused.
   Ballot accepted;
-  SplicedBytes accepted_delta;  ///< Empty if none was accepted.
+  SharedBytes accepted_delta;  ///< Empty if none was accepted.
 };
 
 struct Accept {
   static constexpr MessageType type = MessageType::accept;
   static constexpr Lane lane = Lane::control;
   Ballot ballot;
-  SplicedBytes delta;
+  SharedBytes delta;
 };
 
 struct Accepted {
@@ -229,14 +213,6 @@ struct Accepted {
   static constexpr Lane lane = Lane::control;
   Ballot promised;  ///< Higher than the proposed ballot if that was refused.
   Ballot proposed;
-};
-
-/// Tells the voters that have accepted a large delta that it is decided, instead of sending it again.
-struct Decision {
-  static constexpr MessageType type = MessageType::decision;
-  static constexpr Lane lane = Lane::control;
-  Ballot ballot;
-  std::set<NodeId> recipients;
 };
 
 }  // namespace lifeline::detail

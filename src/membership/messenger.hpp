@@ -102,9 +102,9 @@ class Messenger {
   /// Calls `(target->*handler)(sender, message)` for each received message of that type.
   template <typename Target, typename Message>
   void register_handler(Target* target, void (Target::*handler)(const Sender&, Message)) {
-    using Value = std::remove_cvref_t<Message>;
-    handlers_[Value::type] = [target, handler](const Sender& sender, const Decoder& body) {
-      std::optional<Value> message = try_decode<Value>(body);
+    using Body = std::remove_cvref_t<Message>;
+    handlers_[Body::type] = [target, handler](const Sender& sender, const Decoder& body) {
+      std::optional<Body> message = try_decode<Body>(body);
       if (message) {
         (target->*handler)(sender, std::move(*message));
       }

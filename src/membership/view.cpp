@@ -53,7 +53,6 @@ void update_snapshots(View& next, const View& view) {
               .is_final = true};
   }
   if (!recovery.has_running_snapshot()) {
-    origin.phase.input = {};
     origin.is_final &= !recovery.is_snapshot_failing();
   }
   origin.is_final = origin.is_final && next.is_stopping();
@@ -196,6 +195,10 @@ View apply_delta(const View& view, const ViewDelta& delta) {
   next.phase = delta.phase.value_or(view.phase);
   next.is_phase_complete = !delta.phase && (view.is_phase_complete || delta.completes_phase);
   next.outcome = delta.outcome.value_or(view.outcome);
+  check_invariant(
+      next.phase.input.inline_bytes.size() <= max_inline_value_size &&
+          (next.outcome.state != RunState::finished || next.outcome.text.size() <= max_inline_value_size),
+      "a view holds no round or result above max_inline_value_size");
   next.recovery = delta.recovery.value_or(view.recovery);
   update_snapshots(next, view);
   return next;

@@ -11,6 +11,7 @@
 #include "membership/work_statistics.hpp"
 #include "wire/solution_digest.hpp"
 #include "wire/types.hpp"
+#include "wire/value_handle.hpp"
 
 namespace lifeline::detail {
 
@@ -92,6 +93,13 @@ struct ShardConfig {
   friend bool operator==(const ShardConfig&, const ShardConfig&) = default;
 };
 
+/// A Phase, as a view names it.
+struct PhaseDescriptor {
+  std::uint64_t index = 0;
+  ValueHandle input;
+  bool is_input_shared = true;  ///< See Application::is_input_shared.
+};
+
 enum class RunState : std::uint8_t {
   running,
   finished,
@@ -101,9 +109,15 @@ enum class RunState : std::uint8_t {
   lost,  ///< A shard has no replica left. The job can continue only in a new run.
 };
 
+/// True if a run that ends in `state` ends its job, which then has a result document.
+inline bool is_final_state(RunState state) {
+  return state == RunState::finished || state == RunState::failed || state == RunState::cancelled;
+}
+
 struct RunOutcome {
   RunState state = RunState::running;
-  SharedBytes text;  ///< The result as JSON if `finished`; otherwise the cause.
+  SharedBytes text;                  ///< The result as JSON if `finished`; otherwise the cause.
+  std::optional<ValueId> result_id;  ///< Of a large result. A decided view then has no `text`.
   WorkStatistics statistics;
   SolutionDigest solutions;
   bool may_continue = false;  ///< The nodes that are not leaving go on to a new run.
@@ -114,7 +128,7 @@ struct SnapshotOrigin {
   Epoch epoch = 0;
   std::uint32_t shard_count = 0;
   ShardId next_shard_id = root_shard;  ///< The snapshot has the shards below this id.
-  Phase phase;  ///< For the manifest. Its input, which may be large, is empty once the snapshot is settled.
+  PhaseDescriptor phase;
   /// R20: the run has been stopping since the snapshot started, and the snapshot has not failed. Meanwhile no
   /// operation of a task or client is executed.
   bool is_final = false;
@@ -138,7 +152,7 @@ struct ViewDelta {
   std::vector<NodeId> voters;
   std::vector<Straggler> new_stragglers;
   bool completes_phase = false;
-  std::optional<Phase> phase;
+  std::optional<PhaseDescriptor> phase;
   std::optional<RunOutcome> outcome;
   std::optional<RecoveryState> recovery;
 };
@@ -154,7 +168,7 @@ struct View {
   std::vector<ShardConfig> shards;  ///< In order of id.
   ShardId next_shard_id = root_shard;
   ShardTotals deleted_totals;  ///< The sum over all shards that the job has deleted.
-  Phase phase;
+  PhaseDescriptor phase;
   /// No task of `phase` remains and no result moves between shards, so the results can be read in any order.
   bool is_phase_complete = false;
   RunOutcome outcome;
@@ -227,7 +241,7 @@ class ViewFactory {
   }
   virtual ViewPointer adopt_view(View view) { return std::make_shared<const View>(std::move(view)); }
   /// Returns the copy of an encoded, decided delta that the node keeps for lagging neighbors.
-  virtual SplicedBytes adopt_delta(RunId /*run_id*/, Epoch /*epoch*/, SplicedBytes delta) { return delta; }
+  virtual SharedBytes adopt_delta(RunId /*run_id*/, Epoch /*epoch*/, SharedBytes delta) { return delta; }
 };
 
 }  // namespace lifeline::detail

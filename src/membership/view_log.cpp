@@ -15,68 +15,38 @@ ViewLog::ViewLog(MemberContext& context, Messenger& messenger, ViewFactory& fact
   messenger.register_handler(this, &ViewLog::on_view_update);
 }
 
-void ViewLog::install_decision(const SplicedBytes& delta, NodeId proposer) {
-  install_update({.first_epoch = context_.get_view().epoch + 1, .deltas = {delta}}, proposer);
+void ViewLog::install_decision(const SharedBytes& delta) {
+  install_update({.first_epoch = context_.get_view().epoch + 1, .deltas = {delta}}, context_.get_self());
 }
 
 void ViewLog::push_views(NodeId recipient, Epoch epoch) {
-  if (const Member* member = context_.get_view().find_member(recipient)) {
-    send_update({.id = recipient, .epoch = epoch, .address = member->process.address});
-  }
+  messenger_.send(recipient, make_update(epoch));
 }
 
 void ViewLog::request_views(const Sender& sender) {
   if (context_.get_time() < next_request_time_) {
     return;
   }
-  // The backoff keeps a large update that is still in transit from being requested from many members.
+  // The backoff keeps a whole view that is still in transit from being requested from many members.
   const int backoff_factor = 1 << std::min(unanswered_request_count_++ / 4, 3U);
   next_request_time_ = context_.get_time() + context_.get_settings().get_retry_interval() * backoff_factor;
   messenger_.reply(sender, ViewRequest{});
 }
 
-void ViewLog::on_view_request(const Sender& sender, const ViewRequest& request) {
-  if (const auto entry = transfers_.find(sender.id);
-      entry != transfers_.end() && entry->second.id == request.lost_transfer_id) {
-    transfers_.erase(entry);
-  }
+void ViewLog::on_view_request(const Sender& sender, const ViewRequest& /*request*/) {
   if (sender.epoch < context_.get_view().epoch) {
-    send_update(sender);
+    messenger_.reply(sender, make_update(sender.epoch));
   }
-}
-
-void ViewLog::send_update(const Sender& recipient) {
-  const Time now = context_.get_time();
-  std::erase_if(transfers_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
-  const auto entry = transfers_.find(recipient.id);
-  const Transfer transfer = entry == transfers_.end() ? Transfer{} : entry->second;
-  ViewUpdate update = make_update(std::max(recipient.epoch, transfer.epoch));
-  update.previous_transfer_id = transfer.id;
-  std::size_t size = update.view.size();
-  for (const SplicedBytes& delta : update.deltas) {
-    size += delta.size();
-  }
-  if (size > max_delta_bytes) {
-    transfers_[recipient.id] = {
-        .id = ++last_transfer_id_,
-        .epoch = context_.get_view().epoch,
-        .expiry_time = now + context_.get_settings().lease + get_transfer_allowance(size)};
-  }
-  messenger_.reply(recipient, update);
 }
 
 void ViewLog::on_view_update(const Sender& sender, const ViewUpdate& update) {
-  // The data lane keeps the order of messages, so a gap means that the large update was lost.
-  if (update.previous_transfer_id != 0 && update.first_epoch > context_.get_view().epoch + 1) {
-    messenger_.reply(sender, ViewRequest{.lost_transfer_id = update.previous_transfer_id});
-  }
   install_update(update, sender.id);
 }
 
 void ViewLog::install_update(const ViewUpdate& update, NodeId source) {
   const ViewPointer previous = context_.get_view_pointer();
   if (!update.view.empty()) {
-    auto view = try_decode<View>(update.view);
+    auto view = try_decode<View>(update.view.get_view());
     if (view && view->epoch > previous->epoch) {
       context_.trace_branch("full_view_installed");
       context_.set_view(factory_.adopt_view(std::move(*view)));
@@ -96,8 +66,8 @@ void ViewLog::install_update(const ViewUpdate& update, NodeId source) {
   }
 }
 
-void ViewLog::append_delta(const SplicedBytes& delta) {
-  context_.set_view(factory_.make_successor(context_.get_view(), decode<ViewDelta>(delta)));
+void ViewLog::append_delta(const SharedBytes& delta) {
+  context_.set_view(factory_.make_successor(context_.get_view(), decode<ViewDelta>(delta.get_view())));
   const View& view = context_.get_view();
   deltas_.push_back(factory_.adopt_delta(view.run_id, view.epoch, delta));
   delta_byte_count_ += delta.size();
@@ -111,7 +81,7 @@ ViewUpdate ViewLog::make_update(Epoch epoch) const {
   const View& view = context_.get_view();
   const Epoch delta_count = view.epoch - epoch;
   if (delta_count > deltas_.size()) {
-    return {.view = encode_spliced(view)};
+    return {.view = SharedBytes(encode(view))};
   }
   return {.first_epoch = epoch + 1,
           .deltas = {deltas_.end() - static_cast<std::ptrdiff_t>(delta_count), deltas_.end()}};

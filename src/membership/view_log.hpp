@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 
 #include "membership/messages.hpp"
 #include "membership/messenger.hpp"
@@ -17,8 +16,8 @@ class ViewLog {
 
   ViewLog(MemberContext& context, Messenger& messenger, ViewFactory& factory, InstallHandler on_install);
 
-  /// Installs the view that `proposer`, which may be this node, has decided.
-  void install_decision(const SplicedBytes& delta, NodeId proposer);
+  /// Installs the view that this node has decided.
+  void install_decision(const SharedBytes& delta);
 
   /// Sends the views after `epoch` to `recipient`.
   void push_views(NodeId recipient, Epoch epoch);
@@ -27,30 +26,18 @@ class ViewLog {
   void request_views(const Sender& sender);
 
  private:
-  /// A large update that may be in transit. Until it expires or is reported lost, its recipient gets only
-  /// later epochs.
-  struct Transfer {
-    std::uint64_t id = 0;
-    Epoch epoch = 0;
-    Time expiry_time{};
-  };
-
-  /// Sends the views that follow `recipient.epoch`.
-  void send_update(const Sender& recipient);
   void on_view_request(const Sender& sender, const ViewRequest& request);
   void on_view_update(const Sender& sender, const ViewUpdate& update);
   void install_update(const ViewUpdate& update, NodeId source);
-  void append_delta(const SplicedBytes& delta);
+  void append_delta(const SharedBytes& delta);
   [[nodiscard]] ViewUpdate make_update(Epoch epoch) const;
 
   MemberContext& context_;
   Messenger& messenger_;
   ViewFactory& factory_;
   InstallHandler on_install_;
-  std::deque<SplicedBytes> deltas_;  ///< The last one produced the current view.
+  std::deque<SharedBytes> deltas_;  ///< The last one produced the current view.
   std::size_t delta_byte_count_ = 0;
-  std::map<NodeId, Transfer> transfers_;
-  std::uint64_t last_transfer_id_ = 0;
   Time next_request_time_{};
   unsigned unanswered_request_count_ = 0;
 };

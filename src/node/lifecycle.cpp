@@ -21,7 +21,8 @@ Node::Lifecycle::Lifecycle(NodeOptions options, NodeDependencies dependencies)
     : options_(std::move(options)),
       dependencies_(std::move(dependencies)),
       environment_(*dependencies_.environment),
-      random_(options_.random_seed) {
+      random_(options_.random_seed),
+      values_{.downloader = ValueDownloader(environment_, options_.random_seed)} {
   if (!dependencies_.object_gateway) {
     dependencies_.object_gateway = std::make_shared<ObjectGateway>();
   }
@@ -32,14 +33,13 @@ void Node::Lifecycle::start_joiner(std::vector<Address> contacts, Duration delay
   const RunId run_id = last_view_ ? last_view_->run_id : RunId::none;
   joiner_ = std::make_unique<Joiner>(environment_, request, run_id, last_id_, random_(), get_time() + delay);
   joiner_->set_contacts(std::move(contacts));
-  if (job_ && last_view_) {
-    joiner_->get_download().add_inputs(*job_, *last_view_);
-  }
   join_deadline_ = get_time() + delay + options_.join_timeout;
 }
 
 void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState state) {
   const Planner planner(job.settings.replica_count, job.settings.object_shard_count);
+  const Value problem = values_.store->add_value(job.problem);
+  job.problem_id = problem.get_handle().id;
   load_job(std::move(job));
   joiner_.reset();
   View view = planner.make_first_view(run_id, options_.process,
@@ -59,7 +59,12 @@ void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState s
 void Node::Lifecycle::load_job(JobDefinition job) {
   if (!job_) {
     job_ = std::move(job);
-    dependencies_.application->load_problem(job_->problem.get_view());
+    problem_ = values_.store->open_value({.inline_bytes = job_->problem, .id = job_->problem_id});
+    // A process that arrives after the end of the run downloads no problem.
+    if (const std::optional<SharedBytes> problem = problem_.find_bytes()) {
+      job_->problem = *problem;
+      dependencies_.application->load_problem(problem->get_view());
+    }
   }
 }
 
@@ -78,8 +83,9 @@ void Node::Lifecycle::start_member(ViewPointer view) {
   if (last_view_->epoch > 1 && std::ranges::any_of(std::views::keys(replicas_), is_in_sync)) {
     environment_.trace_branch("frozen_replica_resumed");
   }
-  member_ = std::make_unique<MemberStack>(dependencies_, *job_, replicas_, last_id_, std::move(last_view_),
-                                          random_());
+  member_ = std::make_unique<MemberStack>(dependencies_, *job_, replicas_, values_, last_id_,
+                                          std::move(last_view_), random_());
+  join_values_.clear();
   if (suspects_broken_link_) {
     member_->get_membership().get_detector().disable_first_contact_allowance();
   }
@@ -150,6 +156,7 @@ Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
     return get_time();
   }
   const Time now = get_time();
+  const Time download_time = poll_join_values(joiner);
   const Time leave_deadline = leave_start_time_ == never
                                   ? never
                                   : leave_start_time_ + std::min(admission_timeout, options_.leave_timeout);
@@ -162,9 +169,34 @@ Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
                fmt::format("no member admitted this node within the join timeout; contacts: {}",
                            fmt::join(joiner.get_contacts(), ", ")));
   } else {
-    return std::min({joiner.poll(), join_deadline_, leave_deadline});
+    return std::min({joiner.poll(), download_time, join_deadline_, leave_deadline});
   }
   return never;
+}
+
+Time Node::Lifecycle::poll_join_values(Joiner& joiner) {
+  if (const std::set<ValueId>& required = joiner.get_required_values(); !required.empty()) {
+    std::vector<Value> values;
+    for (const ValueId& id : required) {
+      values.push_back(values_.store->open_value({.id = id}));
+    }
+    join_values_ = std::move(values);
+  }
+  std::set<ValueId> held_values;
+  Time wake_time = never;
+  const auto poll_value = [&](const Value& value) {
+    if (const std::optional<ValueId> id = value.get_handle().id; id && value.is_complete()) {
+      held_values.insert(*id);
+    } else if (id && joiner.get_required_values().contains(*id)) {
+      wake_time = std::min(wake_time, values_.downloader.poll_download(value, {joiner.get_value_source()}));
+    }
+  };
+  poll_value(problem_);
+  std::ranges::for_each(join_values_, poll_value);
+  joiner.set_held_values(std::move(held_values));
+  // A download that advances may take any time.
+  join_deadline_ = std::max(join_deadline_, values_.downloader.get_progress_time() + options_.join_timeout);
+  return wake_time;
 }
 
 Time Node::Lifecycle::poll_member(MemberStack& member) {
@@ -175,13 +207,13 @@ Time Node::Lifecycle::poll_member(MemberStack& member) {
   const Time now = get_time();
   if (view.has_ended()) {
     // The node stays until its neighbors know the outcome, since they may have no other source.
-    linger_deadline_ = std::min(linger_deadline_, now + member.get_context().get_settings().lease +
-                                                      get_transfer_allowance(view.outcome.text.size()));
-    if (membership.is_removed() || membership.get_detector().have_neighbors_reached(view.epoch) ||
-        now >= linger_deadline_) {
+    linger_deadline_ = std::min(linger_deadline_, now + member.get_context().get_settings().lease);
+    const bool are_neighbors_informed =
+        now >= linger_deadline_ || membership.get_detector().have_neighbors_reached(view.epoch);
+    if (membership.is_removed() || (are_neighbors_informed && member.get_result_handover().is_complete())) {
       finish_run(ExitReason::run_ended, {});
     }
-    return std::min(wake_time, linger_deadline_);
+    return now < linger_deadline_ ? std::min(wake_time, linger_deadline_) : wake_time;
   }
   if (membership.is_removed()) {
     on_removed(member);
@@ -267,6 +299,7 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
     delay = member.is_straggler() ? choose_straggler_delay() : choose_rejoin_delay(member);
   }
   earlier_rejected_message_count_ += member.get_status().rejected_message_count;
+  join_values_ = {values_.store->open_value(last_view_->phase.input)};
   member_.reset();
   start_joiner(std::move(contacts), delay);
 }

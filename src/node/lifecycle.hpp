@@ -27,6 +27,7 @@ class Node::Lifecycle {
   bool agree_on_search(const View& view);
   void begin_leave();
   Time poll_joiner(Joiner& joiner);
+  Time poll_join_values(Joiner& joiner);
   Time poll_member(MemberStack& member);
   Time poll_leave();
   void on_removed(MemberStack& member);
@@ -40,6 +41,9 @@ class Node::Lifecycle {
   Environment& environment_;
   std::mt19937_64 random_;
   std::optional<JobDefinition> job_;
+  ProcessValues values_;
+  Value problem_;
+  std::vector<Value> join_values_;  ///< What a process that is not a member holds besides the problem.
   ReplicaStore replicas_;
   std::unique_ptr<Joiner> joiner_;
   std::unique_ptr<MemberStack> member_;

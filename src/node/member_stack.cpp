@@ -11,19 +11,20 @@ constexpr Duration final_checkpoint_timeout = std::chrono::milliseconds(100);
 /// Bounds the work of one poll, so that the owner reads its sockets in between.
 constexpr int max_pass_count = 16;
 
-MachineFactory make_machine_factory(const NodeDependencies& dependencies) {
-  return [dependencies](ShardKind kind) -> std::unique_ptr<ShardMachine> {
+MachineFactory make_machine_factory(const NodeDependencies& dependencies, const ProcessValues& values) {
+  return [dependencies, value_store = values.store](ShardKind kind) -> std::unique_ptr<ShardMachine> {
     if (kind == ShardKind::objects) {
       return std::make_unique<ObjectMachine>(dependencies.object_gateway->get_disposer());
     }
-    return std::make_unique<TaskMachine>(*dependencies.application);
+    return std::make_unique<TaskMachine>(*dependencies.application, value_store);
   };
 }
 
 }  // namespace
 
 MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefinition& job,
-                         ReplicaStore& replicas, NodeId self, ViewPointer view, std::uint64_t random_seed)
+                         ReplicaStore& replicas, ProcessValues& values, NodeId self, ViewPointer view,
+                         std::uint64_t random_seed)
     : workers_(*dependencies.workers),
       context_(*dependencies.environment, job, self, std::move(view), random_seed),
       messenger_(context_),
@@ -31,20 +32,24 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       membership_(context_, messenger_, *dependencies.view_factory, planner_, [this] { return on_view(); }),
       straggler_detector_(context_, messenger_, membership_.get_detector()),
       replication_(context_, messenger_, membership_.get_detector(), replicas,
-                   make_machine_factory(dependencies)),
+                   make_machine_factory(dependencies, values)),
+      values_(context_, messenger_, membership_.get_detector(), values),
+      phase_values_(context_, messenger_, membership_.get_detector(), replication_, values_),
+      result_handover_(context_, messenger_, membership_.get_detector(), values_),
       size_reporter_(context_, replication_),
       snapshots_(context_, messenger_, membership_.get_coordinator(), replication_,
                  dependencies.snapshot_store),
-      loader_(context_, replicas, make_machine_factory(dependencies), dependencies.snapshot_store),
+      loader_(context_, replicas, make_machine_factory(dependencies, values), dependencies.snapshot_store),
       solutions_(context_, replication_, dependencies.solution_store),
-      objects_(context_, messenger_, membership_.get_detector(), replication_, *dependencies.object_gateway,
+      objects_(context_, messenger_, membership_.get_detector(), replication_, values_,
+               *dependencies.object_gateway,
                [this] { return snapshots_.get_marker().permits_client_reply(); }),
       flusher_(context_, replication_, objects_),
-      tasks_(context_, replication_, replicas, workers_, solutions_, objects_),
+      tasks_(context_, replication_, replicas, workers_, solutions_, objects_, phase_values_),
       thief_(context_, messenger_, tasks_, workers_),
       victim_(context_, messenger_, tasks_, workers_),
       termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(),
-                   replication_, tasks_, solutions_, *dependencies.application),
+                   replication_, tasks_, solutions_, values_, phase_values_, *dependencies.application),
       deleter_(context_, messenger_, membership_.get_coordinator(), replication_, tasks_),
       timeline_(context_, messenger_, tasks_, workers_, dependencies.timeline_observer) {
   messenger_.register_handler(this, &MemberStack::on_leave_command);
@@ -54,6 +59,11 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
 Neighborhood MemberStack::on_view() {
   const View& view = context_.get_view();
   const TreePosition tree = get_tree_position(view, context_.get_self());
+  WatchedNodes watched_nodes = get_watched_nodes(view, context_.get_self(), tree);
+  // The view's values are opened before a replica that holds them can be deleted.
+  values_.on_view(tree.parent);
+  phase_values_.on_view();
+  result_handover_.on_view(tree.parent, watched_nodes);
   replication_.on_view();
   size_reporter_.on_view();
   snapshots_.on_view(tree);
@@ -68,11 +78,15 @@ Neighborhood MemberStack::on_view() {
   return {.tree_root = get_tree_root(view),
           .tree_parent = tree.parent,
           .tree_children = tree.children,
-          .watched_nodes = get_watched_nodes(view, context_.get_self(), tree)};
+          .watched_nodes = std::move(watched_nodes)};
 }
 
 void MemberStack::on_message(const Address& source, BytesView message) {
   context_.update_time();
+  if (const std::optional<ValueRequest> request = try_read_message<ValueRequest>(message)) {
+    values_.on_request(source, *request);
+    return;
+  }
   if (objects_.on_client_message(source, message)) {
     return;
   }
@@ -141,9 +155,12 @@ Time MemberStack::poll(const Report& requests) {
 void MemberStack::poll_layers(Report report) {
   if (context_.get_view().has_ended()) {
     membership_.poll({});
+    values_.poll();
+    result_handover_.poll();
     return;
   }
   replication_.process_commits();
+  phase_values_.poll();
   const std::vector<ShardId> sources = tasks_.poll();
   received_transfer_count_ += std::ranges::count_if(sources, [](ShardId id) { return id != ShardId::none; });
   victim_.poll(thief_.get_steal_latency());
@@ -171,6 +188,7 @@ void MemberStack::poll_layers(Report report) {
   termination_.poll();
   deleter_.poll();
   timeline_.poll();
+  values_.poll();
 }
 
 void MemberStack::declare_straggler(std::string cause) {

@@ -7,6 +7,7 @@
 #include "membership/membership.hpp"
 #include "membership/straggler_detector.hpp"
 #include "node/node.hpp"
+#include "node/result_handover.hpp"
 #include "node/size_reporter.hpp"
 #include "node/timeline_sampler.hpp"
 #include "replication/replication.hpp"
@@ -22,7 +23,7 @@ namespace lifeline::detail {
 class MemberStack {
  public:
   MemberStack(const NodeDependencies& dependencies, const JobDefinition& job, ReplicaStore& replicas,
-              NodeId self, ViewPointer view, std::uint64_t random_seed);
+              ProcessValues& values, NodeId self, ViewPointer view, std::uint64_t random_seed);
 
   void on_message(const Address& source, BytesView message);
   void on_connection_closed(const Address& address);
@@ -55,6 +56,8 @@ class MemberStack {
 
   [[nodiscard]] const MemberContext& get_context() const { return context_; }
   [[nodiscard]] Membership& get_membership() { return membership_; }
+  [[nodiscard]] ResultHandover& get_result_handover() { return result_handover_; }
+  [[nodiscard]] std::optional<Phase> find_phase() const { return phase_values_.find_phase(); }
   [[nodiscard]] NodeStatus get_status() const;
 
  private:
@@ -71,6 +74,9 @@ class MemberStack {
   Membership membership_;
   StragglerDetector straggler_detector_;
   Replication replication_;
+  ValueService values_;
+  PhaseValues phase_values_;
+  ResultHandover result_handover_;
   SizeReporter size_reporter_;
   SnapshotService snapshots_;
   ShardLoader loader_;

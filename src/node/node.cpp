@@ -68,7 +68,12 @@ void Node::on_message(const Address& source, BytesView message) {
   if (lifecycle_->exit_) {
     return;
   }
-  if (lifecycle_->member_) {
+  ValueDownloader& downloader = lifecycle_->values_.downloader;
+  if (std::optional<ValuePieces> pieces = try_read_message<ValuePieces>(message)) {
+    downloader.on_pieces(source, std::move(*pieces));
+  } else if (const std::optional<ValueStatus> status = try_read_message<ValueStatus>(message)) {
+    downloader.on_status(source, *status);
+  } else if (lifecycle_->member_) {
     lifecycle_->member_->on_message(source, message);
   } else if (lifecycle_->joiner_) {
     lifecycle_->joiner_->on_message(source, message);
@@ -84,12 +89,11 @@ void Node::on_connection_closed(const Address& address) {
 void Node::on_connection_lost(const Address& address) {
   if (lifecycle_->member_) {
     lifecycle_->member_->on_connection_lost(address);
-  } else if (lifecycle_->joiner_) {
-    lifecycle_->joiner_->on_connection_lost(address);
   }
 }
 
 void Node::on_connection_refused(const Address& address) {
+  lifecycle_->values_.downloader.on_connection_refused(address);
   if (lifecycle_->member_) {
     lifecycle_->member_->on_connection_refused(address);
   } else if (lifecycle_->joiner_) {
@@ -138,6 +142,33 @@ ViewPointer Node::get_view() const {
 
 const JobDefinition* Node::get_job() const {
   return lifecycle_->job_ ? &*lifecycle_->job_ : nullptr;
+}
+
+std::optional<Phase> Node::find_phase() const {
+  return lifecycle_->member_ ? lifecycle_->member_->find_phase() : std::nullopt;
+}
+
+Time Node::get_download_progress_time() const {
+  return lifecycle_->values_.downloader.get_progress_time();
+}
+
+ResultDuty Node::get_result_duty() const {
+  if (lifecycle_->member_ && !lifecycle_->exit_) {
+    return lifecycle_->member_->get_result_handover().get_duty();
+  }
+  const RunOutcome& outcome = get_view()->outcome;
+  const std::optional<SharedBytes> text =
+      lifecycle_->values_.store->open_value({.inline_bytes = outcome.text, .id = outcome.result_id})
+          .find_bytes();
+  const bool has_own_directory = !lifecycle_->options_.process.has_shared_directory;
+  return {.kind = text && has_own_directory ? ResultDuty::Kind::store : ResultDuty::Kind::observe,
+          .text = text};
+}
+
+void Node::end_result_duty(bool is_stored) {
+  if (lifecycle_->member_) {
+    lifecycle_->member_->get_result_handover().end_duty(is_stored);
+  }
 }
 
 const ReplicaStore& Node::get_replicas() const {

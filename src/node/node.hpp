@@ -8,6 +8,7 @@
 #include "lifeline/detail/application.hpp"
 #include "membership/job_definition.hpp"
 #include "membership/view.hpp"
+#include "node/result_duty.hpp"
 #include "node/search_agreement.hpp"
 #include "replication/replica.hpp"
 #include "snapshots/snapshot_store.hpp"
@@ -143,6 +144,18 @@ class Node {
   /// Null until the node has founded or joined a run.
   [[nodiscard]] ViewPointer get_view() const;
   [[nodiscard]] const JobDefinition* get_job() const;
+
+  /// Returns the current phase; nothing unless this node is a member and has its input.
+  [[nodiscard]] std::optional<Phase> find_phase() const;
+
+  /// The latest time at which this process received a new piece of a large value.
+  [[nodiscard]] Time get_download_progress_time() const;
+
+  /// Once the view has ended in a final state, the owner follows get_result_duty() until the outcome is in
+  /// its job directory or cannot get there, and then calls end_result_duty(). A member does not exit before
+  /// that.
+  [[nodiscard]] ResultDuty get_result_duty() const;
+  void end_result_duty(bool is_stored);
 
   /// The node's replicas, frozen ones included, for checkers.
   [[nodiscard]] const ReplicaStore& get_replicas() const;

@@ -29,4 +29,4 @@ lifeline_add_layer(objects
     sequential_access.cpp
     type_registry.cpp
     worker_access.cpp
-  DEPENDS lifeline_replication external_xxhash)
+  DEPENDS lifeline_values external_xxhash)

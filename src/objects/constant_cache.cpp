@@ -4,8 +4,9 @@
 
 namespace lifeline::detail {
 
-ConstantCache::ConstantCache(MemberContext& context, Messenger& messenger, CallRouter& router)
-    : context_(context), messenger_(messenger), router_(router) {
+ConstantCache::ConstantCache(MemberContext& context, Messenger& messenger, CallRouter& router,
+                             ValueService& values)
+    : context_(context), messenger_(messenger), router_(router), values_(values) {
   messenger.register_handler(this, &ConstantCache::on_request);
   messenger.register_handler(this, &ConstantCache::on_reply);
 }
@@ -19,6 +20,7 @@ void ConstantCache::on_view(NodeId parent) {
   if (std::exchange(parent_, parent) != parent) {
     for (auto& [key, fetch] : fetches_) {
       fetch.retry_time = {};
+      fetch.offered_chunk.reset();
     }
   }
 }
@@ -44,51 +46,65 @@ void ConstantCache::on_request(const Sender& sender, const ChunkRequest& request
   }
 }
 
-void ConstantCache::on_reply(const Sender& /*sender*/, const ChunkReply& reply) {
-  if (reply.chunk || reply.phase_index == phase_index_) {
-    complete_fetch(reply.key, reply.chunk);
+void ConstantCache::on_reply(const Sender& sender, const ChunkReply& reply) {
+  if (!reply.chunk && reply.phase_index == phase_index_) {
+    complete_fetch(reply.key, std::nullopt);
+  } else if (const auto fetch = fetches_.find(reply.key);
+             reply.chunk && sender.id == parent_ && fetch != fetches_.end()) {
+    fetch->second.offered_chunk = values_.get_store().open_value(*reply.chunk);
   }
 }
 
 void ConstantCache::complete_if_cached(const ObjectKey& key) {
   if (const auto chunk = chunks_.find(key); chunk != chunks_.end()) {
-    complete_fetch(key, chunk->second.bytes);
+    complete_fetch(key, chunk->second.value);
   }
 }
 
-void ConstantCache::complete_fetch(const ObjectKey& key, const std::optional<SharedBytes>& bytes) {
+void ConstantCache::complete_fetch(const ObjectKey& key, const std::optional<Value>& chunk) {
   const auto entry = fetches_.extract(key);
   if (entry.empty()) {
     return;
   }
-  if (bytes) {
-    chunks_[key] = {.bytes = *bytes, .last_phase_index = phase_index_};
+  const std::optional<SharedBytes> bytes = chunk ? chunk->find_bytes() : std::nullopt;
+  if (chunk) {
+    chunks_[key] = {.value = *chunk, .last_phase_index = phase_index_};
   }
   for (const CallPointer& call : entry.mapped().calls) {
     complete_call(*call, bytes ? CallStatus::ok : CallStatus::not_found, bytes ? bytes->get_view() : "");
   }
   for (const NodeId child : entry.mapped().children) {
-    messenger_.send(child, ChunkReply{.key = key, .phase_index = phase_index_, .chunk = bytes});
+    messenger_.send(child, ChunkReply{.key = key,
+                                      .phase_index = phase_index_,
+                                      .chunk = chunk ? std::optional(chunk->get_handle()) : std::nullopt});
   }
 }
 
 void ConstantCache::poll() {
-  for (auto& [key, fetch] : fetches_) {
-    if (fetch.is_at_home || !context_.is_due(fetch.retry_time)) {
-      continue;
+  for (auto entry = fetches_.begin(); entry != fetches_.end();) {
+    auto& [key, fetch] = *entry++;  // A complete fetch is erased.
+    poll_fetch(key, fetch);
+  }
+}
+
+void ConstantCache::poll_fetch(const ObjectKey& key, Fetch& fetch) {
+  if (fetch.offered_chunk) {
+    if (values_.poll_download(*fetch.offered_chunk, {parent_})) {
+      complete_fetch(key, fetch.offered_chunk);
     }
-    if (parent_ != NodeId::none) {
-      messenger_.send(parent_, ChunkRequest{.key = key});
-      fetch.retry_time = context_.schedule_after(context_.get_settings().lease / 2);
-      continue;
-    }
+  } else if (fetch.is_at_home || !context_.is_due(fetch.retry_time)) {
+    return;
+  } else if (parent_ != NodeId::none) {
+    messenger_.send(parent_, ChunkRequest{.key = key});
+    fetch.retry_time = context_.schedule_after(context_.get_settings().lease / 2);
+  } else {
     fetch.is_at_home = true;
     CallPointer call = make_call(key, 0, Opcode::read_constant);
     call->on_done = [this](Call& read) {
-      if (read.status != CallStatus::cancelled) {
-        complete_fetch(read.key, read.status == CallStatus::ok
-                                     ? std::optional(SharedBytes(std::move(read.result)))
-                                     : std::nullopt);
+      if (read.status == CallStatus::ok) {
+        complete_fetch(read.key, values_.get_store().add_value(SharedBytes(std::move(read.result))));
+      } else if (read.status != CallStatus::cancelled) {
+        complete_fetch(read.key, std::nullopt);
       }
     };
     router_.submit_call(std::move(call));

@@ -6,6 +6,7 @@
 
 #include "membership/messenger.hpp"
 #include "objects/call_router.hpp"
+#include "values/value_service.hpp"
 
 namespace lifeline::detail {
 
@@ -13,7 +14,7 @@ namespace lifeline::detail {
 /// from the homes, so that each node sends a constant O(log N) times.
 class ConstantCache {
  public:
-  ConstantCache(MemberContext& context, Messenger& messenger, CallRouter& router);
+  ConstantCache(MemberContext& context, Messenger& messenger, CallRouter& router, ValueService& values);
 
   void on_view(NodeId parent);
   void poll();
@@ -28,21 +29,24 @@ class ConstantCache {
     std::set<NodeId> children;
     bool is_at_home = false;
     Time retry_time{};
+    std::optional<Value> offered_chunk;  ///< The parent has it.
   };
 
   struct Chunk {
-    SharedBytes bytes;
+    Value value;
     std::uint64_t last_phase_index = 0;
   };
 
   void on_request(const Sender& sender, const ChunkRequest& request);
   void on_reply(const Sender& sender, const ChunkReply& reply);
-  void complete_fetch(const ObjectKey& key, const std::optional<SharedBytes>& bytes);
+  void complete_fetch(const ObjectKey& key, const std::optional<Value>& chunk);
+  void poll_fetch(const ObjectKey& key, Fetch& fetch);
   void complete_if_cached(const ObjectKey& key);
 
   MemberContext& context_;
   Messenger& messenger_;
   CallRouter& router_;
+  ValueService& values_;
   NodeId parent_ = NodeId::none;
   std::uint64_t phase_index_ = 0;
   std::map<ObjectKey, Fetch> fetches_;

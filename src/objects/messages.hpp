@@ -6,6 +6,7 @@
 #include "objects/object_store.hpp"
 #include "objects/routing_table.hpp"
 #include "wire/message.hpp"
+#include "wire/value_handle.hpp"
 
 namespace lifeline::detail {
 
@@ -110,7 +111,7 @@ struct ChunkReply {
   static constexpr Lane lane = Lane::data;
   ObjectKey key;
   std::uint64_t phase_index = 0;
-  std::optional<SharedBytes> chunk;  ///< Absent if the constant was destroyed.
+  std::optional<ValueHandle> chunk;  ///< Absent if the constant was destroyed.
 };
 
 }  // namespace lifeline::detail

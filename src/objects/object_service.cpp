@@ -11,7 +11,7 @@ constexpr std::size_t contact_count = 16;
 }  // namespace
 
 ObjectService::ObjectService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
-                             Replication& replication, ObjectGateway& gateway,
+                             Replication& replication, ValueService& values, ObjectGateway& gateway,
                              std::function<bool()> permits_client_reply)
     : context_(context),
       messenger_(messenger),
@@ -19,7 +19,7 @@ ObjectService::ObjectService(MemberContext& context, Messenger& messenger, Failu
       gateway_(gateway),
       router_({.lease = context.get_settings().lease}, *this),
       bounds_(context, messenger, gateway),
-      constants_(context, messenger, router_),
+      constants_(context, messenger, router_, values),
       home_(context, messenger, replication, router_.get_routes(),
             {.permits_client_reply = std::move(permits_client_reply),
              .send_routes = [this](const Address& client) { send_routes(client); },

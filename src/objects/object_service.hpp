@@ -15,7 +15,8 @@ namespace lifeline::detail {
 class ObjectService final : private RequestSender {
  public:
   ObjectService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
-                Replication& replication, ObjectGateway& gateway, std::function<bool()> permits_client_reply);
+                Replication& replication, ValueService& values, ObjectGateway& gateway,
+                std::function<bool()> permits_client_reply);
 
   /// Releases the workers that wait for a call. They must have been rolled back.
   ~ObjectService() override;

@@ -12,6 +12,7 @@ lifeline_add_layer(runtime
     node_log.cpp
     node_process.cpp
     progress_sampler.cpp
+    result_exchange.cpp
     run_session.cpp
     run_storage.cpp
     start_watch.cpp

@@ -20,6 +20,9 @@ class GuardedApplication final : public Application {
 
   void load_problem(BytesView problem) override { application_->load_problem(problem); }
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override;
+  [[nodiscard]] bool is_input_shared(std::uint64_t phase_index) const override {
+    return application_->is_input_shared(phase_index);
+  }
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override;
   [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_phase(const Phase& phase,
                                                                  const SharedBytes& result) const override;

@@ -56,6 +56,13 @@ void flush_streams() {
   completion.wait_for(timeout);
 }
 
+/// The outcome of a run that ended before this process joined. It is stored if no member remains to do so.
+struct ObservedResult {
+  std::uint32_t run_number = 0;
+  ResultDocument document;
+  JobDefinition job;
+};
+
 class NodeProcess {
  public:
   NodeProcess(std::shared_ptr<Program> program, NodeSettings settings, Time start_time)
@@ -192,6 +199,9 @@ class NodeProcess {
   }
 
   NextStep claim_next_run(const DirectoryState& state) {
+    if (observed_result_ && observed_result_->run_number == state.run_number) {
+      return store_result(observed_result_->document, observed_result_->job, nullptr);
+    }
     std::optional<Bytes> problem = served_job_ ? Bytes(served_job_->problem.get_view()) : settings_.problem;
     if (problem || state.run_number > 0) {
       SnapshotCatalog(directory_).check_directory(state);
@@ -309,16 +319,23 @@ class NodeProcess {
     }
     directory_backoff_ = make_directory_backoff();
     // The decision may wait for the disk, while other nodes wait for this one's last messages.
-    std::future<NextStep> step =
-        std::async(std::launch::async, [&] { return decide_next_step(end, run_number); });
+    std::future<NextStep> step = std::async(std::launch::async, [&] {
+      ResultExchange& exchange = session.get_result_exchange();
+      try {
+        return decide_next_step(end, run_number, exchange);
+      } catch (...) {
+        exchange.complete_duty(false);
+        throw;
+      }
+    });
     session.close_session();
     return step.get();
   }
 
-  NextStep decide_next_step(const SessionEnd& end, std::uint32_t run_number) {
+  NextStep decide_next_step(const SessionEnd& end, std::uint32_t run_number, ResultExchange& exchange) {
     switch (end.reason) {
       case SessionEnd::Reason::run_ended:
-        return is_final_state(end.view->outcome.state) ? conclude_job(end, run_number)
+        return is_final_state(end.view->outcome.state) ? conclude_job(end, run_number, exchange)
                                                        : conclude_run(end, run_number);
       case SessionEnd::Reason::end_reported:
         return end.summary.run_end
@@ -368,24 +385,57 @@ class NodeProcess {
     return std::nullopt;
   }
 
-  NextStep conclude_job(const SessionEnd& end, std::uint32_t run_number) {
-    const ResultDocument result = make_result_document(*end.view, end.job, get_unix_time_ns());
-    log_end(result);
-    std::optional<ResultDocument> stored_result;
+  NextStep conclude_job(const SessionEnd& end, std::uint32_t run_number, ResultExchange& exchange) {
+    const RunOutcome& outcome = end.view->outcome;
+    log_end(outcome.state);
+    const bool is_shared = settings_.has_shared_directory();
+    const std::optional<ResultDuty> duty = exchange.wait_for_duty(is_shared ? &directory_ : nullptr);
+    if (!duty && outcome.result_id && settings_.is_quiet && !exchange.has_tools()) {
+      exchange.complete_duty(true);
+      return ExitCode::success;  // Nothing here needs the large file.
+    }
+    const DirectoryState state = is_shared ? directory_.read_state() : DirectoryState{};
+    if (state.result) {
+      exchange.complete_duty(true, &*state.result);
+      return report_result(*state.result);
+    }
+    // An answer is right whichever run finds it, but the failure of a superseded run ends nothing.
+    if (duty && duty->text && (state.run_number <= run_number || outcome.state == RunState::finished)) {
+      View view = *end.view;
+      view.outcome.text = *duty->text;
+      ResultDocument result = make_result_document(view, end.job, get_unix_time_ns());
+      if (duty->kind == ResultDuty::Kind::store) {
+        return store_result(result, end.job, &exchange);
+      }
+      observed_result_ = {.run_number = run_number, .document = std::move(result), .job = end.job};
+    }
+    exchange.complete_duty(false);
+    has_logged_end_ = false;
+    return std::nullopt;
+  }
+
+  /// `exchange` is null if the node of this process is gone.
+  ExitCode store_result(const ResultDocument& result, const JobDefinition& job, ResultExchange* exchange) {
+    const auto complete_duty = [exchange](bool is_stored, const ResultDocument& document) {
+      if (exchange != nullptr) {
+        exchange->complete_duty(is_stored, &document);
+      }
+    };
+    context_.log_event("storing_result");
+    ResultDocument stored_result;
     try {
-      stored_result = settings_.has_shared_directory()
-                          ? store_result(directory_, run_number, *end.view, end.last_node_id, result)
-                          : directory_.record_result(result);
+      stored_result = directory_.record_result(result);
     } catch (const std::system_error&) {
+      complete_duty(false, result);
       // With a full disk, the output is the only copy, and a launcher has none either.
       detail::report_result(result, settings_.prints_json);
       throw;
     }
-    if (stored_result && stored_result->solutions) {
-      SolutionFile(end.job).remove_parts();
+    complete_duty(true, stored_result);
+    if (stored_result.solutions) {
+      SolutionFile(job).remove_parts();
     }
-    has_logged_end_ = stored_result.has_value();
-    return stored_result ? NextStep(report_result(*stored_result)) : std::nullopt;
+    return report_result(stored_result);
   }
 
   NextStep conclude_run(const SessionEnd& end, std::uint32_t run_number) {
@@ -409,9 +459,9 @@ class NodeProcess {
 
   static DirectoryBackoff make_directory_backoff() { return DirectoryBackoff(500us); }
 
-  void log_end(const ResultDocument& result) {
+  void log_end(RunState state) {
     if (!std::exchange(has_logged_end_, true)) {
-      context_.log_event("finished", get_state_name(result.state), statistics_);
+      context_.log_event("finished", get_state_name(state), statistics_);
     }
   }
 
@@ -427,7 +477,7 @@ class NodeProcess {
   }
 
   ExitCode report_result(const ResultDocument& result) {
-    log_end(result);
+    log_end(result.state);
     return settings_.is_quiet ? result.get_exit_code() : detail::report_result(result, settings_.prints_json);
   }
 
@@ -479,6 +529,7 @@ class NodeProcess {
   unsigned failed_start_count_ = 0;
   bool has_read_directory_ = false;
   bool has_logged_end_ = false;
+  std::optional<ObservedResult> observed_result_;
 
   // From the latest run of which this process was a member.
   std::optional<JobDefinition> served_job_;

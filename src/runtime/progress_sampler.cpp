@@ -58,8 +58,9 @@ std::optional<double> ProgressSampler::request_estimate(const Node& node) {
   const std::lock_guard lock(mutex_);
   request_time_ = get_monotonic_time();
   const auto replica = node.get_replicas().find(self.task_shard);
-  if (!is_running_ && replica != node.get_replicas().end()) {
-    TreeSample sample{.phase = view->phase};
+  if (const std::optional<Phase> phase = node.find_phase();
+      phase && !is_running_ && replica != node.get_replicas().end()) {
+    TreeSample sample{.phase = *phase};
     for (const auto& [id, chunk] :
          static_cast<const TaskMachine&>(replica->second->get_machine()).get_chunks()) {
       sample.chunks.push_back(chunk.bytes);

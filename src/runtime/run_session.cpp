@@ -18,6 +18,8 @@ namespace lifeline::detail {
 namespace {
 
 constexpr Duration close_timeout = std::chrono::milliseconds(250);
+/// For the copies of a large result that tools have asked for: 10 MB/s.
+constexpr Duration close_timeout_per_result_byte = std::chrono::nanoseconds(100);
 /// Reading the transport's counters takes time in proportion to its peers, so not every poll does it.
 constexpr Duration connection_sample_interval = std::chrono::milliseconds(10);
 
@@ -162,6 +164,7 @@ SessionEnd RunSession::run_node() {
 void RunSession::fail_without_view(std::string error) {
   View view = *node_.get_view();
   view.outcome = {.state = RunState::failed, .text = SharedBytes(std::move(error))};
+  result_exchange_.set_duty({.kind = ResultDuty::Kind::store, .text = view.outcome.text}, false);
   end_ = {.last_node_id = last_node_id_,
           .view = view_factory_.adopt_view(std::move(view)),
           .job = *node_.get_job()};
@@ -169,11 +172,18 @@ void RunSession::fail_without_view(std::string error) {
 }
 
 void RunSession::close_session() {
-  if (is_lingering_) {
-    loop_.run_handlers();
+  try {
+    if (is_lingering_) {
+      loop_.run_handlers();
+    }
+  } catch (...) {
+    result_exchange_.close_duty();
+    throw;
   }
-  const std::size_t result_size = end_ && end_->view ? end_->view->outcome.text.size() : 0;
-  transport_.close(close_timeout + get_transfer_allowance(result_size), [this] { loop_.stop_running(); });
+  const std::uint64_t result_size =
+      end_ && end_->view ? end_->view->outcome.result_id.value_or(ValueId()).size : 0;
+  transport_.close(close_timeout + (close_timeout_per_result_byte * result_size),
+                   [this] { loop_.stop_running(); });
   loop_.run_handlers();
 }
 
@@ -417,8 +427,22 @@ void RunSession::on_view_change(const View& view) {
   }
 }
 
+void RunSession::update_result_duty() {
+  if (const ViewPointer view = node_.get_view(); view && is_final_state(view->outcome.state)) {
+    result_exchange_.set_duty(node_.get_result_duty(),
+                              view->outcome.result_id && tool_server_.has_recipients());
+  }
+}
+
 Time RunSession::poll_lingering_node() {
+  if (std::optional<ResultExchange::Completion> completion = result_exchange_.take_completion()) {
+    node_.end_result_duty(completion->is_stored);
+    if (!completion->document.empty()) {
+      tool_server_.publish_result(std::move(completion->document));
+    }
+  }
   const Time next_time = node_.poll();
+  update_result_duty();
   if (node_.get_exit()) {
     is_lingering_ = false;
     loop_.stop_running();
@@ -449,6 +473,10 @@ Time RunSession::poll_joining(Time now) {
   const bool is_token_rejected =
       prober_.is_token_rejected() &&
       (!directory_agent_ || liveness_.was_refreshed_after(first_token_rejection_time_));
+  if (const Time progress_time = node_.get_download_progress_time(); progress_time != Time{}) {
+    options_.join_deadline =
+        std::max(options_.join_deadline, progress_time + context_->get_settings().join_timeout);
+  }
   const Time deadline = last_node_id_ != NodeId::none ? never : options_.join_deadline;
   const bool has_been_reachable = last_node_id_ != NodeId::none || options_.previous_address;
   if (!directory_agent_ && last_node_id_ != NodeId::none &&
@@ -486,6 +514,7 @@ void RunSession::end_session(SessionEnd::Reason reason, std::string cause) {
             .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{}};
     is_lingering_ = reason == SessionEnd::Reason::run_ended && !node_.get_exit();
     tool_server_.on_view_change();
+    update_result_duty();
     loop_.stop_running();
   }
 }

@@ -12,6 +12,7 @@
 #include "runtime/guarded_application.hpp"
 #include "runtime/memory_alerts.hpp"
 #include "runtime/node_context.hpp"
+#include "runtime/result_exchange.hpp"
 #include "runtime/snapshot_monitor.hpp"
 #include "runtime/tool_server.hpp"
 #include "storage/disk_snapshot_store.hpp"
@@ -71,10 +72,12 @@ class RunSession final : private Environment {
   /// Joins the run unless found_run() was called, and serves it until the session's end is known.
   SessionEnd run_node();
 
-  /// Stays until the neighbors know how the run ended, if it did. Then delivers the queued messages and
-  /// closes the connections.
+  /// Stays until the neighbors know how the run ended, if it did, and until another thread has completed the
+  /// duty of get_result_exchange(), if the job has ended. Then delivers the queued messages and closes the
+  /// connections.
   void close_session();
 
+  ResultExchange& get_result_exchange() { return result_exchange_; }
   [[nodiscard]] const Address& get_address() const { return address_; }
 
  private:
@@ -99,6 +102,7 @@ class RunSession final : private Environment {
   void watch_start(const std::optional<RunContacts>& contacts, Time now);
   Time poll();
   Time poll_lingering_node();
+  void update_result_duty();
   void poll_signals();
   Time poll_joining(Time now);
   void join_found_member();
@@ -137,6 +141,7 @@ class RunSession final : private Environment {
   bool has_requested_suspension_ = false;
   bool has_contacts_of_last_view_ = false;
   std::optional<SessionEnd> end_;
+  ResultExchange result_exchange_;
   bool is_lingering_ = false;  ///< The run has ended, and the node still tells its neighbors.
 };
 

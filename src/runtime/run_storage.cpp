@@ -12,17 +12,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration write_duration_per_byte = 5ns;
-
 /// Returns how long `node` leaves the storing of a run's end to the members that precede it.
 Duration get_storing_delay(const View& view, NodeId node) {
   if (get_contact_writer(view) == node) {
     return {};
   }
   const auto rank = std::ranges::find(view.voters, node) - view.voters.begin();
-  // A large result takes longer to write, and duplicate writes would compete for the disk.
-  const Duration write_duration = 100ms + (write_duration_per_byte * view.outcome.text.size());
-  return write_duration * (rank + 1) + (view.is_voter(node) ? 0ms : 1ms * (to_number(node) % 1000));
+  return 100ms * (rank + 1) + (view.is_voter(node) ? 0ms : 1ms * (to_number(node) % 1000));
 }
 
 DirectoryState wait_for_stored_end(const JobDirectory& directory, std::uint32_t run_number,
@@ -53,16 +49,6 @@ FounderHeartbeat::FounderHeartbeat(const JobDirectory& directory, std::uint32_t 
           }
         }
       }) {}
-
-std::optional<ResultDocument> store_result(const JobDirectory& directory, std::uint32_t run_number,
-                                           const View& view, NodeId node, const ResultDocument& result) {
-  DirectoryState state = wait_for_stored_end(directory, run_number, get_storing_delay(view, node));
-  // An answer is right whichever run finds it, but the failure of a superseded run ends nothing.
-  if (state.result || (state.run_number > run_number && result.state != RunState::finished)) {
-    return std::move(state.result);
-  }
-  return directory.record_result(result);
-}
 
 void store_run_end(const JobDirectory& directory, std::uint32_t run_number, const View& view, NodeId node) {
   const DirectoryState state = wait_for_stored_end(directory, run_number, get_storing_delay(view, node));

@@ -21,12 +21,8 @@ class FounderHeartbeat {
   std::jthread thread_;
 };
 
-/// Stores the result of the run that `view` ended, after giving the members that precede `node` time to do
-/// so. Returns the job's result, or nothing if the run was superseded and its end is void.
-std::optional<ResultDocument> store_result(const JobDirectory& directory, std::uint32_t run_number,
-                                           const View& view, NodeId node, const ResultDocument& result);
-
-/// Like store_result, for a run that does not end its job.
+/// Stores the end of a run that does not end its job, after giving the members that precede `node` time to do
+/// so.
 void store_run_end(const JobDirectory& directory, std::uint32_t run_number, const View& view, NodeId node);
 
 }  // namespace lifeline::detail

@@ -74,11 +74,17 @@ void ToolServer::on_view_change() {
     send_reply(address, request_id, make_summary());
   }
   update_evicted_nodes(node_->get_view());
-  if (node_->get_view()->has_ended() && !is_restarting(*node_->get_view())) {
+  const bool awaits_result = node_->get_view()->outcome.result_id && result_document_.empty();
+  if (node_->get_view()->has_ended() && !is_restarting(*node_->get_view()) && !awaits_result) {
     for (const auto& [nonce, address] : std::exchange(evicted_nodes_, {})) {
       send_reply(address, 0, make_summary());
     }
   }
+}
+
+void ToolServer::publish_result(SharedBytes document) {
+  result_document_ = std::move(document);
+  on_view_change();
 }
 
 void ToolServer::update_evicted_nodes(const ViewPointer& view) {
@@ -113,7 +119,9 @@ RunSummary ToolServer::make_summary() {
                      .run_nonce = job.get_run_nonce(job.run_number),
                      .contacts = is_restarting(*view) ? sample_successor_contacts(*view, random_generator_)
                                                       : sample_contacts(*view, random_generator_)};
-  if (is_final_state(view->outcome.state)) {
+  if (view->outcome.result_id) {
+    summary.result_parts.assign(result_document_.empty() ? 0 : 1, result_document_);
+  } else if (is_final_state(view->outcome.state)) {
     summary.result_parts = format_result_parts(*view, job, get_unix_time_ns());
   } else if (view->has_ended()) {
     summary.run_end = make_run_end(*view);
@@ -132,9 +140,7 @@ MemberReport ToolServer::make_member_report(const StatusRequest& request) const 
 
 RunDescription ToolServer::make_description() const {
   const JobDefinition& job = *node_->get_job();
-  View view = *node_->get_view();
-  view.phase.input = view.snapshot_origin.phase.input = {};  // They may be large, and no tool reads them.
-  return {.view = std::move(view),
+  return {.view = *node_->get_view(),
           .settings = job.settings,
           .run_number = job.run_number,
           .elapsed_time = Duration(get_unix_time_ns()) - Duration(job.start_unix_time_ns),

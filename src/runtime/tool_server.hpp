@@ -24,6 +24,10 @@ class ToolServer {
   /// and before the node exits.
   void on_view_change();
 
+  /// A large result is not in the view, so the summaries carry it only after this call.
+  void publish_result(SharedBytes document);
+  [[nodiscard]] bool has_recipients() const { return !subscriptions_.empty() || !evicted_nodes_.empty(); }
+
   /// Keeps the connections to evicted nodes open, and returns the time of the next call.
   Time poll(Time now);
 
@@ -47,6 +51,7 @@ class ToolServer {
   std::map<ProcessNonce, Address> evicted_nodes_;
   Time keep_alive_time_{};
   ViewPointer previous_view_;
+  SharedBytes result_document_;
 };
 
 }  // namespace lifeline::detail

@@ -39,7 +39,7 @@ struct SavedSearchFingerprint {
 struct SnapshotManifest {
   RunId run_id = RunId::none;
   SnapshotId id = 0;
-  Phase phase;
+  PhaseDescriptor phase;
   ShardId next_shard_id = root_shard;
   ShardTotals deleted_totals;
   std::vector<SavedShard> shards;  ///< In order of id.
@@ -49,7 +49,7 @@ struct SnapshotManifest {
 /// The state from which a run starts.
 struct RestoredState {
   RestoredSnapshot snapshot;
-  Phase phase;
+  PhaseDescriptor phase;
   std::vector<ShardConfig> shards;  ///< As in RestoredShards. Empty to start from the root tasks.
   ShardId next_shard_id = root_shard;
   ShardTotals deleted_totals;

@@ -30,10 +30,6 @@ std::vector<Address> sample_members(const View& view, std::mt19937_64& random_ge
 
 }  // namespace
 
-bool is_final_state(RunState state) {
-  return state == RunState::finished || state == RunState::failed || state == RunState::cancelled;
-}
-
 RunEnd make_run_end(const View& view) {
   std::string cause(view.outcome.text.get_view());
   if (!view.outcome.may_continue) {

@@ -22,9 +22,6 @@ struct RunEnd {
   std::string cause;
 };
 
-/// True if a run that ends in `state` ends its job, which then has a result document.
-bool is_final_state(RunState state);
-
 /// Requires a view that has ended in a state that is not final.
 RunEnd make_run_end(const View& view);
 

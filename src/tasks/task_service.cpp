@@ -11,6 +11,8 @@ constexpr Duration publication_timeout = std::chrono::milliseconds(20);
 
 /// Limits the checkpoints of a search that improves its bound in every task.
 constexpr Duration min_confirmation_interval = std::chrono::milliseconds(20);
+/// Improvements come in bursts, which may use the checkpoints of this much earlier time.
+constexpr Duration confirmation_burst_duration = std::chrono::seconds(1);
 
 /// No further part of a checkpoint is staged while this many bytes are uncommitted.
 constexpr std::size_t staging_window_size = 8 * piece_bytes;
@@ -18,13 +20,15 @@ constexpr std::size_t staging_window_size = 8 * piece_bytes;
 }  // namespace
 
 TaskService::TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas,
-                         Workers& workers, const SolutionService& solutions, const ObjectService& objects)
+                         Workers& workers, const SolutionService& solutions, const ObjectService& objects,
+                         PhaseValues& phase_values)
     : context_(context),
       replication_(replication),
       replicas_(replicas),
       workers_(workers),
       solutions_(solutions),
       objects_(objects),
+      phase_values_(phase_values),
       drainer_(context, replication) {
   workers_.reset(context_.draw_number());
 }
@@ -41,7 +45,7 @@ void TaskService::on_view() {
   }
   own_shard_ = view.has_ended() ? ShardId::none : own_shard;
   if (active_ != nullptr && phase_index_ != view.phase.index) {
-    workers_.begin_phase(view.phase);
+    begin_worker_phase(phase_values_.find_phase());
   }
   has_transfer_in_phase_ &= std::exchange(phase_index_, view.phase.index) == view.phase.index;
 }
@@ -51,7 +55,17 @@ void TaskService::activate_shard(Primary& primary) {
   TaskMachine& machine = get_task_machine(primary);
   machine.set_arrival_recording(true);
   committed_statistics_ = machine.get_summary().totals.statistics;
-  workers_.begin_phase(context_.get_view().phase);
+}
+
+/// Without `phase`, whose input is still in transit, the chunks of the shard wait.
+void TaskService::begin_worker_phase(const std::optional<Phase>& phase) {
+  is_phase_begun_ = phase.has_value();
+  if (!phase) {
+    return;
+  }
+  TaskMachine& machine = get_task_machine(*active_);
+  machine.take_arrivals();
+  workers_.begin_phase(*phase);
   if (const auto chunks = std::views::values(machine.get_chunks()); !chunks.empty()) {
     workers_.add_chunks({chunks.begin(), chunks.end()});
   }
@@ -61,6 +75,7 @@ void TaskService::deactivate_shard() {
   if (std::exchange(active_, nullptr) == nullptr) {
     return;
   }
+  is_phase_begun_ = false;
   pending_checkpoint_.reset();
   if (const auto entry = replicas_.find(own_shard_); entry != replicas_.end()) {
     static_cast<TaskMachine&>(entry->second->get_machine()).set_arrival_recording(false);
@@ -75,8 +90,12 @@ std::vector<ShardId> TaskService::poll() {
     }
   }
   start_phase();
+  if (active_ != nullptr && !is_phase_begun_ && !is_stopping_) {
+    const bool has_chunks = !get_task_machine(*active_).get_chunks().empty();
+    begin_worker_phase(has_chunks ? phase_values_.poll_phase() : phase_values_.find_phase());
+  }
   std::vector<ShardId> sources;
-  if (active_ != nullptr) {
+  if (is_phase_begun_) {
     for (Arrival& arrival : get_task_machine(*active_).take_arrivals()) {
       sources.push_back(arrival.source);
       has_transfer_in_phase_ |= arrival.source != ShardId::none;
@@ -128,7 +147,8 @@ void TaskService::poll_checkpoint() {
              confirms_record || context_.is_due(publication_time_)) {
     if (confirms_record) {
       objects_.get_gateway().clear_checkpoint_request();
-      confirmation_time_ = context_.get_time() + min_confirmation_interval;
+      confirmation_time_ = std::max(confirmation_time_, context_.get_time() - confirmation_burst_duration) +
+                           min_confirmation_interval;
     }
     workers_.request_publication();
     publication_time_ = context_.schedule_after(context_.get_settings().checkpoint_interval);
@@ -237,7 +257,7 @@ void TaskService::stop_workers() {
 }
 
 bool TaskService::is_final_checkpoint_committed() const {
-  return active_ == nullptr || (has_final_checkpoint_ && !is_staging() && active_->is_fully_committed());
+  return !is_phase_begun_ || (has_final_checkpoint_ && !is_staging() && active_->is_fully_committed());
 }
 
 bool TaskService::is_shard_idle(const Primary& primary) const {

@@ -5,6 +5,7 @@
 
 #include "objects/object_service.hpp"
 #include "replication/replication.hpp"
+#include "tasks/phase_values.hpp"
 #include "tasks/shard_drainer.hpp"
 #include "tasks/solution_service.hpp"
 #include "tasks/task_machine.hpp"
@@ -27,7 +28,7 @@ struct IdleSummary {
 class TaskService {
  public:
   TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas, Workers& workers,
-              const SolutionService& solutions, const ObjectService& objects);
+              const SolutionService& solutions, const ObjectService& objects, PhaseValues& phase_values);
   ~TaskService();
   TaskService(const TaskService&) = delete;
   TaskService& operator=(const TaskService&) = delete;
@@ -38,7 +39,7 @@ class TaskService {
   std::vector<ShardId> poll();
 
   /// Whether the workers run and can exchange chunks with other nodes.
-  [[nodiscard]] bool is_working() const { return active_ != nullptr && !is_stopping_; }
+  [[nodiscard]] bool is_working() const { return is_phase_begun_ && !is_stopping_; }
 
   /// Whether a large checkpoint is still being appended to the log.
   [[nodiscard]] bool is_staging() const { return pending_checkpoint_.has_value(); }
@@ -82,6 +83,7 @@ class TaskService {
   void activate_shard(Primary& primary);
   void deactivate_shard();
   void start_phase();
+  void begin_worker_phase(const std::optional<Phase>& phase);
   [[nodiscard]] bool is_shard_idle(const Primary& primary) const;
   void poll_checkpoint();
   bool is_confirmation_due();
@@ -93,11 +95,13 @@ class TaskService {
   Workers& workers_;
   const SolutionService& solutions_;
   const ObjectService& objects_;
+  PhaseValues& phase_values_;
   ShardDrainer drainer_;
   ShardId own_shard_ = ShardId::none;
   Primary* active_ = nullptr;  ///< The primary of `own_shard_`, once it serves on this node.
   std::optional<PendingCheckpoint> pending_checkpoint_;
   std::uint64_t phase_index_ = 0;
+  bool is_phase_begun_ = false;         ///< The shard is active, and the workers have the input of the phase.
   bool has_transfer_in_phase_ = false;  ///< The workers have exchanged chunks with another node.
   bool is_stopping_ = false;
   bool has_final_checkpoint_ = false;

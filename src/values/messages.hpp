@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "membership/messenger.hpp"
 #include "replication/send_window.hpp"
 #include "wire/message.hpp"
 #include "wire/value_handle.hpp"
@@ -35,5 +36,16 @@ struct ValuePieces {
   StreamPosition position;
   std::vector<BytesView> pieces;
 };
+
+/// Returns the body of `message` if that is a well-formed `Message`. No view is needed to handle one of
+/// these.
+template <typename Message>
+std::optional<Message> try_read_message(BytesView message) {
+  if (!message.starts_with(static_cast<char>(Message::type))) {
+    return std::nullopt;
+  }
+  auto parts = try_decode<std::pair<MessageHeader, Message>>(message);
+  return parts ? std::optional(std::move(parts->second)) : std::nullopt;
+}
 
 }  // namespace lifeline::detail

@@ -24,9 +24,7 @@ enum class MessageType : std::uint8_t {
   leave_command,
   probe_request,
   probe_reply,
-  acceptance_notice,
-  decision,
-  input_piece,
+  join_values,
   // the speed of members
   echo_request = 28,
   echo_reply,

@@ -34,6 +34,9 @@ lifeline_add_program(lifeline-user-code-search NO_INSTALL SOURCES user_code_sear
                      DEPENDS lifeline::lifeline $<TARGET_NAME_IF_EXISTS:OpenMP::OpenMP_CXX>)
 
 lifeline_add_program(shared-state-search NO_INSTALL SOURCES shared_state_search.cpp DEPENDS lifeline::lifeline)
+add_library(slow-result-sync MODULE slow_result_sync.cpp)
+target_link_libraries(slow-result-sync PRIVATE lifeline_headers)
+set_target_properties(slow-result-sync PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_library(slow-resolver MODULE slow_resolver.cpp)
 target_link_libraries(slow-resolver PRIVATE lifeline_headers ${CMAKE_DL_LIBS})
 set_target_properties(slow-resolver PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

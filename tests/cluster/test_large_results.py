@@ -29,6 +29,13 @@ def test_map_that_several_workers_share_is_exact(cluster):
     cluster.assert_finished(make_map_result(task_count))
 
 
+def test_round_follows_a_large_result(cluster):
+    cluster.program = "synthetic-search"
+    cluster.start_nodes(2, *LARGE_MAP, "--round-count", 2, worker_count=1)
+    document = cluster.assert_finished(make_map_result(TASK_COUNT))
+    assert document["statistics"]["task_count"] == 2 * TASK_COUNT
+
+
 def test_large_map_is_collected_while_snapshots_change_the_view(cluster):
     cluster.program = "synthetic-search"
     cluster.start_nodes(3, *LARGE_MAP, "--task-ns", 1000, "--snapshot-interval-s", 0.01, worker_count=1)

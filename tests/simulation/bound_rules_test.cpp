@@ -75,7 +75,7 @@ TEST_P(BoundRules, R11DroppedCheckpointLeavesNoBoundWithoutAWitness) {
   get_cluster().run_for(50ms);
   // Another worker of the node, which would repeat the task.
   ModelObjects worker(proposer->get_objects().get_gateway());
-  worker.get_access().begin_phase(get_view().phase);
+  worker.get_access().begin_phase({.index = get_view().phase.index});
   EXPECT_EQ(exact.bound.get_cached_bound(worker), best_value - 1);
   get_faults().announce_leaves({proposer});
   wait_for_branch("provisional_record_discarded");

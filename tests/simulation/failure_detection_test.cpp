@@ -121,9 +121,10 @@ TEST_P(FailureDetection, ValueOfAnAbandonedProposalIsResolvedPromptly) {
   Process& proposer = *voters.at(1);
   const Process& acceptor = *voters.at(2);
   const Epoch epoch = get_view().epoch;
-  inject_message(proposer, acceptor,
-                 Accept{.ballot = {.round = 1, .proposer = proposer.get_id()},
-                        .delta = encode_spliced(ViewDelta{.epoch = epoch + 1, .voters = get_view().voters})});
+  inject_message(
+      proposer, acceptor,
+      Accept{.ballot = {.round = 1, .proposer = proposer.get_id()},
+             .delta = SharedBytes(encode(ViewDelta{.epoch = epoch + 1, .voters = get_view().voters}))});
   wait_until([&] { return get_view().epoch > epoch; }, get_lease() / 2);
   EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_EQ(count_branch("undecided_value_resolved"), 1);

@@ -1,6 +1,8 @@
 // A process that is receiving a large problem or a large input of a phase must not delay the members.
 #include "membership/messages.hpp"
 #include "scenario.hpp"
+#include "values/messages.hpp"
+#include "values/value_store.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -56,8 +58,8 @@ class LargeInput : public Scenario {
 
   Packet wait_for_piece(std::uint64_t min_offset) {
     return wait_for_packet([min_offset](const Packet& packet) {
-      const std::optional<InputPiece> piece = read_message<InputPiece>(packet);
-      return piece && piece->offset >= min_offset;
+      const std::optional<ValuePieces> message = read_message<ValuePieces>(packet);
+      return message && message->position.previous * value_piece_size >= min_offset;
     });
   }
 
@@ -90,26 +92,22 @@ TEST_P(LargeInput, SavedSnapshotAddsNoInputToTheAcceptance) {
   wait_for_saved_snapshot();
   limit_bandwidth(5e6);
   expect_view_soon_after_admission(get_cluster().start_process());
-  EXPECT_TRUE(get_view().snapshot_origin.phase.input.empty());
   EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_LT(get_sent_byte_count(), input_size * 11 / 10);
 }
 
-// The joiner may become the coordinator, which writes the input to the manifest.
-TEST_P(LargeInput, JoinerDownloadsTheInputOfARunningSnapshot) {
+TEST_P(LargeInput, SnapshotDuringAJoinRestoresTheInput) {
   start_large_phase();
   block_packets([](const Packet& packet) { return packet.get_type() == MessageType::snapshot_wave_reply; },
                 5s);
   start_snapshot();
   limit_bandwidth(5e6);
-  Process& joiner = get_cluster().start_process();
-  expect_view_soon_after_admission(joiner);
-  joiner.apply_input([this](Node& node) {
-    EXPECT_TRUE(node.get_view()->snapshot_origin.phase.input == get_view().phase.input);
-  });
+  expect_view_soon_after_admission(get_cluster().start_process());
   EXPECT_LT(get_sent_byte_count(), input_size * 11 / 10);
   wait_for_saved_snapshot();
-  EXPECT_TRUE(get_directory().read_latest_snapshot().state.phase.input == get_view().phase.input);
+  start_nodes(3);
+  EXPECT_EQ(get_view().phase.index, 1);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(LargeInput, ManyJoinersReceiveFewRepeatedPieces) {
@@ -122,7 +120,7 @@ TEST_P(LargeInput, ManyJoinersReceiveFewRepeatedPieces) {
     get_cluster().start_process();
   }
   wait_until([this] { return get_view().members.size() > joiner_count; }, 59s);
-  EXPECT_LT(get_sent_byte_count(), joiner_count * input_size * 3 / 2);
+  EXPECT_LT(get_sent_byte_count(), joiner_count * input_size * 11 / 10);
 }
 
 TEST_P(LargeInput, OneDelayedPieceKeepsTheTimeoutShort) {
@@ -146,7 +144,7 @@ TEST_P(LargeInput, RefusedConnectionsKeepTheTimeoutShort) {
   wait_for_piece(input_size / 4);
   block_packets(
       [survivor](const Packet& packet) {
-        return packet.get_type() == MessageType::input_piece ||
+        return packet.get_type() == MessageType::value_pieces ||
                (packet.get_type() == MessageType::join_request && packet.destination == survivor);
       },
       100ms);
@@ -196,13 +194,14 @@ TEST_P(LargeInput, JobEndsDuringADownload) {
   wait_until([this] { return get_view().has_ended(); }, 2s);
 }
 
-TEST_P(LargeInput, RepeatedPiecesDoNotFillASlowLink) {
+// The download also takes longer than the join timeout.
+TEST_P(LargeInput, NoPieceIsRepeatedOnASlowLink) {
   enlarge_problem();
-  start_run(1, 60s);
-  limit_bandwidth(1e6);
-  allow_slow_joins(20s);
-  const Process& joiner = get_cluster().start_process();
-  wait_until([&] { return joiner.get_id() != NodeId::none; }, 20s);
+  start_run(1, 200s);
+  Process& joiner = get_cluster().start_process();
+  get_faults().limit_links({&joiner}, 85s, 100e3);
+  wait_until([&] { return joiner.get_id() != NodeId::none; }, 84s);
+  EXPECT_LT(get_coordinator().get_history().traffic.sent_byte_count, input_size * 102 / 100);
 }
 
 TEST_P(LargeInput, DownloadContinuesFromAnotherMemberAfterACrash) {
@@ -211,7 +210,7 @@ TEST_P(LargeInput, DownloadContinuesFromAnotherMemberAfterACrash) {
   limit_bandwidth(10e6);
   const Process& joiner = get_cluster().start_process();
   const Packet piece = wait_for_packet([this](const Packet& packet) {
-    return packet.get_type() == MessageType::input_piece && get_sent_byte_count() > input_size / 2;
+    return packet.get_type() == MessageType::value_pieces && get_sent_byte_count() > input_size / 2;
   });
   get_faults().crash_processes({&get_cluster().get_process(read_header(piece).sender)}, CloseMode::silent);
   wait_until([&] { return joiner.get_id() != NodeId::none; }, 3s);
@@ -231,7 +230,6 @@ TEST_P(LargeInput, EvictedNodeKeepsTheProblem) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-// The acceptance then carries an input, and takes longer than a lease.
 TEST_P(LargeInput, PhasesThatAreShorterThanADownloadDoNotPreventAJoin) {
   get_settings().job.lease = 500ms;
   get_settings().workload = {.phase_task_counts = std::vector<std::uint64_t>(16, 1),
@@ -239,45 +237,11 @@ TEST_P(LargeInput, PhasesThatAreShorterThanADownloadDoNotPreventAJoin) {
                              .input_padding_size = input_size};
   get_settings().network.bytes_per_second = 10e6;
   start_nodes(1);
-  std::size_t acceptance_count = 0;
-  get_cluster().get_network().add_interceptor([&acceptance_count](const Packet& packet) {
-    acceptance_count += packet.get_type() == MessageType::join_acceptance ? 1 : 0;
-  });
+  allow_slow_joins(5s);  // The joiner also gets a copy of the root shard.
   const Process& joiner = get_cluster().start_process();
-  wait_until([&] { return get_view().find_process(joiner.get_nonce()) != nullptr; });
-  const Time admission_time = get_cluster().get_time();
-  wait_until([&] { return joiner.get_id() != NodeId::none; });
-  EXPECT_GT(get_cluster().get_time() - admission_time, get_settings().job.lease);
-  EXPECT_EQ(acceptance_count, 1);
+  wait_until([&] { return joiner.get_id() != NodeId::none; }, 1s);
   EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_EQ(joiner.get_history().fencing_count, 0);
-}
-
-TEST_P(LargeInput, MemberReceivesTheInputOfAPhaseOnce) {
-  get_settings().workload = {
-      .phase_task_counts = {8, 400}, .task_duration = 1s, .input_padding_size = input_size};
-  get_settings().network.bytes_per_second = 10e6;
-  start_nodes(2);
-  std::size_t copy_count = 0;
-  get_cluster().get_network().add_interceptor(
-      [&copy_count](const Packet& packet) { copy_count += packet.message.size() > input_size ? 1 : 0; });
-  wait_until([this] { return get_view().phase.index == 1; });
-  get_cluster().run_for(3s);
-  EXPECT_EQ(copy_count, 1);
-}
-
-TEST_P(LargeInput, LostInputOfAPhaseIsSentAgainAtOnce) {
-  get_settings().workload = {
-      .phase_task_counts = {8, 40}, .task_duration = 1s, .input_padding_size = input_size};
-  start_nodes(2);
-  std::size_t copy_count = 0;
-  get_cluster().get_network().add_interceptor([&copy_count](Packet& packet) {
-    packet.is_dropped = packet.message.size() > input_size && copy_count++ == 0;
-  });
-  wait_until([&] { return copy_count == 1; });
-  wait_until([&] { return copy_count == 2; }, 500ms);
-  EXPECT_EQ(finish_run(), RunStatus::finished);
-  EXPECT_EQ(copy_count, 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeInput, get_scenario_seeds());

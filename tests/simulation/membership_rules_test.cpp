@@ -10,48 +10,7 @@ using MembershipRules = Scenario;
 
 bool proposes_outcome(const Packet& packet) {
   const std::optional<Accept> accept = read_message<Accept>(packet);
-  return accept && decode<ViewDelta>(accept->delta).outcome.has_value();
-}
-
-constexpr std::size_t large_input_size = 2 * min_zero_copy_size;
-
-bool is_large_accept(const Packet& packet) {
-  return packet.get_type() == MessageType::accept && packet.message.size() >= large_input_size;
-}
-
-TEST_P(MembershipRules, LargeDeltaIsProposedToAMajorityAndNotSentToItAgain) {
-  get_settings().workload = {
-      .phase_task_counts = {60, 60}, .task_duration = 1s, .input_padding_size = large_input_size};
-  start_nodes(7);
-  ASSERT_EQ(get_view().voters.size(), 7);
-  std::set<NodeId> accepting_voters;
-  std::size_t repeated_count = 0;
-  wait_for_packet(
-      [&](const Packet& packet) {
-        const MessageHeader header = read_header(packet);
-        if (is_large_accept(packet)) {
-          accepting_voters.insert(header.recipient);
-        } else if (packet.message.size() >= large_input_size) {
-          repeated_count += accepting_voters.count(header.recipient);
-        }
-        return proposes_outcome(packet);
-      },
-      60s);
-  EXPECT_EQ(accepting_voters.size(), 3);
-  EXPECT_EQ(repeated_count, 0);
-  EXPECT_EQ(finish_run(), RunStatus::finished);
-}
-
-TEST_P(MembershipRules, LargeDeltaIsDecidedDespiteALostVoterAndLostDecisions) {
-  get_settings().workload = {
-      .phase_task_counts = {60, 60}, .task_duration = 1s, .input_padding_size = large_input_size};
-  start_nodes(7);
-  const Packet accept = wait_for_packet(is_large_accept, 60s);
-  get_faults().crash_processes({&get_cluster().get_process(read_header(accept).recipient)},
-                               CloseMode::silent);
-  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::decision; }, 2s);
-  wait_until([this] { return get_view().phase.index == 1; }, 1s);
-  EXPECT_EQ(finish_run(), RunStatus::finished);
+  return accept && decode<ViewDelta>(accept->delta.get_view()).outcome.has_value();
 }
 
 TEST_P(MembershipRules, R1DoneFollowsCrashesOfBackupAndCoordinatorWithinFiveSeconds) {

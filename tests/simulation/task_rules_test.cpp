@@ -232,7 +232,7 @@ TEST_P(TaskRules, R9PhaseDoesNotEndBeforeItsRootTasksCommit) {
   start_nodes(7);
   wait_for_packet([](const Packet& packet) {
     const std::optional<Accept> accept = read_message<Accept>(packet);
-    return accept && decode<ViewDelta>(accept->delta).phase.has_value();
+    return accept && decode<ViewDelta>(accept->delta.get_view()).phase.has_value();
   });
   // The root shard's next primary cannot serve, so every shard is empty in the new phase.
   block_packets([](const Packet& packet) { return packet.get_type() == MessageType::sync_request; }, 1500ms);

@@ -1,6 +1,6 @@
 // The type-erased view that the protocol has of a user's program.
 //
-// A job is a sequence of phases. Each phase has an input, which every node receives, and starts from one root
+// A job is a sequence of phases. Each phase has an input, and starts from one root
 // chunk, whose bytes are empty. It ends when no task remains. A plain search has one phase.
 #pragma once
 
@@ -77,6 +77,10 @@ class Application {
   virtual void load_problem(BytesView problem) = 0;
 
   [[nodiscard]] virtual std::unique_ptr<ResultAccumulator> make_accumulator() const = 0;
+
+  /// False if the phase consists of one task, and finish_phase() does not read its input. Only the node that
+  /// runs the task then receives the input.
+  [[nodiscard]] virtual bool is_input_shared(std::uint64_t /*phase_index*/) const { return true; }
 
   /// A pure function of a completed phase and its combined result.
   [[nodiscard]] virtual PhaseOutcome finish_phase(const Phase& phase, BytesView result) const = 0;

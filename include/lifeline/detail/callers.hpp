@@ -43,6 +43,10 @@ inline ObjectAccess* get_object_access(WorkerService* service) {
   return static_cast<ObjectAccess*>(service);
 }
 
+/// Static initialization sets the flag in a program whose set-up code can call an object.
+template <typename Context>
+inline const bool set_up_call_registration = is_set_up_context<Context> && (has_set_up_calls = true);
+
 // NOLINTBEGIN(google-explicit-constructor, hicpp-explicit-conversions)
 
 /// A task, set-up code or a client.
@@ -52,7 +56,9 @@ class Caller {
   Caller(Context& context)
       : executor_(get_object_access(context.get_service())),
         is_set_up_(is_set_up_context<Context>),
-        can_report_objects_(detail::can_report_objects<std::remove_const_t<Context>>) {}
+        can_report_objects_(detail::can_report_objects<std::remove_const_t<Context>>) {
+    static_cast<void>(&set_up_call_registration<Context>);
+  }
 
   template <ClientContext Context>
   Caller(Context& client) : executor_(&client.get_executor()) {}

@@ -29,6 +29,9 @@ class WaitListener {
   virtual std::chrono::nanoseconds end_blocking() = 0;
 };
 
+/// False if the program's set-up code never uses its WorkerService, and so can run on any thread.
+inline bool has_set_up_calls = false;  // NOLINT(*-avoid-non-const-global-variables)
+
 /// What a worker offers to tasks and set-up code beyond its bag, such as access to global references. There
 /// is one instance per worker thread, and only that thread calls it, except where noted.
 class WorkerService {

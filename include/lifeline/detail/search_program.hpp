@@ -25,6 +25,10 @@ std::unique_ptr<WorkerBag> make_set_up_bag(std::function<PhaseOutcome()> set_up)
 /// The network thread leaves encoded results of this size or more to another thread.
 inline constexpr std::size_t min_background_size = std::size_t{256} << 10U;
 
+/// From this size on, set-up code that calls no object runs where the result was combined. As the input of a
+/// phase, the result would be copied and replicated first (journal/large-results.md).
+inline constexpr std::size_t min_direct_set_up_size = std::size_t{16} << 20U;
+
 PendingValue<PhaseOutcome> compute_in_background(std::function<PhaseOutcome()> compute_outcome);
 
 /// Wraps `accumulator` so that large partial results are merged on a temporary thread, and delay no heartbeat
@@ -96,7 +100,7 @@ struct SearchPhases {
   /// The input of a set-up phase after a search phase.
   struct CompletedRound {
     BytesView round;
-    BytesView result;
+    BytesView result;  ///< Only ResultKind::set_up if the set-up code has run, and `round` is the next one.
   };
 
   static bool is_set_up(const Phase& phase) { return (phase.index % 2 == 0) == HasSetUp<Search>; }
@@ -142,6 +146,14 @@ struct SearchPhases {
       }
     }
     const auto completed = decode<CompletedRound>(phase.input.get_view());
+    if (completed.result == encode(ResultKind::set_up)) {
+      return {.is_final = false, .output = SharedBytes::retain_range(completed.round)};
+    }
+    return continue_after_round(search, completed, context);
+  }
+
+  static PhaseOutcome continue_after_round(const Search& search, const CompletedRound& completed,
+                                           SetupContext& context) {
     const Round round = decode_round(completed.round);
     const std::shared_ptr<Result> decoded_result = decode_result(completed.result);
     const Result& result = *decoded_result;
@@ -164,6 +176,16 @@ struct SearchPhases {
       return decode<std::pair<ResultKind, PhaseOutcome>>(result).second;
     }
     if constexpr (HasNextRound<Search> || HasSetUpReport<Search>) {
+      if (!has_set_up_calls && result.size() >= min_direct_set_up_size) {
+        check_mapped_files();
+        SetupContext context(nullptr);
+        PhaseOutcome outcome = continue_after_round(search, {phase.input.get_view(), result}, context);
+        if (!outcome.is_final) {
+          outcome.output =
+              SharedBytes(encode(CompletedRound{outcome.output.get_view(), encode(ResultKind::set_up)}));
+        }
+        return outcome;
+      }
       Bytes output;
       reserve_more_bytes(output, phase.input.size() + result.size());
       Encoder(output).write(CompletedRound{phase.input.get_view(), result});
@@ -208,6 +230,12 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override {
     return make_background_accumulator(
         std::make_unique<SearchAccumulator<typename std::variant_alternative_t<0, Searches>::Result>>());
+  }
+
+  [[nodiscard]] bool is_input_shared(std::uint64_t phase_index) const override {
+    return [&]<typename... Search>(std::variant<Search...>*) {
+      return !(SearchPhases<Search>::is_set_up({.index = phase_index}) && ...);
+    }(static_cast<Searches*>(nullptr));
   }
 
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override {

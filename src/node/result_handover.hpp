@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "node/result_duty.hpp"
+#include "values/value_service.hpp"
+
+namespace lifeline::detail {
+
+struct ResultQuery {
+  static constexpr MessageType type = MessageType::result_query;
+  static constexpr Lane lane = Lane::control;
+};
+
+/// Answers a ResultQuery, and is sent again to whoever has asked when it changes. Both fields only become
+/// true.
+struct ResultStatus {
+  static constexpr MessageType type = MessageType::result_status;
+  static constexpr Lane lane = Lane::control;
+  bool needs_no_source = false;  ///< The sender has the result, or has no more use for it.
+  bool has_failed = false;       ///< The sender cannot store the result, or its write hangs.
+
+  friend bool operator==(const ResultStatus&, const ResultStatus&) = default;
+};
+
+/// Decides which member stores the outcome of a job, and keeps a large result available until it is stored
+/// (R24).
+///
+/// A node without the shared directory stores its own copy. Of the others, a node writes only after all of
+/// its predecessors have exited, fallen silent or failed, so a slow disk does not add writers. Only a node
+/// that stores the result downloads it, unless it has to relay it to one that does.
+class ResultHandover {
+ public:
+  ResultHandover(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                 ValueService& values);
+
+  void on_view(NodeId tree_parent, const WatchedNodes& neighbors);
+
+  /// Requires that the run has ended.
+  void poll();
+
+  [[nodiscard]] const ResultDuty& get_duty() const { return duty_; }
+
+  /// The owner has seen the outcome in the job directory if `is_stored`, and has given up otherwise.
+  void end_duty(bool is_stored) { is_stored_ = is_stored; }
+
+  /// Whether this node may exit, as of the latest poll.
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+
+ private:
+  struct Peer {
+    ResultStatus status;
+    Time query_time{};
+  };
+
+  void on_query(const Sender& sender, const ResultQuery& query);
+  void on_status(const Sender& sender, const ResultStatus& status);
+  void update_duty();
+  [[nodiscard]] bool poll_turn();
+  /// Returns whether each of `nodes` has exited, is silent, or has reported that `flag` is true.
+  [[nodiscard]] bool poll_peers(const std::vector<NodeId>& nodes, bool ResultStatus::* flag);
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  FailureDetector& detector_;
+  ValueService& values_;
+  NodeId tree_parent_ = NodeId::none;
+  std::vector<NodeId> neighbors_;
+  std::vector<NodeId> earlier_writers_;
+  bool waits_for_parent_ = false;
+  bool is_broadcast_ = false;  ///< Some member stores its own copy, so the result spreads over the tree.
+  bool has_turn_ = false;
+  Value result_;
+  Time download_start_time_ = never;
+  Time write_deadline_ = never;
+  ResultDuty duty_;
+  std::optional<bool> is_stored_;
+  bool is_complete_ = false;
+  std::map<NodeId, Peer> peers_;
+  std::map<NodeId, std::optional<ResultStatus>> sent_statuses_;  ///< By the node that has asked.
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,71 @@
+#include "runtime/result_exchange.hpp"
+
+#include <utility>
+
+#include "os/backoff.hpp"
+#include "os/files.hpp"
+#include "os/signals.hpp"
+#include "os/system.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// After this time, a process that is no member looks for the members again.
+constexpr Duration observation_timeout = 1s;
+
+}  // namespace
+
+void ResultExchange::set_duty(ResultDuty duty, bool has_tools) {
+  const std::scoped_lock lock(mutex_);
+  if (duty.kind != duty_.kind) {
+    duty_ = std::move(duty);
+    has_changed_.notify_all();
+  }
+  has_tools_ = has_tools;
+}
+
+void ResultExchange::close_duty() {
+  const std::scoped_lock lock(mutex_);
+  if (duty_.kind == ResultDuty::Kind::wait) {
+    duty_.kind = ResultDuty::Kind::observe;
+  }
+}
+
+std::optional<ResultExchange::Completion> ResultExchange::take_completion() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(completion_, std::nullopt);
+}
+
+std::optional<ResultDuty> ResultExchange::wait_for_duty(const JobDirectory* shared_directory) {
+  const Time observation_deadline = get_monotonic_time() + observation_timeout;
+  const auto is_decided = [&] {
+    return duty_.kind == ResultDuty::Kind::observe ? get_monotonic_time() >= observation_deadline
+                                                   : duty_.kind != ResultDuty::Kind::wait;
+  };
+  Backoff backoff(500us, 500ms);
+  while (shared_directory == nullptr || !has_shared_file(shared_directory->get_result_path())) {
+    std::unique_lock lock(mutex_);
+    if (has_changed_.wait_for(lock, backoff.take_delay(), is_decided)) {
+      return duty_;
+    }
+  }
+  return std::nullopt;
+}
+
+bool ResultExchange::has_tools() const {
+  const std::scoped_lock lock(mutex_);
+  return has_tools_;
+}
+
+void ResultExchange::complete_duty(bool is_stored, const ResultDocument* document) {
+  SharedBytes text = document != nullptr && has_tools() ? SharedBytes(document->text) : SharedBytes();
+  const std::scoped_lock lock(mutex_);
+  if (!std::exchange(is_complete_, true)) {
+    completion_ = {.is_stored = is_stored, .document = std::move(text)};
+    send_notification();
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+
+#include "node/result_duty.hpp"
+#include "storage/job_directory.hpp"
+
+namespace lifeline::detail {
+
+/// Connects the network thread, whose node decides who stores the outcome of a job (R24), with the thread
+/// that waits for the disk. Thread-safe.
+class ResultExchange {
+ public:
+  struct Completion {
+    bool is_stored = false;
+    SharedBytes document;  ///< For tools. Empty if there were none.
+  };
+
+  // For the network thread.
+
+  /// `has_tools` is whether a tool or an evicted node waits for the result document of this node.
+  void set_duty(ResultDuty duty, bool has_tools);
+  /// The node is gone, so its duty no longer changes.
+  void close_duty();
+  std::optional<Completion> take_completion();
+
+  // For the other thread.
+
+  /// Returns the duty once it is to store or to give up, or nothing once `shared_directory`, which may be
+  /// null, has a result.
+  std::optional<ResultDuty> wait_for_duty(const JobDirectory* shared_directory);
+  [[nodiscard]] bool has_tools() const;
+  /// Only the first call has an effect. `document` may be null.
+  void complete_duty(bool is_stored, const ResultDocument* document = nullptr);
+
+ private:
+  mutable std::mutex mutex_;
+  std::condition_variable has_changed_;
+  ResultDuty duty_;
+  bool has_tools_ = false;
+  bool is_complete_ = false;
+  std::optional<Completion> completion_;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,85 @@
+"""Problems, rounds, constants and results above the 4 KiB that a view holds."""
+
+import json
+import signal
+
+import pytest
+from processes import BIN_DIRECTORY, wait_until
+
+TASK_COUNT = 100
+
+
+@pytest.fixture(autouse=True)
+def select_program(cluster):
+    cluster.program = "value-search"
+
+
+def make_result(round_count=1, round_size=0, problem_size=0, constant_size=0, report_size=0):
+    """Each task adds its number, and the last of the consecutive numbers in each value."""
+    total = 0
+    for index in range(round_count):
+        last_numbers = [problem_size // 8] + [
+            size // 8 + index for size in (round_size, constant_size) if size
+        ]
+        total += TASK_COUNT * (TASK_COUNT + 1) // 2 + TASK_COUNT * sum(last_numbers)
+    return {"sum": total, "numbers": list(range(1, report_size // 8 + 1))}
+
+
+def make_arguments(**sizes):
+    return [text for name, value in sizes.items() for text in ("--" + name.replace("_", "-"), value)]
+
+
+def list_result_writers(cluster):
+    return [node for node in cluster.nodes if node.read_events("storing_result")]
+
+
+@pytest.mark.sanitizer
+def test_large_values_survive_a_crash_a_resume_and_joins(cluster):
+    sizes = dict(
+        round_count=6,
+        round_size=3_000_000,
+        problem_size=2_000_000,
+        constant_size=600_000,
+        report_size=800_000,
+    )
+    nodes = cluster.start_busy_nodes(3, *make_arguments(**sizes), "--task-us", 30_000, worker_count=1)
+    cluster.take_snapshot()
+    cluster.kill_nodes(nodes)
+    nodes = cluster.start_busy_nodes(4, worker_count=1)
+    cluster.wait_for_stable_members(nodes)
+    cluster.signal_nodes([cluster.get_coordinator()], signal.SIGKILL)
+    last_node = cluster.start_node("--json", worker_count=8)
+    cluster.assert_finished(make_result(**sizes), run_count=2)
+    assert json.loads(last_node.read_stdout())["result"] == make_result(**sizes)
+    assert len(list_result_writers(cluster)) == 1
+    assert not cluster.list_evicted_nodes()
+
+
+def test_rounds_and_constants_that_have_ended_are_released(cluster):
+    sizes = dict(round_count=60, round_size=2_000_000, constant_size=2_000_000)
+    nodes = cluster.start_nodes(2, *make_arguments(**sizes), worker_count=1)
+    cluster.assert_finished(make_result(**sizes))
+    (event,) = nodes[0].read_events("finished")
+    assert event["statistics"]["peak_resident_bytes"] < 60 * 2_000_000
+
+
+def start_nodes_with_slow_result_sync(cluster, delay_s):
+    library = BIN_DIRECTORY / "libslow-result-sync.so"
+    cluster.command_prefix = ["env", f"LD_PRELOAD={library}", f"RESULT_SYNC_DELAY_MS={delay_s * 1000:.0f}"]
+    cluster.start_nodes(5, "--report-size", 800_000, "--task-us", 100_000, worker_count=2)
+
+
+def test_one_node_writes_the_result_on_a_slow_disk(cluster):
+    start_nodes_with_slow_result_sync(cluster, 2.5)
+    (writer,) = wait_until(lambda: list_result_writers(cluster), "a writer")
+    document = cluster.assert_finished(make_result(report_size=800_000))
+    assert list_result_writers(cluster) == [writer]
+    link_time_ns = (cluster.job_directory / "result.json").stat().st_ctime_ns
+    assert link_time_ns - document["statistics"]["last_task_unix_time_ns"] > 2.4e9
+
+
+def test_next_node_writes_the_result_after_the_writer_crashes(cluster):
+    start_nodes_with_slow_result_sync(cluster, 1)
+    cluster.signal_nodes(wait_until(lambda: list_result_writers(cluster), "a writer"), signal.SIGKILL)
+    cluster.assert_finished(make_result(report_size=800_000))
+    assert len(list_result_writers(cluster)) == 2
