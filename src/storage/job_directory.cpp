@@ -243,11 +243,13 @@ DirectoryState JobDirectory::read_state() const {
 void JobDirectory::check_fingerprints(const DirectoryState& state, const Fingerprints& fingerprints) const {
   const Fingerprints recorded = state.get_fingerprints();
   if (const std::optional<std::string> mismatch = describe_mismatch(recorded, fingerprints)) {
-    const bool can_accept_build = !recorded.program.empty() && recorded.program != fingerprints.program &&
-                                  !(state.result && state.result->state == RunState::finished);
+    const bool is_other_build = !recorded.program.empty() && recorded.program != fingerprints.program;
+    const bool can_accept_build =
+        is_other_build && !(state.result && state.result->state == RunState::finished);
     throw std::runtime_error(fmt::format(
-        "refused: {} is of another job; {}{}",
-        (state.result ? get_result_path() : get_description_path()).string(), *mismatch,
+        "refused: {} holds a job with a different {}; {}{}",
+        (state.result ? get_result_path() : get_description_path()).string(),
+        is_other_build ? "program" : "problem", *mismatch,
         can_accept_build
             ? "; `lifeline restart --accept-build` lets a new build resume a job that is not running"
             : ""));
