@@ -35,7 +35,7 @@ struct JobStatus {
   Duration snapshot_age{};                  ///< The highest NodeStatus::snapshot_age.
   std::optional<double> tasks_per_second;   ///< Over the latest collections.
   std::optional<double> recent_efficiency;  ///< Likewise.
-  std::optional<double> best_bound;
+  std::optional<std::string> best_bound;    ///< JSON text.
   bool estimates_progress = false;
   std::optional<ProgressEstimate> progress;
 

@@ -146,7 +146,7 @@ std::string format_summary(const JobStatus& status) {
                            : ""));
   add_line("efficiency", describe_efficiency(status));
   if (status.best_bound) {
-    add_line("best bound", fmt::format("{}", *status.best_bound));
+    add_line("best bound", *status.best_bound);
   }
   if (status.estimates_progress) {
     add_line("progress", describe_progress(status));
@@ -223,9 +223,6 @@ std::string format_status_json(const JobStatus& status) {
   if (status.recent_efficiency) {
     document["recent_efficiency"] = *status.recent_efficiency;
   }
-  if (status.best_bound) {
-    document["best_bound"] = *status.best_bound;
-  }
   if (status.progress) {
     document["progress_estimate"] = {{"fraction", status.progress->get_fraction()},
                                      {"remaining_task_count", status.progress->remaining_task_count},
@@ -235,7 +232,11 @@ std::string format_status_json(const JobStatus& status) {
   for (const MemberStatus& member : status.members) {
     document["nodes"].push_back(make_member_json(member, *status.run));
   }
-  return dump_json(document) + '\n';
+  std::string text = dump_json(document);
+  if (status.best_bound) {  // It stays text, because the document would round it.
+    text.insert(text.size() - 1, R"(,"best_bound":)" + *status.best_bound);
+  }
+  return text + '\n';
 }
 
 std::string format_progress_line(const JobStatus& status) {

@@ -67,7 +67,7 @@ struct NodeStatus {
   std::vector<std::pair<ShardId, WorkStatistics>> shard_statistics;
   std::uint64_t rejected_message_count = 0;
   std::uint64_t object_count = 0;
-  std::optional<double> best_bound;       ///< The value of the object `incumbent`, on its home.
+  std::optional<std::string> best_bound;  ///< The JSON value of the object `incumbent`, on its home.
   std::uint64_t steal_request_count = 0;  ///< Requests received.
   std::uint64_t sent_transfer_count = 0;
   std::uint64_t received_transfer_count = 0;

@@ -1,6 +1,5 @@
 #include "objects/home_service.hpp"
 
-#include <charconv>
 #include <utility>
 
 #include "objects/request_stream.hpp"
@@ -190,15 +189,16 @@ std::optional<std::string> HomeService::describe_provisional_read() const {
   return std::nullopt;
 }
 
-std::optional<double> HomeService::read_display_value(const ObjectAddress& address) const {
+std::optional<std::string> HomeService::read_display_value(const ObjectAddress& address) const {
   for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     const OperationResult result = get_machine(*primary).get_store().execute_operation(
         {{.key = {.address = address}, .opcode = Opcode::describe}, {}}, true);
     if (result.status == CallStatus::ok) {
       const BytesView text = decode<BytesView>(result.bytes).substr(value_member_prefix.size());
-      double value = 0;
-      return std::from_chars(text.begin(), text.end(), value).ec == std::errc() ? std::optional(value)
-                                                                                : std::nullopt;
+      const BytesView value = text.substr(0, text.find(','));
+      const bool is_number =
+          value.find_first_of("-0123456789") == 0 || value == R"("Infinity")" || value == R"("-Infinity")";
+      return is_number ? std::optional<std::string>(value) : std::nullopt;
     }
   }
   return std::nullopt;

@@ -44,8 +44,8 @@ class HomeService {
   [[nodiscard]] std::uint64_t get_object_count() const;
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
 
-  /// Returns the value of an object for display, if this node is its home and the value is a number.
-  [[nodiscard]] std::optional<double> read_display_value(const ObjectAddress& address) const;
+  /// Returns the JSON value of an object, if this node is its home and the value is a number.
+  [[nodiscard]] std::optional<std::string> read_display_value(const ObjectAddress& address) const;
 
  private:
   struct QueuedRequest {

@@ -40,6 +40,15 @@ def test_result_keeps_every_digit_in_each_output(cluster):
             assert str(number) in text
 
 
+def test_status_keeps_every_digit_of_the_incumbent(cluster):
+    cluster.program = PROGRAM
+    cluster.start_node(1_000_000)
+    status = cluster.wait_for_status(lambda status: "best_bound" in status, "a bound")
+    assert status["best_bound"] == 2**63 - 3
+    assert str(2**63 - 3) in cluster.run_tool("status").read_stdout()
+    cluster.kill_processes()
+
+
 def test_check_compares_numbers_beyond_a_double(cluster):
     command = [BIN_DIRECTORY / PROGRAM, "check", LEAF_COUNT, "--trials", 1]
     process = cluster.run_process("/usr/bin/env", f"TMPDIR={cluster.directory}", *command)
