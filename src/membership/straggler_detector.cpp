@@ -138,7 +138,12 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
   comparison_->cpu_time = is_cpu_slow
                               ? comparison_->cpu_time + from_seconds(cpu_share * to_seconds(sample.duration))
                               : Duration{};
-  if (is_link_slow && comparison_->link.sample_count > 1) {
+  const bool has_answer = std::ranges::any_of(choose_peers(), [&](NodeId peer) {
+    return detector_.find_answer_age(peer).value_or(never) < sample.duration;
+  });
+  comparison_->answered_sample_count =
+      is_link_slow ? comparison_->answered_sample_count + (has_answer ? 1 : 0) : 0;
+  if (comparison_->answered_sample_count > 0 && comparison_->link.sample_count > 1) {
     const auto slow_count =
         std::ranges::count(std::views::values(comparison_->replies), true, &SpeedReply::is_link_slow);
     const bool is_alone =
@@ -191,7 +196,7 @@ std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& samp
       echo_times.push_back(reply.link->echo_time);
     }
   }
-  const auto& [replies, cpu, link, cpu_time] = *comparison_;
+  const auto& [replies, cpu, link, answered_sample_count, cpu_time] = *comparison_;
   const double cpu_share = find_median(cpu_shares, replies.size(), std::greater()).value_or(0);
   if (has_lasted(cpu, 1) && cpu_time < max_slow_cpu_ratio * cpu_share * cpu.duration) {
     return fmt::format("it got {:.1f}% of the CPU time that it needed, and its neighbors {:.0f}%",
@@ -200,7 +205,7 @@ std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& samp
   // A busy node's link has a long echo time, and an idle node's link among busy ones has little traffic.
   const double link_speed = find_median(link_speeds, replies.size(), std::greater()).value_or(0);
   const Duration echo_time = find_median(echo_times, replies.size(), std::less()).value_or(never);
-  if (has_lasted(link, 1) && sample.link &&
+  if (has_lasted(link, 1) && answered_sample_count >= min_slow_sample_count && sample.link &&
       sample.link->bytes_per_second < max_slow_link_ratio * link_speed &&
       max_slow_link_ratio * sample.link->echo_time > echo_time) {
     return fmt::format("its link carried {:.1f} Mbit/s, and those of its neighbors {:.0f} Mbit/s",

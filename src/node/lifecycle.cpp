@@ -90,8 +90,8 @@ void Node::Lifecycle::start_member(ViewPointer view) {
     member_->get_membership().get_detector().disable_first_contact_allowance();
   }
   environment_.log_event("joined", {});
-  if (std::optional<std::string> cause = std::exchange(unreported_straggler_cause_, std::nullopt)) {
-    member_->declare_straggler(std::move(*cause));
+  if (std::exchange(must_report_straggler_, false) || get_time() < straggler_return_time_) {
+    member_->declare_straggler(straggler_cause_);
   }
   if (leave_start_time_ != never) {
     member_->begin_leave();
@@ -290,12 +290,13 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
       std::views::transform([](const Member& other) -> const Address& { return other.process.address; });
   std::ranges::sample(addresses, std::back_inserter(contacts), rejoin_contact_count, random_);
 
-  if (!last_view_->is_straggler(last_id_)) {
-    unreported_straggler_cause_ = member.get_straggler_detector().find_eviction_cause();
-  }
+  const StragglerDetector& straggler_detector = member.get_straggler_detector();
+  const std::optional<std::string> eviction_cause = straggler_detector.find_eviction_cause();
+  must_report_straggler_ = eviction_cause && !last_view_->is_straggler(last_id_);
+  straggler_cause_ = straggler_detector.get_cause().value_or(eviction_cause.value_or(straggler_cause_));
   suspects_broken_link_ = !detector.has_recent_outage() && !member.is_straggler();
   Duration delay{};
-  if (!unreported_straggler_cause_) {
+  if (!must_report_straggler_) {
     delay = member.is_straggler() ? choose_straggler_delay() : choose_rejoin_delay(member);
   }
   earlier_rejected_message_count_ += member.get_status().rejected_message_count;
@@ -325,6 +326,9 @@ Duration Node::Lifecycle::choose_rejoin_delay(MemberStack& member) {
 }
 
 Duration Node::Lifecycle::choose_straggler_delay() {
+  if (get_time() < straggler_return_time_) {
+    return straggler_return_time_ - get_time();
+  }
   const bool is_repeated = get_time() - straggler_return_time_ < max_straggler_delay;
   straggler_delay_ =
       std::clamp(is_repeated ? straggler_delay_ * 4 : Duration{}, min_straggler_delay, max_straggler_delay);

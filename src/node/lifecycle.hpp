@@ -57,8 +57,10 @@ class Node::Lifecycle {
   Time linger_deadline_ = never;
   Time last_fence_time_ = never;
   Duration rejoin_delay_{};
-  /// Only a member can report, so a straggler that may have been evicted first joins again to do that.
-  std::optional<std::string> unreported_straggler_cause_;
+  /// Until `straggler_return_time_`, the node reports this as soon as it is a member. That happens if it
+  /// joins for this purpose, or if a join request that its slow link has delayed gets it admitted.
+  std::string straggler_cause_;
+  bool must_report_straggler_ = false;  ///< It may have been evicted before its report arrived.
   Duration straggler_delay_{};
   Time straggler_return_time_{};
   bool suspects_broken_link_ = false;  ///< The latest eviction happened without an outage.

@@ -75,6 +75,31 @@ TEST_P(SlowNode, NodeWhoseSaturatedLinkGetsItEvictedIsListedAndStaysAway) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(SlowNode, DelayedJoinRequestDoesNotEndTheBackoff) {
+  start_run(5, 20s);
+  Process& slow = get_cluster().start_process();
+  const Packet request =
+      wait_for_packet([](const Packet& packet) { return packet.get_type() == MessageType::join_request; });
+  get_faults().throttle_workers({&slow}, 4s, 0.01);
+  wait_until([&] { return slow.get_history().fencing_count == 1; });
+  get_cluster().get_network().send_packet(request);
+  get_cluster().run_for(2s);
+  EXPECT_EQ(slow.get_id(), NodeId::none);
+  EXPECT_EQ(get_view().stragglers.size(), 1);
+  expect_fencing_count(2);
+}
+
+TEST_P(SlowNode, NodeThatIsCutOffDuringALinkTestReturnsAtOnce) {
+  start_run_with_traffic(6, 8s);
+  Process& process = *get_non_voters().front();
+  wait_for_packet([&](const Packet& packet) {
+    return packet.source == process.get_endpoint() && packet.get_type() == MessageType::echo_request;
+  });
+  get_faults().isolate_processes({&process}, 3s);
+  expect_fencing_count(1);
+  EXPECT_EQ(process.get_history().straggler_count, 0);
+}
+
 TEST_P(SlowNode, NodeWithAThirdOfTheSpeedStays) {
   start_run_with_traffic(6, 10s);
   Process& slow = *get_non_voters().front();

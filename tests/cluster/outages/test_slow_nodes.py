@@ -12,9 +12,12 @@ from processes import throttle_process, wait_until
 def wait_for_removal(cluster, slow_node, other_nodes):
     """Return the cause that `status` gives."""
     slow_node.wait_for_event("rejoin_delayed")
-    (entry,) = cluster.wait_for_stable_members(other_nodes)["slow_nodes"]
+    cluster.wait_for_stable_members(other_nodes)
+    # A join request that the slow link has delayed makes the node a member for another moment.
+    (entry,) = cluster.wait_for_status(lambda status: status["slow_nodes"], "a slow node")["slow_nodes"]
     assert entry["pid"] == slow_node.pid
-    assert f"pid {slow_node.pid}: {entry['cause']}" in cluster.run_tool("status").read_stdout()
+    line = f"pid {slow_node.pid}: {entry['cause']}"
+    wait_until(lambda: line in cluster.run_tool("status").read_stdout(), "the slow node in the table")
     assert entry["cause"] in slow_node.read_stderr()
     assert cluster.list_evicted_nodes() == [slow_node]
     return entry["cause"]
@@ -45,7 +48,10 @@ def test_joiner_behind_a_slow_link_leaves(cluster, network):
     network.search.get_arguments = lambda: ["--value-size", 10_000, "--sleep-us", 10_000]
     nodes = network.start_job(4)
     network.namespaces.set_link_rate(len(nodes) + 1, megabits_per_second=10)
-    assert "link" in wait_for_removal(cluster, network.start_node(), nodes)
+    joiner = network.start_node()
+    assert "link" in wait_for_removal(cluster, joiner, nodes)
+    time.sleep(5)
+    assert [entry["pid"] for entry in cluster.wait_for_members(nodes)["slow_nodes"]] == [joiner.pid]
     cluster.kill_processes()
 
 
