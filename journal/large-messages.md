@@ -32,6 +32,8 @@ an owner through every message handler was the alternative.
 With the tables of [large-results.md](large-results.md), the 320 MB map takes 8.3 s as 1 × 16 and 9.4 s as 4 × 4, with
 2.0 GiB in the largest process (one run each). About 8 s follow the last task, mostly on one thread.
 
+Views, joins and the collector no longer use splices: see [large-values.md](large-values.md). Log entries and replies to tools still do.
+
 ## What remains
 
 The first two items are the starting point of the last section of [large-results.md](large-results.md).

@@ -129,3 +129,25 @@ to the rest. With that path forced on for every delta, 600 random simulations pa
 
 **What remains.** The input of a set-up phase goes to every node, although one worker reads it. Sorting string keys misses the TLB. Every node reads
 `result.json` before it exits.
+
+## A result of 1 GiB
+
+The goal of 5 s is still missed. The host had a load average of 25 to 90 on 32 vCPUs, so only figures of one row compare.
+
+| Step, 2^26 keys | Layout | Before | After |
+|---|---|---|---|
+| A parallel loop commits without a wake-up for each iteration (one run each, at load 26 and 41) | 1 × 8 | 6.4 s | 4.4 s |
+| Version 0.1.0 against all changes, alternately, at load 80 | 4 × 2 | 17.7, 17.9 s | 11.1, 8.9 s |
+| The same with 2 × 10^7 keys | 4 × 2 | 4.5, 5.0, 3.4 s | 2.8, 2.2, 2.7 s |
+| The same with the report of 170 MB | 4 × 2 | 5.2, 5.6 s | 4.7, 4.1 s |
+
+Rebuilding the container used 2.5 of 16 threads. I suspected `mprotect` in `malloc`, but the profile showed the scheduler: the serial linking passed from thread to
+thread 4,096 times.
+
+With large values in the root shard, a profile of 22.5 s at load 58 had 2.5 s of last checkpoints, 7.5 s of collection, 2.5 s of encoding and copying, 6 s for committing the
+result as the input of the set-up phase, and 6.5 s of rebuilding. That commit made the new design slower than the old one for this program. So set-up code that can call no
+object, which static initialization detects, now runs on the coordinator's thread once a result has 16 MiB. Its cost: the largest process grew from 6.3 to 8.4 GiB, since
+one node holds the combined table, its encoding and the user's container at once. Set-up code that does call objects still pays for the commit.
+
+Not built: the coordinator could decode its last parts directly, without merging and encoding them (about 3 s of that profile), and the collection could stream
+one partition at a time, so that transfers and merges overlap. Huge pages were as erratic as before: 0.05, 0.44 and 2.1 s for 1 GiB, against 0.53 to 0.79 s.

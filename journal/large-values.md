@@ -65,3 +65,10 @@ for every result above 4 KiB.
   An input may be unshared only if its phase has one task.
 - I took a refused connection for the exit of a writer. The failure detector no longer does, because a firewall refuses too, so the takeover waited a lease.
   A wrong guess here only adds a writer, so the handover accepts a refusal.
+
+## Measured
+
+- A problem of 8 MB behind 200 kB/s (`tc tbf`, MTU 1500, `--join-timeout-s 10`): the join took 43 s and 8.7 MB of packets, one run.
+- A job that version 0.1.0 had suspended in a round of 3 MB resumed to the sequential result, one run.
+- The cost: an output above 4 KiB needs a commit before its view. 200 rounds with results of up to 16 kB, as 4 × 1 at load 86, took 0.58, 0.64 and 0.99 s, against 0.56,
+  0.45 and 0.60 s for version 0.1.0. Other changes of the same version are included.
