@@ -27,7 +27,7 @@ using lifeline::detail::Opcode;
 struct RecordedRef : IntegerRef {
   using IntegerRef::IntegerRef;
 
-  template <Opcode Code>
+  template <lifeline::detail::Opcode Code>
   lifeline::Future<std::int64_t> start_update(lifeline::detail::Caller caller, std::int64_t operand) const {
     return start_operation(caller, lifeline::detail::ArithmeticOperation<std::int64_t, Code>{operand});
   }
