@@ -35,6 +35,11 @@ The size of a shard is its section, plus 90 bytes for each object. That is an es
 Placement balanced counts of replicas, and tolerated twice the mean. With a snapshot of 858 MB on 48 nodes, one node peaked at 185 MB, against a mean of 77 MB. That would not
 have fitted on 24 nodes. Now a member above half of its limit gets a replica only if no other has more room, and passes replicas on while that gains 1/32 of a limit. Below half, placement is as before.
 
+That first version could move replicas for ever. In three of five restores onto 24 nodes it made thousands of views, and memory rose to a mean of 300 MB. A move drops the fullest replica at its end, and
+a node that is itself passing replicas on looks fuller than it will be, so it lost the replica that had just arrived. A unit test whose copies complete in random order found that in 4 of 30 seeds; with all
+copies completing together it never happens. One move per node at a time ended it, but took 37 views instead of under 20 to empty small nodes. So only moves to a node that is itself above half wait for each
+other. With that, 1,500 seeds settle.
+
 ## Damage that is found late
 
 The founder checks the manifest and the file sizes. A loader that finds a wrong checksum creates `suspect-I` and ends the run. The next founder reads the suspect shards, and so decides
@@ -50,15 +55,14 @@ A snapshot of version 1 has no sizes, and fitted on one node. Its founder still 
 
 ## Measurements
 
-`measure_snapshots.py restore`: 860 MB from 48 nodes, onto nodes with a limit of 200 MB that read 20 MB/s each. Six nodes wait, and say that they need 3.5 GB. The host's load average was 80 to 140
+`measure_snapshots.py restore`: 860 MB from 48 nodes, onto nodes with a limit of 200 MB that read 20 MB/s each. Six nodes wait, and say that they need 3.5 GB. The host's load average was above 60
 on 32 cores. Times count from the founding, which follows a kill by 3 to 5 s: that is the wait for a sign of the previous run.
 
 | Nodes | Parallel read time, s | First task, s | All loaded, s | Highest peak memory, MB |
 |---|---|---|---|---|
-| 48 | 0.9 | 0.14; 0.14 | 2.4; 6.7 | 133; 134 |
-| 24 | 1.8 | 0.15; 0.28 | 3.0; 3.3 | 154; 144 |
+| 48 | 0.9 | 0.11; 0.34 | 2.4; 3.8 | 118; 111 |
+| 24 | 1.8 | 0.07; 0.15 | 2.9; 3.2 | 143; 141 |
+
+Only the resumed runs have the memory limit. The first run fills its table while its nodes join, and without a limit one of them peaked at 220 to 940 MB.
 
 The last load is later than the parallel read time because 64 object shards do not divide evenly: an owner may have three or four.
-
-In the first of these runs, the memory of the 24 nodes rose to a mean of 308 MB within the following 5 s and one snapshot, and the job had not ended when the run was stopped. Its logs were not kept,
-and two further runs did not repeat it.

@@ -5,6 +5,7 @@ Records the job directory of a new format version for test_sample_snapshots.py. 
 """
 
 import contextlib
+import json
 import os
 import shutil
 import sys
@@ -19,25 +20,29 @@ from snapshot_format import SnapshotContents, read_snapshot
 PROGRAM = "lifeline-sample-search"
 SECOND_ROUND_PHASE_INDEX = 3
 # A register, two accumulators, two records, a table, a constant, a user's type and a chosen home.
-OBJECT_TYPE_COUNT = 9
+# Version 2 also has the registry of constants.
+OBJECT_TYPE_COUNTS = {1: 9, 2: 10}
 
 
 def has_every_feature(contents: SnapshotContents) -> bool:
     return (
         contents.phase_index == SECOND_ROUND_PHASE_INDEX
         and min(contents.chunk_count, contents.outbox_chunk_count, contents.deferred_update_size) > 0
-        and len(contents.object_types) == OBJECT_TYPE_COUNT
+        and len(contents.object_types) == OBJECT_TYPE_COUNTS[contents.version]
     )
 
 
 def copy_suitable_snapshot(cluster: Cluster, run_directory: Path) -> bool:
     assert not cluster.has_ended(), "no snapshot had every feature; run this command again"
-    for manifest in list(cluster.job_directory.glob("run-1/snapshot-*/manifest")):
-        with contextlib.suppress(OSError):  # The job deletes its old snapshots.
-            copy = shutil.copytree(manifest.parent, run_directory / manifest.parent.name)
+    with contextlib.suppress(OSError):  # The job deletes its old snapshots.
+        description = (cluster.job_directory / "job.json").read_text()
+        for snapshot in json.loads(description)["snapshots"][:1]:
+            name = f"snapshot-{snapshot['snapshot']}"
+            copy = shutil.copytree(cluster.job_directory / "run-1" / name, run_directory / name)
             if has_every_feature(read_snapshot(copy)):
+                (run_directory.parent / "job.json").write_text(description)
                 return True
-        shutil.rmtree(run_directory, ignore_errors=True)
+    shutil.rmtree(run_directory, ignore_errors=True)
     return False
 
 
@@ -58,7 +63,7 @@ def record_archive(archive_path: Path) -> None:
             wait_until(lambda: copy_suitable_snapshot(cluster, sample_directory / "run-1"), "a snapshot")
         finally:
             cluster.kill_processes()
-        for path in [cluster.job_directory / "job.json", *cluster.job_directory.glob("problem-*")]:
+        for path in cluster.job_directory.glob("problem-*"):
             shutil.copy(path, sample_directory)
         with tarfile.open(archive_path, "x:gz") as archive:
             archive.add(sample_directory, "job", filter=remove_owner)

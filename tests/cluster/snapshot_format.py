@@ -1,4 +1,4 @@
-"""A reader of shard files that follows docs/snapshots.md. It does not verify checksums."""
+"""A reader of snapshots that follows docs/snapshot-format.md. It does not verify checksums."""
 
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -6,6 +6,12 @@ from pathlib import Path
 HEADER_SIZE = 20
 TRAILER_LENGTH = 2**64 - 1
 TASK_SHARD_KIND = 0
+TOTALS_SIZE = 14 * 8
+CHUNK_PAYLOAD_TAG = 0
+DEFERRED_UPDATES_TAG = 2
+CHUNKS_TAG = 4
+SET_UP_GROUP = 2
+MARK_GROUP = 4
 
 
 class Reader:
@@ -37,6 +43,7 @@ class Reader:
 
 @dataclass
 class SnapshotContents:
+    version: int
     phase_index: int
     chunk_count: int = 0
     outbox_chunk_count: int = 0
@@ -44,8 +51,8 @@ class SnapshotContents:
     object_types: set[int] = field(default_factory=set)
 
 
-def read_records(path: Path) -> list[Reader]:
-    reader = Reader(path.read_bytes()[HEADER_SIZE:])
+def read_records(path: Path, offset: int = 0) -> list[Reader]:
+    reader = Reader(path.read_bytes()[offset + HEADER_SIZE:])
     records = []
     while (length := reader.read_integer()) != TRAILER_LENGTH:
         reader.read_integer()
@@ -53,11 +60,30 @@ def read_records(path: Path) -> list[Reader]:
     return records
 
 
-def read_outboxes(record: Reader) -> list[tuple[int, Reader]]:
-    """Return the target shard and the payload of each item."""
+def skip_channel_counts(record: Reader) -> None:
     record.read_integer()
     for _ in range(2):
         record.read_raw(12 * record.read_count())
+
+
+def read_outboxes(records: list[Reader]) -> list[tuple[int, Reader]]:
+    """Consume the channel records, and return the target shard and the payload of each item."""
+    header = records.pop(0)
+    skip_channel_counts(header)
+    item_count = header.read_integer()
+    items: list[tuple[int, Reader]] = []
+    while len(items) < item_count:
+        record = records.pop(0)
+        while record.data:
+            target = record.read_integer(4)
+            record.read_raw(16)
+            items.append((target, Reader(record.read_bytes())))
+    return items
+
+
+def read_version_1_outboxes(record: Reader) -> list[tuple[int, Reader]]:
+    """Return the target shard and the payload of each item."""
+    skip_channel_counts(record)
     items = []
     for _ in range(record.read_count()):
         target = record.read_integer(4)
@@ -69,6 +95,13 @@ def read_outboxes(record: Reader) -> list[tuple[int, Reader]]:
 
 
 def read_task_shard(records: list[Reader], contents: SnapshotContents) -> None:
+    for record in records:
+        tag = record.read_count()
+        contents.deferred_update_size += len(record.read_bytes()) if tag == DEFERRED_UPDATES_TAG else 0
+        contents.chunk_count += record.count_chunks() if tag == CHUNKS_TAG else 0
+
+
+def read_version_1_task_shard(records: list[Reader], contents: SnapshotContents) -> None:
     """The result must fit into one record, and no part may be staged."""
     header, *chunk_lists = records
     header.read_raw(16 * 8)
@@ -96,19 +129,42 @@ def read_object_shard(records: list[Reader], contents: SnapshotContents) -> None
             record.read_raw(13)
             type_id = record.read_integer()
             record.read_bytes()
-            if group != 2:
+            if group not in (SET_UP_GROUP, MARK_GROUP):
                 contents.object_types.add(type_id)
 
 
-def read_snapshot(directory: Path) -> SnapshotContents:
-    manifest = read_records(directory / "manifest")[1]
-    manifest.read_raw(16)
-    contents = SnapshotContents(phase_index=manifest.read_integer())
-    manifest.read_bytes()
+def read_version_1_shards(directory: Path, manifest: Reader, contents: SnapshotContents) -> None:
     kinds = manifest.read_bytes()
     for shard, kind in enumerate(kinds):
         _, channels, *records = read_records(directory / f"shard-{shard}")
-        for target, payload in read_outboxes(channels):
+        for target, payload in read_version_1_outboxes(channels):
             contents.outbox_chunk_count += payload.count_chunks() if kinds[target] == TASK_SHARD_KIND else 0
-        (read_task_shard if kind == TASK_SHARD_KIND else read_object_shard)(records, contents)
+        (read_version_1_task_shard if kind == TASK_SHARD_KIND else read_object_shard)(records, contents)
+
+
+def read_shards(directory: Path, manifest: Reader, contents: SnapshotContents) -> None:
+    manifest.read_raw(16 * manifest.read_integer(1))
+    manifest.read_raw(1 + 4 + TOTALS_SIZE)
+    kinds, outbox_items = {}, []
+    for _ in range(manifest.read_count()):
+        shard = manifest.read_integer(4)
+        kinds[shard] = manifest.read_integer(1)
+        path = directory / f"node-{manifest.read_integer(4)}"
+        header, *records = read_records(path, offset=manifest.read_integer())
+        manifest.read_raw(24)
+        assert Reader(header.data[16:]).read_integer(4) == shard
+        outbox_items += read_outboxes(records)
+        (read_task_shard if kinds[shard] == TASK_SHARD_KIND else read_object_shard)(records, contents)
+    for target, payload in outbox_items:
+        if kinds.get(target) == TASK_SHARD_KIND and payload.read_count() == CHUNK_PAYLOAD_TAG:
+            contents.outbox_chunk_count += payload.count_chunks()
+
+
+def read_snapshot(directory: Path) -> SnapshotContents:
+    version = Reader((directory / "manifest").read_bytes()[8:]).read_integer(4)
+    manifest = read_records(directory / "manifest")[1]
+    manifest.read_raw(16)
+    contents = SnapshotContents(version, phase_index=manifest.read_integer())
+    manifest.read_bytes()
+    {1: read_version_1_shards, 2: read_shards}[version](directory, manifest, contents)
     return contents

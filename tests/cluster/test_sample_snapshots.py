@@ -9,7 +9,7 @@ import pytest
 from record_sample_snapshot import PROGRAM, has_every_feature
 from snapshot_format import read_snapshot
 
-ARCHIVE_NAMES = ["version-1.tar.gz"]
+ARCHIVE_NAMES = ["version-1.tar.gz", "version-2.tar.gz"]
 LEAF_COUNT = 2000
 
 
@@ -64,7 +64,7 @@ def test_sample_resumes_to_the_exact_result(cluster, snapshot_directory, node_co
 
 
 def test_start_from_the_root_tasks_is_distinguishable(cluster, snapshot_directory):
-    (snapshot_directory / "shard-1").unlink()
+    next(snapshot_directory.glob("*-1")).unlink()
     cluster.run_tool("restart", "--from-root", "--timeout-s", 0.1).assert_exit_code(0)
     assert resume_job(cluster, 1)["first_round"] == make_round_result(0, 100, 0)
 
