@@ -63,6 +63,6 @@ on 32 cores. Times count from the founding, which follows a kill by 3 to 5 s: th
 | 48 | 0.9 | 0.11; 0.34 | 2.4; 3.8 | 118; 111 |
 | 24 | 1.8 | 0.07; 0.15 | 2.9; 3.2 | 143; 141 |
 
-Only the resumed runs have the memory limit. The first run fills its table while its nodes join, and without a limit one of them peaked at 220 to 940 MB.
+Only the resumed runs have the memory limit. The first run fills its table while its nodes join, and without a limit one of them peaked at 220 to 940 MB. With the limit, one run peaked at 249 MB against a mean of 94 MB, so a fill at full speed can outrun placement.
 
 The last load is later than the parallel read time because 64 object shards do not divide evenly: an owner may have three or four.
