@@ -148,7 +148,7 @@ void LivenessChecker::check_retiring_shards() {
   for (auto& [shard, time] : retirement_times_) {
     if (view.slots.empty() || view.is_phase_complete) {
       time = now;  // Its contents cannot move.
-    } else if (view.recovery.has_running_snapshot() && shard < view.snapshot_origin.next_shard_id) {
+    } else if (view.is_in_running_snapshot(shard)) {
       time += check_interval;
     } else {
       check_property(!is_overdue(time, deletion_timeout), "shard count", "retiring shard {} is not deleted",

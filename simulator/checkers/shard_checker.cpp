@@ -48,7 +48,7 @@ void ShardChecker::on_step(const Process& process) {
     }
   }
   if (has_committed) {
-    check_conservation(committed_states_, cluster_->get_settings().workload, phase_index_, "conservation");
+    check_committed_states("conservation");
   }
 }
 
@@ -76,20 +76,26 @@ void ShardChecker::on_view(const View& view) {
   remove_deleted_shards(view);
   if (view.epoch > 1 && (view.phase.index != phase_index_ || view.outcome.state == RunState::finished)) {
     const Workload& workload = cluster_->get_settings().workload;
-    const TaskSum completed = check_conservation(committed_states_, workload, phase_index_, "conservation");
+    const TaskSum completed = check_committed_states("conservation");
     const std::uint64_t task_count = workload.phase_task_counts.at(phase_index_);
     check_property(completed.count == task_count, "early done",
                    "view {} ends phase {} with {} of {} tasks completed", view.epoch, phase_index_,
                    completed.count, task_count);
   }
   phase_index_ = view.phase.index;
+  starting_shard_ = view.starting_shard;
+}
+
+TaskSum ShardChecker::check_committed_states(std::string_view property) {
+  return check_conservation(committed_states_, cluster_->get_settings().workload, phase_index_,
+                            starting_shard_, property);
 }
 
 void ShardChecker::remove_deleted_shards(const View& view) {
   const auto is_deleted = [&](const auto& entry) { return view.is_shard_deleted(entry.first); };
   std::erase_if(commit_indices_, is_deleted);
   if (std::erase_if(committed_states_, is_deleted) > 0) {
-    check_conservation(committed_states_, cluster_->get_settings().workload, phase_index_, "deletion");
+    check_committed_states("deletion");
   }
 }
 

@@ -42,6 +42,7 @@ class ShardChecker final : public Observer {
   void record_state(const Process& process, ShardId shard, const Replica& replica, ReplicaHistory& history);
   void advance_committed_state(const ShardConfig& config, const ReplicaHistory& history,
                                LogIndex commit_index);
+  TaskSum check_committed_states(std::string_view property);
   void remove_deleted_shards(const View& view);
   void check_durability(const ShardConfig& config);
   [[nodiscard]] const ReplicaHistory* find_history(NodeId node, ShardId shard) const;
@@ -51,6 +52,7 @@ class ShardChecker final : public Observer {
   std::map<ShardId, LogIndex> commit_indices_;  ///< The highest that any node has claimed.
   ShardStates committed_states_;                ///< The earliest known from the commit index on.
   std::uint64_t phase_index_ = 0;
+  ShardId starting_shard_ = root_shard;
 };
 
 }  // namespace lifeline::detail::simulator

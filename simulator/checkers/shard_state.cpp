@@ -99,7 +99,7 @@ ShardState read_shard_state(const Replica& replica, const Workload& workload,
 }
 
 TaskSum check_conservation(const ShardStates& shards, const Workload& workload, std::uint64_t phase_index,
-                           std::string_view property) {
+                           ShardId starting_shard, std::string_view property) {
   TaskSum completed;
   TaskSum total;
   for (const auto& [id, shard] : shards) {
@@ -115,7 +115,8 @@ TaskSum check_conservation(const ShardStates& shards, const Workload& workload, 
     add_undelivered_payloads(shards, id, total, completed);
   }
   total += completed;
-  const bool has_started = shards.at(root_shard).started_phase_count > phase_index;
+  const bool has_started =
+      !shards.contains(starting_shard) || shards.at(starting_shard).started_phase_count > phase_index;
   const TaskSum expected = has_started ? compute_task_sum(workload.get_phase_range(phase_index)) : TaskSum();
   check_property(total.count >= expected.count, property, "{} of the {} tasks of phase {} are lost",
                  expected.count - total.count, expected.count, phase_index);
@@ -149,7 +150,7 @@ ShardStates read_snapshot_states(const StoredSnapshot& snapshot, const Workload&
 
 void check_snapshot(const StoredSnapshot& snapshot, const Workload& workload) {
   check_conservation(read_snapshot_states(snapshot, workload), workload, snapshot.state.phase.index,
-                     "snapshot");
+                     snapshot.state.starting_shard, "snapshot");
 }
 
 }  // namespace lifeline::detail::simulator

@@ -53,7 +53,7 @@ ShardState read_shard_state(const Replica& replica, const Workload& workload,
 /// its sender has not recorded, and every task of the phase is completed, pending or in transit exactly once.
 /// Returns the completed tasks. `property` names the check in a failure.
 TaskSum check_conservation(const ShardStates& shards, const Workload& workload, std::uint64_t phase_index,
-                           std::string_view property);
+                           ShardId starting_shard, std::string_view property);
 
 ShardStates read_snapshot_states(const StoredSnapshot& snapshot, const Workload& workload);
 

@@ -34,6 +34,10 @@ void TerminationDetector::on_view(const TreePosition& position) {
   wave_.on_view(position);
   collector_.on_view();
   previous_counters_ = std::exchange(final_counters_, std::nullopt);
+  // The counters omit solution lines, so a single wave could read the root shard's digest before they arrive.
+  if (solutions_.is_enabled() && context_.get_view().starting_shard != root_shard) {
+    previous_counters_.reset();
+  }
   has_completed_wave_ = false;
   final_summary_.reset();
   is_complete_ = false;

@@ -49,6 +49,8 @@ void update_snapshots(View& next, const View& view) {
     origin = {.epoch = next.epoch,
               .shard_count = static_cast<std::uint32_t>(next.shards.size()),
               .next_shard_id = next.next_shard_id,
+              .deleted_totals = next.deleted_totals,
+              .starting_shard = next.starting_shard,
               .phase = next.phase,
               .is_final = true};
   }
@@ -193,6 +195,9 @@ View apply_delta(const View& view, const ViewDelta& delta) {
   });
   next.voters = delta.voters;
   next.phase = delta.phase.value_or(view.phase);
+  if (delta.phase) {
+    next.starting_shard = next.slots.empty() ? root_shard : next.find_member(next.slots.front())->task_shard;
+  }
   next.is_phase_complete = !delta.phase && (view.is_phase_complete || delta.completes_phase);
   next.outcome = delta.outcome.value_or(view.outcome);
   check_invariant(

@@ -62,7 +62,7 @@ struct Learner {
   friend bool operator==(const Learner&, const Learner&) = default;
 };
 
-/// The task shard that receives the root chunk of every phase. It never retires.
+/// The task shard that holds the state of the job as a whole, such as the solution file's. It never retires.
 inline constexpr ShardId root_shard{0};
 
 struct ShardConfig {
@@ -128,6 +128,8 @@ struct SnapshotOrigin {
   Epoch epoch = 0;
   std::uint32_t shard_count = 0;
   ShardId next_shard_id = root_shard;  ///< The snapshot has the shards below this id.
+  ShardTotals deleted_totals;
+  ShardId starting_shard = root_shard;
   PhaseDescriptor phase;
   /// R20: the run has been stopping since the snapshot started, and the snapshot has not failed. Meanwhile no
   /// operation of a task or client is executed.
@@ -169,6 +171,9 @@ struct View {
   ShardId next_shard_id = root_shard;
   ShardTotals deleted_totals;  ///< The sum over all shards that the job has deleted.
   PhaseDescriptor phase;
+  /// Adds the root chunk of `phase`. It had workers when the phase began, if any shard had, and may be
+  /// deleted once it has passed that chunk on.
+  ShardId starting_shard = root_shard;
   /// No task of `phase` remains and no result moves between shards, so the results can be read in any order.
   bool is_phase_complete = false;
   RunOutcome outcome;
@@ -194,6 +199,9 @@ struct View {
   ShardConfig& add_shard(ShardKind kind);
 
   [[nodiscard]] std::size_t count_task_shards() const;
+  [[nodiscard]] bool is_in_running_snapshot(ShardId id) const {
+    return recovery.has_running_snapshot() && id < snapshot_origin.next_shard_id;
+  }
   [[nodiscard]] bool is_shard_deleted(ShardId id) const {
     return id < next_shard_id && find_shard(id) == nullptr;
   }

@@ -47,6 +47,7 @@ void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState s
                                        .next_shard_id = state.next_shard_id,
                                        .deleted_totals = state.deleted_totals});
   view.restored_snapshot = state.snapshot;
+  view.starting_shard = state.starting_shard;
   view.phase = state.phase;
   view.recovery.crashed_processes = std::move(state.crashed_processes);
   // Another build may hold the same data in another form.

@@ -6,7 +6,8 @@ lifeline_add_layer(runtime
     directory_agent.cpp
     failure_reporter.cpp
     guarded_application.cpp
-    listen_address.cpp
+    heap_trimmer.cpp
+  listen_address.cpp
     memory_alerts.cpp
     node_context.cpp
     node_log.cpp

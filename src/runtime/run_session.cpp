@@ -378,7 +378,8 @@ Time RunSession::poll() {
   } else if (std::exchange(published_epoch_, view->epoch) != view->epoch) {
     on_view_change(*view);
   }
-  next_time = std::min({next_time, tool_server_.poll(now), memory_alerts_.poll(now), crash_tally_.poll(now),
+  next_time = std::min({next_time, tool_server_.poll(now), memory_alerts_.poll(now),
+                        heap_trimmer_.poll(node_.get_replicas().size(), now), crash_tally_.poll(now),
                         context_->get_workers().poll(now)});
   reap_orphans(now);
   if (!end_ && node_.get_id() != NodeId::none) {

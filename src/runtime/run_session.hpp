@@ -10,6 +10,7 @@
 #include "runtime/cpu_meter.hpp"
 #include "runtime/directory_agent.hpp"
 #include "runtime/guarded_application.hpp"
+#include "runtime/heap_trimmer.hpp"
 #include "runtime/memory_alerts.hpp"
 #include "runtime/node_context.hpp"
 #include "runtime/result_exchange.hpp"
@@ -123,6 +124,7 @@ class RunSession final : private Environment {
   CrashTally crash_tally_{node_};
   ToolServer tool_server_;
   MemoryAlerts memory_alerts_;
+  HeapTrimmer heap_trimmer_;
   SnapshotMonitor snapshot_monitor_{node_, *context_};
   ContactProber prober_;
   std::optional<DirectoryAgent> directory_agent_;

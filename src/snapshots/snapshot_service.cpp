@@ -203,7 +203,8 @@ void SnapshotService::on_wave_complete(const Query& query, Summary shards) {
        .id = query.snapshot,
        .phase = origin.phase,
        .next_shard_id = origin.next_shard_id,
-       .deleted_totals = view.deleted_totals,
+       .deleted_totals = origin.deleted_totals,
+       .starting_shard = origin.starting_shard,
        .shards = std::move(shards),
        .search_fingerprint = {view.recovery.search_fingerprint, context_.get_job().fingerprints.program}});
   context_.wake_at(context_.get_time());

@@ -11,6 +11,7 @@ RestoredState make_restored_state(std::uint32_t run_number, const SnapshotManife
                       .phase = manifest.phase,
                       .next_shard_id = manifest.next_shard_id,
                       .deleted_totals = manifest.deleted_totals,
+                      .starting_shard = manifest.starting_shard,
                       .search_fingerprint = manifest.search_fingerprint};
   for (const SavedShard& shard : manifest.shards) {
     state.shards.push_back(

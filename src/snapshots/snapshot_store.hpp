@@ -42,6 +42,7 @@ struct SnapshotManifest {
   PhaseDescriptor phase;
   ShardId next_shard_id = root_shard;
   ShardTotals deleted_totals;
+  ShardId starting_shard = root_shard;
   std::vector<SavedShard> shards;  ///< In order of id.
   SavedSearchFingerprint search_fingerprint;
 };
@@ -53,6 +54,7 @@ struct RestoredState {
   std::vector<ShardConfig> shards;  ///< As in RestoredShards. Empty to start from the root tasks.
   ShardId next_shard_id = root_shard;
   ShardTotals deleted_totals;
+  ShardId starting_shard = root_shard;
   std::set<ProcessNonce> crashed_processes;
   SavedSearchFingerprint search_fingerprint;
 };

@@ -69,7 +69,7 @@ void ShardDrainer::send_chunks(Primary& source, ShardId target) {
       transfer.chunks.push_back(entry->first);
       size += sizeof(Chunk) + entry->second.bytes.size();
     }
-    context_.trace_branch("spare_shard_drained");
+    context_.trace_branch("chunks_drained");
     source.submit_command(encode(Checkpoint{.transfers = {std::move(transfer)}}), Urgency::immediate);
   }
 }

@@ -23,6 +23,8 @@ class SolutionService {
   /// Whether so many solutions wait that the workers must pause.
   [[nodiscard]] bool is_backlogged() const { return is_backlogged_; }
 
+  [[nodiscard]] bool is_enabled() const { return store_ != nullptr; }
+
   /// Whether the file of this run holds all solutions of the shard.
   [[nodiscard]] bool is_drained(const Primary& primary) const;
 

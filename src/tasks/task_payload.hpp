@@ -18,7 +18,7 @@ using TaskPayload = std::variant<std::vector<Chunk>, ResultFragment, SolutionLin
 
 /// The part of a task shard's state whose size is constant.
 struct TaskSummary {
-  std::uint64_t started_phase_count = 0;  ///< Root chunks added so far. 0 except in the root shard.
+  std::uint64_t started_phase_count = 0;  ///< 1 + the latest phase whose root chunk this shard has added.
   ShardTotals totals;
 };
 

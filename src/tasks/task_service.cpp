@@ -113,10 +113,15 @@ std::vector<ShardId> TaskService::poll() {
   return sources;
 }
 
+bool TaskService::must_add_root_chunk(const Primary& primary) const {
+  return primary.get_config().id == context_.get_view().starting_shard &&
+         get_task_machine(primary).get_summary().started_phase_count <= phase_index_;
+}
+
 void TaskService::start_phase() {
-  Primary* root = replication_.find_serving_primary(root_shard);
-  if (root != nullptr && get_task_machine(*root).get_summary().started_phase_count <= phase_index_) {
-    submit_command(*root, {.adds_root_chunk = true}, Urgency::deferred);
+  Primary* primary = replication_.find_serving_primary(context_.get_view().starting_shard);
+  if (primary != nullptr && must_add_root_chunk(*primary)) {
+    submit_command(*primary, {.adds_root_chunk = true}, Urgency::deferred);
   }
 }
 
@@ -263,10 +268,8 @@ bool TaskService::is_final_checkpoint_committed() const {
 bool TaskService::is_shard_idle(const Primary& primary) const {
   const TaskMachine& machine = get_task_machine(primary);
   // R9: before its root chunk is added, a phase only looks complete.
-  const bool awaits_root =
-      primary.get_config().id == root_shard && machine.get_summary().started_phase_count <= phase_index_;
   return machine.get_chunks().empty() && primary.is_fully_committed() &&
-         primary.get_replica().get_channels().outboxes.empty() && !awaits_root &&
+         primary.get_replica().get_channels().outboxes.empty() && !must_add_root_chunk(primary) &&
          machine.get_deferred_updates().is_empty() && solutions_.is_drained(primary) &&
          !drainer_.must_move_result(primary);
 }

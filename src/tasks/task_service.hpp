@@ -82,6 +82,7 @@ class TaskService {
   bool prepare_splitter(PendingCheckpoint& pending);
   void activate_shard(Primary& primary);
   void deactivate_shard();
+  [[nodiscard]] bool must_add_root_chunk(const Primary& primary) const;
   void start_phase();
   void begin_worker_phase(const std::optional<Phase>& phase);
   [[nodiscard]] bool is_shard_idle(const Primary& primary) const;

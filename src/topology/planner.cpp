@@ -1,6 +1,7 @@
 #include "topology/planner.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 #include <unordered_map>
 #include <unordered_set>
@@ -117,19 +118,16 @@ void apply_joins(View& next, const View& view, const std::map<ProcessNonce, Proc
   }
 }
 
-/// R17: a snapshot holds each of its shards either as a capture or in the totals, so none is deleted
-/// meanwhile.
+/// R17: a running snapshot lists its shards, so they stay until it is settled.
 std::optional<ShardTotals> apply_deletions(View& next, const std::map<ShardId, ShardTotals>& deletions) {
-  if (deletions.empty() || next.recovery.has_running_snapshot()) {
-    return std::nullopt;
+  std::optional<ShardTotals> totals;
+  const auto is_deleted = [&](const ShardConfig& shard) {
+    return deletions.contains(shard.id) && !next.is_in_running_snapshot(shard.id);
+  };
+  for (const ShardConfig& shard : next.shards | std::views::filter(is_deleted)) {
+    (totals ? *totals : totals.emplace()).merge(deletions.at(shard.id));
   }
-  ShardTotals totals;
-  for (const ShardConfig& shard : next.shards) {
-    if (const auto deletion = deletions.find(shard.id); deletion != deletions.end()) {
-      totals.merge(deletion->second);
-    }
-  }
-  std::erase_if(next.shards, [&](const ShardConfig& shard) { return deletions.contains(shard.id); });
+  std::erase_if(next.shards, is_deleted);
   return totals;
 }
 

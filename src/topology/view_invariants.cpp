@@ -62,8 +62,8 @@ void check_planned_view(const View& view, const View& next) {
   }
   for (const ShardConfig& shard : view.shards) {
     check_invariant(next.find_shard(shard.id) != nullptr ||
-                        (shard.is_retiring() && !view.recovery.has_running_snapshot()),
-                    "only a retiring shard is deleted, and none during a snapshot");
+                        (shard.is_retiring() && !view.is_in_running_snapshot(shard.id)),
+                    "only a retiring shard is deleted, and none that a running snapshot lists");
   }
 }
 

@@ -137,7 +137,7 @@ TEST_P(ObjectRules, R10RepeatedClaimSucceedsOnlyForItsOwner) {
   crash_process(*get_replicas(0).front());
   EXPECT_FALSE(claim(*processes.at(1), "second task"));
   EXPECT_TRUE(claim(*processes.at(1), "first task"));
-  EXPECT_GT(count_branch("spare_shard_drained"), 0U);
+  EXPECT_GT(count_branch("chunks_drained"), 0U);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

@@ -105,7 +105,7 @@ TEST_P(Retirement, R15TransferInAnOutboxBlocksTheDeletion) {
   get_cluster().run_for(900ms);
   EXPECT_FALSE(get_view().is_shard_deleted(shard));
   release_packets(block);
-  wait_for_branch("spare_shard_drained");
+  wait_for_branch("chunks_drained");
   wait_for_deletion(shard);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
@@ -191,6 +191,26 @@ TEST_P(Retirement, R16DeletionAcknowledgesWhatANewPrimaryFindsInItsOutbox) {
   }
 }
 
+// The root shard sends the receipt after the waves have found the shard unreferenced.
+TEST_P(Retirement, R16DeletionAcknowledgesTheReceiptForSolutionLines) {
+  get_settings().workload.solution_period = 100;
+  get_settings().solution_files = std::make_shared<ModelSolutionFiles>();
+  start_single_victim();
+  Process& leaver = get_cluster().start_process();
+  get_cluster().run_for(500ms);
+  const Network::BlockId block = hold_packets(match_payloads(get_task_shard(leaver)));
+  const ShardId shard = retire_shard(leaver);
+  get_cluster().run_for(700ms);
+  EXPECT_FALSE(get_view().is_shard_deleted(shard));
+  hold_packets([shard](const Packet& packet) {
+    const std::optional<ChannelReply> reply = read_message<ChannelReply>(packet);
+    return reply && reply->target == shard;
+  });
+  release_packets(block);
+  wait_for_branch("outbox_closed");
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(Retirement, R16LateCopyOfAPayloadFromADeletedShardIsRefused) {
   Network::BlockId block{};
   const ShardId shard = retire_shard_during_transfer(block);
@@ -205,23 +225,44 @@ TEST_P(Retirement, R16LateCopyOfAPayloadFromADeletedShardIsRefused) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(Retirement, R17NoShardIsDeletedDuringASnapshotAndTheNextOneHoldsItsTotals) {
+TEST_P(Retirement, R17SnapshotBlocksTheDeletionOfItsShardsAndTheNextOneHoldsTheirTotals) {
   get_settings().job.snapshot_interval = 3s;
   start_run(8);
   wait_until([&] { return get_view().recovery.has_running_snapshot(); });
   const Network::BlockId block = hold_packets(match_type(MessageType::snapshot_wave_reply));
   const ShardId shard = retire_shard(*get_non_voters().back());
-  get_cluster().run_for(1s);
+  Process& joiner = get_cluster().start_process();
+  wait_until([&] { return joiner.get_history().all_workers_busy_time != never; });
+  get_cluster().run_for(100ms);
+  wait_for_deletion(retire_shard(joiner));
   ASSERT_TRUE(get_view().recovery.has_running_snapshot());
   EXPECT_FALSE(get_view().is_shard_deleted(shard));
   release_packets(block);
   wait_for_deletion(shard);
+  EXPECT_EQ(get_directory().read_latest_snapshot().state.deleted_totals.statistics.task_count, 0);
   get_faults().suspend_run(get_coordinator());
   ASSERT_EQ(finish_run(), RunStatus::suspended);
 
   start_nodes(3);
   EXPECT_TRUE(get_view().is_shard_deleted(shard));
   wait_until([&] { return get_view().count_task_shards() == 3; });
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(Retirement, R9PhaseStartsWithoutATransferWhileTheRootShardHasNoOwner) {
+  get_settings().workload.phase_task_counts = {20'000, 1, 1, 20'000};
+  start_nodes(4, {.worker_count = 0});
+  const std::uint64_t drain_count = count_branch("chunks_drained");
+  wait_until([&] { return get_view().phase.index == 3; });
+  EXPECT_EQ(count_branch("chunks_drained"), drain_count);
+
+  // A run that resumes the phase must not start it again, although its starting shard is gone.
+  const ShardId shard = retire_shard(get_cluster().get_process(get_view().slots.front()));
+  ASSERT_EQ(shard, get_view().starting_shard);
+  wait_for_deletion(shard);
+  get_faults().suspend_run(get_coordinator());
+  ASSERT_EQ(finish_run(), RunStatus::suspended);
+  start_nodes(3);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

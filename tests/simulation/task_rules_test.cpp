@@ -161,7 +161,7 @@ TEST_P(TaskRules, R7TransferThatReachesRetiringShardIsRun) {
   });
   get_faults().reclaim_processes({&thief});
   wait_until([&] { return !thief.is_alive(); }, 400ms);
-  wait_for_branch("spare_shard_drained");
+  wait_for_branch("chunks_drained");
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

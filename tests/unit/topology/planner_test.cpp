@@ -250,6 +250,7 @@ TEST(Planner, DeletionAddsTheTotalsOnceAndWaitsForARunningSnapshot) {
   const ViewRequests requests{.deletions = {{retiring_shard, {.statistics = {.task_count = 7}}}}};
   View view = make_view_with_retiring_shard();
   view.recovery.started_snapshot = 1;
+  view.snapshot_origin.next_shard_id = view.next_shard_id;
   view = plan_view(view, requests);
   EXPECT_FALSE(view.is_shard_deleted(retiring_shard));
   view.recovery.settled_snapshot = 1;
