@@ -118,6 +118,9 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
   const double cpu_share = sample.cpu_share.value_or(1);
   const bool is_cpu_slow = cpu_share < (has_cpu_streak ? max_streak_cpu_share : max_slow_cpu_ratio);
   const bool is_link_slow = has_slow_link(sample);
+  if (sample.link && !is_link_slow) {
+    saturation_end_time_ = {};
+  }
   if (!is_cpu_slow && !is_link_slow) {
     comparison_.reset();
     return;
@@ -143,7 +146,7 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
   });
   comparison_->answered_sample_count =
       is_link_slow ? comparison_->answered_sample_count + (has_answer ? 1 : 0) : 0;
-  if (comparison_->answered_sample_count > 0 && comparison_->link.sample_count > 1) {
+  if (comparison_->answered_sample_count > 1) {
     const auto slow_count =
         std::ranges::count(std::views::values(comparison_->replies), true, &SpeedReply::is_link_slow);
     const bool is_alone =
