@@ -3,6 +3,7 @@
 import array
 import json
 import os
+import re
 import shutil
 import signal
 
@@ -65,15 +66,19 @@ def test_node_with_another_or_no_copy_is_refused(cluster, table):
     other_path = cluster.directory / "other.bin"
     other_path.write_bytes(contents[:-1] + b"\1")
 
-    def assert_refused(arguments, *expected_texts):
+    def assert_refused(arguments, *expected_patterns):
         for location in ([], get_seed_options(cluster, founder, "private")):
             node = cluster.start_node(*location, *arguments)
             node.assert_exit_code(1)
-            assert all(text in node.read_stderr() for text in expected_texts), node.read_stderr()
+            stderr = node.read_stderr()
+            assert all(re.search(pattern, stderr) for pattern in expected_patterns), stderr
             assert not node.read_events("joined")
 
     assert_refused(
-        ["--table", other_path, *LONG_SEARCH], "--table", "differs", str(other_path), str(table)
+        ["--table", other_path, *LONG_SEARCH],
+        "input file '--table' differs|the problem differs: --table is ",
+        re.escape(str(other_path)),
+        re.escape(str(table)),
     )
     table.unlink()
     assert_refused([], "lacks the job's input file '--table'", "No such file")

@@ -62,6 +62,7 @@ TEST_F(Failure, CrashIsReportedAndASuccessorAtTheAddressIsReached) {
 }
 
 TEST_F(Failure, ResetIsNotReportedAsAClose) {
+  options_.sentinel_count = 0;
   TestProcess& node = add_node();
   TestProcess& crashed = add_node();
   ASSERT_TRUE(deliver_message(node, crashed));
@@ -73,6 +74,7 @@ TEST_F(Failure, ResetIsNotReportedAsAClose) {
 }
 
 TEST_F(Failure, SentinelReportsACloseAlthoughACrashLeavesDataUnread) {
+  options_.sentinel_count = 0;
   TestProcess& node = add_node();
   options_.sentinel_count = 1;
   TestProcess& crashed = add_node();

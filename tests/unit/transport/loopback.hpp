@@ -57,8 +57,7 @@ class LoopbackTest : public testing::Test {
   TransportOptions options_{.token = "secret",
                             .handshake_timeout = std::chrono::seconds(60),
                             .stall_timeout = std::chrono::seconds(60),
-                            .idle_timeout = std::chrono::seconds(60),
-                            .sentinel_count = 0};
+                            .idle_timeout = std::chrono::seconds(60)};
   asio::io_context raw_io_context_;
 
  private:
