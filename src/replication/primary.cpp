@@ -228,6 +228,9 @@ void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_wind
   // R6: commits wait for the learner from the moment that it lags by less than one window.
   if (learner.window.get_sent() >= released_index_) {
     context_.trace_branch("learner_counted");
+    if (learner.commit_credit < 0) {
+      context_.trace_branch("learner_counted_under_back_pressure");
+    }
     learner.is_counted = true;
     learner.lag_deadline = context_.get_time() + context_.get_settings().get_retry_interval() / 4;
   }

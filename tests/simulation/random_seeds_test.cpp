@@ -23,16 +23,23 @@ TEST_P(RandomSeeds, PassAllChecks) {
 
 INSTANTIATE_TEST_SUITE_P(Blocks, RandomSeeds, testing::Range<std::uint64_t>(0, 8));
 
-/// The parameter is a seed.
+/// The parameter is the first of consecutive seeds. They run until one promotes a learner while commits are
+/// held back for it, because a change to the protocol changes which seeds do.
 using LargeResults = testing::TestWithParam<std::uint64_t>;
 
 TEST_P(LargeResults, PassAllChecks) {
-  const SimulationReport report = run_random_simulation(GetParam(), {.has_large_results = true});
-  EXPECT_EQ(report.failure, "");
-  EXPECT_TRUE(report.branch_counts.contains("result_collection_started"));
+  constexpr std::uint64_t max_seed_count = 25;
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + max_seed_count; ++seed) {
+    const SimulationReport report = run_random_simulation(seed, {.has_large_results = true});
+    ASSERT_EQ(report.failure, "") << "seed " << seed;
+    if (report.branch_counts.contains("result_collection_started") &&
+        report.branch_counts.contains("learner_counted_under_back_pressure")) {
+      return;
+    }
+  }
+  FAIL() << "no seed collects a result and promotes a learner while commits are held back";
 }
 
-// Each of these seeds promotes a learner while commits are held back for it.
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeResults, testing::Values(12, 69, 256));
 
 TEST(Determinism, SeedDeterminesEveryEvent) {
