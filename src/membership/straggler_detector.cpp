@@ -81,7 +81,10 @@ void StragglerDetector::on_reply(const Sender& sender, const SpeedReply& reply) 
     return;
   }
   SpeedReply& known = comparison_->replies[sender.id];
-  known.cpu_share = reply.cpu_share ? reply.cpu_share : known.cpu_share;
+  // A neighbor that stalls like this node has an occasional good sample, so the worst one counts.
+  if (reply.cpu_share) {
+    known.cpu_share = std::min(*reply.cpu_share, known.cpu_share.value_or(1));
+  }
   known.is_link_slow = reply.is_link_slow;
   // Noise only slows a link test, so the best one counts.
   if (reply.link && (!known.link || reply.link->bytes_per_second > known.link->bytes_per_second)) {
@@ -201,7 +204,9 @@ std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& samp
   }
   const auto& [replies, cpu, link, answered_sample_count, cpu_time] = *comparison_;
   const double cpu_share = find_median(cpu_shares, replies.size(), std::greater()).value_or(0);
-  if (has_lasted(cpu, 1) && cpu_time < max_slow_cpu_ratio * cpu_share * cpu.duration) {
+  // The samples of an overloaded cluster vary too much for a short comparison.
+  const int cpu_period_count = cpu_share < max_streak_cpu_share ? max_comparison_period_count : 1;
+  if (has_lasted(cpu, cpu_period_count) && cpu_time < max_slow_cpu_ratio * cpu_share * cpu.duration) {
     return fmt::format("it got {:.1f}% of the CPU time that it needed, and its neighbors {:.0f}%",
                        100 * to_seconds(cpu_time) / to_seconds(cpu.duration), 100 * cpu_share);
   }
