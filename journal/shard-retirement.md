@@ -28,7 +28,7 @@ Each rule of R15 to R18 was then removed from the code in turn, nine mutations i
 |---|---|---|
 | Retiring is derived: a loaded task shard without an owner, other than the root | A flag in the view | It would always have that value. |
 | One wave type reports references and emptiness, and never waits for a drain | Two waves that wait for their condition, like those of termination | One shard with a large result would delay all others, and each view would restart the wait. |
-| At most eight waves per lease | A wave after each view | A burst of leaves has tens of views. A shard now lives for 0.25 to 0.5 s after its drain, which nothing waits for. |
+| Eight waves per lease, and one more after each that finds a new unreferenced shard | A wave after each view | A burst of leaves has tens of views, and nothing waits for a deletion. |
 | The planner keeps the shards of a running snapshot | A shard with an unwritten capture answers that it is not empty | Its answer can precede the view that starts the snapshot. |
 | Later shards are deleted during a snapshot, whose origin holds the totals | No deletion at all during a snapshot, as I first built it | With slow storage and churn, thousands of empty shards would pile up in the view. |
 
@@ -56,9 +56,13 @@ four nodes, on a loaded host, three alternating runs:
 
 | ms per round | 86cb869 | The root shard starts each phase | The shard of the first slot does |
 |---|---|---|---|
-ROUNDS
+| One task | 1.09, 1.12, 1.18 | 3.49, 4.10, 3.32 | 1.38, 1.13, 1.29 |
+| 2,000 tasks of 2 µs | 5.66, 5.48, 4.91 | 7.56, 6.92, 6.69 | 5.88, 5.64, 5.64 |
 
-The view now names the starting shard of its phase, and the manifest stores it.
+The last column also contains other changes of the same day. The view now names the starting shard of its phase, and the manifest stores it.
+
+That broke 16 of the fixed seeds. A phase without transfers ends after one wave, and the root shard, now idle from the start, answered it before the phase's solution lines arrived, so the job
+compared the file with an outdated digest. Counting those payloads would unbalance the counters of a snapshot of format 1. So a job with a solution file takes two waves unless the root shard starts the phase.
 
 ## What could be deleted
 
@@ -78,8 +82,42 @@ does, and fails without the guard.
 
 ## Measurements
 
-MEASUREMENTS
+All real figures come from one host with 32 cores, at a load average of 25 to 60 from other jobs, so times are noisy. `measure_shrink.py` goes from 10 nodes to 200 and back, with a histogram of 10,000 keys:
+
+| | Task shards | Snapshot, MB | Anonymous memory per node, MB |
+|---|---|---|---|
+| Before the growth | 10 | 1.4 | 3.0 |
+| After the shrink, 86cb869 | 200 | 27.8 | 29.3 |
+| With deletion | 10 | 1.7 | 21.7 |
+| And a trim of the heap | 10 | 1.7 | 5.8 |
+| A snapshot of 86cb869 with 200 task shards and 24.8 MB, resumed on 10 nodes | 10, after 0.6 s | 1.5 | 3.9 |
+
+The resumed job ended with the exact result.
+
+**Deletion alone hardly lowered the resident size.** The nodes that stay hold every leaver's shard for a moment, and malloc keeps what is freed. A node now calls `malloc_trim` once its replica count has halved and
+been steady for 2 s. A trim holds the lock of the network thread's arena, and took 0.21 to 0.28 s for 1 GiB, so a node above 256 MiB skips it and keeps the free heap for reuse. Trimming after each
+deletion would not bound the pause, since one view can also drop gigabytes of objects.
+
+| | 86cb869 | With retirement |
+|---|---|---|
+| Start to busy after a shrink from 40 nodes to 10, median of 20 joiners, three alternating runs, ms | 22.0, 16.3, 19.0 | 12.9, 16.9, 14.2 |
+| The same, maximum | 45, 20, 33 | 18, 26, 21 |
+| 400 nodes under `high_churn.txt` (**simulated**): start to busy, p50 and p99, ms | 21.1, 53.0 | 16.5, 32.7 |
+| The same: notice to exit, p99, ms; efficiency | 97; 99.93% | 94; 99.94% |
+| The same: channel counters per node after the shrink to 350 | 149 | 50 |
+| 5 of 8 nodes leave about a second before the end, with 21 MB of result each: last task to done, s | 1.91, 1.90, 2.00 | 2.00, 2.58, 2.44 |
+| The same: notice to exit, s | 0.55, 0.85, 0.94 | 0.83, 0.57, 1.01 |
+
+The second to last row is the price of R18.
+
+I had hoped that `membership`, `topology`, `replication` and `tasks` would shrink. They grew: the four special cases were about 90 lines, and moving results, the invariants of views and the reader of format 1 are more.
 
 ## Failed seeds
 
-SEEDS
+Of 46,000 fresh random seeds and 400 with large results, on three builds, four failed. None lost a task or a result.
+
+| Seed | Cause |
+|---|---|
+| 217620, `shard count` | The check was wrong. A slow snapshot kept the shard, and a new coordinator then needed two waves. The deadline no longer counts the time in a snapshot. |
+| 213380, `optimum` | An unconfirmed provisional record became exact in the next phase, which does not involve retirement. |
+| 405012, 406952 | A slow or paused loader in the parallel restore, likewise. |
