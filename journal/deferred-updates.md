@@ -42,7 +42,7 @@ now flushes at every twelfth checkpoint interval (9.6 s) instead of every fourth
 
 With a join or leave every 3 s, reads included an `add` after up to 18 s, against the promised 10 s. All task shards of a node shared one timer, so each flush of a departed
 node's shard restarted that of the node's own. The timer now belongs to the own shard, and other shards flush at once. Twelve intervals plus a checkpoint were 10.4 s even
-without churn, so a busy shard flushes at every tenth. That is a fifth more flushes; their cost was not measured again. The longest delay is now 9.9 s, with leaves or crashes.
+without churn, so a busy shard flushes at every tenth. That is a fifth more flushes; their cost was not measured again. The longest delay is now 9.9 s with leaves. With crashes one of three runs reached 9.9 to 10.9 s.
 
 ## Back pressure
 

@@ -55,9 +55,15 @@ for the link, because a short test underestimates the fast side. A node that is 
 - The verdict could come, and its report be too late, so `status` named nobody. Only a member can report, so such a node joins once more and leaves at once.
 - That join sent several requests, which the link delayed. One admitted the node again during its backoff, and the cycle repeated nine times. A node that is admitted
   during its backoff now reports itself at once.
+- A node that was cut off from its peers, while clients still reached it, looked saturated. So did one on the small side of a partition. A slow link sample now counts only if a neighbor
+  answered during it. Three of 9,000 seeds and one test on real processes had shown that.
+- Every sample had to be below a tenth, so one longer time slice restarted the comparison. On a host at a load of 140, the job with rounds once took 1.40 times as long. A streak now
+  tolerates samples up to a quarter, and its mean decides.
+- When all nodes stalled at random, the neighbors' latest samples could happen to be good. Their worst samples now count, and below a quarter the comparison lasts three leases. None of 300
+  simulated runs of a minute then had a straggler.
 - In the simulator a founder with a saturated uplink made a joiner look slow. The model had counted bytes when they were queued.
 
 ## Healthy nodes
 
 On real processes, nobody was removed with a third of a core, with all nodes stopped for 95% of the time, or with one long task among four idle nodes
-that shared one core with 30 busy loops. A node that shared its core with 40 busy loops was removed after 2.6 s. [Performance](../docs/performance.md#slow-nodes) has the costs.
+that shared one core with 30 busy loops. A node that shared its core with 40 busy loops was removed after 2.6 s. [Performance](../docs/performance.md#slow-nodes) has the costs. Its link rows precede the fixes for delayed join requests and outages, and its CPU rows the rule on the worst samples.
