@@ -38,3 +38,10 @@ before, because the opposite error never ends. The voters still count a node tha
 
 A root-only test creates a control group of 200 MiB below its own. The kernel killed three nodes in turn, each had sent its alert, and the
 fourth failed the job with "out of memory". That ran with version 1 of the interface. The test's branch for version 2 has not run.
+
+## Loading a snapshot
+
+A restart fills each node to about half of its limit within a second, which looks like a task that is about to exhaust the memory. A
+reclaim without notice during the load then counted as a task crash, and three such nodes failed a healthy job. A node with sizable replicas
+sends no alert for growth that began while a shard was unloaded, or while it received a copy. **Wrong guess:** the first condition alone. The
+backups fill after the primaries have loaded, and alerted in 3 of 3 runs.

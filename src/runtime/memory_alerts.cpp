@@ -85,18 +85,21 @@ Time MemoryAlerts::poll(Time now) {
   return std::min(sample_time, send_time_);
 }
 
-/// The death of this node would then say nothing about the tasks. Without a larger member, it says that the
-/// job's state exceeds the cluster's memory, and the job must not restart forever.
+/// The death of this node would then say nothing about the tasks. Without a larger member, and unless
+/// existing state is being loaded or copied, it says that the job's state exceeds the cluster's memory, and
+/// the job must not restart forever.
 bool MemoryAlerts::is_filled_by_replicas() const {
   const ViewPointer view = node_->get_view();
   const Member* self = view ? view->find_member(node_->get_id()) : nullptr;
   if (self == nullptr) {
     return false;
   }
+  bool is_copying = view->has_unloaded_shard();
   std::uint64_t replica_bytes = 0;
   for (const ShardConfig& shard : view->shards) {
     if (shard.id != self->task_shard &&
         (shard.has_replica(self->id) || shard.find_learner(self->id) != nullptr)) {
+      is_copying |= shard.find_learner(self->id) != nullptr;
       const auto replica = node_->get_replicas().find(shard.id);
       replica_bytes +=
           replica != node_->get_replicas().end() ? get_memory_bytes(*replica->second) : shard.memory_bytes;
@@ -104,9 +107,10 @@ bool MemoryAlerts::is_filled_by_replicas() const {
   }
   const std::uint64_t limit = self->process.memory_limit_bytes;
   // A replica that grows quickly also has log entries and messages of several times its size.
-  return replica_bytes >= limit / 16 && std::ranges::any_of(view->members, [limit](const Member& member) {
-           return member.process.memory_limit_bytes >= limit + limit / 4;
-         });
+  return replica_bytes >= limit / 16 &&
+         (is_copying || std::ranges::any_of(view->members, [limit](const Member& member) {
+            return member.process.memory_limit_bytes >= limit + limit / 4;
+          }));
 }
 
 void MemoryAlerts::set_alerting(bool is_alerting) {

@@ -64,7 +64,10 @@ class DiskShardReader::Source {
   /// Pushes the pieces, and returns the last event.
   LoadEvent read_shard(const std::filesystem::path& snapshot_path, ShardId id, EventQueue& events) {
     try {
-      if (!reader_ && !(reader_ = SnapshotReader::open_snapshot(snapshot_path))) {
+      if (!reader_) {
+        reader_ = SnapshotReader::open_snapshot(snapshot_path);
+      }
+      if (!reader_) {
         throw DecodeError("the manifest is missing");
       }
       reader_->read_shard(id, [&events](Bytes piece) {

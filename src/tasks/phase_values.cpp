@@ -57,7 +57,7 @@ std::optional<ValueHandle> PhaseValues::poll_output_handle(const SharedBytes& ou
   if (!value) {
     return std::nullopt;
   }
-  const ValueHandle handle = value->get_handle();
+  ValueHandle handle = value->get_handle();
   if (!handle.id || handle.id == output_->committed_id) {
     return handle;
   }

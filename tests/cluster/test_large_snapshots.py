@@ -166,6 +166,18 @@ def test_snapshot_that_no_node_can_hold_waits_for_enough_nodes(cluster):
     assert state.finish_job(nodes)["statistics"]["run_count"] == 2
 
 
+def test_loading_a_snapshot_sends_no_memory_alert(cluster):
+    """With an alert, a kill of the node would count as a crash of a task."""
+    state = StateSearch(cluster, entry_count=20_000, value_size=10_000)
+    nodes = state.start_job(4)
+    cluster.take_snapshot()
+    cluster.kill_nodes(nodes)
+    state.set_limits(memory_limit_bytes=200 * MEGABYTE)
+    nodes = cluster.start_nodes(5, worker_count=1)
+    state.finish_job(nodes)
+    assert [node.read_events("memory_alert") for node in nodes] == [[]] * 5
+
+
 @pytest.mark.parametrize("has_previous_snapshot", [True, False])
 def test_corruption_that_a_loader_finds_never_starts_from_the_root_tasks(
     cluster, state, has_previous_snapshot
