@@ -105,7 +105,7 @@ void ResultHandover::update_duty() {
       values_.poll_committed_value(result_, is_broadcast_ ? Audience::all_members : Audience::one_node);
   const Duration timeout = context_.get_settings().lease * download_timeout_lease_count;
   if (text && has_turn_) {
-    duty_ = {.kind = ResultDuty::Kind::store, .text = *text};
+    duty_ = {.kind = ResultDuty::Kind::store, .text = text};
     write_deadline_ = context_.schedule_after(context_.get_settings().recovery_timeout +
                                               (max_write_time_per_byte * text->size()));
   } else if (!text &&

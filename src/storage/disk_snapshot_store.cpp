@@ -117,7 +117,11 @@ class DiskSnapshotStore::Writer {
   /// After an error the file takes no further shard. It keeps the completed ones, which a manifest may name.
   template <typename Operation>
   void attempt_write(const Operation& operation) {
-    if (!error_ && (error_ = capture_error(operation))) {
+    if (error_) {
+      return;
+    }
+    error_ = capture_error(operation);
+    if (error_) {
       file_.reset();
       std::error_code ignored;
       std::filesystem::resize_file(path_, completed_size_, ignored);

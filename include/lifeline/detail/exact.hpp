@@ -69,7 +69,7 @@ template <Number T, Narrowing Mode, Number Source>
   static_assert(Integer<Source> || (!Integer<T> && sizeof(T) >= sizeof(Source)),
                 "lifeline: this floating-point value would be rounded to an integer or to a narrower type; "
                 "declare the receiving type as `double`, or round with an explicit cast");
-  T converted = static_cast<T>(value);
+  T converted = static_cast<T>(value);  // NOLINT(bugprone-signed-char-misuse): an int8_t is a number.
   if constexpr (Integer<Source> && Mode == Narrowing::fail && !std::is_same_v<T, Source>) {
     bool is_exact = false;
     if constexpr (Integer<T>) {

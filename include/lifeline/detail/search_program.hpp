@@ -234,7 +234,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
 
   [[nodiscard]] bool is_input_shared(std::uint64_t phase_index) const override {
     return [&]<typename... Search>(std::variant<Search...>*) {
-      return !(SearchPhases<Search>::is_set_up({.index = phase_index}) && ...);
+      return !(SearchPhases<Search>::is_set_up({.index = phase_index, .input = {}}) && ...);
     }(static_cast<Searches*>(nullptr));
   }
 
