@@ -122,8 +122,12 @@ void LivenessChecker::check_process(const Process& process) {
   const ProcessHistory& history = process.get_history();
   const ProcessActivity& activity = activities_.at(process.get_index());
   if (process.is_leaving()) {
-    check_property(!is_overdue(history.leave_time, leave_timeout), "liveness", "leaver p{} has not exited",
-                   process.get_index());
+    const Workload& workload = cluster_->get_settings().workload;
+    const Duration longest_task_duration =
+        workload.long_task_period > 0 ? workload.long_task_duration : workload.task_duration;
+    const Duration finishing_time = std::min(longest_task_duration, NodeOptions{}.leave_timeout / 2);
+    check_property(!is_overdue(history.leave_time, finishing_time + leave_timeout), "liveness",
+                   "leaver p{} has not exited", process.get_index());
   } else if (history.is_straggler) {
     const Duration backoff = get_straggler_backoff(history);
     check_property(

@@ -19,6 +19,7 @@ namespace {
 using Style = ChartSeries::Style;
 
 constexpr double nanoseconds_per_second = 1e9;
+constexpr double min_charted_task_age_s = 1;
 constexpr std::size_t max_result_text_size = 4000;
 
 constexpr const char* page_head = R"(<!DOCTYPE html>
@@ -111,6 +112,10 @@ class ReportPage {
       page += format_time_chart("Workers", {busy_workers_, workers_}, duration_s_);
       page += format_time_chart("Membership changes", {joins_, leaves_, crashes_}, duration_s_);
       page += format_time_chart("Committed tasks per second", {task_rate_}, duration_s_);
+      if (std::ranges::max(oldest_task_.points, {}, &ChartSeries::Point::value).value >=
+          min_charted_task_age_s) {
+        page += format_time_chart("Age of the oldest running task", {oldest_task_}, duration_s_);
+      }
     }
     return page + format_time_accounts() + format_outcome() + "</body></html>\n";
   }
@@ -128,6 +133,8 @@ class ReportPage {
       nodes_.points.push_back({time_s, static_cast<double>(sample.node_count)});
       workers_.points.push_back({time_s, static_cast<double>(sample.worker_count)});
       busy_workers_.points.push_back({time_s, static_cast<double>(sample.totals.busy_worker_count)});
+      oldest_task_.points.push_back(
+          {time_s, static_cast<double>(sample.totals.oldest_task_age_ns) / nanoseconds_per_second});
       joins_.points.push_back({time_s, static_cast<double>(sample.join_count) - previous.join_count});
       leaves_.points.push_back(
           {time_s, static_cast<double>(previous.get_leave_count()) - sample.get_leave_count()});
@@ -164,6 +171,12 @@ class ReportPage {
            static_cast<double>(std::max<std::uint64_t>(work_.granted_worker_ns, 1));
   }
 
+  /// A job that has finished has no running task.
+  [[nodiscard]] std::uint64_t get_unpublished_ns() const {
+    const bool is_finished = data_.result && data_.result->state == RunState::finished;
+    return is_finished || data_.timeline.empty() ? 0 : data_.timeline.back().totals.unpublished_worker_ns;
+  }
+
   [[nodiscard]] std::string format_summary() const {
     std::string entries;
     const auto add_entry = [&entries](std::string_view id, std::string_view label, std::string_view value) {
@@ -185,6 +198,8 @@ class ReportPage {
     }
     add_entry("task_count", "Tasks", format_quantity(static_cast<double>(work_.task_count)));
     add_entry("efficiency", "Efficiency", fmt::format("{:.1f}%", get_percentage(work_.busy_worker_ns)));
+    add_entry("repeated_work", "Repeated work",
+              fmt::format("{:.1f}%", 100 * work_.get_repeated_fraction(get_unpublished_ns())));
     add_entry("join_count", "Joins", count_events(joins_));
     add_entry("leave_count", "Leaves", count_events(leaves_));
     add_entry("crash_count", "Crashes", count_events(crashes_));
@@ -202,12 +217,10 @@ class ReportPage {
           "<tr><td>{}</td><td>{}</td><td>{:.2f}%</td></tr>", format_legend_entry(label, color),
           format_duration(static_cast<double>(time_ns) / nanoseconds_per_second), get_percentage(time_ns));
     };
-    std::uint64_t remaining_ns = work_.granted_worker_ns;
     for (const TimeAccount& account : time_accounts) {
       add_account(account.label, account.color, work_.*account.time_ns);
-      remaining_ns -= std::min(remaining_ns, work_.*account.time_ns);
     }
-    add_account("Unpublished or rolled back", "#999999", remaining_ns);
+    add_account("Unpublished or rolled back", "#999999", work_.get_remainder_ns());
     return fmt::format(
         "<h2>Where the workers' time went</h2><div class=\"shares\">{}</div><table>{}</table>\n", shares,
         rows);
@@ -241,6 +254,7 @@ class ReportPage {
   ChartSeries joins_{.name = "joins", .color = "#009e73", .style = Style::bars};
   ChartSeries leaves_{.name = "leaves", .color = "#56b4e9", .style = Style::bars};
   ChartSeries crashes_{.name = "crashes", .color = "#d55e00", .style = Style::bars};
+  ChartSeries oldest_task_{.name = "seconds", .color = "#e69f00", .style = Style::area};
   ChartSeries task_rate_{.name = "tasks/s", .color = "#0072b2", .style = Style::area};
 };
 

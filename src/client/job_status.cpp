@@ -59,6 +59,19 @@ std::uint64_t JobStatus::get_rejected_message_count() const {
   return sum_over_nodes(members, [](const NodeStatus& node) { return node.rejected_message_count; });
 }
 
+double JobStatus::get_repeated_work_fraction() const {
+  return work.get_repeated_fraction(
+      sum_over_nodes(members, [](const NodeStatus& node) { return node.unpublished_worker_ns; }));
+}
+
+const MemberStatus* JobStatus::find_member_with_oldest_task() const {
+  const auto get_age = [](const MemberStatus& member) {
+    return member.node ? member.node->oldest_task_age : Duration();
+  };
+  const auto member = std::ranges::max_element(members, {}, get_age);
+  return member != members.end() && get_age(*member) > Duration() ? &*member : nullptr;
+}
+
 JobStatus StatusCollector::collect_status(Duration timeout) {
   JobStatus status = collect_once(timeout);
   // A shard that changes its primary during a collection is reported by neither node.

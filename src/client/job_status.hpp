@@ -42,6 +42,10 @@ struct JobStatus {
   [[nodiscard]] std::uint64_t get_worker_count() const;
   [[nodiscard]] std::uint64_t get_busy_worker_count() const;
   [[nodiscard]] std::uint64_t get_rejected_message_count() const;
+  [[nodiscard]] double get_repeated_work_fraction() const;
+
+  /// Returns null if no member that answered has a busy worker.
+  [[nodiscard]] const MemberStatus* find_member_with_oldest_task() const;
 };
 
 JobStatus make_final_status(const JobEnd& end);

@@ -41,6 +41,7 @@ nlohmann::ordered_json make_member_json(const MemberStatus& status, const RunDes
           {"state", status.get_state_name()},
           {"worker_count", member.process.worker_count},
           {"busy_worker_count", node.load.busy_worker_count},
+          {"oldest_task_seconds", to_seconds(node.oldest_task_age)},
           {"task_count", node.task_count},
           {"object_count", node.object_count},
           {"object_shards", list_object_shards(run.view, member.id)},
@@ -145,6 +146,14 @@ std::string format_summary(const JobStatus& status) {
                            ? fmt::format(", {} per second", format_quantity(*status.tasks_per_second))
                            : ""));
   add_line("efficiency", describe_efficiency(status));
+  add_line("repeated", fmt::format("{:.1f}% of the time in tasks was rolled back",
+                                   100 * status.get_repeated_work_fraction()));
+  if (const MemberStatus* member = status.find_member_with_oldest_task()) {
+    const double age_s = to_seconds(member->node->oldest_task_age);
+    add_line("oldest task",
+             age_s < 1 ? "under 1 s"
+                       : fmt::format("{}, on node {}", format_duration(age_s), to_number(member->member.id)));
+  }
   if (status.best_bound) {
     add_line("best bound", *status.best_bound);
   }
@@ -216,6 +225,9 @@ std::string format_status_json(const JobStatus& status) {
     document["unreported_shard_count"] = status.unreported_shard_count;
     document["granted_worker_seconds"] = to_seconds(Duration(status.work.granted_worker_ns));
     document["busy_worker_seconds"] = to_seconds(Duration(status.work.busy_worker_ns));
+    document["repeated_work_fraction"] = status.get_repeated_work_fraction();
+    const MemberStatus* member = status.find_member_with_oldest_task();
+    document["oldest_task_seconds"] = member == nullptr ? 0 : to_seconds(member->node->oldest_task_age);
   }
   if (status.tasks_per_second) {
     document["tasks_per_second"] = *status.tasks_per_second;

@@ -46,6 +46,10 @@ void Coordinator::on_view() {
   }
   std::erase_if(requests_.leaves, [&](NodeId id) {
     const Member* member = view.find_member(id);
+    return member == nullptr || member->has_stopped();
+  });
+  std::erase_if(requests_.finishing_leaves, [&](NodeId id) {
+    const Member* member = view.find_member(id);
     return member == nullptr || member->is_leaving;
   });
   std::erase_if(requests_.object_homes, [&](NodeId id) { return view.find_member(id) == nullptr; });
@@ -92,6 +96,9 @@ void Coordinator::on_report(Report report) {
   }
   for (const NodeId id : report.leaves) {
     needs_plan_ |= requests_.leaves.insert(id).second;
+  }
+  for (const NodeId id : report.finishing_leaves) {
+    needs_plan_ |= requests_.finishing_leaves.insert(id).second;
   }
   for (Straggler& straggler : report.stragglers) {
     if (context_.get_view().find_member(straggler.id) != nullptr) {
@@ -276,7 +283,8 @@ void Coordinator::update_voter_candidates() {
   voter_candidates_ = planner_.choose_voters(view, [&](NodeId id) {
     const bool is_evicted = std::ranges::count(requests_.evictions, id, &Eviction::node) > 0;
     const bool is_silent = detector_.get_silence(id) >= context_.get_settings().get_takeover_timeout();
-    return !is_evicted && !requests_.leaves.contains(id) && (view.is_voter(id) || !is_silent);
+    return !is_evicted && !requests_.leaves.contains(id) && !requests_.finishing_leaves.contains(id) &&
+           (view.is_voter(id) || !is_silent);
   });
 }
 

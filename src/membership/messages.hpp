@@ -137,6 +137,7 @@ struct Report {
   static constexpr Lane lane = Lane::control;
   std::vector<ProcessInfo> joins;
   std::vector<NodeId> leaves;
+  std::vector<NodeId> finishing_leaves;  ///< See ViewRequests.
   std::vector<Straggler> stragglers;
   std::vector<Suspicion> suspicions;
   std::vector<Promotion> promotions;

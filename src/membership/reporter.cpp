@@ -48,6 +48,7 @@ void Reporter::submit_own_report(Report report) {
 void Reporter::relay_report(Report report) {
   append_elements(batch_.joins, report.joins);
   append_elements(batch_.leaves, report.leaves);
+  append_elements(batch_.finishing_leaves, report.finishing_leaves);
   append_elements(batch_.stragglers, report.stragglers);
   append_elements(batch_.suspicions, report.suspicions);
   append_elements(batch_.promotions, report.promotions);

@@ -164,7 +164,7 @@ const char* View::find_snapshot_blocker() const {
 }
 
 bool View::are_all_leaving() const {
-  return std::ranges::all_of(members, &Member::is_leaving);
+  return std::ranges::all_of(members, &Member::has_stopped);
 }
 
 bool View::needs_evacuation() const {

@@ -37,9 +37,11 @@ struct Member {
   NodeId id = NodeId::none;
   ProcessInfo process;
   bool is_leaving = false;
-  ShardId task_shard = ShardId::none;  ///< The active task shard; `none` unless is_working().
+  /// The active task shard; `none` unless the member is working, or is a leaver that finishes its tasks.
+  ShardId task_shard = ShardId::none;
 
   [[nodiscard]] bool is_working() const { return process.worker_count > 0 && !is_leaving; }
+  [[nodiscard]] bool has_stopped() const { return is_leaving && task_shard == ShardId::none; }
   friend bool operator==(const Member&, const Member&) = default;
 };
 

@@ -21,6 +21,9 @@ struct ViewRequests {
   std::vector<Eviction> evictions;
   std::map<ProcessNonce, ProcessInfo> joins;
   std::set<NodeId> leaves;
+  /// These leavers keep their task shards until they appear in `leaves`, so that their running tasks can
+  /// finish.
+  std::set<NodeId> finishing_leaves;
   std::set<Promotion> promotions;
   std::set<LoadedShard> loaded_shards;
   std::map<ShardId, ShardTotals> deletions;  ///< Retiring shards that are empty for good (R15).

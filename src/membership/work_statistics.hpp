@@ -27,6 +27,13 @@ struct WorkStatistics {
     return granted_worker_ns - std::min(granted_worker_ns, accounted_ns);
   }
 
+  /// The share of the time in tasks that was rolled back, if `unpublished_ns` of the remainder are not.
+  [[nodiscard]] double get_repeated_fraction(std::uint64_t unpublished_ns) const {
+    const std::uint64_t remainder_ns = get_remainder_ns();
+    return static_cast<double>(remainder_ns - std::min(remainder_ns, unpublished_ns)) /
+           static_cast<double>(std::max<std::uint64_t>(busy_worker_ns + remainder_ns, 1));
+  }
+
   void merge(const WorkStatistics& other) {
     task_count += other.task_count;
     granted_worker_ns += other.granted_worker_ns;

@@ -15,6 +15,8 @@ constexpr Duration admission_timeout = std::chrono::seconds(1);
 constexpr Duration min_straggler_delay = std::chrono::minutes(1);
 constexpr Duration max_straggler_delay = std::chrono::minutes(16);
 
+constexpr Duration preferred_handover_time = std::chrono::seconds(5);
+
 }  // namespace
 
 Node::Lifecycle::Lifecycle(NodeOptions options, NodeDependencies dependencies)
@@ -95,7 +97,7 @@ void Node::Lifecycle::start_member(ViewPointer view) {
     member_->declare_straggler(straggler_cause_);
   }
   if (leave_start_time_ != never) {
-    member_->begin_leave();
+    member_->begin_leave(get_finish_deadline());
   }
 }
 
@@ -106,7 +108,7 @@ void Node::Lifecycle::begin_leave() {
   leave_start_time_ = get_time();
   environment_.log_event("leaving", {});
   if (member_) {
-    member_->begin_leave();
+    member_->begin_leave(get_finish_deadline());
   }
 }
 
@@ -116,18 +118,10 @@ void Node::Lifecycle::add_recovery_request(const RecoveryState& request) {
   requests_.recovery = std::move(merged);
 }
 
-void Node::Lifecycle::check_task_crashes(const View& view) {
-  if (!task_crash_cause_ || requests_.end) {
-    return;
-  }
-  std::set<ProcessNonce> crashed_processes = view.recovery.crashed_processes;
-  crashed_processes.insert(options_.process.nonce);
-  if (crashed_processes.size() >= max_task_crash_count) {
-    requests_.end = EndRequest{
-        .state = RunState::failed,
-        .cause = fmt::format("task_crashed: tasks have crashed {} node processes, the last one at {} with {}",
-                             crashed_processes.size(), options_.process.address, *task_crash_cause_)};
-  }
+/// The rest of the leave timeout is for the task shard's handover, or for the final snapshot.
+Time Node::Lifecycle::get_finish_deadline() const {
+  const Duration timeout = options_.leave_timeout;
+  return leave_start_time_ + timeout - std::clamp(preferred_handover_time, timeout / 4, timeout / 2);
 }
 
 bool Node::Lifecycle::agree_on_search(const View& view) {
@@ -201,7 +195,6 @@ Time Node::Lifecycle::poll_join_values(Joiner& joiner) {
 }
 
 Time Node::Lifecycle::poll_member(MemberStack& member) {
-  check_task_crashes(member.get_context().get_view());
   const Time wake_time = member.poll(requests_);
   Membership& membership = member.get_membership();
   const View& view = member.get_context().get_view();

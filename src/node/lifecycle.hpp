@@ -22,7 +22,6 @@ class Node::Lifecycle {
   void load_job(JobDefinition job);
   void start_member(ViewPointer view);
   void add_recovery_request(const RecoveryState& request);
-  void check_task_crashes(const View& view);
   /// Returns whether it has added a request.
   bool agree_on_search(const View& view);
   void begin_leave();
@@ -30,6 +29,7 @@ class Node::Lifecycle {
   Time poll_join_values(Joiner& joiner);
   Time poll_member(MemberStack& member);
   Time poll_leave();
+  [[nodiscard]] Time get_finish_deadline() const;
   void on_removed(MemberStack& member);
   Duration choose_rejoin_delay(MemberStack& member);
   Duration choose_straggler_delay();
@@ -50,7 +50,6 @@ class Node::Lifecycle {
   ViewPointer last_view_;  ///< Valid while `member_` is null.
   NodeId last_id_ = NodeId::none;
   Report requests_;  ///< The `end` and `recovery` that the owner has asked for.
-  std::optional<std::string> task_crash_cause_;
   std::optional<NodeExit> exit_;
   Time join_deadline_ = never;
   Time leave_start_time_ = never;

@@ -110,7 +110,8 @@ void MemberStack::on_connection_refused(const Address& address) {
   membership_.on_connection_refused(address);
 }
 
-void MemberStack::begin_leave() {
+void MemberStack::begin_leave(Time finish_deadline) {
+  finish_deadline_ = finish_deadline;
   context_.update_time();
   tasks_.stop_workers();
   leave_report_time_ = context_.get_time() + final_checkpoint_timeout;
@@ -181,9 +182,7 @@ void MemberStack::poll_layers(Report report) {
   snapshots_.poll(recovery);
   report.recovery = recovery == decided_recovery ? std::nullopt : std::optional(std::move(recovery));
   poll_speed(report);
-  if (should_report_leave()) {
-    report.leaves.push_back(context_.get_self());
-  }
+  report_leave(report);
   membership_.poll(std::move(report));
   termination_.poll();
   deleter_.poll();
@@ -210,14 +209,28 @@ void MemberStack::poll_speed(Report& report) {
   }
 }
 
-bool MemberStack::should_report_leave() {
-  if (leave_report_time_ == never || context_.get_view().find_member(context_.get_self())->is_leaving) {
-    return false;
+/// A leaver with a long task first reports that it is finishing, which moves its other replicas and its vote.
+/// So if it is killed before `finish_deadline_`, it loses only its running tasks.
+void MemberStack::report_leave(Report& report) {
+  const Member& self = *context_.get_view().find_member(context_.get_self());
+  if (leave_report_time_ == never || self.has_stopped()) {
+    return;
   }
   if (tasks_.is_final_checkpoint_committed()) {
-    leave_report_time_ = {};
+    leave_report_time_ = finish_deadline_ = {};
   }
-  return context_.is_due(leave_report_time_);
+  if (!context_.is_due(leave_report_time_)) {
+    return;
+  }
+  if (!self.is_leaving && !workers_.has_task_to_finish()) {
+    finish_deadline_ = {};
+  }
+  if (context_.is_due(finish_deadline_)) {
+    report.leaves.push_back(self.id);
+  } else if (!self.is_leaving) {
+    context_.trace_branch("leaver_finishes_tasks");
+    report.finishing_leaves.push_back(self.id);
+  }
 }
 
 NodeStatus MemberStack::get_status() const {
@@ -233,6 +246,8 @@ NodeStatus MemberStack::get_status() const {
           .sent_transfer_count = victim_.get_transfer_count(),
           .received_transfer_count = received_transfer_count_,
           .load = workers_.get_load(),
+          .oldest_task_age = workers_.get_oldest_task_age(),
+          .unpublished_worker_ns = tasks_.get_unpublished_worker_ns(),
           .snapshot_age = get_snapshot_age()};
 }
 

@@ -31,7 +31,8 @@ class MemberStack {
   void on_connection_refused(const Address& address);
 
   /// Stops the workers, commits their progress, and then asks the coordinator to move everything away.
-  void begin_leave();
+  /// Running tasks may finish until `finish_deadline`. Everything else is handed over at once.
+  void begin_leave(Time finish_deadline);
 
   /// Pings those of `contacts` that the view lacks. They reject this node if a later view has removed it.
   void ping_contacts(const std::vector<Address>& contacts);
@@ -64,7 +65,7 @@ class MemberStack {
   Neighborhood on_view();
   void on_leave_command(const Sender& sender, const LeaveCommand& command);
   void poll_layers(Report report);
-  [[nodiscard]] bool should_report_leave();
+  void report_leave(Report& report);
   void poll_speed(Report& report);
 
   Workers& workers_;
@@ -90,6 +91,7 @@ class MemberStack {
   ShardDeleter deleter_;
   TimelineSampler timeline_;
   Time leave_report_time_ = never;
+  Time finish_deadline_ = never;
   std::optional<Straggler> straggler_;  ///< This node.
   bool has_leave_command_ = false;
   std::uint64_t received_transfer_count_ = 0;

@@ -49,11 +49,6 @@ std::optional<SnapshotId> Node::request_snapshot() {
   return lifecycle_->member_ ? std::optional(lifecycle_->member_->request_snapshot()) : std::nullopt;
 }
 
-void Node::report_task_crash(std::string cause) {
-  lifecycle_->task_crash_cause_ = std::move(cause);
-  report_crashed_process(lifecycle_->options_.process.nonce);
-}
-
 void Node::report_crashed_process(ProcessNonce nonce) {
   lifecycle_->add_recovery_request({.crashed_processes = {nonce}});
 }

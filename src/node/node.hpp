@@ -72,7 +72,9 @@ struct NodeStatus {
   std::uint64_t sent_transfer_count = 0;
   std::uint64_t received_transfer_count = 0;
   WorkerLoad load;
-  Duration snapshot_age{};  ///< See SnapshotService::get_snapshot_age.
+  Duration oldest_task_age{};
+  std::uint64_t unpublished_worker_ns = 0;  ///< See TaskService::get_unpublished_worker_ns.
+  Duration snapshot_age{};                  ///< See SnapshotService::get_snapshot_age.
 };
 
 /// The protocol layers of one process in one run: a single-threaded state machine with no sockets, threads or
@@ -110,10 +112,7 @@ class Node {
   /// when it has settled.
   std::optional<SnapshotId> request_snapshot();
 
-  /// Reports that a task has crashed this process. The job fails once max_task_crash_count processes have.
-  void report_task_crash(std::string cause);
-
-  /// Adds a process that could not report its own crash to View::recovery.
+  /// Adds a process that user code has crashed to View::recovery.
   void report_crashed_process(ProcessNonce nonce);
 
   /// Asks member `id`, which may be this node, to leave.

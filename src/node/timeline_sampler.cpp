@@ -50,7 +50,10 @@ std::optional<ClusterTotals> TimelineSampler::summarize_node(const Query& query)
     last_sample_ = query.previous_sample;
     observer_->on_sample(*last_sample_, false);
   }
-  ClusterTotals totals{.busy_worker_count = workers_.get_load().busy_worker_count};
+  ClusterTotals totals{
+      .busy_worker_count = workers_.get_load().busy_worker_count,
+      .unpublished_worker_ns = tasks_.get_unpublished_worker_ns(),
+      .oldest_task_age_ns = static_cast<std::uint64_t>(workers_.get_oldest_task_age().count())};
   for (const auto& [shard, statistics] : tasks_.get_committed_statistics()) {
     totals.work.merge(statistics);
   }
@@ -62,6 +65,8 @@ ClusterTotals TimelineSampler::combine_summaries(const std::vector<Summary>& sum
   for (const ClusterTotals& summary : summaries) {
     totals.busy_worker_count += summary.busy_worker_count;
     totals.work.merge(summary.work);
+    totals.unpublished_worker_ns += summary.unpublished_worker_ns;
+    totals.oldest_task_age_ns = std::max(totals.oldest_task_age_ns, summary.oldest_task_age_ns);
   }
   return totals;
 }

@@ -11,7 +11,9 @@ namespace lifeline::detail {
 /// The sums over all members that one wave collects.
 struct ClusterTotals {
   std::uint64_t busy_worker_count = 0;
-  WorkStatistics work;  ///< Committed. Lacks a shard that has no primary.
+  WorkStatistics work;                      ///< Committed. Lacks a shard that has no primary.
+  std::uint64_t unpublished_worker_ns = 0;  ///< See TaskService::get_unpublished_worker_ns.
+  std::uint64_t oldest_task_age_ns = 0;     ///< The maximum, not a sum.
 };
 
 /// The state of a run at one time. The counts of membership changes are cumulative in the run, so a timeline

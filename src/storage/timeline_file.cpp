@@ -39,9 +39,18 @@ void visit_fields(Sample& sample, const Visitor& visit) {
   visit("leaving_worker_ns", work.leaving_worker_ns);
 }
 
+/// The samples of version 0.1.0 lack these.
+template <typename Sample, typename Visitor>
+void visit_optional_fields(Sample& sample, const Visitor& visit) {
+  visit("unpublished_worker_ns", sample.totals.unpublished_worker_ns);
+  visit("oldest_task_age_ns", sample.totals.oldest_task_age_ns);
+}
+
 std::string format_sample(const TimelineSample& sample) {
   nlohmann::ordered_json line;
-  visit_fields(sample, [&line](const char* name, auto value) { line[name] = value; });
+  const auto write_field = [&line](const char* name, auto value) { line[name] = value; };
+  visit_fields(sample, write_field);
+  visit_optional_fields(sample, write_field);
   return dump_json(line) + '\n';
 }
 
@@ -50,6 +59,8 @@ std::optional<TimelineSample> parse_sample(const std::string& text) {
     const auto line = nlohmann::json::parse(text);
     TimelineSample sample;
     visit_fields(sample, [&line](const char* name, auto& value) { line.at(name).get_to(value); });
+    visit_optional_fields(sample,
+                          [&line](const char* name, auto& value) { value = line.value(name, value); });
     const bool is_consistent = std::uint64_t{sample.node_count} + sample.crash_count <= sample.join_count;
     return is_consistent ? std::optional(sample) : std::nullopt;
   } catch (const nlohmann::json::exception&) {

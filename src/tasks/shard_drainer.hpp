@@ -23,6 +23,9 @@ class ShardDrainer {
   /// R18: whether the result of `primary` may start to move in this epoch, so that the shard is not idle.
   [[nodiscard]] bool must_move_result(const Primary& primary) const;
 
+  /// Returns `own_shard`, or else the shard of a random working member. Requires that there is one.
+  ShardId choose_target(const Primary* own_shard);
+
  private:
   /// A node moves one result at a time, which bounds the memory for encodings and fragments.
   struct ResultMove {
@@ -32,7 +35,6 @@ class ShardDrainer {
     std::uint64_t sent_fragment_count = 0;
   };
 
-  ShardId choose_target(const Primary* own_shard);
   void send_chunks(Primary& source, ShardId target);
   [[nodiscard]] bool is_valid(const ResultMove& move) const;
   /// Returns whether it has sent the last fragment.

@@ -9,6 +9,9 @@ namespace {
 /// How long a checkpoint waits for the workers' running tasks (R8).
 constexpr Duration publication_timeout = std::chrono::milliseconds(20);
 
+/// The end of a task wakes the network thread only if it makes the node idle.
+constexpr Duration finishing_poll_interval = std::chrono::milliseconds(10);
+
 /// Limits the checkpoints of a search that improves its bound in every task.
 constexpr Duration min_confirmation_interval = std::chrono::milliseconds(20);
 /// Improvements come in bursts, which may use the checkpoints of this much earlier time.
@@ -77,6 +80,7 @@ void TaskService::deactivate_shard() {
   }
   is_phase_begun_ = false;
   pending_checkpoint_.reset();
+  unpublished_worker_ns_ = 0;
   if (const auto entry = replicas_.find(own_shard_); entry != replicas_.end()) {
     static_cast<TaskMachine&>(entry->second->get_machine()).set_arrival_recording(false);
   }
@@ -107,6 +111,7 @@ std::vector<ShardId> TaskService::poll() {
     }
     if (is_stopping_) {
       release_entries();
+      context_.wake_at(has_final_checkpoint_ ? never : context_.get_time() + finishing_poll_interval);
     }
   }
   drainer_.poll(is_working() ? active_ : nullptr);
@@ -144,10 +149,15 @@ void TaskService::poll_checkpoint() {
       if (!load.has_published) {
         context_.trace_branch("checkpoint_without_running_task");
       }
-      submit_checkpoint({}, Urgency::immediate);
       checkpoint_deadline_ = never;
-      has_final_checkpoint_ = is_stopping_;
+      if (is_stopping_) {
+        submit_stopping_checkpoint({});
+      } else {
+        submit_checkpoint({}, Urgency::immediate);
+      }
     }
+  } else if (is_stopping_ && !has_final_checkpoint_) {
+    poll_finishing_workers(load);
   } else if (const bool confirms_record = is_confirmation_due();
              confirms_record || context_.is_due(publication_time_)) {
     if (confirms_record) {
@@ -161,6 +171,32 @@ void TaskService::poll_checkpoint() {
   } else if (publication_time_ == never) {
     publication_time_ = context_.schedule_after(context_.get_settings().checkpoint_interval);
   }
+}
+
+void TaskService::poll_finishing_workers(const WorkerLoad& load) {
+  constexpr std::uint32_t all_chunks_weight = UINT32_MAX;
+  const View& view = context_.get_view();
+  std::vector<Transfer> transfers;
+  if (load.available_chunk_count > 0 && view.find_member(context_.get_self())->is_leaving &&
+      !view.slots.empty()) {
+    if (std::vector<ChunkId> chunks = workers_.withdraw_chunks(all_chunks_weight, all_chunks_weight);
+        !chunks.empty()) {
+      context_.trace_branch("finishing_leaver_drained");
+      transfers.push_back({.target = drainer_.choose_target(nullptr), .chunks = std::move(chunks)});
+    }
+  }
+  if (!transfers.empty() || load.busy_worker_count != finishing_worker_count_ ||
+      !workers_.has_task_to_finish() || context_.is_due(publication_time_)) {
+    submit_stopping_checkpoint(std::move(transfers));
+  }
+}
+
+// R8: the checkpoint waits for no task. It is the final one only if none was running before the collection.
+void TaskService::submit_stopping_checkpoint(std::vector<Transfer> transfers) {
+  has_final_checkpoint_ = !workers_.has_task_to_finish();
+  finishing_worker_count_ = workers_.get_load().busy_worker_count;
+  publication_time_ = context_.get_time() + context_.get_settings().checkpoint_interval;
+  submit_checkpoint(std::move(transfers), Urgency::immediate);
 }
 
 // R27: until a provisional record is confirmed, other workers cannot prune its ties.
@@ -245,8 +281,10 @@ void TaskService::append_pending_checkpoint() {
         std::min(publication_time_, collection_time + std::max(interval - staging_duration, interval / 2));
   }
   pending_checkpoint_.reset();
-  active_->call_after_commit([this, statistics = get_task_machine(*active_).get_summary().totals.statistics] {
+  active_->call_after_commit([this, statistics = get_task_machine(*active_).get_summary().totals.statistics,
+                              unpublished_ns = own_statistics_.get_remainder_ns()] {
     committed_statistics_ = statistics;
+    unpublished_worker_ns_ = active_ == nullptr ? 0 : unpublished_ns;
   });
 }
 

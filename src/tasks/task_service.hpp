@@ -54,7 +54,8 @@ class TaskService {
   /// Replicates the deferred entries of the active shard now. Requires an active shard.
   void release_entries() { active_->release_entries(); }
 
-  /// Stops the workers and commits what they publish from now on.
+  /// Stops the workers and commits what they publish from now on. The final checkpoint follows the end of
+  /// their running tasks. Until then, the other tasks go to working members once the view has the leave.
   void stop_workers();
   [[nodiscard]] bool is_final_checkpoint_committed() const;
 
@@ -66,6 +67,10 @@ class TaskService {
 
   [[nodiscard]] const WorkStatistics& get_own_statistics() const { return own_statistics_; }
   [[nodiscard]] std::vector<std::pair<ShardId, WorkStatistics>> get_committed_statistics() const;
+
+  /// The part of WorkStatistics::get_remainder_ns in the committed statistics that is not lost, because the
+  /// tasks were still running at the latest committed checkpoint.
+  [[nodiscard]] std::uint64_t get_unpublished_worker_ns() const { return unpublished_worker_ns_; }
 
  private:
   struct PendingCheckpoint {
@@ -87,6 +92,8 @@ class TaskService {
   void begin_worker_phase(const std::optional<Phase>& phase);
   [[nodiscard]] bool is_shard_idle(const Primary& primary) const;
   void poll_checkpoint();
+  void poll_finishing_workers(const WorkerLoad& load);
+  void submit_stopping_checkpoint(std::vector<Transfer> transfers);
   bool is_confirmation_due();
   void submit_command(Primary& primary, Checkpoint checkpoint, Urgency urgency);
 
@@ -106,6 +113,8 @@ class TaskService {
   bool has_transfer_in_phase_ = false;  ///< The workers have exchanged chunks with another node.
   bool is_stopping_ = false;
   bool has_final_checkpoint_ = false;
+  std::uint32_t finishing_worker_count_ = 0;  ///< The busy workers at the latest checkpoint since the stop.
+  std::uint64_t unpublished_worker_ns_ = 0;
   Time publication_time_ = never;
   Time
       confirmation_time_{};  ///< The earliest time of the next checkpoint that confirms a provisional record.

@@ -81,16 +81,17 @@ void apply_evictions(View& next, const std::vector<Eviction>& evictions) {
   std::erase_if(next.members, [&](const Member& member) { return is_evicted(member.id); });
 }
 
-void apply_leaves(View& next, const std::set<NodeId>& leaves) {
+void apply_leaves(View& next, const ViewRequests& requests) {
   for (Member& member : next.members) {
-    if (leaves.contains(member.id)) {
+    member.is_leaving |= requests.finishing_leaves.contains(member.id);
+    if (requests.leaves.contains(member.id)) {
       member.is_leaving = true;
       member.task_shard = ShardId::none;
     }
   }
   for (ShardConfig& shard : next.shards) {
     const Member* owner = next.find_member(shard.owner);
-    if (owner == nullptr || owner->is_leaving) {
+    if (owner == nullptr || (owner->is_leaving && owner->task_shard != shard.id)) {
       shard.owner = NodeId::none;
     }
   }
@@ -240,7 +241,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   apply_loads(next, requests);
   apply_sizes(next, requests.shard_sizes);
   apply_evictions(next, requests.evictions);
-  apply_leaves(next, requests.leaves);
+  apply_leaves(next, requests);
   apply_joins(next, view, requests.joins);
   assign_task_shards(next);
   assign_object_shards(next, requests, object_shard_count_);

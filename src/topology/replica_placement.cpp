@@ -334,7 +334,10 @@ void add_learners(ShardConfig& shard, const Selection& target, Epoch epoch) {
 /// Drops the surplus replicas once no learner remains, and picks the primary.
 void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureDomains& domains) {
   if (shard.learners.empty()) {
-    std::erase_if(shard.replicas, [&](NodeId id) { return !contains(target, domains.find_candidate(id)); });
+    // An owner that finishes its tasks before it leaves is a replica in addition to the target set.
+    std::erase_if(shard.replicas, [&](NodeId id) {
+      return id != shard.owner && !contains(target, domains.find_candidate(id));
+    });
   }
   auto primary = std::ranges::find(shard.replicas, shard.owner);
   if (primary == shard.replicas.end()) {

@@ -165,16 +165,26 @@ TEST_P(TaskRules, R7TransferThatReachesRetiringShardIsRun) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(TaskRules, R8LeaveAndCrashDoNotWaitForLongTasks) {
+TEST_P(TaskRules, R8LeaverHandsOverAllButItsLongTasksAtOnce) {
   get_settings().workload = {.phase_task_counts = {4000}, .task_duration = 1ms, .long_task_period = 100};
   start_nodes(6);
   const ProcessList processes = get_cluster().get_live_processes();
   Process& leaver = *processes.at(1);
+  const NodeId id = leaver.get_id();
+  const ShardId own_shard = get_task_shard(leaver);
   ASSERT_GT(leaver.get_workers().get_load().busy_worker_count, 0);
   const std::uint64_t checkpoint_count = count_branch("checkpoint_without_running_task");
   get_faults().reclaim_processes({&leaver});
-  wait_until([&] { return !leaver.is_alive(); }, 200ms);
+  const auto is_handed_over = [&](const ShardConfig& shard) {
+    return shard.id == own_shard ? shard.replicas.size() == 4 : !shard.has_replica(id);
+  };
+  wait_until(
+      [&] { return !get_view().is_voter(id) && std::ranges::all_of(get_view().shards, is_handed_over); },
+      200ms);
   EXPECT_GT(count_branch("checkpoint_without_running_task"), checkpoint_count);
+  EXPECT_EQ(leaver.get_workers().get_load().available_chunk_count, 0);
+  wait_until([&] { return !leaver.is_alive(); }, 5s);
+  EXPECT_EQ(leaver.get_history().exit.value().reason, ExitReason::left);
   get_faults().crash_processes({processes.at(2)}, CloseMode::silent);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
