@@ -145,9 +145,9 @@ struct LeafCount {
     count += other.count;
     if (!other.fault.name.empty()) {
       fault = other.fault;
-      if (::gettid() == ::getpid()) {
-        fault.cause_at("combine");
-      }
+    }
+    if (::gettid() == ::getpid()) {
+      fault.cause_at("combine");
     }
   }
 
