@@ -58,7 +58,11 @@ void LivenessChecker::on_view(const View& view) {
   const bool has_small_member = std::ranges::any_of(view.members, [](const Member& member) {
     return member.process.memory_limit_bytes < unlimited_memory_bytes;
   });
-  if (members_ != view.members || has_small_member) {
+  bool has_size_changed = false;
+  for (const ShardConfig& shard : view.shards) {
+    has_size_changed |= std::exchange(shard_sizes_[shard.id], shard.memory_bytes) != shard.memory_bytes;
+  }
+  if (members_ != view.members || (has_small_member && has_size_changed)) {
     members_ = view.members;
     last_membership_change_time_ = cluster_->get_time();
   }
@@ -112,7 +116,8 @@ void LivenessChecker::check_progress() {
     timeout += rejoin_backoff_lease_count * job.lease;
   }
   const Time last_start_time = cluster_->get_processes().back().get_history().start_time;
-  const Duration idle_time = get_fault_free_time(std::max(last_progress_time_, last_start_time));
+  const Duration idle_time =
+      get_fault_free_time(std::max({last_progress_time_, last_start_time, get_disk_wait_end_time()}));
   check_property(idle_time < timeout || view.recovery.suspension, "liveness",
                  "no task has run for {:.1f} s, and {}", to_seconds(idle_time),
                  view.has_ended() ? "a process has not exited" : "the run has not ended");
@@ -137,10 +142,11 @@ void LivenessChecker::check_process(const Process& process) {
   } else if (process.get_id() == NodeId::none) {
     const Duration backoff =
         history.fencing_count > 1 ? rejoin_backoff_lease_count * cluster_->get_settings().job.lease : 0s;
-    check_property(!is_overdue(activity.last_member_time, admission_timeout + backoff), "liveness",
-                   "p{} has not been admitted", process.get_index());
+    check_property(!is_overdue(activity.last_member_time, admission_timeout + backoff, Time::min()),
+                   "liveness", "p{} has not been admitted", process.get_index());
   } else if (process.get_spec().worker_count > 0 && surplus_start_time_ != never) {
-    check_property(!is_overdue(std::max(activity.last_busy_time, surplus_start_time_), work_timeout),
+    check_property(!is_overdue(std::max(activity.last_busy_time, surplus_start_time_), work_timeout,
+                               std::min(cluster_->get_time(), cluster_->get_load_end_time())),
                    "liveness", "p{} stays idle while another node has a surplus", process.get_index());
   }
 }
@@ -172,15 +178,21 @@ void LivenessChecker::update_surplus() {
   surplus_start_time_ = is_shareable ? std::min(surplus_start_time_, cluster_->get_time()) : never;
 }
 
-Duration LivenessChecker::get_fault_free_time(Time start_time) const {
-  const Time now = cluster_->get_time();
+Time LivenessChecker::get_disk_wait_end_time() const {
   const bool is_waiting = is_waiting_for_disk_ && !cluster_->get_latest_view().has_ended();
-  return now -
-         std::max({start_time, budget_->get_last_fault_end_time(), is_waiting ? now : disk_wait_end_time_});
+  return is_waiting ? cluster_->get_time() : disk_wait_end_time_;
+}
+
+Duration LivenessChecker::get_fault_free_time(Time start_time) const {
+  return cluster_->get_time() - std::max(start_time, budget_->get_last_fault_end_time());
 }
 
 bool LivenessChecker::is_overdue(Time start_time, Duration timeout) const {
-  return get_fault_free_time(start_time) >
+  return is_overdue(start_time, timeout, get_disk_wait_end_time());
+}
+
+bool LivenessChecker::is_overdue(Time start_time, Duration timeout, Time wait_end_time) const {
+  return get_fault_free_time(std::max(start_time, wait_end_time)) >
          timeout + (is_undisturbed_since(start_time) ? 0s : budget_->get_repair_time());
 }
 

@@ -28,11 +28,15 @@ class LivenessChecker final : public Observer {
   void check_retiring_shards();
   void update_surplus();
 
+  [[nodiscard]] Time get_disk_wait_end_time() const;
+
   /// Returns the time since `start_time` during which no fault was in effect.
   [[nodiscard]] Duration get_fault_free_time(Time start_time) const;
 
   /// Extends `timeout` by the repair time if a fault was in effect near `start_time` or later.
   [[nodiscard]] bool is_overdue(Time start_time, Duration timeout) const;
+  /// For a deadline that does not depend on every wait for the disk: it runs from `wait_end_time` on.
+  [[nodiscard]] bool is_overdue(Time start_time, Duration timeout, Time wait_end_time) const;
 
   /// True if the latest fault was repaired before `time`.
   [[nodiscard]] bool is_undisturbed_since(Time time) const;
@@ -48,8 +52,9 @@ class LivenessChecker final : public Observer {
   Time last_progress_time_{};
   Time last_membership_change_time_{};
   std::vector<Member> members_;
+  std::map<ShardId, std::uint64_t> shard_sizes_;
   std::map<ShardId, Time> retirement_times_;  ///< Plus the time for which the deletion had to wait.
-  /// The run loads a snapshot, or its leavers or workers wait for one. No deadline runs meanwhile.
+  /// The run loads a snapshot, or its leavers or workers wait for one.
   bool is_waiting_for_disk_ = false;
   Time disk_wait_end_time_{};
   Time end_time_ = never;  ///< Of the run.

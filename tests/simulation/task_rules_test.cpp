@@ -128,8 +128,11 @@ TEST_P(TaskRules, R7RetransmittedTransferToRetiringShardIsAppliedOnce) {
   block_packets([](const Packet& packet) { return packet.get_type() == MessageType::channel_reply; }, 1500ms);
   Process& thief = get_cluster().start_process();
   wait_until([&] { return thief.get_workers().get_load().busy_worker_count > 0; });
-  const std::uint64_t duplicate_count = count_branch("duplicate_payload_ignored");
+  const ShardId shard = get_task_shard(thief);
+  const NodeId thief_id = thief.get_id();
   get_faults().reclaim_processes({&thief});
+  wait_until([&] { return get_config(shard).get_primary() != thief_id; }, 500ms);
+  const std::uint64_t duplicate_count = count_branch("duplicate_payload_ignored");
   wait_until([&] { return !thief.is_alive(); }, 500ms);
   get_cluster().run_for(100ms);
   EXPECT_GT(count_branch("duplicate_payload_ignored"), duplicate_count);

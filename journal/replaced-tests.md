@@ -1,0 +1,52 @@
+# Tests and checkers that changed in version 0.2.0
+
+A fault test may be replaced only by one as strict. This is a review of every modification and deletion in `tests`, `simulator` and `tools/promises` since release 0.1.0
+(86cb869), including later changes to tests that are new. The verdicts are model-labelled, by a reviewer that wrote none of the reviewed changes. Where a change
+looked like a relaxation, the earlier form was run against the new code. Added tests and assertions, and changes that only follow a renamed interface, are not listed.
+
+## Weakened
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LargeInput.PhasesThatAreShorterThanADownloadDoNotPreventAJoin` | An empty fault of 5 s suspends the liveness deadlines. The join itself must now take at most 1 s. | **Weakened, not restored.** Without that fault all three seeds fail with "view 8 still moves replicas". The root shard now holds inputs of 8 MB, and its copy at 10 MB/s outlasts the deadline of 2 s. Release 0.1.0 met it. |
+| Liveness checker, waits for the disk | No deadline ran during a restore, a final snapshot, or a snapshot of many leavers, and each began again afterwards. | **Weakened, partly restored.** The deadline of an admission always runs again, and that of an idle worker waits only for a restore. The others still wait, so only the bound on the whole run (300 s) detects a restore or a final snapshot that hangs. |
+| Liveness checker, placement | With one member of limited memory, every view restarted the deadline, so endless moves passed. | **Weakened, restored.** Only a view that changes a shard's size restarts it. Without any exemption, 4 of 1,500 seeds fail (simulated). |
+| `LargeResults`, seeds 12, 69 and 256 | None, but the generator and the protocol changed what a seed does. | **Weakened, restored.** Seeds 69 and 256 no longer held a commit back for a learner, which was their purpose. Consecutive seeds now run until one does; 8 of 24 do. |
+| `TaskRules.R7RetransmittedTransferTo...` | Duplicates were counted from before the leave, so one that the old primary ignored would pass. | **Weakened, restored.** They count from the change of the primary. |
+| `transport_test` | The fixture set `sentinel_count` to 0, unlike every node. | **Weakened, restored.** Only the two tests that need a peer without sentinels set it. |
+| `test_node_with_another_or_no_copy_is_refused` | The words `--table` and `differs` could occur anywhere in the output. | **Weakened, restored.** The output must have one of the two sentences that name the file. |
+
+## Obsolete with their mechanism
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Balancer.VictimWhoseTaskShardIsReplacedServesItsWaitingThief`; two `Planner` tests of blocked spare shards | Deleted | A member keeps one shard for life. `SilentJoin` and `Retirement.JoinIsOneViewAlsoWhileShardsRetire` test promise 5. |
+| `TaskRules.JoinerGetsWorkWhileAReplicaOf...IsSilent` | Asserts a new shard, not a blocked one | The same reason. The limit of 2 s is unchanged. |
+| Two `MembershipRules.LargeDelta...` tests | Deleted | No view holds a large value. See `ViewDelta.NeverHoldsALargeRoundOrResult` and the `LargeOutput.R23...` scenarios. |
+| `LargeInput.MemberReceivesTheInputOfAPhaseOnce`, `LostInputOfAPhaseIsSentAgainAtOnce` | Deleted | `LargeOutput.EachMemberReceivesARoundOnceAndNoViewHoldsIt` and `LostPieceIsSentAgainAtOnce` have the same 500 ms. The first does not count the log entries of the root shard's replicas. |
+| `LargeInput.JoinerDownloadsTheInputOfARunningSnapshot`, `SavedSnapshotAddsNoInputToTheAcceptance` | No assertion on the input in the view | The first now resumes from the snapshot. The limits on bytes are unchanged. |
+| `RecoveryRules.R14PrimaryChangeBeforeSyncAbortsSnapshot` | Expects the snapshot to be saved | Stricter (R19). The checker still verifies its contents. |
+| `SilentReplica.IsReplacedDuringATakeover...` | The takeover follows a leave, not a join | A join is no takeover any more. The scenario does not reach the guard; `NewPrimary.R6LateSyncReplyOfADemotedBackupDoesNotReplaceItsCopy` does. |
+| `SilentReplica`, a broken link to the coordinator | Waits for a probe, not a view; at most 4 views, not 9 | One voter's suspicion no longer makes a node silent. The upper bound is stricter. |
+| `TaskRules.R8LeaveAndCrashDoNotWaitForLongTasks`; the checker's deadline for a leaver | The exit may take 5 s, not 200 ms; the deadline grows by the longest task, up to half the notice | A leaver now finishes its running tasks, by design. The handover of everything else keeps the 200 ms in that scenario, but random seeds bound only the exit. |
+| `GlobalRefs.RecordKeeps...IgnoresNan`; `Results.PrintAsValidJson` | NaN is refused; moved to `json_test.cpp` and `numbers_test.cpp` | The old expectations were the faults. |
+| `LatestRunIsFoundByNumber`, `DamagedFilesCountAsAbsent...`, `FallsBackFromADamagedSnapshot...`, `test_start_from_the_root_tasks_is_distinguishable` | Stray runs are ignored, and damage stops the job | Stricter (R25). A shard of another snapshot is now found by its loader, which the test asserts. |
+
+## As strict
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_lost_partial_file_fails_the_job` | Deletes `*.part-*`, not any file | As strict. Hidden files are named `.FILE.run-*`, so only the partial file matches. |
+| `test_set_up_code_takes_effect_once_when_its_node_crashes` | The test sends SIGKILL | As strict: three kills at the same point. A process that kills itself now counts as a crash of user code. |
+| Two tests that kill a node by SIGHUP | SIGUSR2 | As strict, since SIGHUP now suspends. No test checks that SIGHUP leaves no child process. |
+| `wait_for_removal` in `test_slow_nodes.py` | Polls `status` | A slow node may be missing from the list for a moment. An added assertion requires that it stays away for 5 s. |
+| Shard, membership and object checkers | Deleted shards, results in transit, large results by hash, restores | As strict. Payloads for a deleted shard count as lost, and the task count is checked too. |
+| Fault budget, `redundancy`, `false eviction`, `client liveness` | Exempt stragglers, members of limited memory, and the time of a load | As strict for every state that release 0.1.0 had. A crash within 1 s of a load may lose the run, but not its snapshot. |
+| Liveness checker, deletion of a shard | A running snapshot does not count | As strict as R17 allows. |
+| Random simulation | More faults; one seed in 12 has later phases of one task | The limits and the seed count are unchanged. The seeds with a solution file are exactly those with large outputs, so neither occurs alone. |
+| `Mutations`, `CheckerDetectsABoundWithoutWitness` | The forged state has the new fields | As strict: each still expects its own check. |
+| `LargeInput`, repeated pieces | 110% for 150%; 102% on a slower link | Stricter. |
+| `Planner.RandomChurn...` | One shard for each member, not for each of the peak | Stricter. |
+| `ObjectStore.HashesAreStable` | Two ids moved to `type_id_test.cpp` | As strict: the same numbers. |
+| Checksums in test searches; `object_history.hpp` | `WrappingSum`; `read_uncommitted` and raw updates | As strict: the same values and histories. |
+| Tests that damage a snapshot; the fuzz properties | File names and types of format 2 | As strict. |
