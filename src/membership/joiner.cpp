@@ -39,6 +39,12 @@ Joiner::Joiner(Environment& environment, JoinRequest request, RunId run_id, Node
       random_(random_seed),
       next_request_time_(first_request_time) {}
 
+void Joiner::cancel_first_delay() {
+  if (request_count_ == 0) {
+    next_request_time_ = {};
+  }
+}
+
 void Joiner::set_contacts(std::vector<Address> contacts) {
   contacts_ = std::move(contacts);
   std::erase(contacts_, request_.process.address);

@@ -23,6 +23,9 @@ class Joiner {
   Joiner(Environment& environment, JoinRequest request, RunId run_id, NodeId previous_id,
          std::uint64_t random_seed, Time first_request_time);
 
+  /// Sends the first request at the next poll, whatever `first_request_time` was.
+  void cancel_first_delay();
+
   void set_contacts(std::vector<Address> contacts);
   void on_message(const Address& source, BytesView message);
   void on_connection_refused(const Address& address);

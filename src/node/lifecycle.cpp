@@ -17,6 +17,12 @@ constexpr Duration max_straggler_delay = std::chrono::minutes(16);
 
 constexpr Duration preferred_handover_time = std::chrono::seconds(5);
 
+RecoveryState make_evacuation_request() {
+  RecoveryState request;
+  request.suspension = Suspension{.cause = "every node has left", .may_continue = true};
+  return request;
+}
+
 }  // namespace
 
 Node::Lifecycle::Lifecycle(NodeOptions options, NodeDependencies dependencies)
@@ -223,7 +229,7 @@ Time Node::Lifecycle::poll_member(MemberStack& member) {
   if (member.is_straggler() && view.are_all_leaving() &&
       !(requests_.recovery && requests_.recovery->suspension)) {
     // No member is left to take its shards. It resumes the job in a new run.
-    add_recovery_request({.suspension = Suspension{.cause = "every node has left", .may_continue = true}});
+    add_recovery_request(make_evacuation_request());
     return now;
   }
   if (member.has_leave_command() && leave_start_time_ == never) {
@@ -250,7 +256,7 @@ Time Node::Lifecycle::poll_leave() {
   const Report previous_requests = requests_;
   add_recovery_request({.overdue_snapshot = view.is_evacuating() ? view.evacuation_snapshot : 0});
   if (view.are_all_leaving()) {
-    add_recovery_request({.suspension = Suspension{.cause = "every node has left", .may_continue = true}});
+    add_recovery_request(make_evacuation_request());
     if (now >= end_time && !requests_.end) {
       requests_.end = EndRequest{.state = RunState::suspended,
                                  .cause = "every node has left before a final snapshot was saved",

@@ -36,6 +36,12 @@ void Node::leave_run() {
   lifecycle_->begin_leave();
 }
 
+void Node::cancel_rejoin_delay() {
+  if (lifecycle_->joiner_) {
+    lifecycle_->joiner_->cancel_first_delay();
+  }
+}
+
 void Node::request_end(RunState state, std::string cause) {
   Report& requests = lifecycle_->requests_;
   if (state == RunState::suspended) {

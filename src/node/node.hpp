@@ -105,6 +105,9 @@ class Node {
   /// Announces a leave. Repeated calls change nothing.
   void leave_run();
 
+  /// Makes a node that waits before it joins again, as a straggler does for minutes, join now.
+  void cancel_rejoin_delay();
+
   /// Asks the coordinator to end the run as `failed`, `cancelled` or, after a final snapshot, `suspended`.
   void request_end(RunState state, std::string cause);
 

@@ -458,6 +458,9 @@ void RunSession::poll_signals() {
     end_session(SessionEnd::Reason::signal);
     return;
   }
+  if (is_interrupted) {
+    node_.cancel_rejoin_delay();  // Only a member can suspend the job.
+  }
   if (is_interrupted && node_.get_id() != NodeId::none && !std::exchange(has_requested_suspension_, true)) {
     node_.request_end(RunState::suspended, interrupt_cause);
   }

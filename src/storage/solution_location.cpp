@@ -93,10 +93,11 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
   const fs::path path = previous ? choose_path(original_path, previous->location.path,
                                                relocate_path(directory, *previous), requested_path)
                                  : choose_path(original_path, original_path, original_path, requested_path);
-  SolutionRecord record{.location = {.path = path},
-                        .job_directory = fs::canonical(directory.get_path()),
-                        .job_directory_inode = read_inode_number(directory.get_path()),
-                        .output_directory_inode = read_inode_number(path.parent_path())};
+  SolutionRecord record;
+  record.location.path = path;
+  record.job_directory = fs::canonical(directory.get_path());
+  record.job_directory_inode = read_inode_number(directory.get_path());
+  record.output_directory_inode = read_inode_number(path.parent_path());
   if (previous) {
     record.location.first_owned_run_number =
         shares_partial_files(*previous, record)

@@ -32,6 +32,16 @@ def test_stopped_founder_leaves_and_learns_the_result(cluster, search):
     search.finish_job()
 
 
+def test_interrupt_of_a_removed_straggler_suspends_the_job(cluster, search):
+    nodes = [*search.start_job(1), *cluster.start_nodes(4)]
+    cluster.wait_for_progress(nodes)
+    with throttle_process(nodes[2]):
+        wait_for_removal(cluster, nodes[2], nodes[:2] + nodes[3:])
+    nodes[2].send_signal(signal.SIGINT)
+    for node in nodes:
+        node.assert_exit_code(75, timeout_s=20)  # The straggler's delay is 60 s.
+
+
 def test_cluster_that_is_stopped_as_a_whole_loses_nobody(cluster, search):
     nodes = search.start_job(4)
     with contextlib.ExitStack() as stack:
