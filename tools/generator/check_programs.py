@@ -28,6 +28,20 @@ HAZARDOUS_FACTORIES: dict[str, ProgramFactory] = {
     skeletons.NARROWED_VALUE: skeletons.generate_branch_and_bound,
     skeletons.NAN_VALUE: skeletons.generate_branch_and_bound,
 }
+# A refusal counts only if its message has this text.
+EXPECTED_CAUSES = {
+    "DerivedVector": "adds fields to a container",
+    "std::set<unsigned, RotatedOrder>": "comparator or hasher has state",
+    "PointerHolder": "may hide a pointer",
+    "a sum that overflows": "WrappingSum",
+    "a fractional weight": "would be rounded",
+    "a NaN among the values": "NaN",
+    "a register as the bound": "rolled_back_update_read",
+    "the previous value of update_min": "return no value",
+    "a client in a task": "Client cannot be used in a task",
+    skeletons.NARROWED_VALUE: "would be rounded",
+    skeletons.NAN_VALUE: "NaN",
+}
 MODES = ("sequential", "faults", "repeated-task", "repeated-round")
 # The sum of the tasks' sleeps under faults, with which a job outlasts most of its schedule.
 TOTAL_SLEEP_US = 16_000_000
@@ -55,6 +69,10 @@ def configure_project(directory: Path, programs: dict[int, Program], prefix: Pat
     (directory / "CMakeLists.txt").write_text("\n".join(lines) + "\n")
     command = ["cmake", "-G", "Ninja", "-S", ".", "-B", "build", f"-DCMAKE_PREFIX_PATH={prefix}"]
     subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+
+
+def names_cause(program: Program, message: str) -> bool:
+    return program.hazard in EXPECTED_CAUSES and EXPECTED_CAUSES[program.hazard] in message
 
 
 def make_schedule(seed: int) -> str:
@@ -89,12 +107,8 @@ def run_program(executable: Path, seed: int, program: Program, mode: str, direct
         return f"no end after {RUN_TIMEOUT_S} s"
     (directory / "stderr.txt").write_text(process.stderr)
     if process.returncode != 0:
-        is_refusal = process.returncode == 1 and process.stderr != "" and "task_crashed" not in process.stderr
-        return (
-            "refused"
-            if program.hazard and is_refusal
-            else f"exit code {process.returncode}: {process.stderr[-300:]}"
-        )
+        is_refusal = process.returncode == 1 and names_cause(program, process.stderr)
+        return "refused" if is_refusal else f"exit code {process.returncode}: {process.stderr[-300:]}"
     # A float would round the digits of a long double.
     if difference := find_difference(
         program.expected_result, json.loads(process.stdout, parse_float=Decimal)["result"]
@@ -133,7 +147,7 @@ def check_program(
         .split("FAILED: ")[0]
     )
     error = next((line for line in log.splitlines() if "error" in line), log[:300])
-    return {"build": "refused" if program.hazard and "lifeline: " in error else error}, 0
+    return {"build": "refused" if names_cause(program, error) else error}, 0
 
 
 def main() -> int:
