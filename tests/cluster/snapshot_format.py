@@ -144,7 +144,7 @@ def read_version_1_shards(directory: Path, manifest: Reader, contents: SnapshotC
 
 def read_shards(directory: Path, manifest: Reader, contents: SnapshotContents) -> None:
     manifest.read_raw(16 * manifest.read_integer(1))
-    manifest.read_raw(1 + 4 + TOTALS_SIZE)
+    manifest.read_raw(1 + 4 + TOTALS_SIZE + 4)
     kinds, outbox_items = {}, []
     for _ in range(manifest.read_count()):
         shard = manifest.read_integer(4)
