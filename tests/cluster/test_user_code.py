@@ -119,6 +119,8 @@ def test_signals_from_other_processes_do_not_count(cluster):
 
 
 def test_forked_children_end_as_they_would_without_the_runtime(cluster):
+    # The task expects default signal actions, but a background job of a shell inherits SIGINT as ignored.
+    cluster.command_prefix = ["env", "--default-signal"]
     cluster.start_launcher("--nodes", 2, "--workers", 1, "--fault", "fork").assert_exit_code(0)
     assert cluster.read_result()["result"] == LEAF_COUNT
     assert not list(cluster.job_directory.glob("run-*/crash-*"))
