@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <csignal>
 #include <cstdlib>
 #include <cstring>
@@ -92,6 +93,7 @@ bool is_caused_by_user_code(const siginfo_t& information) {
 }
 
 void on_fatal_signal(int signal_number, siginfo_t* information, void* /*context*/) {
+  const int saved_errno = errno;
   if (is_handling_process()) {
     if (is_caused_by_user_code(*information)) {
       report_crash({.signal_number = signal_number});
@@ -106,6 +108,7 @@ void on_fatal_signal(int signal_number, siginfo_t* information, void* /*context*
   if (!is_repeated) {
     ::pthread_kill(::pthread_self(), signal_number);
   }
+  errno = saved_errno;
 }
 
 /// Catches the calls that bypass the override of exit(): those inside the C library, and all in a static
