@@ -25,7 +25,8 @@ CLI::Option* add_problem_option(CLI::App& command, const ArgumentDescription& ar
       throw CLI::BadNameString(fmt::format("the runtime reserves the name {}", name));
     }
     if (name == "-h") {
-      command.set_help_flag("--help", command.get_help_ptr()->get_description());
+      // set_help_flag destroys the previous option, which owns its description.
+      command.set_help_flag("--help", std::string(command.get_help_ptr()->get_description()));
     }
   }
   if (argument.is_flag) {

@@ -197,6 +197,7 @@ def test_openmp_does_not_pin_the_workers(cluster, monkeypatch, variable):
     cluster.start_node("--fault", "affinity").assert_exit_code(0)
 
 
+@pytest.mark.sanitizer
 @pytest.mark.parametrize("name", ["--seed", "--nodes", "--json", "--quiet", "--listen", "--trials", "-h"])
 def test_problem_option_takes_precedence_in_every_subcommand(cluster, monkeypatch, name):
     monkeypatch.setenv("OPTION_NAME", name)
