@@ -67,3 +67,9 @@ for the link, because a short test underestimates the fast side. A node that is 
 
 On real processes, nobody was removed with a third of a core, with all nodes stopped for 95% of the time, or with one long task among four idle nodes
 that shared one core with 30 busy loops. A node that shared its core with 40 busy loops was removed after 2.6 s. [Performance](../docs/performance.md#slow-nodes) has the costs. Its link rows precede the fixes for delayed join requests and outages, and its CPU rows the rule on the worst samples.
+
+## Two nodes that are cut off together
+
+In a record of 16 real nodes at a load average of 70 (seed 83911), two nodes lost their inbound packets for 5.7 s. One rejoined, and left for 60 s
+because "its link was saturated". A sample counted as answered if any peer had answered, which the other victim could do. It now needs a majority
+of the peers. That cause is inferred from the code: a scenario that isolates two of five nodes during a link test passes with both rules, so it was not kept.

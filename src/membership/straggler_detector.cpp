@@ -144,9 +144,11 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
   comparison_->cpu_time = is_cpu_slow
                               ? comparison_->cpu_time + from_seconds(cpu_share * to_seconds(sample.duration))
                               : Duration{};
-  const bool has_answer = std::ranges::any_of(choose_peers(), [&](NodeId peer) {
-    return detector_.find_answer_age(peer).value_or(never) < sample.duration;
-  });
+  // A slow link still carries answers from everyone. Nodes that are cut off together hear only each other.
+  const std::vector<NodeId> peers = choose_peers();
+  const auto answer_count = std::ranges::count_if(
+      peers, [&](NodeId peer) { return detector_.find_answer_age(peer).value_or(never) < sample.duration; });
+  const bool has_answer = answer_count * 2 > std::ssize(peers);
   comparison_->answered_sample_count =
       is_link_slow ? comparison_->answered_sample_count + (has_answer ? 1 : 0) : 0;
   if (comparison_->answered_sample_count > 1) {
