@@ -7,12 +7,15 @@
 namespace lifeline::detail::simulator {
 namespace {
 
+bool is_sanitized() {
+  return std::getenv("LIFELINE_SANITIZER") != nullptr;  // NOLINT(concurrency-mt-unsafe): nothing sets it.
+}
+
 /// The parameter selects a block of consecutive seeds.
 using RandomSeeds = testing::TestWithParam<std::uint64_t>;
 
 TEST_P(RandomSeeds, PassAllChecks) {
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread runs yet.
-  const std::uint64_t seed_count = std::getenv("LIFELINE_SANITIZER") != nullptr ? 30 : 400;
+  const std::uint64_t seed_count = is_sanitized() ? 30 : 400;
   const SweepSummary summary = sweep_seeds(1 + GetParam() * seed_count, seed_count, 1,
                                            [](std::uint64_t seed) { return run_random_simulation(seed); });
   EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
@@ -32,8 +35,9 @@ TEST_P(LargeResults, PassAllChecks) {
   for (std::uint64_t seed = GetParam(); seed < GetParam() + max_seed_count; ++seed) {
     const SimulationReport report = run_random_simulation(seed, {.has_large_results = true});
     ASSERT_EQ(report.failure, "") << "seed " << seed;
-    if (report.branch_counts.contains("result_collection_started") &&
-        report.branch_counts.contains("learner_counted_under_back_pressure")) {
+    // A sanitizer needs minutes for each seed, and the release build shows that the case is reached.
+    if (is_sanitized() || (report.branch_counts.contains("result_collection_started") &&
+                           report.branch_counts.contains("learner_counted_under_back_pressure"))) {
       return;
     }
   }
