@@ -34,6 +34,9 @@ the nodes that waited for that founder exit, and a later one tries again.
 **`result.json`.** One changed digit would print a wrong answer with exit code 0, so the result has a checksum. A damaged
 document used to be computed again and replaced; now it stops the job. My first version also refused an empty one, which
 `APP run --json > DIR/result.json` creates, and let a damaged one keep a running job from storing its result.
+Both faults returned when nodes began to wait for the file's existence (R24): with an empty file nobody stored the result, and the job restarted
+for ever. A waiting node now parses each version of the file once. Only a node that needs no document skips that, for a file that
+appears during its wait and is at least as large as the result, so hundreds of nodes still do not read 1 GiB each.
 
 **Wrong guess:** that `job.json` needs no checksum, since damage would break its JSON. Two of the first six further seeds of the damage test flipped a
 bit that left it valid, and the job then blamed the solution file. A digit of the list could have changed as well. The checksum covers the values,

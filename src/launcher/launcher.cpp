@@ -107,7 +107,7 @@ class Launcher {
 
   /// True if the job should continue only when the user resumes it.
   [[nodiscard]] bool is_job_suspended() const {
-    const std::optional<RunEnd> end = directory_.read_state().run_end;
+    const std::optional<RunEnd> end = directory_.read_unchecked_state().run_end;
     return end && (end->kind == RunEndKind::suspended || end->kind == RunEndKind::blocked);
   }
 

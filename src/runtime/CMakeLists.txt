@@ -14,6 +14,7 @@ lifeline_add_layer(runtime
     node_process.cpp
     progress_sampler.cpp
     result_exchange.cpp
+    result_watcher.cpp
     run_session.cpp
     run_storage.cpp
     start_watch.cpp

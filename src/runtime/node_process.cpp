@@ -16,6 +16,7 @@
 #include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "runtime/result_watcher.hpp"
 #include "runtime/run_session.hpp"
 #include "runtime/run_storage.hpp"
 #include "storage/failure_file.hpp"
@@ -389,15 +390,20 @@ class NodeProcess {
     const RunOutcome& outcome = end.view->outcome;
     log_end(outcome.state);
     const bool is_shared = settings_.has_shared_directory();
-    const std::optional<ResultDuty> duty = exchange.wait_for_duty(is_shared ? &directory_ : nullptr);
-    if (!duty && outcome.result_id && settings_.is_quiet && !exchange.has_tools()) {
+    ResultWatcher watcher(directory_);
+    const std::optional<ResultDuty> duty = exchange.wait_for_duty([&] {
+      const bool needs_document = !outcome.result_id || !settings_.is_quiet || exchange.has_tools();
+      return is_shared &&
+             watcher.poll_file(needs_document ? std::nullopt : std::optional(outcome.result_id->size));
+    });
+    if (!duty && !watcher.get_document()) {
       exchange.complete_duty(true);
       return ExitCode::success;  // Nothing here needs the large file.
     }
-    const DirectoryState state = is_shared ? directory_.read_state() : DirectoryState{};
-    if (state.result) {
-      exchange.complete_duty(true, &*state.result);
-      return report_result(*state.result);
+    const DirectoryState state = duty && is_shared ? directory_.read_unchecked_state() : DirectoryState{};
+    if (const std::optional<ResultDocument>& stored_result = duty ? state.result : watcher.get_document()) {
+      exchange.complete_duty(true, &*stored_result);
+      return report_result(*stored_result);
     }
     // An answer is right whichever run finds it, but the failure of a superseded run ends nothing.
     if (duty && duty->text && (state.run_number <= run_number || outcome.state == RunState::finished)) {

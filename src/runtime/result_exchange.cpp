@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "os/backoff.hpp"
-#include "os/files.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
 
@@ -38,14 +37,14 @@ std::optional<ResultExchange::Completion> ResultExchange::take_completion() {
   return std::exchange(completion_, std::nullopt);
 }
 
-std::optional<ResultDuty> ResultExchange::wait_for_duty(const JobDirectory* shared_directory) {
+std::optional<ResultDuty> ResultExchange::wait_for_duty(const std::function<bool()>& is_stored) {
   const Time observation_deadline = get_monotonic_time() + observation_timeout;
   const auto is_decided = [&] {
     return duty_.kind == ResultDuty::Kind::observe ? get_monotonic_time() >= observation_deadline
                                                    : duty_.kind != ResultDuty::Kind::wait;
   };
   Backoff backoff(500us, 500ms);
-  while (shared_directory == nullptr || !has_shared_file(shared_directory->get_result_path())) {
+  while (!is_stored()) {
     std::unique_lock lock(mutex_);
     if (has_changed_.wait_for(lock, backoff.take_delay(), is_decided)) {
       return duty_;

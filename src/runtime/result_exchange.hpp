@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <optional>
 
@@ -28,9 +29,8 @@ class ResultExchange {
 
   // For the other thread.
 
-  /// Returns the duty once it is to store or to give up, or nothing once `shared_directory`, which may be
-  /// null, has a result.
-  std::optional<ResultDuty> wait_for_duty(const JobDirectory* shared_directory);
+  /// Returns the duty once it is to store or to give up, or nothing once `is_stored` returns true.
+  std::optional<ResultDuty> wait_for_duty(const std::function<bool()>& is_stored);
   [[nodiscard]] bool has_tools() const;
   /// Only the first call has an effect. `document` may be null.
   void complete_duty(bool is_stored, const ResultDocument* document = nullptr);

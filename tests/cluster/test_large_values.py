@@ -83,3 +83,15 @@ def test_next_node_writes_the_result_after_the_writer_crashes(cluster):
     cluster.signal_nodes(wait_until(lambda: list_result_writers(cluster), "a writer"), signal.SIGKILL)
     cluster.assert_finished(make_result(report_size=800_000))
     assert len(list_result_writers(cluster)) == 2
+
+
+@pytest.mark.parametrize("stray_size", [0, 2_000_000])
+def test_quiet_nodes_replace_a_stray_result_file(cluster, stray_size):
+    """Quiet nodes do not read a large result, but must not accept any existing file as one."""
+    cluster.start_busy_nodes(3, "--quiet", "--report-size", 800_000, "--task-us", 100_000, worker_count=1)
+    with (cluster.job_directory / "result.json").open("xb") as result_file:
+        result_file.write(bytes(stray_size))
+    for node in cluster.nodes:
+        node.assert_exit_code(0)
+    cluster.assert_finished(make_result(report_size=800_000))
+    assert len(list_result_writers(cluster)) == 1
