@@ -1,6 +1,7 @@
 #include "runtime/cpu_meter.hpp"
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -42,7 +43,7 @@ ResourceUsage CpuMeter::read_usage() {
       }
     }
   }
-  usage_.network_thread = times[::gettid()];
+  usage_.network_thread = times[::syscall(SYS_gettid)];
   last_times_ = std::move(times);
   return usage_;
 }
