@@ -14,7 +14,9 @@ constexpr Duration thread_wakeup_delay = 20us;
 
 void ModelWorkers::reset(std::uint64_t chunk_origin) {
   discard_bags();
+  const Time pause_time = pause_time_;  // A throttle can pause the workers of a running node.
   *this = ModelWorkers(*context_, *application_, workers_.size(), objects_);
+  pause_time_ = pause_time;
   ledger_.reset(chunk_origin);
   has_been_reset_ = true;
 }
@@ -140,6 +142,7 @@ void ModelWorkers::pause() {
 }
 
 void ModelWorkers::resume() {
+  check_property(pause_time_ != never, "workers interface", "the workers resume without a pause");
   const Duration pause_duration = context_->events->get_time() - std::exchange(pause_time_, never);
   for (Worker& worker : workers_) {
     for (Time* time : {&worker.start_time, &worker.finish_time, &worker.response_time}) {
