@@ -409,3 +409,67 @@ Both late joiners got work right after the eviction of the oldest voter, while t
 spare shards (silent-joins.md), which fbf1489 fixes. At one case per soak, the third does not show that by itself.
 
 520,000 fresh simulator seeds, in 31 minutes, pass on 313cfbe.
+
+## The check of 0.2.0
+
+Made by a model that wrote none of the code, on eb9a767 (A), 90409e0 (B) and f29c8e5 (C). The host's 32 cores were shared with builds and tests throughout, so **no timing
+here is from an idle machine**. A failed record was repeated only after a fix.
+
+### Findings
+
+| | Fault | Reproduction | Cause | State at C |
+|---|---|---|---|---|
+| 1 | SIGINT to a straggler in its backoff did nothing. | Throttle a node until `rejoin_delayed`, and interrupt it. | The request waited for a node id. | Fixed; the job suspends in 0.1 s. |
+| 2 | A job cannot resume on the nodes that ran it. | 3 nodes with a limit of 265 MB and a peak of 234 MB; Ctrl-C. The same nodes then wait for 879 MB. | A restore needs all replicas within three quarters of the limits, and a run does not. | Open |
+| 3 | If all nodes leave during long tasks, the final snapshot starts 5 s late, and clients are answered until then. | 3 nodes, tasks of 8 s, a snapshot of 4.7 s, one client. The snapshot is missed, and a marker blocks the resume. With tasks of 1 ms it is saved, and the last reply comes 13 ms after the notice. | Since 2949628, `are_all_leaving` requires `has_stopped`. | Open |
+| 4 | If all nodes leave, the final snapshot does not get the whole notice. | Storage on which an evenly spread snapshot takes 3 s; SIGTERM to all within 0.25 s. Of 3 nodes, two exited within 80 ms and the last wrote for 8.7 to 9.0 s, in 4 of 4 runs. With 4, 8 and 16 nodes, another snapshot came first in 12 of 12 runs, and the final one was missed in 6. | Two of three is below the threshold of R21. The view that crosses it starts a snapshot that is not final. | Open |
+| 5 | **A job that 0.1.0 suspended can finish with a wrong optimum.** | Seed 8315 returned 19398 for 9431. Minimal: three tasks that propose, run for 1 s and keep the witness in the result; Ctrl-C after 1.6 s. A resume by 0.1.0 is wrong too, and a suspension by B is right. | The records of a version 1 snapshot count as committed, so a repeated task is pruned by its own proposal. | Open |
+| 6 | A node became a straggler after a partition of two nodes, on an unlimited link. | Seeds 83911 and 86244 below. Eight directed outages did not show it. | By the code, the answers of the other victim counted as a working link. | Changed; none in 14 such partitions. |
+| 7 | A paused node was not evicted in 6 s, and clients waited for up to 9.0 s. | Seeds 85133 and 83911 below. | **Not traced.** | Open |
+
+In both cases of 7, nearly all nodes logged stalls of up to 2.6 s, from about 2.5 s after the pause until after its end. In the first, the recorder and the clients stalled too, and the load average
+rose from 62 to 125. The recorder starts all nodes in one session, so they share one autogroup's CPU weight, and starvation by other work is the likely cause. That both began during a pause is unexplained.
+I suspected spinning spare threads, but over 15 directed pauses showed at most two runnable threads among 200, and no rise in CPU time.
+
+### Records of `tools/promises`
+
+Results and client histories were right in every record that finished.
+
+| Commit, seed | Nodes | Load average | Efficiency | Slowest joiner | Failed |
+|---|---|---|---|---|---|
+| A, 81201 | 8 | About 90 | **84.5%** | 5.55 s, itself silenced | Efficiency; some node was silent for 55% of the time. |
+| B, 83911 | 16 | 69 to 76 | | | The recorder timed out, by finding 6. |
+| B, 84022 | 8, with 100,000 map entries | 61 to 64 | 88.3% | 1.31 s | None |
+| B, 85133 | 40 | 62 to 125 | 92.9% | 0.28 s | Finding 7 |
+| B, 86244 | 12 | 69 to 101 | | | The recorder timed out, by finding 6. |
+| C, 83911 | 16 | 59 to 67 | 88.5% | 0.25 s | Finding 7 |
+| C, 86244 | 12 | 36 to 59 | 90.2% | 1.78 s | None |
+| A, 8161: the home of 20,000 objects departs 29 times under 3 million increments | 7 | About 60 | 97.8% | 0.21 s | None; every increment returned a distinct value. |
+| C, 8471: 200 joiners at once | 216 | 36 to 151 | | **2.61 s** | Over 40 joiners exceeded 2 s, a healthy node was evicted, and a client waited for 14 s. |
+
+The burst needs a repetition on an idle machine: its network threads alone used 171 CPU seconds in 28 s. No node sent over 0.6% of its transfers, and no lifeline named a departed node.
+
+The checker has two weaknesses. It takes the event `finished` for done, which precedes the write of `result.json`. And task time includes the overrun of a sleep up to 50 ms, so load raises the efficiency.
+
+### Records of a second program
+
+It has rounds, a constant, a table, claims, accumulators, a bound with its witness in the result, a map and a solution file. A separate NumPy program recomputed every round and every line, and rejected a changed
+sum and a repeated line. The 113 records have 8,261 starts, 1,789 kills, 4,701 notices, 657 runs and 237,000 client operations. All were exact but 8315. After `lifeline restart`, a history was checked only for stale values.
+Seeds below 8300 ran on A, and the others on B. Six more were stopped early to free the CPUs.
+
+| Scenario | Seeds |
+|---|---|
+| 300 MB of state on storage of 10 MB/s under churn; 160 MB with kills, reclaims and interrupts of all nodes | 8102, 8302; 8103, 8303 |
+| 2 MB/s and a full disk; memory limits of 100 to 400 MB; damaged snapshots and superseded runs | 8153, 8154; 8151, 8152; 8136 |
+| All nodes killed and resumed on 1 to 8, also with a kill during the restore; the same with clients | 8104, 8304; 8106, 8306 |
+| Reclaims of all nodes and Ctrl-C, with clients; 9 million solution lines | 8105, 8305; 8107, 8307 |
+| Rounds of 8 MB and maps of 400,000 entries; with restarts; 2 million entries; 600 rounds; tasks of 480 kB | 8108, 8308; 8123, 8309; 8273; 8109, 8310; 8272 |
+| Shrinks from up to 40 nodes; stragglers; racks and nodes without workers; long tasks | 8121, 8311; 8122, 8312; 8271; 8351 to 8353 |
+| Overlapping faults with no wait for recovery; with one or two replicas; with long tasks | 8131 to 8134, 8316; 8155, 8135, 8301; 8361 to 8364 |
+| Restarts of `lifeline-promise-search`, checked by its closed form | 8171 to 8173 |
+| A fault between the last task and `result.json` | 8200 to 8259 |
+| Suspended by 0.1.0 | 8110, 8124, 8313, 8314, **8315** |
+
+Nine jobs of the released solvers and examples were also killed or suspended, and resumed by A (8141). Each had the sequential answer, and `queens_solutions` its 365,596 lines.
+
+Not tested: a crash that takes billions of descendants, gigabytes of state, slow links, nodes with `--seed`, and several machines.
