@@ -20,3 +20,7 @@ and `sequential` shares them, so neither is an oracle.
 | Numbers | 15, 19, 23 | Overflow, a weight of 0.75, NaN |
 
 A program takes about 10 s of CPU time to build.
+
+**With the fixes.** Of seeds 0 to 239, under 506 scheduled crashes and leaves, 184 were exact, 55 were refused with their hazard's cause, and one was
+wrong. That one, seed 154, was a fault of the generator: its `set_up` left an array in the round uninitialized. It is exact with that corrected. At first any
+error message counted as a refusal, so a crash in a program with a hazard would have passed. Each hazard now has an expected text.

@@ -26,7 +26,7 @@ struct Problem {{
   void declare_arguments(Arguments& arguments) {{ pacing.declare_arguments(arguments); }}
 
   Round set_up([[maybe_unused]] SetupContext& context) const {{
-    Round round;
+    Round round{{}};
     {set_up}
     return round;
   }}
