@@ -17,7 +17,7 @@ endif()
 lifeline_set_warnings(uts_kernel)
 
 add_library(uts_problem STATIC cpu_time.cpp problem.cpp searches.cpp)
-target_link_libraries(uts_problem PUBLIC uts_kernel lifeline_workers PRIVATE fmt::fmt-header-only)
+target_link_libraries(uts_problem PUBLIC uts_kernel lifeline_program PRIVATE fmt::fmt-header-only)
 lifeline_set_warnings(uts_problem)
 
 lifeline_add_program(lifeline-uts SOURCES main.cpp DEPENDS uts_problem lifeline::lifeline)

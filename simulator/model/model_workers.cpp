@@ -17,7 +17,7 @@ void ModelWorkers::reset(std::uint64_t chunk_origin) {
   const Time pause_time = pause_time_;  // A throttle can pause the workers of a running node.
   *this = ModelWorkers(*context_, *application_, workers_.size(), objects_);
   pause_time_ = pause_time;
-  ledger_.reset(chunk_origin);
+  chunk_pool_.reset(chunk_origin);
   has_been_reset_ = true;
 }
 
@@ -34,7 +34,7 @@ void ModelWorkers::add_chunks(std::vector<Chunk> chunks) {
   check_call_order();
   check_property(!has_uncollected_withdrawal_, "workers interface",
                  "add_chunks follows withdraw_chunks without collect_progress");
-  ledger_.add_chunks(std::move(chunks));
+  chunk_pool_.add_chunks(std::move(chunks));
   assign_chunks();
   needs_work_ = false;
   schedule_wakeup();
@@ -64,12 +64,12 @@ std::vector<ChunkId> ModelWorkers::withdraw_chunks(std::uint32_t thief_worker_co
   check_call_order();
   check_property(thief_worker_count > 0 && thief_worker_count <= waiting_worker_count, "workers interface",
                  "withdraw_chunks({}, {})", thief_worker_count, waiting_worker_count);
-  return record_withdrawal(ledger_.withdraw_chunks(thief_worker_count, waiting_worker_count));
+  return record_withdrawal(chunk_pool_.withdraw_chunks(thief_worker_count, waiting_worker_count));
 }
 
 std::vector<ChunkId> ModelWorkers::withdraw_earlier_chunks(std::uint64_t priority) {
   check_call_order();
-  return record_withdrawal(ledger_.withdraw_earlier_chunks(priority));
+  return record_withdrawal(chunk_pool_.withdraw_earlier_chunks(priority));
 }
 
 std::vector<ChunkId> ModelWorkers::record_withdrawal(std::vector<ChunkId> ids) {
@@ -83,7 +83,7 @@ std::vector<ChunkId> ModelWorkers::record_withdrawal(std::vector<ChunkId> ids) {
 Progress ModelWorkers::collect_progress() {
   check_call_order();
   has_uncollected_withdrawal_ = false;
-  Progress progress = ledger_.collect_progress();
+  Progress progress = chunk_pool_.collect_progress();
   if (context_->intercept_progress) {
     context_->intercept_progress(progress);
   }
@@ -96,16 +96,16 @@ void ModelWorkers::stop() {
 }
 
 WorkerLoad ModelWorkers::get_load() const {
-  return {.busy_worker_count = ledger_.get_held_count(),
-          .available_chunk_count = ledger_.get_available_count(),
+  return {.busy_worker_count = chunk_pool_.get_held_count(),
+          .available_chunk_count = chunk_pool_.get_available_count(),
           .needs_work = needs_work_ && !is_stopped_,
           .has_published = unpublished_worker_count_ == 0,
-          .is_ordered = ledger_.is_ordered()};
+          .is_ordered = chunk_pool_.is_ordered()};
 }
 
 bool ModelWorkers::advance_tasks() {
   const Time now = get_time();
-  const std::size_t previous_available_count = ledger_.get_available_count();
+  const std::size_t previous_available_count = chunk_pool_.get_available_count();
   // Finished workers go first, so that the others see their demand. A random one answers it.
   const std::size_t first_index = context_->random->draw_bits() % std::max<std::size_t>(workers_.size(), 1);
   for (const Time Worker::* due_time : {&Worker::finish_time, &Worker::response_time}) {
@@ -127,14 +127,14 @@ bool ModelWorkers::advance_tasks() {
     }
     next_event_time_ = std::min({next_event_time_, worker.finish_time, worker.response_time});
   }
-  needs_work_ =
-      ledger_.get_available_count() == 0 && ledger_.get_held_count() < workers_.size() && !has_prompt_donor;
+  needs_work_ = chunk_pool_.get_available_count() == 0 && chunk_pool_.get_held_count() < workers_.size() &&
+                !has_prompt_donor;
 
   const WorkerLoad load = get_load();
   const WorkerLoad previous = std::exchange(notified_load_, load);
   return load.needs_work != previous.needs_work || load.is_idle() != previous.is_idle() ||
          (load.has_published && !previous.has_published) ||
-         (thief_worker_count_ > 0 && ledger_.get_available_count() > previous_available_count);
+         (thief_worker_count_ > 0 && chunk_pool_.get_available_count() > previous_available_count);
 }
 
 void ModelWorkers::pause() {
@@ -174,8 +174,9 @@ TaskRange ModelWorkers::get_remaining_range(const Worker& worker) const {
 }
 
 std::size_t ModelWorkers::get_missing_chunk_count() const {
-  const std::size_t target_count = workers_.size() - ledger_.get_held_count() + thief_worker_count_;
-  return is_stopped_ ? 0 : target_count - std::min<std::size_t>(target_count, ledger_.get_available_count());
+  const std::size_t target_count = workers_.size() - chunk_pool_.get_held_count() + thief_worker_count_;
+  return is_stopped_ ? 0
+                     : target_count - std::min<std::size_t>(target_count, chunk_pool_.get_available_count());
 }
 
 void ModelWorkers::check_call_order() const {
@@ -199,10 +200,10 @@ void ModelWorkers::start_bag(Worker& worker, TaskRange bag, Time start_time) {
 }
 
 void ModelWorkers::assign_chunks() {
-  for (std::uint32_t index = 0; index < workers_.size() && !is_stopped_ && ledger_.get_available_count() > 0;
-       ++index) {
+  for (std::uint32_t index = 0;
+       index < workers_.size() && !is_stopped_ && chunk_pool_.get_available_count() > 0; ++index) {
     if (!workers_[index].bag) {
-      const BytesView bytes = ledger_.take_chunk(index).bytes.get_view();
+      const BytesView bytes = chunk_pool_.take_chunk(index).bytes.get_view();
       start_bag(workers_[index], context_->workload->decode_chunk(bytes, phase_index_), get_time());
     }
   }
@@ -211,7 +212,7 @@ void ModelWorkers::assign_chunks() {
 void ModelWorkers::publish_bag(Worker& worker) {
   TaskRange remaining = get_remaining_range(worker);
   // As in the production pool, the busy workers divide the demand among themselves.
-  const std::size_t donor_count = ledger_.get_held_count();
+  const std::size_t donor_count = chunk_pool_.get_held_count();
   const std::size_t min_share_count = context_->workload->is_ordered && worker.must_publish ? 2 : 0;
   std::uint64_t share_count = std::min<std::uint64_t>(
       std::max((get_missing_chunk_count() + donor_count - 1) / donor_count, min_share_count),
@@ -254,9 +255,9 @@ void ModelWorkers::publish_bag(Worker& worker) {
     start_bag(worker, remaining, task_boundary_time);
   }
   const auto index = static_cast<std::uint32_t>(&worker - workers_.data());
-  compactors_[index].prepare_publication(*application_, ledger_.get_collection_count(), publication);
-  ledger_.publish(index, std::move(publication));
-  compactors_[index].confirm_publication(ledger_.get_collection_count());
+  compactors_[index].prepare_publication(*application_, chunk_pool_.get_collection_count(), publication);
+  chunk_pool_.publish(index, std::move(publication));
+  compactors_[index].confirm_publication(chunk_pool_.get_collection_count());
 }
 
 void ModelWorkers::schedule_wakeup() {

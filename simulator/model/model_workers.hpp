@@ -7,7 +7,7 @@
 #include "core/random.hpp"
 #include "model/model_objects.hpp"
 #include "model/workload.hpp"
-#include "workers/chunk_ledger.hpp"
+#include "workers/chunk_pool.hpp"
 #include "workers/result_compactor.hpp"
 
 namespace lifeline::detail::simulator {
@@ -24,7 +24,7 @@ struct WorkContext {
   Time last_task_time{};                  ///< When the latest task ended.
 };
 
-/// A node's workers as a discrete-event model on the production ChunkLedger. Tasks cause no events: a
+/// A node's workers as a discrete-event model on the production ChunkPool. Tasks cause no events: a
 /// worker's position in its bag follows from the time. A worker answers a request one whole task duration
 /// later, or at the end of a long task, and splits its bag at a uniformly random point, so chunk sizes are
 /// irregular.
@@ -35,7 +35,7 @@ class ModelWorkers final : public Workers {
       : context_(&context),
         application_(&application),
         objects_(objects),
-        ledger_(worker_count),
+        chunk_pool_(worker_count),
         workers_(worker_count),
         compactors_(worker_count) {}
 
@@ -47,7 +47,9 @@ class ModelWorkers final : public Workers {
   std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count,
                                        std::uint32_t waiting_worker_count) override;
   std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority) override;
-  [[nodiscard]] std::uint64_t get_latest_priority() const override { return ledger_.get_latest_priority(); }
+  [[nodiscard]] std::uint64_t get_latest_priority() const override {
+    return chunk_pool_.get_latest_priority();
+  }
   Progress collect_progress() override;
   void stop() override;
   [[nodiscard]] WorkerLoad get_load() const override;
@@ -89,7 +91,7 @@ class ModelWorkers final : public Workers {
   WorkContext* context_;
   const Application* application_;
   ModelObjects* objects_;  ///< Null unless the workload uses objects.
-  ChunkLedger ledger_;
+  ChunkPool chunk_pool_;
   std::vector<Worker> workers_;
   std::vector<ResultCompactor> compactors_;  ///< By worker index.
   std::uint64_t phase_index_ = 0;

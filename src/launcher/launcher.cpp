@@ -21,11 +21,11 @@
 #include "os/shell_quoting.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "program/mapped_files.hpp"
 #include "storage/failure_file.hpp"
 #include "storage/recovery_files.hpp"
 #include "storage/saved_work.hpp"
 #include "storage/solution_location.hpp"
-#include "workers/mapped_files.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "os/system.hpp"
+#include "program/mapped_files.hpp"
+#include "program/parsed_files.hpp"
 #include "storage/solution_location.hpp"
-#include "workers/mapped_files.hpp"
-#include "workers/parsed_files.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -18,8 +18,8 @@
 #include "os/console.hpp"
 #include "os/files.hpp"
 #include "os/program_fingerprint.hpp"
-#include "workers/mapped_files.hpp"
-#include "workers/worker_coordinator.hpp"
+#include "program/mapped_files.hpp"
+#include "workers/task_failure.hpp"
 
 namespace lifeline::detail {
 namespace {

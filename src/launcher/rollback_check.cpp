@@ -8,7 +8,7 @@
 #include "launcher/crash_printer.hpp"
 #include "os/files.hpp"
 #include "os/signals.hpp"
-#include "workers/worker_coordinator.hpp"
+#include "workers/task_failure.hpp"
 
 namespace lifeline::detail {
 namespace {

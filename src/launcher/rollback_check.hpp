@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "launcher/child_processes.hpp"
+#include "program/repeating_program.hpp"
 #include "wire/solution_digest.hpp"
-#include "workers/repeating_program.hpp"
 
 namespace lifeline::detail {
 

@@ -3,7 +3,6 @@
 #include <execinfo.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,6 +16,7 @@
 
 #include "os/descendants.hpp"
 #include "os/signals.hpp"
+#include "os/system.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -62,10 +62,6 @@ const FatalSignal& find_signal(int signal_number) {
 
 bool is_handling_process() {
   return handling_pid == ::getpid();
-}
-
-pid_t get_thread_id() {
-  return static_cast<pid_t>(::syscall(SYS_gettid));
 }
 
 [[gnu::always_inline]] inline void report_crash(Crash crash) {

@@ -99,7 +99,7 @@ void stop_other_threads() {
   ::sigaction(SIGRTMAX, &action, nullptr);
   unsigned thread_count = 0;
   visit_ids("/proc/self/task", [&](pid_t thread_id) {
-    if (thread_id != ::syscall(SYS_gettid) && ::syscall(SYS_tgkill, ::getpid(), thread_id, SIGRTMAX) == 0) {
+    if (thread_id != get_thread_id() && ::syscall(SYS_tgkill, ::getpid(), thread_id, SIGRTMAX) == 0) {
       ++thread_count;
     }
   });

@@ -58,6 +58,10 @@ std::uint64_t generate_nonce() {
   return generate_random_number() | 1U;
 }
 
+pid_t get_thread_id() {
+  return static_cast<pid_t>(::syscall(SYS_gettid));
+}
+
 std::vector<unsigned> get_allowed_cpus() {
   std::array<cpu_set_t, max_cpu_count / CPU_SETSIZE> mask{};
   check_system_call(::sched_getaffinity(0, sizeof(mask), mask.data()) == 0, "sched_getaffinity");

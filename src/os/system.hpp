@@ -1,6 +1,8 @@
 // What the runtime asks of the operating system.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -26,6 +28,9 @@ inline std::chrono::steady_clock::time_point to_time_point(Time time) {
 std::uint64_t generate_random_number();
 /// Returns a random identifier other than 0, which stands for "none".
 std::uint64_t generate_nonce();
+
+/// Returns the kernel's id of the calling thread. Async-signal-safe. glibc has gettid() only since 2.30.
+pid_t get_thread_id();
 
 /// Returns the CPUs in the calling thread's affinity mask.
 std::vector<unsigned> get_allowed_cpus();

@@ -1,7 +1,6 @@
 #include "runtime/cpu_meter.hpp"
 
 #include <fmt/format.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -43,7 +42,7 @@ ResourceUsage CpuMeter::read_usage() {
       }
     }
   }
-  usage_.network_thread = times[::syscall(SYS_gettid)];
+  usage_.network_thread = times[get_thread_id()];
   last_times_ = std::move(times);
   return usage_;
 }

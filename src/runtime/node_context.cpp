@@ -9,8 +9,8 @@
 #include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "program/mapped_files.hpp"
 #include "runtime/delayed_worker_access.hpp"
-#include "workers/mapped_files.hpp"
 
 namespace lifeline::detail {
 namespace {

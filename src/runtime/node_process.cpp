@@ -16,13 +16,13 @@
 #include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "program/derived_data.hpp"
 #include "runtime/result_watcher.hpp"
 #include "runtime/run_session.hpp"
 #include "runtime/run_storage.hpp"
 #include "storage/failure_file.hpp"
 #include "storage/saved_work.hpp"
 #include "storage/solution_location.hpp"
-#include "workers/derived_data.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -7,7 +7,7 @@
 #include "node/node.hpp"
 #include "objects/gateway.hpp"
 #include "os/background_thread.hpp"
-#include "workers/tree_sampler.hpp"
+#include "program/tree_sampler.hpp"
 
 namespace lifeline::detail {
 

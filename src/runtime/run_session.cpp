@@ -10,9 +10,9 @@
 #include "os/memory.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "program/derived_data.hpp"
+#include "program/mapped_files.hpp"
 #include "runtime/listen_address.hpp"
-#include "workers/derived_data.hpp"
-#include "workers/mapped_files.hpp"
 
 namespace lifeline::detail {
 namespace {

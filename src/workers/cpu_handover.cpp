@@ -1,13 +1,11 @@
 #include "workers/cpu_handover.hpp"
 
-#include <sys/syscall.h>
-#include <unistd.h>
+#include "os/system.hpp"
 
 namespace lifeline::detail {
 
 void CpuHandover::prepare_sleep() {
-  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-vararg)
-  thread_local const auto own_thread_id = static_cast<pid_t>(syscall(SYS_gettid));
+  thread_local const pid_t own_thread_id = get_thread_id();
   thread_id_ = own_thread_id;
 }
 

@@ -3,8 +3,8 @@
 #include <future>
 #include <thread>
 
+#include "program/pending_future.hpp"
 #include "wire/user_code.hpp"
-#include "workers/pending_future.hpp"
 
 namespace lifeline::detail {
 namespace {

@@ -3,27 +3,28 @@
 #include <cstdint>
 #include <vector>
 
-#include "workers/chunk_ledger.hpp"
+#include "workers/chunk_pool.hpp"
 
 namespace lifeline::detail {
 
-/// Keeps one worker's uncollected result deltas from accumulating in the ledger. It holds copies of them, so
-/// the user's `combine` runs on the worker and outside the pool's lock. It combines them only once their size
-/// has doubled, so the total cost is proportional to the size of the deltas.
+/// Keeps one worker's uncollected result deltas from accumulating in the chunk pool. It holds copies of them,
+/// so the user's `combine` runs on the worker and outside the pool's lock. It combines them only once their
+/// size has doubled, so the total cost is proportional to the size of the deltas.
 class ResultCompactor {
  public:
-  /// Sets `publication.combined_result` if that is due. `collection_count` is a recent value of the ledger's.
+  /// Sets `publication.combined_result` if that is due. `collection_count` is a recent value of the chunk
+  /// pool's.
   void prepare_publication(const Application& application, std::uint64_t collection_count,
                            Publication& publication);
 
-  /// `collection_count` is the ledger's at the time of the publication.
+  /// `collection_count` is the chunk pool's at the time of the publication.
   void confirm_publication(std::uint64_t collection_count);
 
   void discard_collected_deltas(std::uint64_t collection_count);
 
  private:
   std::uint64_t collection_count_ = 0;
-  std::vector<Bytes> deltas_;  ///< Equal to the ledger's list while it has `collection_count_`.
+  std::vector<Bytes> deltas_;  ///< Equal to the chunk pool's list while it has `collection_count_`.
   std::size_t total_size_ = 0;
   Bytes pending_delta_;
   Bytes pending_combination_;

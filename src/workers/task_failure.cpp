@@ -22,6 +22,16 @@ std::string TaskFailure::format_details() const {
   return backtrace.empty() ? text : fmt::format("{}\nbacktrace:{}", text, backtrace);
 }
 
+std::string describe_current_exception() {
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    return error.what();
+  } catch (...) {
+    return "a task threw an exception that is not derived from std::exception";
+  }
+}
+
 TaskFailure make_task_failure(std::string cause, const TaskOrigin* origin) {
   TaskFailure failure{.cause = std::move(cause)};
   if (origin != nullptr && origin->phase != nullptr) {

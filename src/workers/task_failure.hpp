@@ -26,6 +26,9 @@ struct TaskFailure {
   [[nodiscard]] std::string format_details() const;
 };
 
+/// Returns the message of the exception of user code that is being handled.
+std::string describe_current_exception();
+
 /// Runs no user code, and so omits what add_running_task() provides. `origin` may be null.
 TaskFailure make_task_failure(std::string cause, const TaskOrigin* origin);
 TaskFailure make_task_failure(const Crash& crash);

@@ -128,7 +128,7 @@ void Worker::run_bag() {
       return;
     }
     if (coordinator_->is_halted() && bag_->is_plain_stack()) {
-      absorb_available_chunks();
+      merge_available_chunks();
     }
     if (bag_->is_empty()) {
       publish_bag(NextStep::wait_for_chunk);
@@ -158,12 +158,12 @@ void Worker::run_bag() {
 
 /// Merges the fragments that splits have left on a leaving node, which would otherwise accumulate under
 /// churn. See journal/memory.md.
-void Worker::absorb_available_chunks() {
+void Worker::merge_available_chunks() {
   std::vector<EncodedBag> own_bags;
   if (!bag_->is_empty()) {
     bag_->release_all_tasks(own_bags);
   }
-  for (const SharedBytes& chunk : coordinator_->absorb_chunks(index_)) {
+  for (const SharedBytes& chunk : coordinator_->take_chunks_to_merge(index_)) {
     bag_->load_chunk(chunk.get_view());
   }
   for (const EncodedBag& bag : own_bags) {

@@ -37,7 +37,7 @@ class Worker final : private WaitListener {
   /// Each of these ends with the worker idle.
   void run_assignment(const Assignment& assignment);
   void run_bag();
-  void absorb_available_chunks();
+  void merge_available_chunks();
   void fail_assignment(std::string message);
 
   /// Serves the requests that are pending before a batch.

@@ -15,21 +15,11 @@ constexpr std::uint32_t max_spare_count = 320;
 
 }  // namespace
 
-std::string describe_current_exception() {
-  try {
-    throw;
-  } catch (const std::exception& error) {
-    return error.what();
-  } catch (...) {
-    return "a task threw an exception that is not derived from std::exception";
-  }
-}
-
 WorkerCoordinator::WorkerCoordinator(const WorkerPoolOptions& options)
     : worker_count_(options.worker_count),
       slots_(worker_count_ + std::min(max_spare_count_per_worker * worker_count_, max_spare_count)),
       spin_policy_(worker_count_),
-      ledger_(worker_count_),
+      chunk_pool_(worker_count_),
       permits_(worker_count_, options.process_start_time),
       thread_count_(worker_count_),
       callbacks_(options.callbacks) {
@@ -44,10 +34,10 @@ void WorkerCoordinator::reset(std::uint64_t chunk_origin) {
   if (result_buffer_) {  // Freeing a large one takes long.
     std::thread([buffer = std::move(result_buffer_)] {}).detach();
   }
-  ledger_.reset(chunk_origin);
+  chunk_pool_.reset(chunk_origin);
   is_backlog_full_.store(false, std::memory_order_relaxed);
   set_paused(false);
-  collection_count_.store(ledger_.get_collection_count(), std::memory_order_relaxed);
+  collection_count_.store(chunk_pool_.get_collection_count(), std::memory_order_relaxed);
   phase_ = std::make_shared<const Phase>(*phase_);
   thief_worker_count_ = 0;
   started_worker_count_ = 0;
@@ -62,7 +52,7 @@ void WorkerCoordinator::begin_phase(const Phase& phase) {
 
 void WorkerCoordinator::add_chunks(std::vector<Chunk> chunks) {
   const Transaction transaction(*this);
-  ledger_.add_chunks(std::move(chunks));
+  chunk_pool_.add_chunks(std::move(chunks));
 }
 
 void WorkerCoordinator::request_publication() {
@@ -79,27 +69,27 @@ std::vector<ChunkId> WorkerCoordinator::withdraw_chunks(std::uint32_t thief_work
                                                         std::uint32_t waiting_worker_count,
                                                         std::uint64_t max_sequence) {
   const Transaction transaction(*this);
-  return ledger_.withdraw_chunks(thief_worker_count, waiting_worker_count, max_sequence);
+  return chunk_pool_.withdraw_chunks(thief_worker_count, waiting_worker_count, max_sequence);
 }
 
 std::vector<ChunkId> WorkerCoordinator::withdraw_earlier_chunks(std::uint64_t priority,
                                                                 std::uint64_t max_sequence) {
   const Transaction transaction(*this);
-  return ledger_.withdraw_earlier_chunks(priority, max_sequence);
+  return chunk_pool_.withdraw_earlier_chunks(priority, max_sequence);
 }
 
 std::uint64_t WorkerCoordinator::get_latest_priority() const {
   const auto lock = lock_state();
-  return ledger_.get_latest_priority();
+  return chunk_pool_.get_latest_priority();
 }
 
 Progress WorkerCoordinator::collect_progress() {
   const auto lock = lock_state();
   account_time(WorkerClock::now());
-  Progress progress = ledger_.collect_progress();
+  Progress progress = chunk_pool_.collect_progress();
   collected_result_buffer_ = std::move(result_buffer_);
   is_backlog_full_.store(false, std::memory_order_relaxed);
-  collection_count_.store(ledger_.get_collection_count(), std::memory_order_relaxed);
+  collection_count_.store(chunk_pool_.get_collection_count(), std::memory_order_relaxed);
   progress.statistics.merge(permits_.take_statistics());
   return progress;
 }
@@ -136,7 +126,7 @@ std::optional<WorkerClock::duration> WorkerCoordinator::get_oldest_task_age() co
   const auto lock = lock_state();
   const WorkerClock::time_point now = WorkerClock::now();
   std::optional<WorkerClock::duration> age;
-  for (std::uint32_t index = 0; index < ledger_.get_worker_count(); ++index) {
+  for (std::uint32_t index = 0; index < chunk_pool_.get_worker_count(); ++index) {
     if (const WorkerSlot& slot = slots_[index]; slot.state == SlotState::busy && !is_stale(index)) {
       const WorkerClock::time_point start_time = slot.batch_start_time.load(std::memory_order_relaxed);
       age = std::max(age.value_or(WorkerClock::duration()), now - start_time);
@@ -161,8 +151,8 @@ std::optional<std::uint64_t> WorkerCoordinator::publish(std::uint32_t worker_ind
       slot.result_buffer = result_buffer_;
     }
     permits_.record_tasks(publication.statistics);
-    ledger_.publish(worker_index, std::move(publication));
-    collection_count = ledger_.get_collection_count();
+    chunk_pool_.publish(worker_index, std::move(publication));
+    collection_count = chunk_pool_.get_collection_count();
   }
   // After stop(), a worker that continues may have missed the request, and must still release its bag.
   if (next_step != NextStep::continue_chunk || !is_halted()) {
@@ -193,9 +183,9 @@ void WorkerCoordinator::report_exception(std::uint32_t worker_index, TaskFailure
   }
 }
 
-std::vector<SharedBytes> WorkerCoordinator::absorb_chunks(std::uint32_t worker_index) {
+std::vector<SharedBytes> WorkerCoordinator::take_chunks_to_merge(std::uint32_t worker_index) {
   const Transaction transaction(*this);
-  return is_stale(worker_index) ? std::vector<SharedBytes>() : ledger_.absorb_chunks(worker_index);
+  return is_stale(worker_index) ? std::vector<SharedBytes>() : chunk_pool_.take_chunks_to_merge(worker_index);
 }
 
 std::uint32_t WorkerCoordinator::claim_shares() {
@@ -234,10 +224,10 @@ std::unique_lock<std::mutex> WorkerCoordinator::lock_state() const {
 
 WorkerLoad WorkerCoordinator::compute_load() const {
   WorkerLoad load{.busy_worker_count = count_busy_workers(),
-                  .available_chunk_count = ledger_.get_available_count(),
+                  .available_chunk_count = chunk_pool_.get_available_count(),
                   .has_published = publication_request_count_ == 0,
-                  .has_solution_batch = ledger_.get_solution_size() >= max_solution_backlog_size / 8,
-                  .is_ordered = ledger_.is_ordered()};
+                  .has_solution_batch = chunk_pool_.get_solution_size() >= max_solution_backlog_size / 8,
+                  .is_ordered = chunk_pool_.is_ordered()};
   // An idle thread that is not starving still expects a chunk from this node.
   const std::size_t expected_chunk_count = load.is_idle() ? 0 : idle_workers_.size() - starving_count_;
   load.needs_work =
@@ -246,7 +236,7 @@ WorkerLoad WorkerCoordinator::compute_load() const {
 }
 
 std::uint32_t WorkerCoordinator::count_busy_workers() const {
-  return std::min(ledger_.get_held_count(), worker_count_);
+  return std::min(chunk_pool_.get_held_count(), worker_count_);
 }
 
 void WorkerCoordinator::account_time(WorkerClock::time_point now) {
@@ -258,7 +248,7 @@ void WorkerCoordinator::raise_signal() {
 }
 
 bool WorkerCoordinator::has_pending_request() const {
-  return publication_request_count_ > 0 || (has_demand() && ledger_.get_held_count() > 0) ||
+  return publication_request_count_ > 0 || (has_demand() && chunk_pool_.get_held_count() > 0) ||
          permits_.has_pending_release();
 }
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "workers/chunk_ledger.hpp"
+#include "workers/chunk_pool.hpp"
 #include "workers/cpu_handover.hpp"
 #include "workers/result_buffer.hpp"
 #include "workers/run_permits.hpp"
@@ -18,9 +18,6 @@
 namespace lifeline::detail {
 
 inline constexpr std::size_t cache_line_size = 64;
-
-/// Returns the message of the exception of user code that is being handled.
-std::string describe_current_exception();
 
 /// A chunk that a worker now holds.
 struct Assignment {
@@ -49,9 +46,9 @@ struct SpareSlot {
   bool is_only_spare = false;
 };
 
-/// The state that the network thread and the worker threads share: the ledger and the run permits behind a
-/// mutex, and the requests to busy threads. No user code runs under the mutex. An available chunk goes to an
-/// idle thread at once if a permit is free, unless the pool is halted.
+/// The state that the network thread and the worker threads share: the chunk pool and the run permits behind
+/// a mutex, and the requests to busy threads. No user code runs under the mutex. An available chunk goes to
+/// an idle thread at once if a permit is free, unless the pool is halted.
 ///
 /// A worker index identifies a thread. There are more threads than workers after tasks have blocked on shared
 /// objects, and any of them may be the next to run, park or end.
@@ -59,7 +56,7 @@ class WorkerCoordinator final {
  public:
   explicit WorkerCoordinator(const WorkerPoolOptions& options);
 
-  // For the network thread. Workers and ChunkLedger describe these.
+  // For the network thread. Workers and ChunkPool describe these.
   void reset(std::uint64_t chunk_origin);
   void begin_phase(const Phase& phase);
   void add_chunks(std::vector<Chunk> chunks);
@@ -103,7 +100,7 @@ class WorkerCoordinator final {
                                            WorkerClock::duration starvation_timeout);
 
   /// Applies `publication`, unless a reset() has made the worker stale, and releases `claimed_share_count`.
-  /// Returns the ledger's collection count if it was applied.
+  /// Returns the chunk pool's collection count if it was applied.
   std::optional<std::uint64_t> publish(std::uint32_t worker_index, Publication publication,
                                        NextStep next_step, std::uint32_t claimed_share_count);
 
@@ -162,8 +159,8 @@ class WorkerCoordinator final {
     return collection_count_.load(std::memory_order_relaxed);
   }
 
-  /// See ChunkLedger::absorb_chunks. Returns nothing to a stale worker.
-  std::vector<SharedBytes> absorb_chunks(std::uint32_t worker_index);
+  /// See ChunkPool::take_chunks_to_merge. Returns nothing to a stale worker.
+  std::vector<SharedBytes> take_chunks_to_merge(std::uint32_t worker_index);
 
   /// Returns how many chunks the caller should split off for idle workers and remote thieves. The claim keeps
   /// other workers from serving the same demand.
@@ -195,7 +192,9 @@ class WorkerCoordinator final {
   [[nodiscard]] std::unique_lock<std::mutex> lock_state() const;
   [[nodiscard]] WorkerLoad compute_load() const;
   [[nodiscard]] std::uint32_t count_busy_workers() const;
-  [[nodiscard]] std::span<WorkerSlot> get_used_slots() { return {slots_.data(), ledger_.get_worker_count()}; }
+  [[nodiscard]] std::span<WorkerSlot> get_used_slots() {
+    return {slots_.data(), chunk_pool_.get_worker_count()};
+  }
   void account_time(WorkerClock::time_point now);
   [[nodiscard]] bool has_pending_request() const;
   void demand_publications();
@@ -242,10 +241,10 @@ class WorkerCoordinator final {
   std::atomic<std::uint32_t> surplus_count_ = 0;  ///< That of `permits_`, less the recent claims.
   std::atomic<WorkerClock::time_point> stall_time_ = WorkerClock::time_point::max();
   std::atomic<bool> is_paused_ = false;
-  std::atomic<bool> is_backlog_full_ = false;  ///< Of the solutions in the ledger.
+  std::atomic<bool> is_backlog_full_ = false;  ///< Of the solutions in the chunk pool.
 
   alignas(cache_line_size) mutable std::mutex mutex_;
-  ChunkLedger ledger_;
+  ChunkPool chunk_pool_;
   RunPermits permits_;
   std::shared_ptr<ResultBuffer> result_buffer_;            ///< For the next collection.
   std::shared_ptr<ResultBuffer> collected_result_buffer_;  ///< Only the network thread touches it.

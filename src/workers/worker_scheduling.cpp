@@ -59,8 +59,8 @@ SpareSlot WorkerCoordinator::reserve_slot() {
   const auto lock = lock_state();
   const auto worker_index = static_cast<std::uint32_t>(
       std::ranges::find(slots_, SlotState::unused, &WorkerSlot::state) - slots_.begin());
-  if (worker_index == ledger_.get_worker_count()) {
-    ledger_.add_worker();
+  if (worker_index == chunk_pool_.get_worker_count()) {
+    chunk_pool_.add_worker();
   }
   std::erase(ended_workers_, worker_index);
   slots_[worker_index].state = SlotState::starting;
@@ -161,7 +161,7 @@ std::uint32_t WorkerCoordinator::count_usable_permits() const {
 }
 
 bool WorkerCoordinator::can_start_chunk() const {
-  return !is_halted() && ledger_.get_available_count() > 0 && count_usable_permits() > 0;
+  return !is_halted() && chunk_pool_.get_available_count() > 0 && count_usable_permits() > 0;
 }
 
 bool WorkerCoordinator::needs_thread() const {

@@ -24,7 +24,7 @@ class WorkerThreads {
 
  private:
   struct Entry {
-    std::shared_ptr<Worker> worker;  ///< It outlives its thread, because it mirrors state of the ledger.
+    std::shared_ptr<Worker> worker;  ///< It outlives its thread, because it mirrors state of the chunk pool.
     std::thread thread;
   };
 

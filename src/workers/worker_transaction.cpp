@@ -35,7 +35,7 @@ WorkerCoordinator::Transaction::~Transaction() {
   const WorkerLoad load = self.compute_load();
   update_demand(load);
   if (load.has_solution_batch) {
-    self.is_backlog_full_.store(self.ledger_.get_solution_size() >= max_solution_backlog_size,
+    self.is_backlog_full_.store(self.chunk_pool_.get_solution_size() >= max_solution_backlog_size,
                                 std::memory_order_relaxed);
   }
   const bool has_load_changed =
@@ -94,7 +94,7 @@ void WorkerCoordinator::Transaction::assign_chunk(std::uint32_t worker_index) {
   slot.state = SlotState::busy;
   self.record_batch_start(worker_index, time_);
   self.starving_count_ -= std::exchange(slot.is_starving, false) ? 1 : 0;
-  slot.assignment = {.chunk = self.ledger_.take_chunk(worker_index).bytes, .phase = self.phase_};
+  slot.assignment = {.chunk = self.chunk_pool_.take_chunk(worker_index).bytes, .phase = self.phase_};
   if (self.count_busy_workers() > self.started_worker_count_) {
     ++self.started_worker_count_;
     slot.assignment.is_first_task = self.started_worker_count_ == 1;

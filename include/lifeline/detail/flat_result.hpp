@@ -89,11 +89,11 @@ template <typename Result>
 class FlatResult final : public ResultTable {
  public:
   /// Moves the entries of the containers of `result` here. Several threads may call this at once.
-  void absorb_containers(Result& result) {
+  void merge_moved_containers(Result& result) {
     visit_elements(
         []<typename Leaf>(Leaf& leaf, auto& table) {
           if constexpr (FlattenableContainer<Leaf>) {
-            table.absorb_container(leaf);
+            table.merge_moved_container(leaf);
           }
         },
         tie_leaves(result), tables_);
@@ -142,7 +142,8 @@ class FlatResult final : public ResultTable {
     return bytes;
   }
 
-  /// Requires that only absorb_containers() has added to this, so that the other leaves are the identity.
+  /// Requires that only merge_moved_containers() has added to this, so that the other leaves are the
+  /// identity.
   std::vector<Bytes> take_deltas() override {
     constexpr std::size_t min_delta_entry_count = std::size_t{1} << 15U;
     std::vector<PartitionRange> ranges;

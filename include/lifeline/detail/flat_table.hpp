@@ -30,7 +30,7 @@ template <typename Container>
 class FlatTable {
  public:
   /// Moves the entries of `container` into the table, and clears it. Several threads may call this at once.
-  void absorb_container(Container& container) {
+  void merge_moved_container(Container& container) {
     thread_local std::vector<Source> sources;
     thread_local std::vector<Source> sorted_sources;
     for (auto element = container.begin(); element != container.end();) {

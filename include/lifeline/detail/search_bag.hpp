@@ -115,7 +115,7 @@ class SearchBag final : public WorkerBag {
   }
 
   void insert_detached_entries(ResultTable& table) override {
-    static_cast<FlatResult<Result>&>(table).absorb_containers(*detached_result_);
+    static_cast<FlatResult<Result>&>(table).merge_moved_containers(*detached_result_);
     if (count_result_entries() == 0) {  // Hash tables keep their buckets.
       swap_containers(*result_, *detached_result_);
     }

@@ -84,7 +84,7 @@ TEST(Results, ConcurrentInsertionsAreCountedOnce) {
   Summary expected;
   std::vector<std::jthread> threads;
   for (int index = 0; index < thread_count; ++index) {
-    threads.emplace_back([&table, copy = part]() mutable { table.absorb_containers(copy); });
+    threads.emplace_back([&table, copy = part]() mutable { table.merge_moved_containers(copy); });
     combine(expected, std::as_const(part));
   }
   threads.clear();

@@ -2,7 +2,7 @@
 
 #include "client/progress_estimator.hpp"
 #include "lifeline/lifeline.hpp"
-#include "workers/tree_sampler.hpp"
+#include "program/tree_sampler.hpp"
 
 namespace lifeline::detail {
 namespace {

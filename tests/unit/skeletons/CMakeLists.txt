@@ -1,7 +1,7 @@
-lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cpp DEPENDS lifeline_workers)
+lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cpp DEPENDS lifeline_program)
 
 # The link option makes the processor flush subnormal numbers to zero.
-lifeline_add_test(fast_math_test SOURCES exact_search_test.cpp ../api/numbers_test.cpp DEPENDS lifeline_workers
+lifeline_add_test(fast_math_test SOURCES exact_search_test.cpp ../api/numbers_test.cpp DEPENDS lifeline_program
                   PREFIX FastMath.)
 target_compile_options(fast_math_test PRIVATE -O3 -ffast-math)
 target_link_options(fast_math_test PRIVATE -ffast-math)

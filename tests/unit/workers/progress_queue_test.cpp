@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "workers/chunk_ledger.hpp"
+#include "workers/chunk_pool.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -19,24 +19,23 @@ constexpr ChunkId received_id{.origin = 1, .sequence = 10};
 class ProgressQueueTest : public testing::TestWithParam<std::uint64_t> {
  protected:
   ProgressQueueTest() {
-    ledger.reset(own_origin);
-    ledger.add_chunks({{.id = received_id}});
-    ledger.take_chunk(0);
+    pool.reset(own_origin);
+    pool.add_chunks({{.id = received_id}});
+    pool.take_chunk(0);
   }
 
   /// The worker holds one new chunk and releases another. The parameter is their priority.
   void publish_and_queue(const Bytes& delta, Time release_time) {
     const Chunk chunk{.priority = GetParam()};
-    ledger.publish(0, {.held_chunk = chunk, .released_chunks = {chunk}, .result_delta = delta});
-    queue.add_progress(ledger.collect_progress(), make_ready_value(std::vector{"late " + delta}),
-                       release_time);
+    pool.publish(0, {.held_chunk = chunk, .released_chunks = {chunk}, .result_delta = delta});
+    queue.add_progress(pool.collect_progress(), make_ready_value(std::vector{"late " + delta}), release_time);
   }
 
   std::vector<ChunkId> withdraw_all() {
-    return ledger.withdraw_chunks(100, 100, queue.get_released_sequence());
+    return pool.withdraw_chunks(100, 100, queue.get_released_sequence());
   }
 
-  ChunkLedger ledger{1};
+  ChunkPool pool{1};
   ProgressQueue queue;
 };
 
@@ -45,7 +44,7 @@ TEST_P(ProgressQueueTest, HeldProgressAndItsChunksStayInTheNode) {
   publish_and_queue("second", 2s);
   EXPECT_EQ(queue.get_next_release_time(), 1s);
   EXPECT_THAT(withdraw_all(), IsEmpty());
-  EXPECT_THAT(ledger.withdraw_earlier_chunks(UINT64_MAX, queue.get_released_sequence()), IsEmpty());
+  EXPECT_THAT(pool.withdraw_earlier_chunks(UINT64_MAX, queue.get_released_sequence()), IsEmpty());
   EXPECT_THAT(queue.take_progress().result_deltas, IsEmpty());
   EXPECT_FALSE(queue.take_pending_deltas());
 

@@ -37,11 +37,11 @@ TEST(ResultAccumulator, MergesLargeAndSmallDeltasAndReportsAMalformedOne) {
 TEST(ResultCompactor, BoundsTheDeltasAndLosesNoneToAConcurrentCollection) {
   const std::shared_ptr<Program> program = load_program(MapSearch());
   const std::unique_ptr<ResultAccumulator> total = program->make_accumulator();
-  ChunkLedger ledger(1);
-  ledger.add_chunks({Chunk()});
-  ledger.take_chunk(0);
+  ChunkPool pool(1);
+  pool.add_chunks({Chunk()});
+  pool.take_chunk(0);
   const auto collect_deltas = [&] {
-    const Progress progress = ledger.collect_progress();
+    const Progress progress = pool.collect_progress();
     EXPECT_LE(progress.result_deltas.size(), 16);
     for (const Bytes& delta : progress.result_deltas) {
       total->merge(delta);
@@ -53,12 +53,12 @@ TEST(ResultCompactor, BoundsTheDeltasAndLosesNoneToAConcurrentCollection) {
   for (std::uint64_t step = 0; step < 20000; ++step) {
     Publication publication{.held_chunk = Chunk(),
                             .result_delta = encode(ResultKind::search, MapSearch::Result{{step % 2, 1}})};
-    compactor.prepare_publication(*program, ledger.get_collection_count(), publication);
+    compactor.prepare_publication(*program, pool.get_collection_count(), publication);
     if (random() % 100 == 0) {
       collect_deltas();
     }
-    ledger.publish(0, std::move(publication));
-    compactor.confirm_publication(ledger.get_collection_count());
+    pool.publish(0, std::move(publication));
+    compactor.confirm_publication(pool.get_collection_count());
   }
   collect_deltas();
   EXPECT_EQ(program->finish_phase({}, total->encode_result()).output.get_view(), R"({"0":10000,"1":10000})");

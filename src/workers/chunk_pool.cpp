@@ -1,4 +1,4 @@
-#include "workers/chunk_ledger.hpp"
+#include "workers/chunk_pool.hpp"
 
 #include <algorithm>
 #include <utility>
@@ -37,17 +37,17 @@ Chunk remove_newest(std::deque<Chunk>& heap) {
 
 }  // namespace
 
-ChunkLedger::ChunkLedger(std::uint32_t worker_count) : workers_(worker_count) {}
+ChunkPool::ChunkPool(std::uint32_t worker_count) : workers_(worker_count) {}
 
-void ChunkLedger::reset(std::uint64_t chunk_origin) {
+void ChunkPool::reset(std::uint64_t chunk_origin) {
   const std::uint64_t collection_count = collection_count_;
   const std::uint64_t sequence = next_id_.sequence;  // Ids stay unique even if an origin is repeated.
-  *this = ChunkLedger(get_worker_count());
+  *this = ChunkPool(get_worker_count());
   next_id_ = {.origin = chunk_origin, .sequence = sequence};
   collection_count_ = collection_count + 1;
 }
 
-void ChunkLedger::add_chunks(std::vector<Chunk> chunks) {
+void ChunkPool::add_chunks(std::vector<Chunk> chunks) {
   for (Chunk& chunk : chunks) {
     next_id_.sequence = std::max(next_id_.sequence, chunk.id.sequence);
     make_available(std::move(chunk), received_chunks_);
@@ -60,7 +60,7 @@ void ChunkLedger::add_chunks(std::vector<Chunk> chunks) {
   }
 }
 
-const Chunk& ChunkLedger::take_chunk(std::uint32_t worker_index) {
+const Chunk& ChunkPool::take_chunk(std::uint32_t worker_index) {
   WorkerRecord& worker = workers_[worker_index];
   check_invariant(!worker.held_chunk && available_count_ > 0, "an idle worker takes an available chunk");
   ++held_count_;
@@ -71,38 +71,38 @@ const Chunk& ChunkLedger::take_chunk(std::uint32_t worker_index) {
   return worker.held_chunk.emplace(remove_back(worker.released_chunks));
 }
 
-std::vector<SharedBytes> ChunkLedger::absorb_chunks(std::uint32_t worker_index) {
+std::vector<SharedBytes> ChunkPool::take_chunks_to_merge(std::uint32_t worker_index) {
   WorkerRecord& worker = workers_[worker_index];
   std::vector<SharedBytes> chunks;
   std::size_t size = 0;
-  const auto absorb_chunk = [&](Chunk chunk) {
+  const auto add_chunk = [&](Chunk chunk) {
     --available_count_;
     size += chunk.bytes.size() + sizeof(Chunk);
-    worker.absorbed_ids.push_back(chunk.id);
+    worker.merged_ids.push_back(chunk.id);
     chunks.push_back(std::move(chunk.bytes));
   };
   while (!backlog_.empty() && size < max_withdrawal_size) {
-    absorb_chunk(remove_newest(backlog_));
+    add_chunk(remove_newest(backlog_));
   }
   std::ranges::reverse(chunks);
   for (std::deque<Chunk>* queue : {&received_chunks_, &worker.released_chunks}) {
     while (!queue->empty() && size < max_withdrawal_size) {
-      absorb_chunk(remove_front(*queue));
+      add_chunk(remove_front(*queue));
     }
   }
   return chunks;
 }
 
-void ChunkLedger::publish(std::uint32_t worker_index, Publication publication) {
+void ChunkPool::publish(std::uint32_t worker_index, Publication publication) {
   WorkerRecord& worker = workers_[worker_index];
   check_invariant(worker.held_chunk.has_value(), "a publishing worker holds a chunk");
-  worker.absorbed_ids.push_back(worker.held_chunk->id);  // NOLINT(bugprone-unchecked-optional-access)
-  for (const ChunkId consumed_id : worker.absorbed_ids) {
+  worker.merged_ids.push_back(worker.held_chunk->id);  // NOLINT(bugprone-unchecked-optional-access)
+  for (const ChunkId consumed_id : worker.merged_ids) {
     if (new_chunks_.erase(consumed_id) == 0) {
       progress_.removed_chunks.push_back(consumed_id);
     }
   }
-  worker.absorbed_ids.clear();
+  worker.merged_ids.clear();
   worker.held_chunk = std::move(publication.held_chunk);
   if (worker.held_chunk) {
     record_new_chunk(*worker.held_chunk);
@@ -130,9 +130,9 @@ void ChunkLedger::publish(std::uint32_t worker_index, Publication publication) {
   progress_.statistics.merge(publication.statistics);
 }
 
-std::vector<ChunkId> ChunkLedger::withdraw_chunks(std::uint32_t thief_worker_count,
-                                                  std::uint32_t waiting_worker_count,
-                                                  std::uint64_t max_sequence) {
+std::vector<ChunkId> ChunkPool::withdraw_chunks(std::uint32_t thief_worker_count,
+                                                std::uint32_t waiting_worker_count,
+                                                std::uint64_t max_sequence) {
   // The busy workers have a bag each, so a held chunk counts as one share.
   const std::uint64_t thief_weight = std::max(thief_worker_count, 1U);
   const std::uint64_t waiting_weight = std::max<std::uint64_t>(waiting_worker_count, thief_weight);
@@ -154,8 +154,7 @@ std::vector<ChunkId> ChunkLedger::withdraw_chunks(std::uint32_t thief_worker_cou
   return ids;
 }
 
-std::vector<ChunkId> ChunkLedger::withdraw_earlier_chunks(std::uint64_t priority,
-                                                          std::uint64_t max_sequence) {
+std::vector<ChunkId> ChunkPool::withdraw_earlier_chunks(std::uint64_t priority, std::uint64_t max_sequence) {
   std::vector<ChunkId> ids;
   std::size_t size = 0;
   bool is_withdrawn = true;
@@ -174,7 +173,7 @@ std::vector<ChunkId> ChunkLedger::withdraw_earlier_chunks(std::uint64_t priority
   return ids;
 }
 
-std::uint64_t ChunkLedger::get_latest_priority() const {
+std::uint64_t ChunkPool::get_latest_priority() const {
   std::uint64_t priority = 0;
   for (const WorkerRecord& worker : workers_) {
     priority = std::max(priority, worker.held_chunk ? worker.held_chunk->priority : 0);
@@ -182,7 +181,7 @@ std::uint64_t ChunkLedger::get_latest_priority() const {
   return priority;
 }
 
-Progress ChunkLedger::collect_progress() {
+Progress ChunkPool::collect_progress() {
   Progress progress = std::exchange(progress_, {});
   solution_size_ = 0;
   for (auto& [id, chunk] : new_chunks_) {
@@ -197,13 +196,13 @@ Progress ChunkLedger::collect_progress() {
   return progress;
 }
 
-void ChunkLedger::record_new_chunk(Chunk& chunk) {
+void ChunkPool::record_new_chunk(Chunk& chunk) {
   ++next_id_.sequence;
   chunk.id = next_id_;
   new_chunks_.emplace_hint(new_chunks_.end(), chunk.id, chunk);
 }
 
-void ChunkLedger::make_available(Chunk chunk, std::deque<Chunk>& queue) {
+void ChunkPool::make_available(Chunk chunk, std::deque<Chunk>& queue) {
   ++available_count_;
   if (const std::uint64_t priority = chunk.priority; priority != 0) {
     is_ordered_ = true;
@@ -214,7 +213,7 @@ void ChunkLedger::make_available(Chunk chunk, std::deque<Chunk>& queue) {
   }
 }
 
-std::optional<Chunk> ChunkLedger::remove_for_thief(std::uint64_t max_sequence) {
+std::optional<Chunk> ChunkPool::remove_for_thief(std::uint64_t max_sequence) {
   const auto count_removal = [this](Chunk chunk) {
     --available_count_;
     return chunk;

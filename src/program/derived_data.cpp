@@ -1,4 +1,4 @@
-#include "workers/derived_data.hpp"
+#include "program/derived_data.hpp"
 
 #include <alloca.h>
 

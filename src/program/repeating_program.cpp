@@ -1,4 +1,4 @@
-#include "workers/repeating_program.hpp"
+#include "program/repeating_program.hpp"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "workers/mapped_files.hpp"
+#include "program/mapped_files.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>

@@ -13,10 +13,10 @@ namespace lifeline::detail {
 /// The combination of a worker's uncollected result deltas and the delta of the publication that carries it.
 struct CombinedResult {
   Bytes bytes;
-  std::uint64_t collection_count = 0;  ///< It is valid only while the ledger has this collection count.
+  std::uint64_t collection_count = 0;  ///< It is valid only while the chunk pool has this collection count.
 };
 
-/// One atomic step of a worker. The ledger assigns the ids of the chunks.
+/// One atomic step of a worker. The chunk pool assigns the ids of the chunks.
 struct Publication {
   std::optional<Chunk> held_chunk;     ///< The worker's bag now. Absent if the bag is empty.
   std::vector<Chunk> released_chunks;  ///< They become available. The last one should run first.
@@ -38,9 +38,9 @@ struct Publication {
 /// The exception is a backlog: a large number of received chunks, such as those of a departed node's threads.
 /// Its newest chunk is taken first, which continues a depth-first path of those threads. The oldest would
 /// start another path, and the pending chunks would grow with every departure (journal/memory.md).
-class ChunkLedger {
+class ChunkPool {
  public:
-  explicit ChunkLedger(std::uint32_t worker_count);
+  explicit ChunkPool(std::uint32_t worker_count);
 
   /// Appends a worker that holds no chunk.
   void add_worker() { workers_.emplace_back(); }
@@ -57,13 +57,13 @@ class ChunkLedger {
 
   /// Adds available chunks without a priority to the one that `worker_index` holds: up to about 1 MiB of the
   /// received ones and of those that it released. Returns them, the one that would run last first.
-  std::vector<SharedBytes> absorb_chunks(std::uint32_t worker_index);
+  std::vector<SharedBytes> take_chunks_to_merge(std::uint32_t worker_index);
 
   /// Replaces the chunk that `worker_index` holds.
   void publish(std::uint32_t worker_index, Publication publication);
 
   /// See Workers::withdraw_chunks. Idle workers should have taken their chunks before. Of the chunks that
-  /// this ledger has created, those with a sequence number above `max_sequence` stay.
+  /// this chunk pool has created, those with a sequence number above `max_sequence` stay.
   std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count, std::uint32_t waiting_worker_count,
                                        std::uint64_t max_sequence = UINT64_MAX);
 
@@ -88,7 +88,7 @@ class ChunkLedger {
  private:
   struct WorkerRecord {
     std::optional<Chunk> held_chunk;
-    std::vector<ChunkId> absorbed_ids;  ///< The next publication replaces them too.
+    std::vector<ChunkId> merged_ids;  ///< The next publication replaces them too.
     std::deque<Chunk> released_chunks;
     std::vector<Bytes> result_deltas;
   };

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "lifeline/detail/search_program.hpp"
-#include "workers/pending_future.hpp"
+#include "program/pending_future.hpp"
 
 namespace lifeline::detail {
 namespace {

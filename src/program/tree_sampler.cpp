@@ -1,4 +1,4 @@
-#include "workers/tree_sampler.hpp"
+#include "program/tree_sampler.hpp"
 
 #include <algorithm>
 #include <mutex>

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "lifeline/arguments.hpp"
-#include "workers/mapped_files.hpp"
+#include "program/mapped_files.hpp"
 
 namespace lifeline {
 

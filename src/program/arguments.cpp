@@ -1,6 +1,6 @@
 #include "lifeline/arguments.hpp"
 #include "os/system.hpp"
-#include "workers/parsed_files.hpp"
+#include "program/parsed_files.hpp"
 
 #include <fmt/format.h>
 

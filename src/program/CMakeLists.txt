@@ -1,0 +1,15 @@
+lifeline_add_layer(program
+  SOURCES
+    arguments.cpp
+    background_accumulator.cpp
+    derived_data.cpp
+    input_file.cpp
+    json.cpp
+    mapped_files.cpp
+    parallel_loop.cpp
+    repeating_program.cpp
+    sequential.cpp
+    set_up_bag.cpp
+    solution_path.cpp
+    tree_sampler.cpp
+  DEPENDS lifeline_node lifeline_os nlohmann_json::nlohmann_json)
