@@ -105,9 +105,7 @@ void Connection::wait_for(Socket::wait_type condition, void (Connection::*handle
 
 void Connection::begin_close() {
   if (phase_ == Phase::established) {
-    phase_ = Phase::closing;
-    idle_duration_ = {};
-    write_frame(FrameKind::close);
+    write_last_frame();
     write();
   }
 }
@@ -118,6 +116,10 @@ void Connection::close_when_drained() {
 }
 
 void Connection::abort() {
+  // R30. A dialer is established as soon as it has the acceptor's part of the handshake.
+  if (phase_ >= Phase::handshaking && !is_shut_down_ && !context_.is_closing) {
+    enable_reset_on_close(socket_);
+  }
   phase_ = Phase::closed;
   queue_ = nullptr;
   std::error_code ignored_error;

@@ -26,6 +26,9 @@ class ConnectionObserver {
 /// Closing by agreement: each side sends a close frame, at the latest in reply to the other's, and shuts down
 /// its sending direction once it has received one. So the end of the stream proves that the peer has read
 /// everything, and the next connection cannot overtake this one.
+///
+/// R30: a Transport that continues ends a connection by agreement or with a reset. So an exit frame, or a FIN
+/// without a close frame, proves that the peer has exited.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   enum class Phase : std::uint8_t {
@@ -75,6 +78,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] Phase get_phase() const { return phase_; }
   [[nodiscard]] bool is_dialer() const { return is_dialer_; }
   [[nodiscard]] bool was_established() const { return was_established_; }
+  [[nodiscard]] bool has_received_exit() const { return has_received_exit_; }
   [[nodiscard]] Duration get_age() const { return age_; }
 
   /// The dialer's hello. On the accepting side it is known once the connection is established.
@@ -100,6 +104,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void on_writable();
   void write_frame(FrameKind kind, BytesView payload = {});
+  void write_last_frame();
   void encrypt_record();
   void encrypt_queued_messages();
   bool transmit_output();
@@ -134,6 +139,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_watching_writability_ = false;  ///< See stop_watching_writability().
   bool is_draining_ = false;
   bool has_received_close_ = false;
+  bool has_received_exit_ = false;
   bool is_shut_down_ = false;
   bool has_fast_keepalive_ = false;
 };

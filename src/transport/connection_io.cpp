@@ -129,6 +129,7 @@ void Connection::process_frame(const Frame& frame) {
     complete_handshake();
   } else {
     has_received_close_ = true;
+    has_received_exit_ = frame.kind == FrameKind::exit;
     begin_close();
     write();
   }
@@ -145,6 +146,12 @@ void Connection::write_frame(FrameKind kind, BytesView payload) {
   context_.outgoing_record.clear();
   append_frame(context_.outgoing_record, kind, payload);
   encrypt_record();
+}
+
+void Connection::write_last_frame() {
+  phase_ = Phase::closing;
+  idle_duration_ = {};
+  write_frame(context_.is_closing ? FrameKind::exit : FrameKind::close);
 }
 
 void Connection::encrypt_record() {
@@ -166,8 +173,7 @@ void Connection::encrypt_queued_messages() {
     encrypt_record();
   }
   if (is_draining_ && !has_queued_messages()) {
-    phase_ = Phase::closing;
-    write_frame(FrameKind::close);
+    write_last_frame();
   }
 }
 

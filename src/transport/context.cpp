@@ -70,8 +70,9 @@ void TransportContext::end_event() {
   on_event_end();
 }
 
-void TransportContext::report_close(const Address& address, CloseCause cause) const {
-  if (!is_closing && (cause == CloseCause::agreed || cause == CloseCause::closed)) {
+void TransportContext::report_exit(const Address& address, const Connection& connection,
+                                   CloseCause cause) const {
+  if (!is_closing && (cause == CloseCause::closed || connection.has_received_exit())) {
     call_if_set(callbacks.on_connection_closed, address);
   }
 }

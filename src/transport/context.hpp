@@ -17,7 +17,7 @@ class Peer;
 
 enum class CloseCause : std::uint8_t {
   agreed,
-  closed,       ///< Closed by the peer without agreement, after it was established.
+  closed,       ///< Ended by a FIN without agreement, after it was established. The peer has exited.
   lost,         ///< Reset by the peer, or a protocol error, after it was established.
   interrupted,  ///< Closed or reset by the peer before it was established.
   refused,
@@ -63,8 +63,8 @@ struct TransportContext {
   /// Flushes the peers that schedule_flush() named.
   void flush();
 
-  /// Calls on_connection_closed if `cause` implies a FIN.
-  void report_close(const Address& address, CloseCause cause) const;
+  /// Calls on_connection_closed if the end of `connection` shows that its peer has exited.
+  void report_exit(const Address& address, const Connection& connection, CloseCause cause) const;
 
   /// Calls the callback that corresponds to `cause`.
   void report_failure(const Address& address, CloseCause cause, const std::string& detail) const;
@@ -90,7 +90,7 @@ struct TransportContext {
   HostResolver resolver;
   Address advertised_address;  ///< Empty for a client.
   TransportCounters counters;
-  bool is_closing = false;  ///< Transport::close() was called.
+  bool is_closing = false;  ///< Transport::close() or the destructor was called.
 
   std::unordered_set<std::shared_ptr<Connection>> connections;  ///< All that are not closed.
   std::function<void()> on_event_end;  ///< Runs after the flush that ends each event.

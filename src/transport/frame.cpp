@@ -32,6 +32,7 @@ std::optional<Frame> FrameDecoder::read_frame(BytesView& record) {
       case FrameKind::message:
       case FrameKind::hello:
       case FrameKind::close:
+      case FrameKind::exit:
         return Frame{kind, payload};
       case FrameKind::message_start:
         start_message(decode<MessageStart>(payload));

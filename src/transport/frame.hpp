@@ -21,6 +21,7 @@ enum class FrameKind : std::uint8_t {
   hello,  ///< A Hello: the dialer's first frame.
   close,  ///< The sender's last frame.
   no_op,  ///< Makes the peer's kernel reset the connection if the peer has already dropped it.
+  exit,   ///< Replaces `close` if the sender's Transport is closing.
 };
 
 struct MessageStart {
@@ -60,7 +61,7 @@ class FrameDecoder {
   explicit FrameDecoder(std::size_t message_size_limit = max_message_size)
       : message_size_limit_(message_size_limit) {}
 
-  /// Consumes frames from the start of `record` until one is a message, hello or close, or completes a
+  /// Consumes frames from the start of `record` until one is a message, hello, close or exit, or completes a
   /// message, and returns that. Returns nothing once `record` is empty. The payload is valid until the next
   /// call. Throws DecodeError on malformed input.
   std::optional<Frame> read_frame(BytesView& record);

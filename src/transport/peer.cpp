@@ -126,7 +126,7 @@ void Peer::on_closed(Connection& connection, CloseCause cause, const std::string
     next_dial_time_ = {};  // If the peer has exited, only the next dial reports it.
   }
   mark_dirty();
-  context_.report_close(address_, cause);
+  context_.report_exit(address_, connection, cause);
   if (context_.advertised_address.empty() || is_client_address(address_)) {
     // A client may be waiting for a reply, which can only come over this connection.
     const bool has_ended = cause == CloseCause::agreed || is_client_address(address_);

@@ -47,7 +47,7 @@ void Sentinels::on_closed(Connection& connection, CloseCause cause, const std::s
   if (cause == CloseCause::closed) {
     const Hello& hello = connection.get_hello();
     const Address& address = connection.is_dialer() ? hello.dialed_address : hello.advertised_address;
-    context_.report_close(address, cause);
+    context_.report_exit(address, connection, cause);
     context_.report_failure(address, cause, detail);
   } else if (!connection.was_established()) {
     redial_delay_ = failure_delay;

@@ -28,7 +28,10 @@ class Router {
     context_.on_event_end = [this] { on_event_end(); };
   }
 
-  ~Router() { abort_all(); }
+  ~Router() {
+    context_.is_closing = true;
+    abort_all();
+  }
   Router(const Router&) = delete;
   Router& operator=(const Router&) = delete;
 

@@ -62,8 +62,8 @@ struct TransportCallbacks {
   /// and a node, either end also reports an agreed close.
   std::function<void(const Address& address)> on_connection_lost;
 
-  /// The peer's host ended an established connection with a FIN, by agreement or not. Unlike a reset, that
-  /// cannot come from a packet filter. Precedes on_connection_lost.
+  /// An established connection ended because the peer has closed its Transport or exited. Neither a packet
+  /// filter nor a Transport that continues can cause this (R30). Precedes on_connection_lost.
   std::function<void(const Address& address)> on_connection_closed;
 
   /// A dial was answered by a TCP reset: no process listens at `address`, or a packet filter imitates that.

@@ -4,6 +4,7 @@ namespace lifeline::detail {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::Contains;
 using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
@@ -71,6 +72,31 @@ TEST_F(Failure, ResetIsNotReportedAsAClose) {
   crashed.transport.reset();
   EXPECT_EQ(wait_for_failure(node), "lost " + crashed.address);
   EXPECT_THAT(node.closed_peers, IsEmpty());
+}
+
+TEST_F(Failure, R30OnlyAnExitIsReportedAsAClose) {
+  options_.idle_timeout = 200ms;
+  TestProcess& node = add_node();
+  TestProcess& peer = add_node();
+  const auto expect_no_close = [&](std::string_view step) {
+    ASSERT_TRUE(run_until([&] {
+      return node.get_counters().open_connection_count + peer.get_counters().open_connection_count == 0;
+    }));
+    EXPECT_THAT(node.closed_peers, IsEmpty()) << step;
+    EXPECT_THAT(peer.closed_peers, IsEmpty()) << step;
+  };
+  node.transport->send(peer.address, "message", Lane::control);
+  ASSERT_TRUE(deliver_message(peer, node));
+  expect_no_close("simultaneous dials and the idle timeout");
+
+  ASSERT_TRUE(deliver_message(node, peer, "second message"));
+  peer.transport->drop_connection(node.address);
+  expect_no_close("drop_connection");
+
+  ASSERT_TRUE(deliver_message(node, peer));
+  peer.transport->close(10s, {});
+  ASSERT_TRUE(run_until([&] { return node.get_counters().open_connection_count == 0; }));
+  EXPECT_THAT(node.closed_peers, Contains(peer.address));
 }
 
 TEST_F(Failure, SentinelReportsACloseAlthoughACrashLeavesDataUnread) {
