@@ -474,8 +474,8 @@ Nine jobs of the released solvers and examples were also killed or suspended, an
 
 Not tested: a crash that takes billions of descendants, gigabytes of state, slow links, nodes with `--seed`, and several machines.
 
-## An open fault: a rejecting firewall taken for an exit
+## A rejecting firewall taken for an exit
 
 On 18a556a, `test_rejecting_firewall_is_no_crash[True]` failed once, at a load average of 13; it had passed in the earlier runs of the suite. One of five
 nodes answered with TCP resets for 1 s. It was evicted with the cause "its process has exited", although it was alive, and joined again 10 ms later.
-The cause is not traced. R30 takes a refusal after a FIN for an exit, so a live node that closes a connection during the fault probably satisfies it.
+refused-connections.md has the cause and the fix.

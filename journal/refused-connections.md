@@ -38,3 +38,15 @@ Milliseconds from SIGKILL to the eviction, 15 kills each on 3 and 6 nodes, on a 
 | The same, with sentinels | 30 | 0 |
 
 A crash still costs a lease if every member that had a quiet connection to the process crashed with it.
+
+## A live process sends FINs too
+
+`test_rejecting_firewall_is_no_crash[True]` once evicted a live node as "exited". My first guess was `EPIPE`, which the transport takes for a FIN. It was
+wrong: the kernel gives `ECONNRESET` to the first call after a reset, and the transport keeps that error. A log of every reported close showed the cause. In 32 of 48
+starts of five nodes on two CPUs, two nodes dialed each other at once and closed one connection by agreement. That counted as a FIN until the next pong, up to a
+second later. None of the 48 had the firewall start within that window.
+
+A firewall rule that the joiner's own first FIN arms, for 0.9 s, evicted it in 3 of 18 starts, and in none of 18 after the fix.
+
+Idle closes, handshake timeouts, protocol errors and `drop_connection` also sent a FIN. Ignoring agreed closes alone would leave those, and would hide the exit of a
+leaver. So the sender now decides: a transport that continues ends a connection with a close frame or a reset, and one that shuts down sends an exit frame or a bare FIN.
