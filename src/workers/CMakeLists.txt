@@ -6,12 +6,13 @@ lifeline_add_layer(workers
     result_buffer.cpp
     result_compactor.cpp
     run_permits.cpp
+    scheduler.cpp
+    shared_scheduler.cpp
     spin_policy.cpp
     task_failure.cpp
+    thread_set.cpp
     worker.cpp
-    worker_coordinator.cpp
     worker_pool.cpp
-    worker_scheduling.cpp
+    worker_requests.cpp
     worker_threads.cpp
-    worker_transaction.cpp
   DEPENDS lifeline_program)

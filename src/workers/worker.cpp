@@ -21,9 +21,12 @@ Chunk make_chunk(EncodedBag bag) {
 
 }  // namespace
 
-Worker::Worker(std::uint32_t index, std::shared_ptr<WorkerCoordinator> coordinator,
+Worker::Worker(std::uint32_t index, std::shared_ptr<SharedScheduler> scheduler,
                std::shared_ptr<const Program> program)
-    : index_(index), coordinator_(std::move(coordinator)), program_(std::move(program)) {}
+    : index_(index),
+      scheduler_(std::move(scheduler)),
+      requests_(&scheduler_->get_requests()),
+      program_(std::move(program)) {}
 
 void Worker::run_assignments(std::unique_ptr<WorkerService> service) {
   const UserCodeScope scope(origin_);
@@ -31,7 +34,7 @@ void Worker::run_assignments(std::unique_ptr<WorkerService> service) {
   if (service_) {
     service_->set_wait_listener(*this);
   }
-  while (const auto assignment = coordinator_->wait_for_chunk(index_, pacing_.get_starvation_timeout())) {
+  while (const auto assignment = scheduler_->wait_for_chunk(index_, pacing_.get_starvation_timeout())) {
     inspection_lock_.lock();
     try {
       run_assignment(*assignment);
@@ -44,24 +47,24 @@ void Worker::run_assignments(std::unique_ptr<WorkerService> service) {
   phase_.reset();
   bag_.reset();
   service_.reset();
-  compactor_.discard_collected_deltas(coordinator_->get_collection_count());
+  compactor_.discard_collected_deltas(requests_->get_collection_count());
 }
 
 void Worker::on_wait() {
-  if (!bag_->is_set_up()) {
-    coordinator_->enable_reserve();
+  if (!bag_->is_set_up() && !requests_->has_reserve()) {
+    scheduler_->begin_transaction()->enable_reserve();
   }
 }
 
 /// A released permit later makes a thread publish, so the release obeys the rate limit of result deltas.
 void Worker::begin_blocking() {
   if (!bag_->is_set_up()) {
-    coordinator_->begin_blocking(index_, pacing_.get_next_result_time());
+    scheduler_->begin_blocking(index_, pacing_.get_next_result_time());
   }
 }
 
 std::chrono::nanoseconds Worker::end_blocking() {
-  const auto duration = bag_->is_set_up() ? WorkerClock::duration() : coordinator_->end_blocking(index_);
+  const auto duration = bag_->is_set_up() ? WorkerClock::duration() : scheduler_->end_blocking(index_);
   released_duration_ += duration;
   return duration;
 }
@@ -76,7 +79,7 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
     return;
   }
   batch_state_ = BatchState::uninspectable;
-  coordinator_->raise_signal();
+  requests_->raise_signal();
   if (!flush_stores()) {
     return;
   }
@@ -96,7 +99,7 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
   statistics_.task_count += published_task_count_;
   Publication publication = start_publication();
   publication.held_chunk = make_chunk(std::move(running_task->bag));
-  coordinator_->publish(index_, std::move(publication), NextStep::run_isolated_task, 0);
+  scheduler_->publish(index_, std::move(publication), NextStep::run_isolated_task, 0);
 }
 
 void Worker::run_assignment(const Assignment& assignment) {
@@ -121,13 +124,13 @@ void Worker::run_assignment(const Assignment& assignment) {
 void Worker::run_bag() {
   while (true) {
     // Acquire: the requests that precede this signal value are visible below.
-    const std::uint32_t signal = coordinator_->get_signal().load(std::memory_order_acquire);
-    if (coordinator_->is_stale(index_)) {
+    const std::uint32_t signal = requests_->get_signal().load(std::memory_order_acquire);
+    if (requests_->is_stale(index_)) {
       phase_.reset();
-      coordinator_->publish(index_, {}, NextStep::wait_for_chunk, 0);
+      scheduler_->publish(index_, {}, NextStep::wait_for_chunk, 0);
       return;
     }
-    if (coordinator_->is_halted() && bag_->is_plain_stack()) {
+    if (requests_->is_halted() && bag_->is_plain_stack()) {
       merge_available_chunks();
     }
     if (bag_->is_empty()) {
@@ -135,22 +138,22 @@ void Worker::run_bag() {
       return;
     }
     // At the end of a time slice, the worker exchanges its bag for the earliest chunk of the pool.
-    if (coordinator_->is_halted() || (bag_->is_ordered() && pacing_.has_slice_ended(time_))) {
+    if (requests_->is_halted() || (bag_->is_ordered() && pacing_.has_slice_ended(time_))) {
       bag_->release_all_tasks(released_bags_);
       publish_bag(NextStep::wait_for_chunk);
       return;
     }
-    if (coordinator_->claim_surplus()) {
+    if (requests_->claim_surplus()) {
       bag_->release_all_tasks(released_bags_);
       publish_bag(NextStep::park);
       return;
     }
-    coordinator_->record_batch_start(index_, time_);
+    requests_->record_batch_start(index_, time_);
     serve_requests();
-    if (coordinator_->is_paused()) {
+    if (requests_->is_paused()) {
       std::this_thread::sleep_for(pause_poll_interval);
       statistics_.waiting_worker_ns += count_nanoseconds(advance_time());
-    } else if (!coordinator_->is_halted()) {
+    } else if (!requests_->is_halted()) {
       run_batch(signal);
     }
   }
@@ -163,7 +166,8 @@ void Worker::merge_available_chunks() {
   if (!bag_->is_empty()) {
     bag_->release_all_tasks(own_bags);
   }
-  for (const SharedBytes& chunk : coordinator_->take_chunks_to_merge(index_)) {
+  const std::vector<SharedBytes> chunks = scheduler_->begin_transaction()->take_chunks_to_merge(index_);
+  for (const SharedBytes& chunk : chunks) {
     bag_->load_chunk(chunk.get_view());
   }
   for (const EncodedBag& bag : own_bags) {
@@ -180,22 +184,22 @@ void Worker::fail_assignment(std::string message) {
   batch_state_ = BatchState::uninspectable;
   phase_.reset();
   released_bags_.clear();
-  coordinator_->release_shares(std::exchange(claimed_share_count_, 0));
-  coordinator_->report_exception(index_, std::move(failure));
+  requests_->release_shares(std::exchange(claimed_share_count_, 0));
+  scheduler_->report_exception(index_, std::move(failure));
 }
 
 void Worker::serve_requests() {
   if (pacing_.should_isolate() || pacing_.may_share(time_)) {
-    claimed_share_count_ = coordinator_->claim_shares();
+    claimed_share_count_ = requests_->claim_shares();
   }
   if (claimed_share_count_ > 0) {
     bag_->split_shares(claimed_share_count_, released_bags_);
     if (released_bags_.empty()) {
-      coordinator_->release_shares(std::exchange(claimed_share_count_, 0));
+      requests_->release_shares(std::exchange(claimed_share_count_, 0));
       pacing_.record_failed_split();
     }
   }
-  if (coordinator_->is_stalled(time_) && pacing_.is_stall_release_due(time_)) {
+  if (requests_->is_stalled(time_) && pacing_.is_stall_release_due(time_)) {
     bag_->isolate_next_task(released_bags_);
     pacing_.record_stall_release(time_, released_bags_.size());
   }
@@ -203,7 +207,7 @@ void Worker::serve_requests() {
     bag_->isolate_next_task(released_bags_);
     publish_bag(NextStep::run_isolated_task);
   } else if (is_isolated_ || !released_bags_.empty() || bag_->get_solution_size() >= solution_block_size ||
-             pacing_.is_publication_due(time_, coordinator_->has_publication_request(index_) ||
+             pacing_.is_publication_due(time_, requests_->has_publication_request(index_) ||
                                                    bag_->count_result_entries() >= max_private_entry_count)) {
     publish_bag(NextStep::continue_chunk);
   }
@@ -211,11 +215,11 @@ void Worker::serve_requests() {
 
 void Worker::run_batch(std::uint32_t signal) {
   const YieldCondition condition{
-      .signal = &coordinator_->get_signal(),
+      .signal = &requests_->get_signal(),
       .expected_signal = signal,
-      .task_limit = is_isolated_ ? 1 : pacing_.get_task_limit(coordinator_->has_demand()),
+      .task_limit = is_isolated_ ? 1 : pacing_.get_task_limit(requests_->has_demand()),
       .inspection_mutex = &inspection_mutex_,
-      .is_halted = &coordinator_->get_halt_flag()};
+      .is_halted = &requests_->get_halt_flag()};
   if (!is_isolated_ && bag_->allows_inspection()) {
     batch_state_ = BatchState::running;
   }
@@ -268,8 +272,8 @@ void Worker::publish_bag(NextStep next_step) {
   }
   publication.result_delta = bag_->take_result();
   publication.solutions = bag_->take_solutions();
-  pacing_.record_result_delta(time_, publication.result_delta.size(), coordinator_->get_worker_count());
-  compactor_.prepare_publication(*program_, coordinator_->get_collection_count(), publication);
+  pacing_.record_result_delta(time_, publication.result_delta.size(), scheduler_->get_worker_count());
+  compactor_.prepare_publication(*program_, requests_->get_collection_count(), publication);
   if (service_) {
     WorkStatistics& statistics = publication.statistics;
     publication.deferred_updates = service_->take_deferred_updates();
@@ -279,9 +283,10 @@ void Worker::publish_bag(NextStep next_step) {
 
   // The thread that gets the permit may preempt this one, which is no cost of the publication.
   const auto park_cost = next_step == NextStep::park ? std::optional(advance_time()) : std::nullopt;
-  if (const auto collection_count = coordinator_->publish(index_, std::move(publication), next_step,
-                                                          std::exchange(claimed_share_count_, 0))) {
-    compactor_.confirm_publication(*collection_count);
+  const std::optional<PublicationReceipt> receipt =
+      scheduler_->publish(index_, std::move(publication), next_step, std::exchange(claimed_share_count_, 0));
+  if (receipt) {
+    compactor_.confirm_publication(receipt->collection_count);
   }
   if (held_chunk) {
     origin_ = {.phase = origin_.phase, .chunk = std::move(held_chunk->bytes)};
@@ -290,8 +295,8 @@ void Worker::publish_bag(NextStep next_step) {
   const WorkerClock::duration cost = park_cost.value_or(advance_time());
   pacing_.record_publication(time_, cost);
   statistics_.publishing_worker_ns = count_nanoseconds(cost);
-  if (const std::shared_ptr<ResultBuffer> buffer = coordinator_->take_result_buffer(index_)) {
-    buffer->insert_entries(*bag_, entry_count);
+  if (receipt && receipt->result_buffer) {
+    receipt->result_buffer->insert_entries(*bag_, entry_count);
     if (!is_idle_step(next_step)) {  // Otherwise the pool counts this time as waiting.
       statistics_.publishing_worker_ns += count_nanoseconds(advance_time());
     }

@@ -7,7 +7,7 @@
 #include "lifeline/detail/program.hpp"
 #include "wire/user_code.hpp"
 #include "workers/result_compactor.hpp"
-#include "workers/worker_coordinator.hpp"
+#include "workers/shared_scheduler.hpp"
 #include "workers/worker_pacing.hpp"
 
 namespace lifeline::detail {
@@ -15,10 +15,10 @@ namespace lifeline::detail {
 /// One compute thread. It owns everything that it uses, so it may outlive the pool.
 class Worker final : private WaitListener {
  public:
-  Worker(std::uint32_t index, std::shared_ptr<WorkerCoordinator> coordinator,
+  Worker(std::uint32_t index, std::shared_ptr<SharedScheduler> scheduler,
          std::shared_ptr<const Program> program);
 
-  /// Returns once the coordinator has shut down, or no longer needs this thread. In the second case another
+  /// Returns once the scheduler has shut down, or no longer needs this thread. In the second case another
   /// thread may call it again. `service` may be null.
   void run_assignments(std::unique_ptr<WorkerService> service);
 
@@ -50,7 +50,8 @@ class Worker final : private WaitListener {
   WorkerClock::duration advance_time();
 
   std::uint32_t index_;
-  std::shared_ptr<WorkerCoordinator> coordinator_;
+  std::shared_ptr<SharedScheduler> scheduler_;
+  WorkerRequests* requests_;  ///< Those of `scheduler_`.
   std::shared_ptr<const Program> program_;
   WorkerClock::duration released_duration_{};  ///< The time without a run permit in the current batch.
 

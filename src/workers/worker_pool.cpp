@@ -16,31 +16,31 @@ constexpr Duration collection_interval = reclaim_delay / 10;
 
 WorkerPool::WorkerPool(std::shared_ptr<const Program> program, const WorkerPoolOptions& options)
     : get_release_time_(options.get_release_time ? options.get_release_time : [] { return Time{}; }),
-      coordinator_(std::make_shared<WorkerCoordinator>(options)),
-      threads_(std::make_unique<WorkerThreads>(coordinator_, std::move(program), options)) {}
+      scheduler_(std::make_shared<SharedScheduler>(options)),
+      threads_(std::make_unique<WorkerThreads>(scheduler_, std::move(program), options)) {}
 
 WorkerPool::~WorkerPool() = default;
 
 void WorkerPool::reset(std::uint64_t chunk_origin) {
-  coordinator_->reset(chunk_origin);
+  scheduler_->reset(chunk_origin);
   queue_ = {};
   has_withdrawal_ = false;
 }
 
 void WorkerPool::begin_phase(const Phase& phase) {
-  coordinator_->begin_phase(phase);
+  scheduler_->lock()->begin_phase(phase);
 }
 
 void WorkerPool::add_chunks(std::vector<Chunk> chunks) {
-  coordinator_->add_chunks(std::move(chunks));
+  scheduler_->begin_transaction()->get_chunk_pool().add_chunks(std::move(chunks));
 }
 
 void WorkerPool::request_publication() {
-  coordinator_->request_publication();
+  scheduler_->begin_transaction()->request_publication();
 }
 
 void WorkerPool::request_chunks(std::uint32_t thief_worker_count) {
-  coordinator_->request_chunks(thief_worker_count);
+  scheduler_->begin_transaction()->request_chunks(thief_worker_count);
 }
 
 template <typename Withdraw>
@@ -56,18 +56,19 @@ std::vector<ChunkId> WorkerPool::withdraw_released_chunks(const Withdraw& withdr
 std::vector<ChunkId> WorkerPool::withdraw_chunks(std::uint32_t thief_worker_count,
                                                  std::uint32_t waiting_worker_count) {
   return withdraw_released_chunks([&](std::uint64_t max_sequence) {
-    return coordinator_->withdraw_chunks(thief_worker_count, waiting_worker_count, max_sequence);
+    return scheduler_->begin_transaction()->get_chunk_pool().withdraw_chunks(
+        thief_worker_count, waiting_worker_count, max_sequence);
   });
 }
 
 std::vector<ChunkId> WorkerPool::withdraw_earlier_chunks(std::uint64_t priority) {
   return withdraw_released_chunks([&](std::uint64_t max_sequence) {
-    return coordinator_->withdraw_earlier_chunks(priority, max_sequence);
+    return scheduler_->begin_transaction()->get_chunk_pool().withdraw_earlier_chunks(priority, max_sequence);
   });
 }
 
 std::uint64_t WorkerPool::get_latest_priority() const {
-  return coordinator_->get_latest_priority();
+  return scheduler_->lock()->get_chunk_pool().get_latest_priority();
 }
 
 Progress WorkerPool::collect_progress() {
@@ -82,23 +83,24 @@ PendingValue<std::vector<Bytes>> WorkerPool::take_pending_deltas() {
 }
 
 void WorkerPool::stop() {
-  coordinator_->stop();
+  scheduler_->begin_transaction()->stop();
 }
 
 bool WorkerPool::has_task_to_finish() const {
-  return coordinator_->get_oldest_task_age() && !is_discarded(get_release_time_());
+  const bool has_running_task = scheduler_->lock()->get_oldest_task_age(WorkerClock::now()).has_value();
+  return has_running_task && !is_discarded(get_release_time_());
 }
 
 Duration WorkerPool::get_oldest_task_age() const {
-  return coordinator_->get_oldest_task_age().value_or(Duration());
+  return scheduler_->lock()->get_oldest_task_age(WorkerClock::now()).value_or(Duration());
 }
 
 void WorkerPool::set_paused(bool is_paused) {
-  coordinator_->set_paused(is_paused);
+  scheduler_->get_requests().set_paused(is_paused);
 }
 
 WorkerLoad WorkerPool::get_load() const {
-  WorkerLoad load = coordinator_->get_load();
+  WorkerLoad load = scheduler_->lock()->get_load();
   if (load.is_idle() && queue_.get_next_release_time() != never) {
     load.busy_worker_count = 1;  // The shard still has the chunks that the held progress removes.
   }
@@ -121,10 +123,10 @@ Time WorkerPool::poll(Time now) {
 }
 
 void WorkerPool::queue_progress() {
-  Progress progress = coordinator_->collect_progress();
+  Progress progress = scheduler_->collect_progress();
   // After the collection, so that it covers the child processes of all collected tasks.
   const Time release_time = get_release_time_();
-  queue_.add_progress(std::move(progress), coordinator_->take_pending_deltas(), release_time);
+  queue_.add_progress(std::move(progress), scheduler_->take_pending_deltas(), release_time);
   release_progress();
 }
 

@@ -39,7 +39,7 @@ struct WorkerPoolOptions {
   std::function<std::int64_t()> get_resident_bytes;
 };
 
-class WorkerCoordinator;
+class SharedScheduler;
 class WorkerThreads;
 
 /// The worker threads of a node. They inherit the signal mask of the constructing thread.
@@ -88,7 +88,7 @@ class WorkerPool final : public Workers {
   ProgressQueue queue_;
   bool has_withdrawal_ = false;  ///< Since the last collect_progress(), which then need not collect again.
   Time next_collection_time_{};
-  std::shared_ptr<WorkerCoordinator> coordinator_;
+  std::shared_ptr<SharedScheduler> scheduler_;
   std::unique_ptr<WorkerThreads> threads_;
 };
 

@@ -42,9 +42,9 @@ bool flush_stores() {
 
 }  // namespace
 
-WorkerThreads::WorkerThreads(std::shared_ptr<WorkerCoordinator> coordinator,
+WorkerThreads::WorkerThreads(std::shared_ptr<SharedScheduler> scheduler,
                              std::shared_ptr<const Program> program, WorkerPoolOptions options)
-    : coordinator_(std::move(coordinator)), program_(std::move(program)), options_(std::move(options)) {
+    : scheduler_(std::move(scheduler)), program_(std::move(program)), options_(std::move(options)) {
   limit_malloc_arenas(options_.worker_count);
   try {
     for (std::uint32_t index = 0; index < options_.worker_count; ++index) {
@@ -64,15 +64,17 @@ WorkerThreads::~WorkerThreads() {
 void WorkerThreads::run_monitor() {
   pthread_setname_np(pthread_self(), "task-monitor");
   while (true) {
-    switch (coordinator_->wait_for_monitor_event(observation_interval)) {
+    switch (scheduler_->wait_for_monitor_event(observation_interval)) {
       case MonitorEvent::request_pending:
         for (const Entry& entry : entries_) {
           entry.worker->publish_if_in_long_task(flush_stores);
         }
         break;
       case MonitorEvent::thread_needed: {
-        const SpareSlot slot = coordinator_->reserve_slot();
-        coordinator_->finish_thread_start(slot.worker_index, start_spare_thread(slot));
+        const SpareSlot slot = scheduler_->lock()->reserve_slot();
+        const bool has_started = start_spare_thread(slot);
+        scheduler_->begin_transaction()->get_threads().finish_start(slot.thread_index, has_started,
+                                                                    WorkerClock::now());
         break;
       }
       case MonitorEvent::threads_ended:
@@ -84,17 +86,17 @@ void WorkerThreads::run_monitor() {
   }
 }
 
-void WorkerThreads::start_thread(std::uint32_t worker_index) {
-  if (worker_index == entries_.size()) {
-    entries_.push_back({.worker = std::make_shared<Worker>(worker_index, coordinator_, program_)});
+void WorkerThreads::start_thread(std::uint32_t thread_index) {
+  if (thread_index == entries_.size()) {
+    entries_.push_back({.worker = std::make_shared<Worker>(thread_index, scheduler_, program_)});
   }
-  Entry& entry = entries_[worker_index];
+  Entry& entry = entries_[thread_index];
   if (entry.thread.joinable()) {
     entry.thread.join();
   }
   entry.thread = std::thread(
       [worker = entry.worker, prepare_thread = options_.prepare_thread,
-       service = options_.make_service ? options_.make_service(worker_index) : nullptr]() mutable {
+       service = options_.make_service ? options_.make_service(thread_index) : nullptr]() mutable {
         if (prepare_thread) {
           prepare_thread();
         }
@@ -112,7 +114,7 @@ bool WorkerThreads::start_spare_thread(const SpareSlot& slot) {
     return false;
   }
   try {
-    start_thread(slot.worker_index);
+    start_thread(slot.thread_index);
     return true;
   } catch (const std::exception&) {  // The process has reached its limit of threads or memory.
     return false;
@@ -120,8 +122,9 @@ bool WorkerThreads::start_spare_thread(const SpareSlot& slot) {
 }
 
 void WorkerThreads::release_ended_threads() {
-  for (const std::uint32_t worker_index : coordinator_->take_ended_workers()) {
-    entries_[worker_index].thread.join();
+  const std::vector<std::uint32_t> ended_threads = scheduler_->lock()->get_threads().take_ended_threads();
+  for (const std::uint32_t thread_index : ended_threads) {
+    entries_[thread_index].thread.join();
   }
   if (get_resident_bytes() <= max_trimmed_process_bytes) {
     malloc_trim(0);
@@ -133,7 +136,7 @@ std::int64_t WorkerThreads::get_resident_bytes() const {
 }
 
 void WorkerThreads::end_threads() {
-  const std::vector<bool> idle_flags = coordinator_->shut_down(shutdown_timeout);
+  const std::vector<bool> idle_flags = scheduler_->shut_down(shutdown_timeout);
   if (monitor_thread_.joinable()) {
     monitor_thread_.join();
   }

@@ -13,10 +13,10 @@ namespace lifeline::detail {
 /// because it is inside a long task.
 class WorkerThreads {
  public:
-  WorkerThreads(std::shared_ptr<WorkerCoordinator> coordinator, std::shared_ptr<const Program> program,
+  WorkerThreads(std::shared_ptr<SharedScheduler> scheduler, std::shared_ptr<const Program> program,
                 WorkerPoolOptions options);
 
-  /// Shuts the coordinator down, and detaches the threads that are inside a task.
+  /// Shuts the scheduler down, and detaches the threads that are inside a task.
   ~WorkerThreads();
 
   WorkerThreads(const WorkerThreads&) = delete;
@@ -29,16 +29,16 @@ class WorkerThreads {
   };
 
   void run_monitor();
-  void start_thread(std::uint32_t worker_index);
+  void start_thread(std::uint32_t thread_index);
   bool start_spare_thread(const SpareSlot& slot);
   void release_ended_threads();
   [[nodiscard]] std::int64_t get_resident_bytes() const;
   void end_threads();
 
-  std::shared_ptr<WorkerCoordinator> coordinator_;
+  std::shared_ptr<SharedScheduler> scheduler_;
   std::shared_ptr<const Program> program_;
   WorkerPoolOptions options_;
-  std::vector<Entry> entries_;  ///< By worker index. While the monitor runs, no other thread touches them.
+  std::vector<Entry> entries_;  ///< By thread index. While the monitor runs, no other thread touches them.
   std::int64_t max_resident_bytes_ = 0;
   std::thread monitor_thread_;
 };

@@ -1,0 +1,238 @@
+#include "workers/scheduler.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::memory_order relaxed = std::memory_order_relaxed;
+constexpr std::uint32_t max_shares_per_worker = 63;
+
+/// Busy threads read `target` between batches, so an unchanged value must not invalidate its cache line.
+template <typename T>
+void store_if_changed(std::atomic<T>& target, T value) {
+  if (target.load(relaxed) != value) {
+    target.store(value, relaxed);
+  }
+}
+
+}  // namespace
+
+Scheduler::Scheduler(std::uint32_t worker_count, Time start_time)
+    : worker_count_(worker_count),
+      threads_(worker_count),
+      requests_(threads_.get_capacity()),
+      chunk_pool_(worker_count),
+      permits_(worker_count, start_time),
+      thread_records_(worker_count, {.expects_chunk = true}) {
+  thread_records_.resize(threads_.get_capacity());
+}
+
+void Scheduler::advance_time(Time now) {
+  permits_.account_time(now, requests_.is_halted(), started_worker_count_);
+  previous_surplus_count_ = permits_.get_surplus_count();
+}
+
+/// Tasks that have started take precedence over chunks.
+Grants Scheduler::dispatch(Time now) {
+  Grants grants;
+  threads_.update_time(now);
+  permits_.release_due_permits(now);
+  while (const std::optional<std::uint32_t> thread_index = permits_.grant_free_permit()) {
+    grants.push_back({.thread_index = *thread_index});
+  }
+  while (can_start_chunk() && threads_.get_idle_count() > 0) {
+    grants.push_back(assign_chunk(now));
+  }
+  store_if_changed(requests_.surplus_count_, permits_.get_surplus_count());
+  if (permits_.get_surplus_count() > previous_surplus_count_) {
+    requests_.raise_signal();
+  }
+  store_if_changed(requests_.stall_time_, permits_.get_stall_time());
+  store_if_changed(requests_.is_backlog_full_, chunk_pool_.get_solution_size() >= max_solution_backlog_size);
+  update_demand();
+  return grants;
+}
+
+void Scheduler::reset(std::uint64_t chunk_origin) {
+  chunk_pool_.reset(chunk_origin);
+  requests_.set_paused(false);
+  requests_.collection_count_.store(chunk_pool_.get_collection_count(), relaxed);
+  phase_ = std::make_shared<const Phase>(*phase_);
+  thief_worker_count_ = 0;
+  started_worker_count_ = 0;
+  requests_.is_halted_.store(false, relaxed);
+  invalidate_bags();
+}
+
+void Scheduler::request_publication() {
+  for (std::uint32_t index = 0; index < chunk_pool_.get_worker_count(); ++index) {
+    // An isolated task is all that its thread has not published.
+    if (threads_.is_busy(index) && !thread_records_[index].is_isolated && !requests_.is_stale(index) &&
+        !requests_.has_publication_request(index)) {
+      requests_.threads_[index].has_publication_request.store(true, relaxed);
+      ++publication_request_count_;
+    }
+  }
+  requests_.raise_signal();
+}
+
+Progress Scheduler::collect_progress() {
+  Progress progress = chunk_pool_.collect_progress();
+  requests_.is_backlog_full_.store(false, relaxed);
+  requests_.collection_count_.store(chunk_pool_.get_collection_count(), relaxed);
+  progress.statistics.merge(permits_.take_statistics());
+  return progress;
+}
+
+void Scheduler::stop() {
+  requests_.is_halted_.store(true, relaxed);
+  request_publication();
+}
+
+WorkerLoad Scheduler::get_load() const {
+  WorkerLoad load{.busy_worker_count = count_busy_workers(),
+                  .available_chunk_count = chunk_pool_.get_available_count(),
+                  .has_published = publication_request_count_ == 0,
+                  .has_solution_batch = chunk_pool_.get_solution_size() >= max_solution_backlog_size / 8,
+                  .is_ordered = chunk_pool_.is_ordered()};
+  // An idle thread that is not starving still expects a chunk from this node.
+  const std::uint32_t expected_chunk_count =
+      load.is_idle() ? 0 : threads_.get_idle_count() - threads_.get_starving_count();
+  load.needs_work = !requests_.is_halted() && load.available_chunk_count == 0 &&
+                    count_usable_permits() > expected_chunk_count;
+  return load;
+}
+
+void Scheduler::shut_down() {
+  requests_.is_halted_.store(true, relaxed);
+  invalidate_bags();
+}
+
+bool Scheduler::publish(std::uint32_t thread_index, Publication publication, NextStep next_step) {
+  const bool is_current = !requests_.is_stale(thread_index);
+  if (is_current) {
+    permits_.record_tasks(publication.statistics);
+    chunk_pool_.publish(thread_index, std::move(publication));
+  }
+  // After stop(), a thread that continues may have missed the request, and must still release its bag.
+  if (next_step != NextStep::continue_chunk || !requests_.is_halted()) {
+    clear_publication_request(thread_index);
+  }
+  thread_records_[thread_index].is_isolated = next_step == NextStep::run_isolated_task;
+  if (is_idle_step(next_step)) {
+    make_idle(thread_index);
+  }
+  return is_current;
+}
+
+bool Scheduler::fail_assignment(std::uint32_t thread_index) {
+  const bool is_current = !requests_.is_stale(thread_index);
+  if (is_current) {
+    requests_.is_halted_.store(true, relaxed);
+    requests_.raise_signal();
+  }
+  clear_publication_request(thread_index);
+  make_idle(thread_index);
+  return is_current;
+}
+
+std::vector<SharedBytes> Scheduler::take_chunks_to_merge(std::uint32_t thread_index) {
+  return requests_.is_stale(thread_index) ? std::vector<SharedBytes>()
+                                          : chunk_pool_.take_chunks_to_merge(thread_index);
+}
+
+SpareSlot Scheduler::reserve_slot() {
+  const SpareSlot slot = threads_.reserve_slot();
+  if (slot.thread_index == chunk_pool_.get_worker_count()) {
+    chunk_pool_.add_worker();
+  }
+  return slot;
+}
+
+std::optional<WorkerClock::duration> Scheduler::get_oldest_task_age(Time now) const {
+  std::optional<WorkerClock::duration> age;
+  for (std::uint32_t index = 0; index < chunk_pool_.get_worker_count(); ++index) {
+    if (threads_.is_busy(index) && !requests_.is_stale(index)) {
+      const Time start_time = requests_.threads_[index].batch_start_time.load(relaxed);
+      age = std::max(age.value_or(WorkerClock::duration()), now - start_time);
+    }
+  }
+  return age;
+}
+
+bool Scheduler::has_pending_request() const {
+  return publication_request_count_ > 0 || (requests_.has_demand() && chunk_pool_.get_held_count() > 0) ||
+         permits_.has_pending_release();
+}
+
+std::uint32_t Scheduler::count_busy_workers() const {
+  return std::min(chunk_pool_.get_held_count(), worker_count_);
+}
+
+std::uint32_t Scheduler::count_usable_permits() const {
+  return std::min(permits_.get_free_count(), threads_.get_idle_count() + threads_.get_startable_count());
+}
+
+bool Scheduler::can_start_chunk() const {
+  return !requests_.is_halted() && chunk_pool_.get_available_count() > 0 && count_usable_permits() > 0;
+}
+
+Grant Scheduler::assign_chunk(Time now) {
+  const std::uint32_t thread_index = threads_.take_idle_thread();
+  permits_.acquire_permit();
+  requests_.record_batch_start(thread_index, now);
+  Assignment assignment{.chunk = chunk_pool_.take_chunk(thread_index).bytes, .phase = phase_};
+  if (count_busy_workers() > started_worker_count_) {
+    ++started_worker_count_;
+    assignment.is_first_task = started_worker_count_ == 1;
+    assignment.makes_all_workers_busy = started_worker_count_ == worker_count_;
+  }
+  return {.thread_index = thread_index, .assignment = std::move(assignment)};
+}
+
+void Scheduler::update_demand() {
+  const std::uint32_t reserve_count = requests_.has_reserve() ? worker_count_ : 0;
+  const std::uint32_t consumer_count = count_usable_permits() + thief_worker_count_ + reserve_count;
+  const std::uint32_t demand = consumer_count - std::min(consumer_count, chunk_pool_.get_available_count());
+  const bool had_demand = requests_.has_demand();
+  if (demand == 0 && !had_demand) {
+    return;
+  }
+  const std::uint32_t producer_count = std::max(count_busy_workers(), 1U);
+  requests_.shares_per_worker_.store(
+      std::min((demand + producer_count - 1) / producer_count, max_shares_per_worker), relaxed);
+  requests_.demand_.store(demand, relaxed);
+  if (!had_demand) {  // While there is demand, the workers poll it.
+    requests_.raise_signal();
+  }
+}
+
+void Scheduler::make_idle(std::uint32_t thread_index) {
+  const bool has_surplus = permits_.get_surplus_count() > 0;
+  thread_records_[thread_index] = {.expects_chunk = !has_surplus};
+  permits_.release_permit();
+  store_if_changed(requests_.threads_[thread_index].is_stale, false);
+  threads_.make_idle(thread_index);
+  if (has_surplus) {
+    threads_.mark_starving(thread_index);
+  }
+}
+
+void Scheduler::invalidate_bags() {
+  for (std::uint32_t index = 0; index < chunk_pool_.get_worker_count(); ++index) {
+    requests_.threads_[index].is_stale.store(threads_.is_busy(index), relaxed);
+    clear_publication_request(index);
+  }
+  requests_.raise_signal();
+}
+
+void Scheduler::clear_publication_request(std::uint32_t thread_index) {
+  if (requests_.has_publication_request(thread_index)) {
+    requests_.threads_[thread_index].has_publication_request.store(false, relaxed);
+    --publication_request_count_;
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "workers/spin_policy.hpp"
+
+namespace lifeline::detail {
+
+inline constexpr std::size_t cache_line_size = 64;
+
+/// What the Scheduler asks of busy threads, which poll it between batches without a lock.
+///
+/// Every access but that to the signal is relaxed: the signal orders the requests, and the scheduler's mutex
+/// decides what a publication changes.
+class WorkerRequests {
+ public:
+  explicit WorkerRequests(std::uint32_t thread_capacity) : threads_(thread_capacity) {}
+
+  /// Changes after every new request. A worker loads it before the requests, so it misses none.
+  [[nodiscard]] const std::atomic<std::uint32_t>& get_signal() const { return signal_; }
+  void raise_signal() { signal_.fetch_add(1, std::memory_order_release); }
+
+  /// True if the thread's bag predates the last reset.
+  [[nodiscard]] bool is_stale(std::uint32_t index) const { return threads_[index].is_stale.load(relaxed); }
+  [[nodiscard]] bool has_publication_request(std::uint32_t index) const {
+    return threads_[index].has_publication_request.load(relaxed);
+  }
+
+  /// True after a stop or an exception.
+  [[nodiscard]] bool is_halted() const { return is_halted_.load(relaxed); }
+  [[nodiscard]] const std::atomic<bool>& get_halt_flag() const { return is_halted_; }
+
+  [[nodiscard]] bool is_paused() const { return is_paused_.load(relaxed) || is_backlog_full_.load(relaxed); }
+  void set_paused(bool is_paused) { is_paused_.store(is_paused, relaxed); }
+
+  /// See Scheduler::enable_reserve.
+  [[nodiscard]] bool has_reserve() const { return has_reserve_.load(relaxed); }
+
+  /// A recent value of ChunkPool::get_collection_count.
+  [[nodiscard]] std::uint64_t get_collection_count() const { return collection_count_.load(relaxed); }
+
+  /// True if a task has been blocked for so long that further tasks will probably block too.
+  [[nodiscard]] bool is_stalled(WorkerClock::time_point now) const {
+    return now >= stall_time_.load(relaxed);
+  }
+
+  [[nodiscard]] bool has_demand() const { return demand_.load(relaxed) > 0; }
+
+  /// Returns how many chunks the caller should split off for idle workers and remote thieves. The claim keeps
+  /// other workers from serving the same demand.
+  std::uint32_t claim_shares();
+  void release_shares(std::uint32_t share_count);
+
+  /// Returns true if the caller should release its bag and become idle, since another thread needs its
+  /// permit.
+  bool claim_surplus();
+
+  /// A batch is one task if that is long.
+  void record_batch_start(std::uint32_t index, WorkerClock::time_point time) {
+    threads_[index].batch_start_time.store(time, relaxed);
+  }
+
+ private:
+  friend class Scheduler;
+
+  static constexpr std::memory_order relaxed = std::memory_order_relaxed;
+
+  struct alignas(cache_line_size) ThreadState {
+    std::atomic<bool> is_stale = false;
+    std::atomic<bool> has_publication_request = false;
+    std::atomic<WorkerClock::time_point> batch_start_time{};
+  };
+
+  // Busy workers read this cache line between tasks, so it is written only for a new request.
+  alignas(cache_line_size) std::atomic<std::uint32_t> signal_ = 0;
+  std::atomic<bool> is_halted_ = false;
+  std::atomic<bool> has_reserve_ = false;
+  std::atomic<std::uint64_t> collection_count_ = 0;
+  std::vector<ThreadState> threads_;
+
+  alignas(cache_line_size) std::atomic<std::uint32_t> demand_ = 0;  ///< Chunks that the pool lacks.
+  std::atomic<std::uint32_t> shares_per_worker_ = 0;
+  std::atomic<std::uint32_t> claimed_share_count_ = 0;
+  std::atomic<std::uint32_t> surplus_count_ = 0;  ///< That of RunPermits, less the recent claims.
+  std::atomic<WorkerClock::time_point> stall_time_ = WorkerClock::time_point::max();
+  std::atomic<bool> is_paused_ = false;
+  std::atomic<bool> is_backlog_full_ = false;  ///< Of the solutions in the chunk pool.
+};
+
+}  // namespace lifeline::detail
