@@ -21,6 +21,7 @@ struct ClusterSettings {
   std::shared_ptr<ModelSolutionFiles> solution_files;  ///< Null for a job without a solution file.
   NetworkConditions network;
   double batching_probability = 0.2;  ///< That a node is not polled directly after an input.
+  Duration maximum_job_delay{};       ///< Of the executors. With 0, jobs run inline.
   Duration result_write_time = 2ms;
   bool is_result_disk_full = false;
   TraceLevel trace_level = TraceLevel::none;

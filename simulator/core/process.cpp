@@ -20,6 +20,8 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
       spec_(std::move(spec)),
       clock_offset_(cluster.get_random().draw_duration(0h, 1000h)),
       history_{.start_time = cluster.get_time()},
+      executor_(cluster.get_events(), cluster.get_random(), cluster.get_settings().maximum_job_delay,
+                [this] { apply_input([](Node& /*node*/) {}); }),
       objects_([this] {
         cluster_->get_events().schedule_after(0s, [this] { apply_input([](Node& /*node*/) {}); });
       }),
@@ -143,6 +145,7 @@ void Process::terminate(ProcessState final_state, CloseMode mode) {
   store_.shut_down();
   solution_store_.shut_down();
   cluster_->notify_end(*this);
+  executor_.shut_down();
   node_.reset();
   workers_.reset();
   deferred_inputs_.clear();

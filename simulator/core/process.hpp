@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/network.hpp"
+#include "model/model_executor.hpp"
 #include "model/model_solutions.hpp"
 #include "model/model_store.hpp"
 #include "model/model_workers.hpp"
@@ -88,6 +89,7 @@ class Process final : public Environment, public NetworkListener {
 
   [[nodiscard]] Time get_time() const override;
   void send(const Address& address, Bytes message, Lane lane) override;
+  ModelExecutor& get_executor() override { return executor_; }
   ResourceUsage read_usage() override;
   void log_event(std::string_view event, std::string_view detail) override;
   void trace_branch(std::string_view branch) override;
@@ -119,6 +121,7 @@ class Process final : public Environment, public NetworkListener {
   bool has_own_result_ = false;  ///< In a directory that is not shared.
   NodeId id_ = NodeId::none;
   ModelApplication application_;
+  ModelExecutor executor_;
   ModelObjects objects_;
   std::unique_ptr<ModelWorkers> workers_;
   ModelStore store_;

@@ -15,4 +15,5 @@ lifeline_add_layer(os
     reclaim_delay.cpp
     signals.cpp
     system.cpp
+    thread_pool.cpp
   DEPENDS lifeline_wire external_asio nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})

@@ -1,5 +1,6 @@
 #include "os/event_loop.hpp"
 
+#include <algorithm>
 #include <asio/post.hpp>
 #include <utility>
 
@@ -35,7 +36,18 @@ void EventLoop::schedule_poll() {
     asio::post(io_context_, [this] {
       is_poll_scheduled_ = false;
       set_timer(poll_());
+      measure_pause();
     });
+  }
+}
+
+/// Reading the CPU clock is a system call, so polls in quick succession share one sample.
+void EventLoop::measure_pause() {
+  constexpr Duration min_sample_interval = std::chrono::milliseconds(1);
+  if (const Time now = get_monotonic_time(); now - sample_time_ >= min_sample_interval) {
+    sample_time_ = now;
+    const Duration previous_cpu_time = std::exchange(sampled_cpu_time_, get_thread_cpu_time());
+    longest_pause_ = std::max(longest_pause_, sampled_cpu_time_ - previous_cpu_time);
   }
 }
 
@@ -56,6 +68,7 @@ void EventLoop::set_timer(Time time) {
 
 void EventLoop::run_handlers() {
   io_context_.restart();
+  sampled_cpu_time_ = get_thread_cpu_time();
   schedule_poll();
   io_context_.run();
 }

@@ -27,7 +27,12 @@ class EventLoop {
   void run_handlers();
   void stop_running() { io_context_.stop(); }
 
+  /// The most CPU time that the thread has used between the ends of two polls, to within 1 ms. A ping waits
+  /// that long on a host with idle CPUs, and a loaded host does not change the figure.
+  [[nodiscard]] Duration get_longest_pause() const { return longest_pause_; }
+
  private:
+  void measure_pause();
   void wait_for_next_notification();
   void set_timer(Time time);
 
@@ -37,6 +42,9 @@ class EventLoop {
   std::uint64_t notification_count_ = 0;
   asio::steady_timer timer_;
   Time timer_time_ = never;
+  Time sample_time_{};
+  Duration sampled_cpu_time_{};
+  Duration longest_pause_{};
   bool is_poll_scheduled_ = false;
 };
 

@@ -3,15 +3,15 @@
 #include <algorithm>
 #include <condition_variable>
 #include <exception>
+#include <memory>
 #include <mutex>
 #include <set>
-#include <system_error>
-#include <thread>
 #include <utility>
-#include <vector>
 
 #include "os/memory.hpp"
 #include "os/system.hpp"
+#include "os/thread_pool.hpp"
+#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -31,6 +31,7 @@ class ParallelLoop {
 
   void run_iterations() {
     std::unique_lock lock(mutex_);
+    ++running_thread_count_;
     while (next_index_ < count_ && !error_) {
       if (commit_ && next_index_ >= committed_count_ + max_uncommitted_count) {
         progress_.wait(lock);
@@ -43,10 +44,15 @@ class ParallelLoop {
         commit_finished_indices(lock);
       }
     }
+    if (--running_thread_count_ == 0) {
+      progress_.notify_all();
+    }
   }
 
-  /// Requires that every call of run_iterations() has returned.
-  void rethrow_error() const {
+  /// Follows run_iterations(). A helper that starts later finds no iteration, and uses neither function.
+  void finish_loop() {
+    std::unique_lock lock(mutex_);
+    progress_.wait(lock, [this] { return running_thread_count_ == 0; });
     if (error_) {
       std::rethrow_exception(error_);
     }
@@ -85,6 +91,7 @@ class ParallelLoop {
   const LoopBody& commit_;
   std::mutex mutex_;
   std::condition_variable progress_;
+  std::size_t running_thread_count_ = 0;
   std::size_t next_index_ = 0;
   std::size_t committed_count_ = 0;
   std::set<std::size_t> finished_indices_;  ///< Whose commit has not begun.
@@ -96,23 +103,21 @@ class ParallelLoop {
 void run_parallel_loop(std::size_t count, const LoopBody& body, const LoopBody& commit) {
   const std::size_t thread_count =
       is_in_parallel_loop || count <= 1 ? 1 : std::min({count, get_allowed_cpus().size(), max_thread_count});
-  ParallelLoop loop(count, body, commit);
-  std::vector<std::jthread> threads;
-  try {
-    while (threads.size() + 1 < thread_count) {
-      threads.emplace_back([&loop] {
-        is_in_parallel_loop = true;
-        loop.run_iterations();
-      });
-    }
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): fewer threads only take longer.
+  const auto loop = std::make_shared<ParallelLoop>(count, body, commit);
+  for (std::size_t index = 1; index < thread_count; ++index) {
+    get_thread_pool().post_job([loop, origin = get_thread_role().origin] {
+      const UserCodeScope scope;
+      get_thread_role().origin = origin;
+      is_in_parallel_loop = true;
+      loop->run_iterations();
+      is_in_parallel_loop = false;
+    });
   }
   const bool was_in_parallel_loop =
-      std::exchange(is_in_parallel_loop, is_in_parallel_loop || !threads.empty());
-  loop.run_iterations();
+      std::exchange(is_in_parallel_loop, is_in_parallel_loop || thread_count > 1);
+  loop->run_iterations();
   is_in_parallel_loop = was_in_parallel_loop;
-  threads.clear();
-  loop.rethrow_error();
+  loop->finish_loop();
 }
 
 void reserve_more_bytes(Bytes& bytes, std::size_t size) {

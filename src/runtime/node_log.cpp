@@ -32,7 +32,8 @@ std::string format_event(const Event& event) {
          {"rejected_message_count", status.rejected_message_count},
          {"peak_connection_count", statistics->peak_connection_count},
          {"peak_resident_bytes", statistics->peak_resident_bytes},
-         {"network_thread_cpu_seconds", to_seconds(statistics->network_thread_cpu_time)}});
+         {"network_thread_cpu_seconds", to_seconds(statistics->network_thread_cpu_time)},
+         {"longest_network_pause_seconds", to_seconds(statistics->longest_network_pause)}});
   }
   return dump_json(line) + '\n';
 }

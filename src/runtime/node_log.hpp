@@ -12,12 +12,13 @@
 
 namespace lifeline::detail {
 
-/// What a node reports when it gives up its id. The last two values cover the whole process so far.
+/// What a node reports when it gives up its id. The peaks and the CPU time cover the whole process so far.
 struct NodeStatistics {
   NodeStatus status;
   std::uint64_t peak_connection_count = 0;
   std::uint64_t peak_resident_bytes = 0;
   Duration network_thread_cpu_time{};
+  Duration longest_network_pause{};  ///< In this run. See EventLoop::get_longest_pause.
 };
 
 struct Event {

@@ -222,7 +222,8 @@ NodeStatistics RunSession::collect_statistics() const {
   return {.status = node_.get_status(),
           .peak_connection_count = peak_connection_count_,
           .peak_resident_bytes = get_peak_resident_bytes(),
-          .network_thread_cpu_time = get_thread_cpu_time()};
+          .network_thread_cpu_time = get_thread_cpu_time(),
+          .longest_network_pause = loop_.get_longest_pause()};
 }
 
 /// A node that has lost its id keeps it in the event log until it has a new one.

@@ -6,6 +6,7 @@
 
 #include "node/node.hpp"
 #include "os/event_loop.hpp"
+#include "os/thread_pool.hpp"
 #include "runtime/contact_prober.hpp"
 #include "runtime/cpu_meter.hpp"
 #include "runtime/directory_agent.hpp"
@@ -85,6 +86,7 @@ class RunSession final : private Environment {
   [[nodiscard]] Time get_time() const override;
   void send(const Address& address, Bytes message, Lane lane) override;
   void send_spliced(const Address& address, Bytes message, const Splices& splices, Lane lane) override;
+  Executor& get_executor() override { return get_thread_pool(); }
   ResourceUsage read_usage() override;
   void start_cpu_load(Duration duration) override { cpu_meter_.start_load(duration); }
   void log_event(std::string_view event, std::string_view detail) override;

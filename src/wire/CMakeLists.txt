@@ -1,1 +1,2 @@
-lifeline_add_layer(wire SOURCES hash.cpp invariant.cpp solution_digest.cpp user_code.cpp DEPENDS fmt::fmt-header-only external_xxhash)
+lifeline_add_layer(wire SOURCES executor.cpp hash.cpp invariant.cpp solution_digest.cpp user_code.cpp
+  DEPENDS fmt::fmt-header-only external_xxhash)

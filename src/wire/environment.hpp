@@ -3,6 +3,7 @@
 #include <ranges>
 #include <string_view>
 
+#include "wire/executor.hpp"
 #include "wire/resource_usage.hpp"
 #include "wire/types.hpp"
 
@@ -26,6 +27,9 @@ class Environment {
     }
     send(address, std::move(message), lane);
   }
+
+  /// Outlives the node.
+  virtual Executor& get_executor() { return get_inline_executor(); }
 
   virtual ResourceUsage read_usage() { return {}; }
 

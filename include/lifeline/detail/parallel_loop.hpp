@@ -13,9 +13,9 @@ inline constexpr std::size_t min_parallel_element_count = std::size_t{1} << 17U;
 
 using LoopBody = std::function<void(std::size_t index)>;
 
-/// Calls `body` for each index below `count`, on this thread and on temporary ones. If there is a `commit`,
+/// Calls `body` for each index below `count`, on this thread and on the thread pool. If there is a `commit`,
 /// one of them calls it after `body`, and those calls are serial and in order of index. After an
-/// exception no further index starts, and the first exception is rethrown. A nested loop starts no threads.
+/// exception no further index starts, and the first exception is rethrown. A nested loop is serial.
 void run_parallel_loop(std::size_t count, const LoopBody& body, const LoopBody& commit = {});
 
 /// Reserves `size` more bytes that are about to be written, and a margin for lengths and small values.
