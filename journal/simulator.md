@@ -194,3 +194,15 @@ now sets the timeout. Seconds to join with 8 MB, against the join timeout of 60 
 | And duplicates set the timeout | 9 | 22 | 32 | 53 | No join |
 
 The price: a late duplicate from a paused source also raises the timeout. With a second fault during the same download, a join took 10.5 s instead of 4.0.
+
+## Four old seeds, and 30,000 fresh ones
+
+A seed means another history on every build, so that the old seeds pass today shows nothing. I went back to the builds.
+
+| Seed | Finding |
+|---|---|
+| 601425, `false straggler` | It fails at 9c8fd46. A node on the small side of a partition took the outage for a saturated link. With aeb9b36 alone the trace is the same up to that decision, and the seed passes. |
+| 213380, 405012, 406952 | They failed on a branch before its rebase, and pass on 9c8fd46 and on three earlier builds. Their recorded causes (shard-retirement.md) match later changes: marks that outlast their round (repeated-tasks.md), and the two checks of 72f1d04. |
+| 703869, `liveness` | **A restart could hang.** In a later round with a large input, a joiner had to download that input before its admission. Only the root shard has it, and that was unloaded. So nobody was admitted until the founder had loaded it, or ever, if the founder lacked the memory. A joiner now gets the input afterwards in that case. |
+| 710571, `liveness` | A fault of the checker. The deletion of 17 shards freed the memory of a small node, which then rightly got a replica. A deletion now counts as a change of size. |
+| 711060, `false straggler` | Four of eight nodes had slow links, and a healthy one found its own link slow. See stragglers.md. |

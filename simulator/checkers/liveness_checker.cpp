@@ -54,11 +54,13 @@ void LivenessChecker::on_view(const View& view) {
                     view.is_evacuating() || view.has_unloaded_shard() || view.snapshot_origin.is_final)) {
     disk_wait_end_time_ = cluster_->get_time();
   }
-  // A member with little memory also gains or loses replicas when their sizes change.
+  // A member with little memory also gains or loses replicas when their sizes change, or a deletion
+  // frees its memory.
   const bool has_small_member = std::ranges::any_of(view.members, [](const Member& member) {
     return member.process.memory_limit_bytes < unlimited_memory_bytes;
   });
-  bool has_size_changed = false;
+  bool has_size_changed =
+      std::erase_if(shard_sizes_, [&](const auto& entry) { return view.is_shard_deleted(entry.first); }) > 0;
   for (const ShardConfig& shard : view.shards) {
     has_size_changed |= std::exchange(shard_sizes_[shard.id], shard.memory_bytes) != shard.memory_bytes;
   }

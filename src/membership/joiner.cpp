@@ -23,9 +23,12 @@ std::set<ValueId> list_join_values(const JobDefinition& job, const View& view, c
   // Only one input is waited for, since the phases may be shorter than a download.
   const bool is_first_phase = request.first_phase_index.value_or(view.phase.index) == view.phase.index;
   const bool is_admitted = view.find_process(request.process.nonce) != nullptr;
+  // R22: the root shard holds the input, and a joiner may be needed to load that shard.
+  const ShardConfig* root = view.find_shard(root_shard);
+  const bool is_input_available = view.phase.is_input_shared && (root == nullptr || !root->is_unloaded);
   require_value(job.problem_id, !view.has_ended());
   require_value(view.phase.input.id,
-                !view.has_ended() && view.phase.is_input_shared && is_first_phase && !is_admitted);
+                !view.has_ended() && is_input_available && is_first_phase && !is_admitted);
   require_value(view.outcome.result_id, !request.process.has_shared_directory);
   return values;
 }

@@ -89,6 +89,18 @@ TEST_P(RestoreRules, R22RunWaitsForNodesWithEnoughMemory) {
   expect_exact_end();
 }
 
+TEST_P(RestoreRules, R22JoinerDoesNotWaitForTheInputInAnUnloadedRootShard) {
+  get_settings().workload.phase_task_counts = {1, 64'000};
+  get_settings().workload.input_padding_size = 100'000;
+  start_nodes(saved_node_count);
+  wait_until([&] { return get_view().phase.index == 1; });
+  get_faults().suspend_run(get_coordinator());
+  ASSERT_EQ(finish_run(), RunStatus::suspended);
+  start_nodes_after_small_founder(4);
+  EXPECT_EQ(get_view().members.size(), 4);
+  expect_exact_end();
+}
+
 TEST_P(RestoreRules, R22SuspensionBeforeAnyLoadEndsTheRunAtOnce) {
   save_job(60s);
   start_nodes(3);
