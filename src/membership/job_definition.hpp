@@ -90,6 +90,7 @@ struct JobDefinition {
   /// not nonces.
   std::vector<std::uint64_t> run_nonces;
   SolutionLocation solutions;
+  bool has_version_1_names = false;  ///< The job's objects descend from a snapshot of format version 1.
 
   /// Returns 0 if the nonce of run `number` is unknown.
   [[nodiscard]] std::uint64_t get_run_nonce(std::uint32_t number) const {

@@ -4,7 +4,8 @@
 #include <ranges>
 
 #include "lifeline/detail/codec.hpp"
-#include "objects/type_registry.hpp"
+#include "objects/object_machine.hpp"
+#include "objects/packed_updates.hpp"
 #include "replication/replica.hpp"
 #include "tasks/format_1.hpp"
 #include "tasks/task_payload.hpp"
@@ -24,6 +25,35 @@ void append_large_input(const Version1Manifest& manifest, std::vector<Bytes>& pi
   }
 }
 
+/// A checkpoint of version 1 also took the proposals of running tasks, so these updates confirm nothing.
+Bytes make_proposals_provisional(BytesView batch) {
+  Bytes upgraded;
+  visit_operations(unpack_updates(batch), [&](const Operation& operation) {
+    Call call{.key = operation.key,
+              .type = operation.type,
+              .opcode = operation.opcode,
+              .argument = Bytes(operation.argument)};
+    if (can_be_provisional(call.type)) {
+      make_call_provisional(call, version_1_proposer);
+    }
+    append_deferred_operation(upgraded, make_operation(call));
+  });
+  return upgraded;
+}
+
+/// `pieces` starts with the channel record, which stays.
+void mark_provisional_values(std::vector<Bytes>& pieces) {
+  ObjectMachine machine;
+  for (Bytes& piece : pieces | std::views::drop(1)) {
+    machine.restore_piece(std::exchange(piece, {}));
+  }
+  machine.get_store().mark_version_1_values();
+  pieces.resize(1);
+  for (const auto capture = machine.capture_state(); std::optional<Bytes> piece = capture->read_piece();) {
+    pieces.push_back(std::move(*piece));
+  }
+}
+
 }  // namespace
 
 SnapshotManifest upgrade_manifest(const Version1Manifest& manifest) {
@@ -39,9 +69,11 @@ SnapshotManifest upgrade_manifest(const Version1Manifest& manifest) {
 }
 
 std::vector<Bytes> upgrade_shard(const Version1Manifest& manifest, ShardId shard, std::vector<Bytes> pieces) {
-  std::ranges::for_each(pieces, check_version_1_types);
+  std::ranges::for_each(pieces, upgrade_version_1_types);
   if (manifest.shard_kinds.at(to_number(shard)) == ShardKind::tasks) {
-    pieces = upgrade_task_shard(std::move(pieces), manifest.shard_kinds);
+    pieces = upgrade_task_shard(std::move(pieces), manifest.shard_kinds, make_proposals_provisional);
+  } else {
+    mark_provisional_values(pieces);
   }
   if (shard == root_shard) {
     append_large_input(manifest, pieces);

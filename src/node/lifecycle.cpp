@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "objects/object_names.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -68,6 +70,7 @@ void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState s
 void Node::Lifecycle::load_job(JobDefinition job) {
   if (!job_) {
     job_ = std::move(job);
+    set_version_1_names(job_->has_version_1_names);
     problem_ = values_.store->open_value({.inline_bytes = job_->problem, .id = job_->problem_id});
     // A process that arrives after the end of the run downloads no problem.
     if (const std::optional<SharedBytes> problem = problem_.find_bytes()) {

@@ -38,8 +38,13 @@ constexpr std::array status_texts{
     StatusText{"reply_full", "the reply has no room for the result"},
     StatusText{"became_provisional", "the task that stored the value has not committed"},
     StatusText{"still_provisional", "no task that stored the value has committed"},
+    StatusText{
+        "rolled_back_update_read",
+        "a task has read a value from a snapshot of format version 1, which does not record whether the "
+        "task that stored it has committed. If the result does not depend on which task stored a value, "
+        "use `read_uncommitted` and resume the job; otherwise start it again"},
 };
-static_assert(status_texts.size() == to_number(CallStatus::still_provisional) + 1);
+static_assert(status_texts.size() == to_number(CallStatus::version_1_provisional) + 1);
 
 }  // namespace
 

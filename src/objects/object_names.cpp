@@ -45,7 +45,10 @@ class NameTable {
   std::mutex mutex_;
 };
 
-constinit NameTable name_table;  // NOLINT(*-avoid-non-const-global-variables)
+// NOLINTBEGIN(*-avoid-non-const-global-variables)
+constinit NameTable name_table;
+constinit std::atomic<bool> uses_version_1_names = false;
+// NOLINTEND(*-avoid-non-const-global-variables)
 
 }  // namespace
 
@@ -57,6 +60,14 @@ ObjectAddress make_named_address(BytesView name) {
 
 void remember_all_object_names() {
   name_table.remove_limit();
+}
+
+bool has_version_1_names() {
+  return uses_version_1_names;
+}
+
+void set_version_1_names(bool has_old_names) {
+  uses_version_1_names = has_old_names;
 }
 
 std::optional<std::string> find_object_name(std::uint64_t id_high) {

@@ -167,9 +167,7 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
     if (object == nullptr) {
       return {CallStatus::not_found};
     }
-    const bool is_marked = operation.key.group == 0 &&
-                           find_object({.address = operation.key.address, .group = mark_group}) != nullptr;
-    return {is_marked ? CallStatus::still_provisional : CallStatus::ok, object->state.get_view()};
+    return {get_read_status(operation.key), object->state.get_view()};
   }
   try {
     if (is_registered(operation.opcode)) {
@@ -293,6 +291,10 @@ void ObjectStore::destroy_group(std::uint64_t group) {
   }
 }
 
+std::uint64_t ObjectStore::hash_set_up_step(const ObjectAddress& address, Opcode opcode, BytesView argument) {
+  return mix_hash(mix_hash(hash_bytes(argument), address.id_high), to_number(opcode));
+}
+
 OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std::uint64_t phase_index) {
   if (phase_index < summary_.set_up_phase_index) {
     return {CallStatus::cancelled};
@@ -301,8 +303,8 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
     destroy_group(set_up_group);
   }
   const ObjectAddress step = make_address(encode(operation.set_up_step));
-  const std::uint64_t operation_hash = mix_hash(
-      mix_hash(hash_bytes(operation.argument), operation.key.address.id_high), to_number(operation.opcode));
+  const std::uint64_t operation_hash =
+      hash_set_up_step(operation.key.address, operation.opcode, operation.argument);
   if (const StoredObject* record = groups_[set_up_group].find_object(step)) {
     return record->type == operation_hash ? decode<OperationResult>(record->state.get_view())
                                           : OperationResult{CallStatus::nondeterministic_set_up};
@@ -355,7 +357,7 @@ std::vector<BoundUpdate> ObjectStore::take_bound_updates() {
   for (const ObjectAddress& address : std::exchange(changed_records_, {})) {
     if (const StoredObject* record = find_object({.address = address})) {
       updates.push_back({.address = address,
-                         .type = record->type,
+                         .type = resolve_layout_id(record->type),
                          .record = Bytes(record->state.get_view()),
                          .mark = find_mark(address)});
     }

@@ -41,6 +41,9 @@ class ObjectStore {
   /// remains, the task that stored the value was rolled back (R28).
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
 
+  /// Marks each value that a rolled-back task may have stored, in a store from a snapshot of version 1.
+  void mark_version_1_values();
+
   [[nodiscard]] std::uint64_t get_object_count() const;
   [[nodiscard]] std::uint64_t get_state_bytes() const;
 
@@ -60,6 +63,8 @@ class ObjectStore {
 
   static bool is_hidden_group(std::uint64_t group) { return group != 0 && group % 2 == 0; }
 
+  static std::uint64_t hash_set_up_step(const ObjectAddress& address, Opcode opcode, BytesView argument);
+
   struct Summary {
     std::uint64_t set_up_phase_index = 0;  ///< The phase whose steps are recorded.
     std::uint64_t home_record_count = 0;
@@ -76,6 +81,7 @@ class ObjectStore {
   void destroy_group(std::uint64_t group);
 
   [[nodiscard]] std::optional<ProvisionalMark> find_mark(const ObjectAddress& address) const;
+  [[nodiscard]] CallStatus get_read_status(const ObjectKey& key) const;
   void store_mark(const ObjectAddress& address, const ProvisionalMark& mark);
   /// The result of `watch`. An announcement with the mark follows if `record` is provisional.
   BytesView get_committed_record(const Operation& watch, const StoredObject& record);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "objects/object_store.hpp"
 
@@ -11,6 +12,15 @@ namespace lifeline::detail {
 std::optional<ProvisionalMark> ObjectStore::find_mark(const ObjectAddress& address) const {
   const StoredObject* mark = find_object({.address = address, .group = mark_group});
   return mark == nullptr ? std::nullopt : std::optional(decode<ProvisionalMark>(mark->state.get_view()));
+}
+
+CallStatus ObjectStore::get_read_status(const ObjectKey& key) const {
+  const std::optional<ProvisionalMark> mark = key.group == 0 ? find_mark(key.address) : std::nullopt;
+  if (!mark) {
+    return CallStatus::ok;
+  }
+  return mark->proposer == version_1_proposer ? CallStatus::version_1_provisional
+                                              : CallStatus::still_provisional;
 }
 
 void ObjectStore::store_mark(const ObjectAddress& address, const ProvisionalMark& mark) {
@@ -93,6 +103,31 @@ void ObjectStore::note_provisional_read(const Operation& operation) {
     ObjectTable& reads = groups_[provisional_read_group];
     reads.assign_state(reads.upsert_object(operation.key.address), read.object_name);
   }
+}
+
+void ObjectStore::mark_version_1_values() {
+  const auto visit_objects = [this](std::uint64_t group, const auto& visit) {
+    if (const auto entry = groups_.find(group); entry != groups_.end()) {
+      for (const auto& page : entry->second.get_pages()) {
+        std::ranges::for_each(page->slots | std::views::filter(&StoredObject::id_high), visit);
+      }
+    }
+  };
+  std::set<std::uint64_t> step_hashes;
+  visit_objects(set_up_group, [&](const StoredObject& step) { step_hashes.insert(step.type); });
+  visit_objects(0, [&](const StoredObject& object) {
+    const ObjectAddress address{.id_high = object.id_high, .id_low = object.id_low};
+    const BytesView state = object.state.get_view();
+    const auto is_stored_by_set_up = [&](Opcode opcode) {
+      return step_hashes.contains(hash_set_up_step(address, opcode, state));
+    };
+    if (can_be_provisional(object.type) &&
+        get_value_key(object.type, state) != get_value_key(object.type, {}) &&
+        std::ranges::none_of(std::array{Opcode::create, Opcode::write, Opcode::combine},
+                             is_stored_by_set_up)) {
+      store_mark(address, {.proposer = version_1_proposer});
+    }
+  });
 }
 
 std::optional<std::string> ObjectStore::describe_provisional_read() const {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "objects/object_names.hpp"
 #include "wire/user_code.hpp"
 
 namespace lifeline::detail {
@@ -34,8 +35,14 @@ Bytes combine_states(TypeId type, BytesView state, BytesView operand) {
 }
 
 void complete_call(Call& call, CallStatus status, BytesView result) {
-  call.status = is_success(status) ? CallStatus::ok : status;
+  // No later task may ever confirm such a value, so the job fails now, while its snapshot can still be
+  // resumed.
+  const bool is_refused_read = status == CallStatus::version_1_provisional && call.on_provisional;
+  call.status = is_success(status) && !is_refused_read ? CallStatus::ok : status;
   call.result = result;
+  if (is_refused_read) {
+    call.result = describe_object(call.key.address.id_high);
+  }
   if (call.status != status && call.on_provisional) {
     call.on_provisional(call, status == CallStatus::became_provisional);
   }

@@ -39,7 +39,7 @@ struct OperationResult {
 
 inline bool is_success(CallStatus status) {
   return status == CallStatus::ok || status == CallStatus::became_provisional ||
-         status == CallStatus::still_provisional;
+         status == CallStatus::still_provisional || status == CallStatus::version_1_provisional;
 }
 
 struct AddressHash {

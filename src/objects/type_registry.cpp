@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/core/demangle.hpp>
 #include <map>
+#include <set>
 #include <stdexcept>
 #include <unordered_map>
 
@@ -70,6 +71,7 @@ struct Registry {
   std::unordered_map<std::uint64_t, RegisteredOperation> operations;  ///< By type and opcode.
   std::map<std::pair<TypeId, Opcode>, TypeId> version_1_operations;   ///< The first type, by layout id.
   std::map<TypeId, std::string> ambiguous_layouts;                    ///< With the cause.
+  std::set<TypeId> task_updated_layouts;
   std::string conflict;
 };
 
@@ -90,7 +92,7 @@ std::string format_names(const std::type_info& first, const std::type_info& seco
 
 }  // namespace
 
-ObjectType make_object_type(const std::type_info& info, TypeId layout, bool has_own_name) noexcept {
+ObjectType make_object_type(const std::type_info& info, LayoutId layout, bool has_own_name) noexcept {
   // is_same_type() compares the upper halves. Bit 2 keeps an id apart from the reserved values 0 and 1.
   const auto name_hash =
       static_cast<std::uint32_t>(hash_name(get_stable_name(get_type_name(info), has_own_name)));
@@ -124,20 +126,29 @@ bool register_operation(const ObjectType& type, Opcode opcode, const std::type_i
   }
   // These operations took no part in the state of version 1.
   if (opcode != Opcode::describe && opcode != Opcode::encode_key) {
-    const TypeId first_type =
-        registry.version_1_operations.try_emplace({type.layout_id, opcode}, type.id).first->second;
-    if (first_type != type.id) {
-      registry.ambiguous_layouts[type.layout_id] =
-          fmt::format("gave one id to the object types {}",
-                      format_names(*registry.types.at(first_type).info, *type.info));
+    for (const TypeId layout : {type.layout_id.value, type.layout_id.strict_value}) {
+      const TypeId first_type =
+          registry.version_1_operations.try_emplace({layout, opcode}, type.id).first->second;
+      if (first_type != type.id) {
+        registry.ambiguous_layouts[layout] =
+            fmt::format("gave one id to the object types {}",
+                        format_names(*registry.types.at(first_type).info, *type.info));
+      }
     }
   }
   return true;
 }
 
-bool register_ambiguous_claims(const ObjectType& type) noexcept {
-  get_registry().ambiguous_layouts[type.layout_id] =
-      fmt::format("could take equal keys or owners of `{}` for different ones", get_type_name(*type.info));
+bool register_type_use(const ObjectType& type, TypeUse use) noexcept {
+  Registry& registry = get_registry();
+  for (const TypeId layout : {type.layout_id.value, type.layout_id.strict_value}) {
+    if (use == TypeUse::task_update) {
+      registry.task_updated_layouts.insert(layout);
+    } else {
+      registry.ambiguous_layouts[layout] = fmt::format(
+          "could take equal keys or owners of `{}` for different ones", get_type_name(*type.info));
+    }
+  }
   return true;
 }
 
@@ -164,7 +175,20 @@ void check_registered_types() {
   }
 }
 
-void check_version_1_types(BytesView record) {
+bool can_be_provisional(TypeId type) {
+  return find_operation(type, Opcode::get_provisional_bound) != nullptr ||
+         get_registry().task_updated_layouts.contains(type);
+}
+
+void upgrade_version_1_types(Bytes& record) {
+  if (changed_encoding_name != nullptr) {
+    const std::string_view name = changed_encoding_name;
+    throw std::runtime_error(
+        fmt::format("ambiguous_snapshot: the snapshot has format version 1, which encoded a class as a list "
+                    "of its elements {}. "
+                    "It is kept; finish the job with the build that has suspended it",
+                    name.substr(name.find('['))));
+  }
   // Objects and deferred updates contain their ids verbatim, and a chance match of 64 bits is negligible.
   for (const auto& [layout, cause] : get_registry().ambiguous_layouts) {
     if (record.find(encode(layout)) != BytesView::npos) {
@@ -172,6 +196,11 @@ void check_version_1_types(BytesView record) {
           fmt::format("ambiguous_snapshot: the snapshot has format version 1, which {}, so its objects may "
                       "be wrong. It is kept; start the job again in a new job directory",
                       cause));
+    }
+  }
+  for (const auto& [id, type] : get_registry().types) {
+    if (const auto [layout, strict_layout] = type.layout_id; layout != strict_layout) {
+      boost::replace_all(record, encode(strict_layout), encode(layout));
     }
   }
 }

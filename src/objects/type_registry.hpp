@@ -22,8 +22,13 @@ OperationFunction find_operation(TypeId type, Opcode opcode);
 /// Throws std::runtime_error if two different types or operations of the program have the same id.
 void check_registered_types();
 
-/// Throws std::runtime_error if `record`, of a shard in a snapshot of version 1, holds an object or an update
-/// for which the build that wrote it may have run the operations of another type, or granted a claim twice.
-void check_version_1_types(BytesView record);
+/// Whether a task can store a provisional value in an object with the layout id `type`.
+bool can_be_provisional(TypeId type);
+
+/// Replaces the layout ids in `record`, of a shard in a snapshot of version 1, that depended on compiler
+/// options. Throws std::runtime_error if it holds an object or an update for which the build that wrote it
+/// may have run the operations of another type or used two names for one key, or if that build encoded a type
+/// in another way.
+void upgrade_version_1_types(Bytes& record);
 
 }  // namespace lifeline::detail

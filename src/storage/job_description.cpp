@@ -33,6 +33,9 @@ std::string format_job_description(const JobDescription& description) {
                          {"job_directory_inode", solutions->job_directory_inode},
                          {"output_directory_inode", solutions->output_directory_inode}};
   }
+  if (description.has_version_1_names) {
+    json["has_version_1_names"] = true;
+  }
   json["checksum"] = compute_checksum(dump_json(json));
   return dump_json(json) + '\n';
 }
@@ -43,9 +46,11 @@ std::optional<JobDescription> parse_job_description(const std::string& text) {
     if (json.contains("checksum") && json.at("checksum") != compute_checksum(text)) {
       return std::nullopt;
     }
-    JobDescription description{.fingerprints = parse_fingerprints(json),
-                               .start_unix_time_ns = json.at("start_unix_time_ns"),
-                               .run_number = 0};
+    JobDescription description{
+        .fingerprints = parse_fingerprints(json),
+        .start_unix_time_ns = json.at("start_unix_time_ns"),
+        .run_number = 0,
+        .has_version_1_names = json.value("has_version_1_names", !json.contains("run"))};
     if (json.contains("run") || json.contains("snapshots")) {
       description.run_number = json.at("run");
       for (const Json& snapshot : json.at("snapshots")) {

@@ -35,6 +35,7 @@ struct JobDescription {
   std::uint32_t run_number = 1;
   std::vector<SnapshotName> snapshots;  ///< The job's saved work, latest first (R25).
   std::optional<SolutionRecord> solutions;
+  bool has_version_1_names = false;  ///< As in JobDefinition.
 };
 
 std::string format_job_description(const JobDescription& description);

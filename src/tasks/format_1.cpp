@@ -56,13 +56,14 @@ Bytes convert_payload(BytesView payload) {
                                             : TaskPayload(SolutionReceipt{solutions.written_size}));
 }
 
-Bytes convert_channel_record(BytesView record, const std::vector<ShardKind>& shard_kinds) {
+Bytes convert_channel_record(BytesView record, const std::vector<ShardKind>& shard_kinds,
+                             BatchConverter convert_batch) {
   auto [last_index, channels] = decode<std::pair<LogIndex, ChannelState>>(record);
   for (auto& [target, outbox] : channels.outboxes) {
     for (OutboxItem& item : outbox) {
-      if (shard_kinds.at(to_number(target)) == ShardKind::tasks) {
-        item.payload = SharedBytes(convert_payload(item.payload.get_view()));
-      }
+      const BatchConverter convert =
+          shard_kinds.at(to_number(target)) == ShardKind::tasks ? convert_payload : convert_batch;
+      item.payload = SharedBytes(convert(item.payload.get_view()));
     }
   }
   return encode(last_index, channels);
@@ -70,7 +71,8 @@ Bytes convert_channel_record(BytesView record, const std::vector<ShardKind>& sha
 
 }  // namespace
 
-std::vector<Bytes> upgrade_task_shard(std::vector<Bytes> records, const std::vector<ShardKind>& shard_kinds) {
+std::vector<Bytes> upgrade_task_shard(std::vector<Bytes> records, const std::vector<ShardKind>& shard_kinds,
+                                      BatchConverter convert_batch) {
   std::size_t record_index = 0;
   // Each record is freed once it is converted, so that a large shard is not in memory twice.
   const auto take_record = [&] {
@@ -79,12 +81,12 @@ std::vector<Bytes> upgrade_task_shard(std::vector<Bytes> records, const std::vec
     }
     return std::move(records[record_index++]);
   };
-  std::vector<Bytes> pieces{convert_channel_record(take_record(), shard_kinds)};
+  std::vector<Bytes> pieces{convert_channel_record(take_record(), shard_kinds, convert_batch)};
   const Bytes first_record = take_record();
   Decoder decoder(first_record);
   const auto header = decoder.read<Version1Header>();
   pieces.push_back(encode(TaskPiece(TaskSummary{header.started_phase_count, header.totals})));
-  pieces.push_back(encode(TaskPiece(DeferredBatch{SharedBytes(Bytes(decoder.get_remainder()))})));
+  pieces.push_back(encode(TaskPiece(DeferredBatch{SharedBytes(convert_batch(decoder.get_remainder()))})));
   ResultFragment fragment{.phase_index = header.result_phase_index};
   for (std::uint64_t size = 0; !fragment.is_last; ++fragment.index) {
     fragment.bytes = fragment.index == 0 ? header.result_prefix : SharedBytes(take_record());

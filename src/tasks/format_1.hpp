@@ -7,8 +7,11 @@
 
 namespace lifeline::detail {
 
+using BatchConverter = Bytes (*)(BytesView);
+
 /// `records` start with the channel record, which keeps its layout. `shard_kinds` is indexed by shard id.
-/// Throws DecodeError.
-std::vector<Bytes> upgrade_task_shard(std::vector<Bytes> records, const std::vector<ShardKind>& shard_kinds);
+/// `convert_batch` gets each batch of deferred updates. Throws DecodeError.
+std::vector<Bytes> upgrade_task_shard(std::vector<Bytes> records, const std::vector<ShardKind>& shard_kinds,
+                                      BatchConverter convert_batch);
 
 }  // namespace lifeline::detail

@@ -34,6 +34,36 @@ struct BucketLayout {
   float max_load_factor = 0;
 };
 
+/// Names a type of the program whose encoding differs from that of version 1, if there is one.
+inline const char* changed_encoding_name = nullptr;  // NOLINT(*-avoid-non-const-global-variables)
+
+template <typename T>
+bool register_changed_encoding() noexcept {
+  changed_encoding_name = static_cast<const char*>(__PRETTY_FUNCTION__);
+  return true;
+}
+
+template <typename T>
+inline const bool changed_encoding_registration = register_changed_encoding<T>();
+
+/// Version 1 encoded any such class as its elements.
+template <typename T>
+concept InsertableRange = requires(T value) { value.insert(value.end(), std::move(*value.begin())); } &&
+                          std::ranges::sized_range<T>;
+
+/// The parts of a raw type are not decoded one by one, so this visits them.
+template <typename T>
+void detect_changed_encoding() {
+  if constexpr (get_encoding<T>() == Encoding::aggregate || get_encoding<T>() == Encoding::opaque) {
+    if constexpr (InsertableRange<T>) {
+      static_cast<void>(&changed_encoding_registration<T>);
+    }
+  }
+  if constexpr (is_raw<T>()) {
+    []<typename... Parts>(TypeList<Parts...>) { (detect_changed_encoding<Parts>(), ...); }(list_parts<T>());
+  }
+}
+
 template <typename T>
 void check_comparable(const T& value, const char* role);
 
@@ -268,6 +298,7 @@ class Decoder {
   /// Reads `count` values that Encoder::write_array wrote.
   template <typename T>
   void read_array(T* values, std::size_t count) {
+    detect_changed_encoding<T>();
     if constexpr (is_raw<T>()) {
       read_bytes(values, count * sizeof(T));
     } else {
@@ -280,6 +311,7 @@ class Decoder {
   template <typename T>
   void read_into(T& value) {  // NOLINT(readability-function-cognitive-complexity): one case per Encoding.
     constexpr Encoding encoding = get_encoding<T>();
+    detect_changed_encoding<T>();
     if constexpr (is_raw<T>() || encoding == Encoding::opaque) {
       read_bytes(&value, sizeof(T));
     } else if constexpr (encoding == Encoding::serializer) {

@@ -27,6 +27,9 @@ ObjectAddress make_address(BytesView name, std::uint64_t seed = 0);
 /// Like make_address(), and remembers `name` for error messages.
 ObjectAddress make_named_address(BytesView name);
 
+/// Whether the job began with format version 1, whose names of objects and entries its snapshots still have.
+bool has_version_1_names();
+
 struct ObjectKey {
   ObjectAddress address;
   std::uint64_t group = 0;  ///< The `id_high` of the table to which the object belongs; otherwise 0.
@@ -91,6 +94,7 @@ enum class CallStatus : std::uint8_t {
   // A caller sees `ok` for these. The object has the value that was stored or read, and it is provisional.
   became_provisional,
   still_provisional,
+  version_1_provisional,  ///< It is from a snapshot of version 1. This is an error for a guarded read.
 };
 
 std::string_view get_status_name(CallStatus status);

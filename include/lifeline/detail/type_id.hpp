@@ -27,9 +27,13 @@ constexpr std::uint64_t hash_name(std::string_view name) {
 }
 
 /// Hashes the structure of the encoding of T. `Ancestors` ends the descent into a recursive type.
+/// `is_strict` gives the hash of version 1 with -std=c++20, where a 128-bit integer is an opaque class.
 template <typename T, typename... Ancestors>
-consteval std::uint64_t hash_encoding() {
+constexpr std::uint64_t hash_encoding(bool is_strict = false) {
   constexpr Encoding encoding = get_encoding<T>();
+  if (is_strict && Integer<T> && sizeof(T) == sizeof(Int128)) {
+    return mix_hash(mix_hash(1, static_cast<std::uint64_t>(Encoding::opaque)), sizeof(T) * 4);
+  }
   std::uint64_t hash = mix_hash(1, static_cast<std::uint64_t>(encoding));
   if constexpr (encoding == Encoding::scalar || encoding == Encoding::opaque) {
     // The signedness of `char` and `wchar_t` depends on the processor and on compiler options.
@@ -42,7 +46,7 @@ consteval std::uint64_t hash_encoding() {
       hash = mix_hash(hash, sizeof(T) / sizeof(std::ranges::range_value_t<T>));
     }
     [&]<typename... Parts>(TypeList<Parts...>) {
-      ((hash = mix_hash(hash, hash_encoding<Parts, T, Ancestors...>())), ...);
+      ((hash = mix_hash(hash, hash_encoding<Parts, T, Ancestors...>(is_strict))), ...);
     }(list_parts<T>());
     return hash;
   }
@@ -53,14 +57,22 @@ inline constexpr TypeId layout_id_flag = 2;
 
 /// A layout id is common to all types of one `kind_name` whose states have equal encodings. Snapshots of
 /// version 1 store layout ids in place of type ids.
+struct LayoutId {
+  TypeId value = 0;
+  TypeId strict_value = 0;  ///< See hash_encoding().
+
+  constexpr operator TypeId() const { return value; }  // NOLINT(*-explicit-*)
+};
+
 template <typename State>
-consteval TypeId make_layout_id(std::string_view kind_name) {
-  return mix_hash(hash_name(kind_name), hash_encoding<State>()) | layout_id_flag;
+consteval LayoutId make_layout_id(std::string_view kind_name) {
+  return {.value = mix_hash(hash_name(kind_name), hash_encoding<State>()) | layout_id_flag,
+          .strict_value = mix_hash(hash_name(kind_name), hash_encoding<State>(true)) | layout_id_flag};
 }
 
 /// `Kind` is the parameter of GlobalRef. Each kind that the library defines has a specialization.
 template <typename Kind>
-inline constexpr TypeId layout_id = make_layout_id<Kind>(Kind::name);
+inline constexpr LayoutId layout_id = make_layout_id<Kind>(Kind::name);
 
 /// Returns the type_info of TypeList<T>, which exists also if T is incomplete.
 template <typename T>
@@ -78,12 +90,12 @@ const std::type_info& get_type_info() {
 
 struct ObjectType {
   const std::type_info* info = nullptr;  ///< From get_type_info().
-  TypeId layout_id = 0;
+  LayoutId layout_id;
   TypeId id = 0;
 };
 
 /// With `has_own_name`, the member `name` replaces the C++ name, apart from its template arguments.
-ObjectType make_object_type(const std::type_info& info, TypeId layout, bool has_own_name) noexcept;
+ObjectType make_object_type(const std::type_info& info, LayoutId layout, bool has_own_name) noexcept;
 
 template <typename Kind>
 const ObjectType& get_object_type() noexcept {
@@ -104,11 +116,17 @@ bool register_type(const ObjectType& type) noexcept;
 template <typename Kind>
 inline const bool type_registration = register_type(get_object_type<Kind>());
 
-/// Called during static initialization only, for a Table whose claims version 1 did not compare by value.
-bool register_ambiguous_claims(const ObjectType& type) noexcept;
+/// The uses of a type that decide how its objects in a snapshot of version 1 are converted.
+enum class TypeUse : std::uint8_t {
+  ambiguous_key,  ///< Version 1 could take equal keys, or equal owners of a claim, for different ones.
+  task_update,    ///< Tasks update a register.
+};
 
-template <typename Kind>
-inline const bool ambiguous_claim_registration = register_ambiguous_claims(get_object_type<Kind>());
+/// Called during static initialization only. Returns true.
+bool register_type_use(const ObjectType& type, TypeUse use) noexcept;
+
+template <typename Kind, TypeUse Use>
+inline const bool type_use_registration = register_type_use(get_object_type<Kind>(), Use);
 
 /// Called during static initialization only. Returns true.
 bool register_operation(const ObjectType& type, Opcode opcode, const std::type_info& operation,

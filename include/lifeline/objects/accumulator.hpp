@@ -46,7 +46,7 @@ struct TopK {
 };
 
 template <typename T>
-inline constexpr detail::TypeId detail::layout_id<Accumulator<T>> =
+inline constexpr detail::LayoutId detail::layout_id<Accumulator<T>> =
     detail::make_layout_id<T>("lifeline.accumulator");
 
 template <typename T>

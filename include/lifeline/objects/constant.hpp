@@ -13,7 +13,7 @@ struct Constant;
 namespace detail {
 
 template <typename T>
-inline constexpr TypeId layout_id<Constant<T>> = make_layout_id<T>("lifeline.constant");
+inline constexpr LayoutId layout_id<Constant<T>> = make_layout_id<T>("lifeline.constant");
 
 /// A constant is a group of chunks. Its address is a hash of its type and content, so no copy is ever stale.
 struct ConstantHandle {

@@ -91,7 +91,7 @@ class CachedBound {
 };
 
 template <typename Value, typename Witness, bool IsMaximum>
-inline constexpr detail::TypeId detail::layout_id<Record<Value, Witness, IsMaximum>> =
+inline constexpr detail::LayoutId detail::layout_id<Record<Value, Witness, IsMaximum>> =
     detail::make_layout_id<Record<Value, Witness, IsMaximum>>(IsMaximum ? "lifeline.maximum"
                                                                         : "lifeline.minimum");
 

@@ -23,12 +23,38 @@ inline constexpr Home this_node{detail::own_node_id};
 
 namespace detail {
 
-/// Returns "NAME/KEY", with an integer in decimal, so that `lifeline client` can name the object too.
+/// Returns the bytes that `key` contributes to an address. Addresses are hashes and cannot be converted, so a
+/// job that began with version 1 keeps that version's form, in which -0.0 and 0.0 are two keys.
 template <typename Key>
+Bytes encode_object_key(const Key& key, const char* role) {
+  Bytes bytes = encode_key(key, role);
+  if (may_contain_float<Key> && has_version_1_names()) [[unlikely]] {
+    // Only the layout of an unordered container changes the size. register_key_type() misses one that a
+    // user's `encode` writes.
+    if (std::exchange(bytes, encode(key)).size() != bytes.size()) {
+      throw std::runtime_error(std::string("ambiguous_snapshot: ") + role +
+                               " contains an unordered container, for which format version 1 had several "
+                               "names; start the job again in a new job directory");
+    }
+  }
+  return bytes;
+}
+
+template <typename Kind, typename Key>
+void register_key_type() {
+  if constexpr (contains_type<Key>([]<typename Part>() { return UnorderedContainer<Part>; })) {
+    static_cast<void>(&type_use_registration<Kind, TypeUse::ambiguous_key>);
+  }
+}
+
+/// Returns "NAME/KEY", with an integer in decimal, so that `lifeline client` can name the object too.
+template <typename Kind, typename Key>
 std::string make_keyed_name(std::string_view name, const Key& key) {
+  register_key_type<Kind, Key>();
   std::string text = std::string(name) + '/';
   if constexpr (Integer<Key> || std::is_same_v<Key, bool>) {
-    return text.append(format_decimal(+key));
+    const bool has_raw_bytes = sizeof(Key) == sizeof(Int128) && has_version_1_names();
+    return text.append(has_raw_bytes ? encode(key) : format_decimal(+key));
   } else if constexpr (CharacterArray<Key>) {
     const std::string_view characters = trim_null_characters(key);
     if (characters.find('\0') != std::string_view::npos) {
@@ -40,7 +66,10 @@ std::string make_keyed_name(std::string_view name, const Key& key) {
   } else if constexpr (std::convertible_to<Key, std::string_view> && !ExtendedContainer<Key>) {
     return text.append(key);
   } else {
-    return text.append(encode_key(key, "the key of an object family"));
+    if constexpr (std::convertible_to<Key, std::string_view>) {  // Version 1 ignored its further fields.
+      static_cast<void>(&type_use_registration<Kind, TypeUse::ambiguous_key>);
+    }
+    return text.append(encode_object_key(key, "the key of an object family"));
   }
 }
 
@@ -50,10 +79,6 @@ class NamedRef {
   /// A null reference.
   NamedRef() = default;
   explicit NamedRef(std::string_view name) : address_(make_named_address(name)) {}
-
-  /// Refers to one object of the family `name`.
-  template <Serializable Key>
-  NamedRef(std::string_view name, const Key& key) : NamedRef(make_keyed_name(name, key)) {}
 
   friend bool operator==(const NamedRef& left, const NamedRef& right) {
     return left.address_.id_high == right.address_.id_high && left.address_.id_low == right.address_.id_low;
@@ -79,6 +104,10 @@ class ObjectRef : public NamedRef {
 
  public:
   using NamedRef::NamedRef;
+
+  /// Refers to one object of the family `name`.
+  template <Serializable Key>
+  ObjectRef(std::string_view name, const Key& key) : NamedRef(make_keyed_name<Kind>(name, key)) {}
 
   /// Creates the object unless it exists, and returns a reference that leads to its home directly.
   Ref create(Caller caller, ExactParameter<State> state,

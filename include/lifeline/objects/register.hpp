@@ -14,7 +14,7 @@ struct Register;
 namespace detail {
 
 template <typename T>
-inline constexpr TypeId layout_id<Register<T>> = make_layout_id<T>("lifeline.register");
+inline constexpr LayoutId layout_id<Register<T>> = make_layout_id<T>("lifeline.register");
 
 inline constexpr const char* register_value_role = "a value in update_min or update_max";
 
@@ -128,6 +128,7 @@ class GlobalRef<Register<T>> : public detail::ObjectRef<Register<T>, T, false> {
     const detail::ArithmeticOperation<T, Code> operation{
         detail::normalize_key(value, detail::register_value_role)};
     if constexpr (detail::is_task_context<Context>) {
+      static_cast<void>(&detail::type_use_registration<Register<T>, detail::TypeUse::task_update>);
       return detail::Caller(context).start_call<detail::NoPreviousValue<T>>(
           this->make_operation_call(operation), [](const detail::Call& call) {
             detail::get_call_result(call);

@@ -13,7 +13,7 @@ template <typename Key, typename Value>
 struct Table;
 
 template <typename Key, typename Value>
-inline constexpr detail::TypeId detail::layout_id<Table<Key, Value>> =
+inline constexpr detail::LayoutId detail::layout_id<Table<Key, Value>> =
     detail::make_layout_id<std::pair<Key, Value>>("lifeline.table");
 
 template <typename Key, typename Value>
@@ -24,6 +24,11 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
 
  public:
   using NamedRef::NamedRef;
+
+  /// Refers to one table of the family `name`.
+  template <Serializable FamilyKey>
+  GlobalRef(std::string_view name, const FamilyKey& key)
+      : NamedRef(detail::make_keyed_name<Table<Key, Value>>(name, key)) {}
 
   [[nodiscard]] std::optional<Value> find(detail::Caller caller, KeyParameter key) const {
     return find_async(caller, key).get_result();
@@ -66,7 +71,7 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
     if constexpr (detail::contains_type<std::pair<Key, Value>>([]<typename Part>() {
                     return std::is_floating_point_v<Part> || detail::UnorderedContainer<Part>;
                   })) {
-      static_cast<void>(&detail::ambiguous_claim_registration<Table<Key, Value>>);
+      static_cast<void>(&detail::type_use_registration<Table<Key, Value>, detail::TypeUse::ambiguous_key>);
     }
     return caller.start_call<bool>(
         make_entry_call(key, detail::Opcode::get_or_insert,
@@ -91,10 +96,11 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
   [[nodiscard]] detail::CallPointer make_entry_call(const Key& key, detail::Opcode opcode,
                                                     detail::Bytes argument) const {
     static_cast<void>(&detail::type_registration<Table<Key, Value>>);
+    detail::register_key_type<Table<Key, Value>, Key>();
     const detail::TypeId type = detail::get_type_id<Table<Key, Value>>();
     return detail::make_call(
-        detail::make_entry_key(get_address(), detail::encode_key(key, "the key of a Table")), type, opcode,
-        std::move(argument));
+        detail::make_entry_key(get_address(), detail::encode_object_key(key, "the key of a Table")), type,
+        opcode, std::move(argument));
   }
 };
 

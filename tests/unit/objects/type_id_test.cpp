@@ -82,8 +82,8 @@ TEST(TypeIds, AreStable) {
                    get_type_id<Accumulator<TopK<int, 3, std::remove_const_t<decltype(compare)>>>>()}),
       ElementsAre(1975337252380879365U, 12569880888705990077U, 17049693782006899517U, 4522344663855411829U,
                   300753251422887317U, 15006241410737749748U, 380146894599144028U));
-  EXPECT_EQ(layout_id<Register<std::int64_t>>, 1975337252366840786U);
-  EXPECT_EQ((layout_id<MinimumRecord<double, std::vector<int>>>), 6552227701420495530U);
+  EXPECT_EQ(layout_id<Register<std::int64_t>>.value, 1975337252366840786U);
+  EXPECT_EQ((layout_id<MinimumRecord<double, std::vector<int>>>.value), 6552227701420495530U);
 }
 
 TEST_F(GlobalRefs, AccumulatorsWithOneLayoutKeepTheirOwnCombine) {
@@ -127,9 +127,14 @@ TEST(TypeIds, ObjectOfVersion1ServesATypeThatOnlyAClientKnows) {
   EXPECT_EQ(execute(get_type_id<Register<int>>(), Opcode::read, {}).status, CallStatus::type_mismatch);
 }
 
+Bytes upgrade_record(Bytes record) {
+  upgrade_version_1_types(record);
+  return record;
+}
+
 TEST(TypeIds, OnlyAnAmbiguousIdOfVersion1IsRefused) {
-  check_version_1_types(encode(layout_id<Register<std::int64_t>>, get_type_id<Least>()));
-  EXPECT_THAT([] { check_version_1_types(encode('x', layout_id<Least>)); },
+  upgrade_record(encode(layout_id<Register<std::int64_t>>.value, get_type_id<Least>()));
+  EXPECT_THAT([] { upgrade_record(encode('x', layout_id<Least>.value)); },
               ThrowsMessage<std::runtime_error>(AllOf(HasSubstr("std::less"), HasSubstr("std::greater"))));
 }
 
@@ -138,9 +143,29 @@ TEST_F(GlobalRefs, ClaimsOfVersion1OnFloatingPointKeysAreRefused) {
   using Memo = Table<float, short>;
   EXPECT_TRUE(GlobalRef<Claims>("claims").claim(task, 0, 'a'));
   EXPECT_EQ(GlobalRef<Memo>("memo").get_or_insert(task, 0, 1), 1);
-  check_version_1_types(encode(layout_id<Memo>));
-  EXPECT_THAT([] { check_version_1_types(encode(layout_id<Claims>)); },
+  upgrade_record(encode(layout_id<Memo>.value));
+  EXPECT_THAT([] { upgrade_record(encode(layout_id<Claims>.value)); },
               ThrowsMessage<std::runtime_error>(HasSubstr("Table<float, char>")));
+}
+
+TEST_F(GlobalRefs, UnorderedKeysOfVersion1AreRefused) {
+  using Key = std::unordered_set<int>;
+  using Memo = Table<Key, char>;
+  using Family = Accumulator<std::uint16_t>;
+  EXPECT_FALSE(GlobalRef<Memo>("memo").find(task, {1, 2}));
+  EXPECT_EQ(GlobalRef<Family>("family", Key{1, 2}).read(task), 0);
+  for (const TypeId layout : {layout_id<Memo>.value, layout_id<Family>.value}) {
+    EXPECT_THAT([&] { upgrade_record(encode(layout)); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("could take equal keys")));
+  }
+}
+
+TEST_F(GlobalRefs, IntegersOf128BitsThatVersion1CouldNotTellApartAreRefused) {
+  GlobalRef<Accumulator<Sum<Int128>>>("signed").add(task, 1);
+  GlobalRef<Accumulator<Sum128>>("unsigned").add(task, 1U);
+  upgrade_record(encode(layout_id<Accumulator<Sum128>>.value));
+  EXPECT_THAT([] { upgrade_record(encode(layout_id<Accumulator<Sum128>>.strict_value)); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("gave one id")));
 }
 
 /// Runs in a child process, because a conflict stays in the registry.
