@@ -95,7 +95,7 @@ def submit_run(pool: ThreadPoolExecutor, run: Run, base_port: int, options: argp
         pool.submit(run_command, command, start_time - LAUNCHER_LEAD_SECONDS, end_time, directory / "output")
     values = {
         "bin": options.bin_directory,
-        "seed": f"{hosts[-1]}:{base_port}",
+        "seed": f"{hosts[len(hosts) // 3]}:{base_port}",  # An initial node, and not the founder.
         "token_file": options.token_file,
     }
     for index, table in enumerate(run.clients):
