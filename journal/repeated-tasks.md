@@ -38,7 +38,7 @@ the task's first execution could have seen. So there are three parts:
 Of 6,000 random seeds, one loses the optimum without R28, and none without R27, which only its scenarios reach. With both, none of 20,000 does, and 469 discard a record (simulated).
 
 The mark is not a field of `Record`, whose encoding, type id and JSON form are released. It is an object in a hidden group of the store, so captures and snapshots
-carry it without a new format. A snapshot of version 1 has no marks, so its records count as committed. The skeletons copy the witness before they prune, and keep exact bounds.
+carry it without a new format. A snapshot of version 1 has no marks; type-ids.md says how they are made up. The skeletons copy the witness before they prune, and keep exact bounds.
 
 **Wrong guess: a mark ends with its round.** No task of an earlier round is repeated, so I made the value exact in the next one. One seed in 20,000 lost the optimum: a
 rolled-back heuristic had found a solution of a later round, whose tasks then pruned it. Marks now stay until a task confirms them.

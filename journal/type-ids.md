@@ -40,4 +40,37 @@ container: equal keys could be granted twice before, and an entry's address cann
 Recorded set-up steps hold hashes of addresses and opcodes. So opcodes are unchanged, and a constant keeps its old address unless another
 type of constant has its layout. Otherwise a job that was suspended inside set-up code would fail with `nondeterministic_set_up`.
 
-Not convertible: `__int128` had another layout with `-std=c++20` than with `gnu++20`. It now has the latter, which is CMake's default.
+`__int128` had another layout with `-std=c++20` than with `gnu++20`, and now has the latter. Each type also knows its former id, which the loader
+replaces in the records, again without parsing them. Signed and unsigned had one such id, so a program with both is refused.
+
+## Bounds of version 1
+
+**Wrong guess: its records count as committed.** A suspension abandons running tasks, but their proposals were at the home, so the repeated task pruned
+by its own value, and the job exited 0 without the optimum. The snapshot does not say which task stored a value.
+
+| Option | Verdict |
+|---|---|
+| Let tasks see the next worse value | Keeps the pruning, and is wrong for a search with a tolerance (repeated-tasks.md). |
+| Mark every such value with a proposer that is rolled back | Chosen. Exact, but the rest of the search prunes only by what it finds itself. |
+
+A checkpoint also took the proposals of running tasks, and a deferred `combine` now confirms a value. So the deferred proposals in task shards and
+outboxes become provisional updates. The recorded set-up steps hold hashes of their arguments, which exempts a value that set-up code stored.
+
+A `read` cannot hide the value. The check at the end of the round would let some jobs pass, but the others would fail after hours, with the note of
+the read in every snapshot that is left. So such a read fails at once, and the job resumes whole with `read_uncommitted`.
+
+## Names of version 1
+
+An address is a hash of a name, so it cannot be converted. Keys had changed for -0.0, for unordered containers and for 128-bit integers.
+
+| Option | Verdict |
+|---|---|
+| Refuse every family and table whose key has a floating-point field | It refuses a family by temperature, which never had a -0.0. |
+| Look up the old address first if the two differ | Works for tables, at a round trip in every job. A reference has room for one address. |
+| Fail at the first such key | Possibly after the old snapshot is deleted. |
+| The job keeps the old names, by a flag in `job.json` | Chosen. The result is the one that 0.1.0 would have given. |
+
+Unordered keys had several names in version 1, so they are refused. A comparison of the two codecs found one more case: a class with `insert` that is
+no standard container was a list, and is now encoded by its fields. A program that decodes one refuses version 1.
+
+Left alone: a job that was suspended inside set-up code which passes an unordered container to an object fails with `nondeterministic_set_up`.
