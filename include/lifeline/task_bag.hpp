@@ -13,6 +13,7 @@
 
 #include "lifeline/detail/json.hpp"
 #include "lifeline/detail/program.hpp"
+#include "lifeline/detail/record_buffer.hpp"
 #include "lifeline/results.hpp"
 #include "lifeline/serialization.hpp"
 
@@ -38,6 +39,21 @@ class TaskStack;
 
 template <typename Search>
 using RoundOf = typename RoundSelector<Search>::Type;
+
+/// What spawn_unique and spawn_if_better take: the search's Bag if it has one, and otherwise its Task.
+template <typename Search>
+struct SpawnedSelector {
+  using Type = typename Search::Task;
+};
+
+template <typename Search>
+  requires requires { typename Search::Bag; }
+struct SpawnedSelector<Search> {
+  using Type = typename Search::Bag;
+};
+
+template <typename Search>
+using SpawnedOf = typename SpawnedSelector<Search>::Type;
 
 template <typename Search>
 concept EmitsSolutions = requires { requires Search::emits_solutions; };
@@ -73,19 +89,36 @@ class TaskEnvironment {
   }
   [[nodiscard]] bool has_solution_file() const { return solutions_ != nullptr; }
 
+  /// Of all tasks that are spawned with `key` in this round, exactly one runs, on any node. They must be
+  /// interchangeable. `key` is any serializable value. In a search with a Bag, `task` is a bag.
+  template <typename Key, typename Self = Search>
+  [[gnu::always_inline]] void spawn_unique(const Key& key, const detail::SpawnedOf<Self>& task) const {
+    records_->add_unique(key, task);
+  }
+
+  /// `task` runs unless one with `key` and a cost that is no greater was spawned in this round. So one with
+  /// the least cost runs, and the timing decides which others do. These keys are separate from those of
+  /// spawn_unique.
+  template <typename Key, typename Cost, typename Self = Search>
+  void spawn_if_better(const Key& key, Cost cost, const detail::SpawnedOf<Self>& task) const {
+    records_->add_record(key, detail::make_key_cost(cost), task);
+  }
+
   [[nodiscard]] const Round& get_round() const { return *round_; }
 
   /// For the implementation of global references.
   [[nodiscard]] detail::WorkerService* get_service() const { return service_; }
 
  protected:
-  TaskEnvironment(const Round& round, detail::WorkerService* service, detail::Bytes* solutions)
-      : round_(&round), service_(service), solutions_(solutions) {}
+  TaskEnvironment(const Round& round, detail::WorkerService* service, detail::Bytes* solutions,
+                  detail::RecordBuffer* records)
+      : round_(&round), service_(service), solutions_(solutions), records_(records) {}
 
  private:
   const Round* round_;
   detail::WorkerService* service_;
   detail::Bytes* solutions_;
+  detail::RecordBuffer* records_;
 };
 
 /// The environment of one call of a bag's `process`.
@@ -95,8 +128,11 @@ class BagContext : public TaskEnvironment<Search> {
   using Result = typename Search::Result;
 
   BagContext(const detail::YieldCondition& condition, Result& result, const detail::RoundOf<Search>& round,
-             detail::WorkerService* service, detail::Bytes* solutions = nullptr)
-      : TaskEnvironment<Search>(round, service, solutions), condition_(condition), result_(&result) {}
+             detail::WorkerService* service, detail::Bytes* solutions = nullptr,
+             detail::RecordBuffer* records = nullptr)
+      : TaskEnvironment<Search>(round, service, solutions, records),
+        condition_(condition),
+        result_(&result) {}
 
   /// True if `process` should return, given that this call has completed `task_count` tasks. Costs one
   /// relaxed load, which suffices because the signal carries no data.

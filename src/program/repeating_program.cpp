@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "program/spawn_comparison.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -24,6 +26,7 @@ class RepeatingBag final : public WorkerBag {
       bag_->load_chunk(spilled_bags_.back().bytes);
       spilled_bags_.pop_back();
     }
+    const std::size_t first_block_index = records_.size();
     YieldCondition batch = condition;
     batch.task_limit = scope_ == RollbackScope::task ? batch_size_ : max_batch_size;
     if (scope_ == RollbackScope::task || !std::exchange(has_rolled_back_round_, true)) {
@@ -32,6 +35,11 @@ class RepeatingBag final : public WorkerBag {
     }
     const std::uint64_t task_count = bag_->process_tasks(batch);
     access_->commit_updates();
+    RecordBlocks records = bag_->take_key_records();
+    if (scope_ == RollbackScope::task) {
+      check_repeated_spawns(std::span(records_).subspan(first_block_index), records);
+    }
+    std::ranges::move(records, std::back_inserter(records_));
     return task_count;
   }
 
@@ -42,6 +50,8 @@ class RepeatingBag final : public WorkerBag {
 
   Bytes take_solutions() override { return bag_->take_solutions(); }
   [[nodiscard]] std::size_t get_solution_size() const override { return bag_->get_solution_size(); }
+
+  RecordBlocks take_key_records() override { return std::exchange(records_, {}); }
 
   // A sequential search shares no tasks.
   void split_shares(std::uint32_t /*share_count*/, std::vector<EncodedBag>& /*output*/) override {}
@@ -62,6 +72,8 @@ class RepeatingBag final : public WorkerBag {
       do {
         copy->process_tasks(batch);
         copy->take_solutions();
+        // A rollback does not take back key records.
+        std::ranges::move(copy->take_key_records(), std::back_inserter(records_));
       } while (scope_ == RollbackScope::round && !copy->is_empty());
     }
     return access_->roll_back(phase_.index);
@@ -73,6 +85,7 @@ class RepeatingBag final : public WorkerBag {
   RollbackScope scope_;
   std::unique_ptr<WorkerBag> bag_;
   std::vector<EncodedBag> spilled_bags_;  ///< The last one runs first.
+  RecordBlocks records_;
   std::uint64_t batch_size_ = 1;
   bool has_rolled_back_round_ = false;
 };

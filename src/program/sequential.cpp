@@ -1,22 +1,20 @@
-#include <limits>
-
 #include "lifeline/detail/program.hpp"
 #include "objects/worker_access.hpp"
+#include "program/local_keys.hpp"
 #include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 
 SequentialOutcome run_sequential(const Program& program, WorkerService* service,
                                  const std::function<void(Bytes)>& write_solutions) {
-  constexpr std::uint64_t tasks_per_write = 1024;
+  // Solutions and key records are buffered for one batch.
+  constexpr std::uint64_t tasks_per_batch = 4096;
   const std::unique_ptr<WorkerService> own_service = service == nullptr ? make_sequential_access() : nullptr;
   service = service == nullptr ? own_service.get() : service;
   const std::atomic<std::uint32_t> signal = 0;
   std::mutex inspection_mutex;
   const YieldCondition condition{
-      .signal = &signal,
-      .task_limit = write_solutions ? tasks_per_write : std::numeric_limits<std::uint64_t>::max(),
-      .inspection_mutex = &inspection_mutex};
+      .signal = &signal, .task_limit = tasks_per_batch, .inspection_mutex = &inspection_mutex};
   static thread_local TaskOrigin origin;
   origin = {};
   const UserCodeScope scope(origin);
@@ -24,13 +22,17 @@ SequentialOutcome run_sequential(const Program& program, WorkerService* service,
   for (Phase phase;; ++phase.index) {
     service->begin_phase(phase);
     const std::unique_ptr<WorkerBag> bag = program.make_bag(phase, service);
-    bag->load_chunk({});
-    while (!bag->is_empty()) {
-      origin.running_bag = bag.get();
-      task_count += bag->process_tasks(condition);
-      origin.running_bag = nullptr;
-      if (write_solutions && bag->get_solution_size() > 0) {
-        write_solutions(bag->take_solutions());
+    LocalKeys keys;
+    for (std::optional<Bytes> chunk(std::in_place); chunk; chunk = keys.take_chunk()) {
+      bag->load_chunk(*chunk);
+      while (!bag->is_empty()) {
+        origin.running_bag = bag.get();
+        task_count += bag->process_tasks(condition);
+        origin.running_bag = nullptr;
+        if (write_solutions && bag->get_solution_size() > 0) {
+          write_solutions(bag->take_solutions());
+        }
+        keys.insert_blocks(bag->take_key_records());
       }
     }
     const PhaseOutcome outcome = program.finish_phase(phase, bag->take_result());

@@ -79,6 +79,9 @@ std::optional<double> estimate_task_count(const Program& program, const TreeSamp
         origin.running_bag = bag.get();
         task_count += parent.weight * static_cast<double>(bag->process_tasks(one_task));
         origin.running_bag = nullptr;
+        if (bag->get_key_record_size() > 0) {
+          return std::nullopt;  // A sample cannot tell how many keys are distinct.
+        }
         if (bag->is_empty()) {
           continue;
         }

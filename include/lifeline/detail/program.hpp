@@ -13,6 +13,7 @@
 
 #include "lifeline/arguments.hpp"
 #include "lifeline/detail/application.hpp"
+#include "lifeline/detail/key_record.hpp"
 
 namespace lifeline::detail {
 
@@ -109,7 +110,7 @@ class WorkerBag {
  public:
   virtual ~WorkerBag() = default;
 
-  /// Adds the tasks of an encoded bag, or the phase's root if `chunk` is empty.
+  /// Adds the tasks of an encoded bag or of key records, or the phase's root if `chunk` is empty.
   virtual void load_chunk(BytesView chunk) = 0;
 
   /// Runs one task or more, and returns their count. Requires a bag that is not empty.
@@ -157,12 +158,16 @@ class WorkerBag {
   virtual Bytes take_solutions() { return {}; }
   [[nodiscard]] virtual std::size_t get_solution_size() const { return 0; }
 
+  /// Returns the key records that tasks have spawned since the last call.
+  virtual RecordBlocks take_key_records() { return {}; }
+  [[nodiscard]] virtual std::size_t get_key_record_size() const { return 0; }
+
   [[nodiscard]] virtual bool allows_inspection() const { return false; }
 
   /// Called by another thread during process_tasks(), at most once per call of that. The caller holds
   /// `inspection_mutex`, has changed the signal, and has then caused a memory barrier on the worker's thread,
   /// so the worker starts no further task. Encodes all tasks but the running one into `output`, or returns
-  /// nothing if the worker is between tasks or may be changing its result.
+  /// nothing if the worker is between tasks, may be changing its result, or has key records.
   virtual std::optional<RunningTask> isolate_running_task(std::vector<EncodedBag>& /*output*/) {
     return std::nullopt;
   }

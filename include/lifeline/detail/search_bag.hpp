@@ -12,9 +12,6 @@
 
 namespace lifeline::detail {
 
-/// The first byte of a chunk other than the root.
-enum class ChunkKind : std::uint8_t { bag, bag_and_result };
-
 /// A private bag is cut into chunks of about this size once it is twice as large (journal/worker-pool.md).
 inline constexpr std::size_t target_chunk_size = 8192;
 
@@ -47,6 +44,10 @@ class SearchBag final : public WorkerBag {
     }
     Decoder decoder(chunk);
     const auto kind = decoder.read<ChunkKind>();
+    if (kind == ChunkKind::records) {
+      const auto format = decoder.read<RecordFormat>();
+      return load_records(format, decoder.get_remainder());
+    }
     bag_.merge(decoder.read<Bag>());
     if (kind == ChunkKind::bag_and_result) {
       lifeline::combine(*result_, decoder.read<Result>());
@@ -58,7 +59,7 @@ class SearchBag final : public WorkerBag {
 
   std::uint64_t process_tasks(const YieldCondition& condition) override {
     BagContext<Search> context(condition, *result_, *round_, service_,
-                               has_solution_file_ ? &solutions_ : nullptr);
+                               has_solution_file_ ? &solutions_ : nullptr, &records_);
     return bag_.process(*search_, context);
   }
 
@@ -124,13 +125,16 @@ class SearchBag final : public WorkerBag {
   Bytes take_solutions() override { return std::exchange(solutions_, {}); }
   [[nodiscard]] std::size_t get_solution_size() const override { return solutions_.size(); }
 
+  RecordBlocks take_key_records() override { return records_.take_blocks(); }
+  [[nodiscard]] std::size_t get_key_record_size() const override { return records_.get_byte_count(); }
+
   /// Another thread cannot take the solutions of the completed tasks while a task may be adding to them.
   [[nodiscard]] bool allows_inspection() const override { return is_inspectable && !has_solution_file_; }
 
   /// The held chunk carries the unpublished result, because the worker's later delta will contain it too.
   std::optional<RunningTask> isolate_running_task(std::vector<EncodedBag>& output) override {
     if constexpr (is_inspectable) {
-      if (auto inspection = bag_.inspect_running_task(*result_)) {
+      if (auto inspection = bag_.inspect_running_task(*result_); inspection && !records_.may_have_records()) {
         released_task_count_ = inspection->stack.size() - 1;
         isolate_top(inspection->stack, output);
         EncodedBag held_bag = encode_bag(inspection->stack);
@@ -177,6 +181,21 @@ class SearchBag final : public WorkerBag {
   template <typename T>
   static std::string describe_value(const T& value) {
     return is_printable<T>() ? format_json_if_printable(value) : std::string();
+  }
+
+  void load_records(RecordFormat format, BytesView records) {
+    std::vector<SpawnedOf<Search>> tasks;
+    tasks.reserve(format == RecordFormat::words ? records.size() / word_size : 0);
+    visit_records(format, records, [&](const KeyRecord& record, BytesView /*encoding*/) {
+      Decoder(record.get_task_bytes()).read_into(tasks.emplace_back());
+    });
+    if constexpr (HasBag<Search>) {
+      for (Bag& bag : tasks) {
+        bag_.merge(std::move(bag));
+      }
+    } else {
+      bag_.merge(Bag(std::move(tasks)));
+    }
   }
 
   EncodedBag encode_bag(const Bag& bag) {
@@ -297,6 +316,7 @@ class SearchBag final : public WorkerBag {
   WorkerService* service_;
   bool has_solution_file_;
   Bytes solutions_;
+  RecordBuffer records_;
   Bag bag_{};
   std::unique_ptr<Result> result_ = std::make_unique<Result>();
   std::unique_ptr<Result> detached_result_;  ///< Only its containers are used.

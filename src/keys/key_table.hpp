@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+
+#include "keys/table_memory.hpp"
+#include "lifeline/detail/key_record.hpp"
+
+namespace lifeline::detail {
+
+/// An exact set of keys of any size, each with its least cost if it has one.
+class KeyTable {
+ public:
+  /// Returns whether the key of `record` is new, or its cost is below the stored one. `hash` is that of the
+  /// key.
+  bool insert_record(const KeyRecord& record, std::uint64_t hash);
+
+  /// These precede insert_record(), in this order, each by some other work.
+  void prefetch_slot(std::uint64_t hash) const;
+  void prefetch_entry(std::uint64_t hash) const;
+
+  [[nodiscard]] std::size_t get_memory_bytes() const { return (slot_count_ * sizeof(Slot)) + entry_bytes_; }
+
+ private:
+  struct Slot {
+    std::uint64_t hash;
+    char* entry;  ///< A record without a task, in the general format. Null in an empty slot.
+  };
+
+  /// Returns the first slot from `index` on that is empty or has `hash`.
+  [[nodiscard]] std::size_t find_slot(std::uint64_t hash, std::size_t index) const;
+  char* store_entry(BytesView entry);
+  void grow_slots();
+
+  TableMemory memory_;
+  std::size_t slot_count_ = 0;
+  std::size_t key_count_ = 0;
+  std::deque<TableMemory> entry_blocks_;
+  std::span<char> free_entry_bytes_;
+  std::size_t entry_bytes_ = 0;
+  Bytes scratch_;
+};
+
+}  // namespace lifeline::detail

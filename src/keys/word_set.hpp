@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "keys/table_memory.hpp"
+#include "lifeline/detail/bytes.hpp"
+
+namespace lifeline::detail {
+
+/// An exact set of 8-byte keys, with 9 to 12 bytes for each. Libraries have no batched insertion with
+/// prefetching, and are half as fast (journal/unique-tasks.md).
+class WordSet {
+ public:
+  /// Inserts the keys of `words`. Appends the new ones to `new_words`, in any order.
+  void insert_words(BytesView words, Bytes& new_words);
+
+  /// Returns whether `word` is new.
+  bool insert_word(std::uint64_t word);
+
+  /// Precedes insert_word() by some other work.
+  void prefetch_word(std::uint64_t word) const;
+
+  /// Makes room for `key_count` keys in all.
+  void reserve_keys(std::size_t key_count);
+
+  [[nodiscard]] std::size_t get_key_count() const { return key_count_; }
+  [[nodiscard]] std::size_t get_memory_bytes() const { return bucket_count_ * sizeof(Bucket); }
+
+ private:
+  /// One cache line of hashes, filled from the front. 0 is an empty slot. A full bucket overflows into the
+  /// next.
+  using Bucket = std::array<std::uint64_t, 8>;
+
+  /// Requires room for all keys. Returns the end of the new ones in `output`.
+  char* insert_group(BytesView words, char* output);
+  bool insert_hash(std::uint64_t hash, std::size_t bucket_index);
+  void rehash(std::size_t bucket_count);
+
+  TableMemory memory_;
+  std::size_t bucket_count_ = 0;
+  std::size_t key_count_ = 0;
+  bool has_zero_hash_ = false;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,131 @@
+#include <gmock/gmock.h>
+
+#include <lifeline/lifeline.hpp>
+#include <random>
+
+#include "program/repeating_program.hpp"
+#include "program/tree_sampler.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+/// One search type for all tests, which keeps the compile time short. The root task is -1.
+struct ScriptedSearch {
+  using Task = std::int64_t;
+  using Result = std::uint64_t;
+  using Script = std::function<void(Task, Context<ScriptedSearch>&)>;
+
+  static inline Script script;  // NOLINT(*-avoid-non-const-global-variables)
+
+  static Task make_root() { return -1; }
+  static void execute(Task task, Context<ScriptedSearch>& context) { script(task, context); }
+};
+
+std::shared_ptr<Program> load_script(ScriptedSearch::Script script) {
+  ScriptedSearch::script = std::move(script);
+  std::shared_ptr<Program> program = make_program<ScriptedSearch>();
+  program->load_problem(encode(ScriptedSearch{}));
+  return program;
+}
+
+/// Returns the tasks that run if the root task calls `spawn_tasks`.
+std::multiset<std::int64_t> run_spawned_tasks(
+    const std::function<void(Context<ScriptedSearch>&)>& spawn_tasks) {
+  std::multiset<std::int64_t> tasks;
+  run_sequential(*load_script([&](std::int64_t task, auto& context) {
+    if (task < 0) {
+      spawn_tasks(context);
+    } else {
+      tasks.insert(task);
+    }
+  }));
+  return tasks;
+}
+
+TEST(SpawnUnique, RunsEachStateOfACyclicGraphOnce) {
+  const auto program = load_script([](std::int64_t task, auto& context) {
+    context.add(task < 0 ? 0 : task);
+    for (const std::int64_t next : {task + 1, 3 * (task + 1), task / 2}) {
+      context.spawn_unique(next % 100'000, next % 100'000);
+    }
+  });
+  EXPECT_EQ(run_sequential(*program).result_json, "4999950000");
+  for (const RollbackScope scope : {RollbackScope::task, RollbackScope::round}) {
+    EXPECT_EQ(run_sequential(RepeatingProgram(*program, scope)).result_json, "4999950000");
+  }
+}
+
+TEST(SpawnUnique, TreatsEqualValuesAsOneKey) {
+  EXPECT_THAT(run_spawned_tasks([](auto& context) {
+                context.spawn_unique(-5, 1);
+                context.spawn_unique(std::int64_t{-5}, 1);
+                context.spawn_unique("a key of some length", 2);
+                context.spawn_unique(std::string("a key of some length"), 2);
+                context.spawn_unique(std::pair(0.0, 1), 3);
+                context.spawn_unique(std::pair(-0.0, 1), 3);
+                context.spawn_unique(4U, 4);
+                context.spawn_unique(std::uint8_t{4}, 4);
+                context.spawn_unique(std::array<std::int64_t, 2>{5, 0}, 5);
+                context.spawn_unique(std::array<std::int64_t, 2>{5, 1}, 5);
+              }),
+              testing::ElementsAre(1, 2, 3, 4, 5, 5));
+}
+
+TEST(SpawnIfBetter, RunsOnlyTasksThatLowerTheCost) {
+  EXPECT_THAT(run_spawned_tasks([](auto& context) {
+                context.spawn_if_better(7, 5, 1);
+                context.spawn_if_better(7, 5.0, 2);
+                context.spawn_if_better(7, 6U, 3);
+                context.spawn_if_better(7, -4.5, 4);
+                context.spawn_unique(7, 5);
+              }),
+              testing::ElementsAre(1, 4, 5));
+}
+
+TEST(SpawnUnique, RefusesNan) {
+  EXPECT_THAT([] { run_spawned_tasks([](auto& context) { context.spawn_unique(std::nan(""), 0); }); },
+              ThrowsMessage<std::domain_error>(HasSubstr("the key of spawn_unique")));
+}
+
+TEST(RepeatedSpawns, MustHaveTheSameKeysCostsAndTasks) {
+  for (const std::string part : {"key", "cost", "task"}) {
+    int execution_count = 0;
+    const auto program = load_script([&](std::int64_t task, auto& context) {
+      if (task < 0) {
+        ++execution_count;
+        const auto choose_value = [&](const char* name) { return part == name ? execution_count : 0; };
+        context.spawn_if_better(choose_value("key"), choose_value("cost"), choose_value("task"));
+      }
+    });
+    EXPECT_THAT([&] { run_sequential(RepeatingProgram(*program, RollbackScope::task)); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("with another " + part)));
+  }
+}
+
+TEST(RepeatedSpawns, MayOmitRecordsWhichThenStillRun) {
+  int execution_count = 0;
+  const auto program = load_script([&](std::int64_t task, auto& context) {
+    context.add(1);
+    if (task < 0) {
+      context.spawn_unique(1, 1);
+      if (++execution_count == 1) {
+        context.spawn_unique(2, 2);
+      }
+    }
+  });
+  EXPECT_EQ(run_sequential(RepeatingProgram(*program, RollbackScope::task)).result_json, "3");
+}
+
+TEST(TreeSampler, GivesNoEstimateForAClosure) {
+  const auto program = load_script([](std::int64_t /*task*/, auto& context) { context.spawn_unique(0, 0); });
+  std::mt19937_64 random;
+  EXPECT_EQ(estimate_task_count(*program, {.chunks = {SharedBytes()}, .population_size = 8}, random,
+                                [] { return true; }),
+            std::nullopt);
+}
+
+}  // namespace
+}  // namespace lifeline::detail
