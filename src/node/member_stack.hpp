@@ -60,6 +60,9 @@ class MemberStack {
   [[nodiscard]] ResultHandover& get_result_handover() { return result_handover_; }
   [[nodiscard]] std::optional<Phase> find_phase() const { return phase_values_.find_phase(); }
   [[nodiscard]] NodeStatus get_status() const;
+  [[nodiscard]] std::uint64_t count_partial_replica_bytes() const {
+    return replication_.count_copy_bytes() + loader_.count_loading_bytes();
+  }
 
  private:
   Neighborhood on_view();

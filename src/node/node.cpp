@@ -176,4 +176,12 @@ const ReplicaStore& Node::get_replicas() const {
   return lifecycle_->replicas_;
 }
 
+std::uint64_t Node::count_replica_bytes() const {
+  std::uint64_t byte_count = lifecycle_->member_ ? lifecycle_->member_->count_partial_replica_bytes() : 0;
+  for (const auto& [id, replica] : lifecycle_->replicas_) {
+    byte_count += replica->get_memory_bytes();
+  }
+  return byte_count;
+}
+
 }  // namespace lifeline::detail

@@ -162,6 +162,9 @@ class Node {
   /// The node's replicas, frozen ones included, for checkers.
   [[nodiscard]] const ReplicaStore& get_replicas() const;
 
+  /// Estimates the memory of those replicas, and of the ones that are being copied or loaded.
+  [[nodiscard]] std::uint64_t count_replica_bytes() const;
+
  private:
   class Lifecycle;
   std::unique_ptr<Lifecycle> lifecycle_;

@@ -16,11 +16,6 @@ bool is_size_outdated(const ShardConfig& shard, std::uint64_t actual_bytes, std:
 
 }  // namespace
 
-std::uint64_t get_memory_bytes(const Replica& replica) {
-  const ShardMachine& machine = replica.get_machine();
-  return machine.get_content_bytes() + machine.get_size().overhead_bytes;
-}
-
 void SizeReporter::on_view() {
   min_limit_bytes_ = unlimited_memory_bytes;
   for (const Member& member : context_.get_view().members) {
@@ -37,7 +32,7 @@ void SizeReporter::poll(Report& report) {
     for (const ShardKind kind : {ShardKind::tasks, ShardKind::objects}) {
       for (const Primary* primary : replication_.get_primaries(kind)) {
         const ShardConfig& config = context_.get_view().get_shard(primary->get_config().id);
-        if (const std::uint64_t size = get_memory_bytes(primary->get_replica());
+        if (const std::uint64_t size = primary->get_replica().get_state_bytes();
             is_size_outdated(config, size, min_limit_bytes_)) {
           outdated_sizes_[config.id] = size;
         }

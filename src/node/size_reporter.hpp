@@ -4,9 +4,6 @@
 
 namespace lifeline::detail {
 
-/// Returns the estimated memory of `replica`.
-std::uint64_t get_memory_bytes(const Replica& replica);
-
 /// Keeps ShardConfig::memory_bytes current for the shards of which this node is primary.
 class SizeReporter {
  public:

@@ -44,6 +44,17 @@ void FollowerService::on_view() {
   }
 }
 
+std::uint64_t FollowerService::count_copy_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [id, copy] : copies_) {
+    byte_count += copy.partial_replica ? copy.partial_replica->get_memory_bytes() : 0;
+    for (const SharedBytes& piece : copy.held_pieces) {
+      byte_count += piece.size();
+    }
+  }
+  return byte_count;
+}
+
 const ShardConfig* FollowerService::check_term(const Sender& sender, ShardTerm target) {
   const NodeId self = context_.get_self();
   const ShardConfig* config = context_.get_view().find_shard(target.shard);

@@ -18,6 +18,9 @@ class FollowerService {
 
   void on_view();
 
+  /// Estimates the memory of the copies that are still incomplete.
+  [[nodiscard]] std::uint64_t count_copy_bytes() const;
+
  private:
   /// The copy that this node receives, or has received, as a learner.
   struct Copy {

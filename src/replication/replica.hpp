@@ -50,6 +50,15 @@ class Replica final : private ChannelWriter {
   /// Returns the size of the retained entries after `first_index` up to `last_index`.
   [[nodiscard]] std::uint64_t count_bytes_between(LogIndex first_index, LogIndex last_index) const;
 
+  /// Estimates the memory of the machine.
+  [[nodiscard]] std::uint64_t get_state_bytes() const {
+    return machine_->get_content_bytes() + machine_->get_size().overhead_bytes;
+  }
+  /// Estimates the memory of the machine and of the retained entries.
+  [[nodiscard]] std::uint64_t get_memory_bytes() const {
+    return get_state_bytes() + count_bytes_between(discarded_index_, get_last_index());
+  }
+
   [[nodiscard]] const ChannelState& get_channels() const { return channels_; }
   [[nodiscard]] ShardMachine& get_machine() { return *machine_; }
   [[nodiscard]] const ShardMachine& get_machine() const { return *machine_; }

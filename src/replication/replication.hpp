@@ -28,6 +28,7 @@ class Replication {
   void poll();
 
   [[nodiscard]] std::vector<Promotion> get_promotions() const;
+  [[nodiscard]] std::uint64_t count_copy_bytes() const { return followers_.count_copy_bytes(); }
 
   /// Returns null unless this node is the primary of `shard` and is serving. Valid until the next view.
   [[nodiscard]] Primary* find_serving_primary(ShardId shard);

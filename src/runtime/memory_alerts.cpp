@@ -6,7 +6,6 @@
 #include <system_error>
 #include <utility>
 
-#include "node/size_reporter.hpp"
 #include "os/memory.hpp"
 #include "os/system.hpp"
 
@@ -30,7 +29,7 @@ constexpr int max_eviction_lease_count = 3;
 
 }  // namespace
 
-Time MemoryMonitor::poll(Time now) {
+Time MemoryMonitor::poll(const Node& node, Time now) {
   if (now < sample_time_) {
     return sample_time_;
   }
@@ -46,9 +45,11 @@ Time MemoryMonitor::poll(Time now) {
     const bool has_grown = resident_bytes_ != 0 && resident_bytes > resident_bytes_;
     resident_bytes_ = resident_bytes;
     available_bytes_ = read_available_bytes();
+    history_.add_sample({resident_bytes, static_cast<std::int64_t>(node.count_replica_bytes())});
     if (has_grown &&
         available_bytes_ < std::max(resident_bytes - baseline_bytes_, resident_bytes / slow_growth_factor)) {
       alert_end_time_ = now + alert_duration;
+      consumer_ = history_.is_growth_caused_by_replicas() ? MemoryConsumer::replicas : MemoryConsumer::tasks;
     }
   }
   const double interval_s = static_cast<double>(available_bytes_) / max_growth_bytes_per_second;
@@ -57,19 +58,16 @@ Time MemoryMonitor::poll(Time now) {
 }
 
 MemoryAlerts::~MemoryAlerts() {
-  if (is_alerting_) {
-    set_alerting(false);
+  if (consumer_) {
+    set_alert(std::nullopt);
     context_->get_lock_thread().wait_until_idle(1s);
   }
 }
 
 Time MemoryAlerts::poll(Time now) {
-  const Time sample_time = monitor_.poll(now);
-  const bool is_near = monitor_.is_exhaustion_near(now);
-  // Replicas that have moved away stay resident for a while, so the cause holds until the growth has ended.
-  is_caused_by_replicas_ = is_near && (is_caused_by_replicas_ || is_filled_by_replicas());
-  set_alerting(is_near && !is_caused_by_replicas_);
-  if (!is_alerting_ || node_->get_id() == NodeId::none) {
+  const Time sample_time = monitor_.poll(*node_, now);
+  set_alert(monitor_.find_consumer(now));
+  if (consumer_ != MemoryConsumer::tasks || node_->get_id() == NodeId::none) {
     return sample_time;
   }
   if (now >= send_time_) {
@@ -85,45 +83,30 @@ Time MemoryAlerts::poll(Time now) {
   return std::min(sample_time, send_time_);
 }
 
-/// The death of this node would then say nothing about the tasks. Without a larger member, and unless
-/// existing state is being loaded or copied, it says that the job's state exceeds the cluster's memory, and
-/// the job must not restart forever.
-bool MemoryAlerts::is_filled_by_replicas() const {
-  const ViewPointer view = node_->get_view();
-  const Member* self = view ? view->find_member(node_->get_id()) : nullptr;
-  if (self == nullptr) {
-    return false;
-  }
-  bool is_copying = view->has_unloaded_shard();
-  std::uint64_t replica_bytes = 0;
-  for (const ShardConfig& shard : view->shards) {
-    if (shard.id != self->task_shard &&
-        (shard.has_replica(self->id) || shard.find_learner(self->id) != nullptr)) {
-      is_copying |= shard.find_learner(self->id) != nullptr;
-      const auto replica = node_->get_replicas().find(shard.id);
-      replica_bytes +=
-          replica != node_->get_replicas().end() ? get_memory_bytes(*replica->second) : shard.memory_bytes;
-    }
-  }
-  const std::uint64_t limit = self->process.memory_limit_bytes;
-  // A replica that grows quickly also has log entries and messages of several times its size.
-  return replica_bytes >= limit / 16 &&
-         (is_copying || std::ranges::any_of(view->members, [limit](const Member& member) {
-            return member.process.memory_limit_bytes >= limit + limit / 4;
-          }));
-}
-
-void MemoryAlerts::set_alerting(bool is_alerting) {
-  if (std::exchange(is_alerting_, is_alerting) == is_alerting) {
+void MemoryAlerts::set_alert(std::optional<MemoryConsumer> consumer) {
+  if (consumer == consumer_) {
     return;
   }
-  context_->log_event(is_alerting ? "memory_alert" : "memory_alert_ended");
-  if (!record_path_.empty()) {
-    context_->get_lock_thread().post_operation([record = record_, path = record_path_, is_alerting] {
+  const auto get_event_name = [](MemoryConsumer alerted) {
+    return std::string(alerted == MemoryConsumer::tasks ? "memory_alert" : "replica_alert");
+  };
+  if (consumer_) {
+    context_->log_event(get_event_name(*consumer_) + "_ended");
+  }
+  consumer_ = consumer;
+  std::optional<std::filesystem::path> path;
+  if (consumer) {
+    context_->log_event(get_event_name(*consumer),
+                        fmt::format("{} resident bytes, {} of them in replicas", get_resident_bytes(),
+                                    node_->count_replica_bytes()));
+    path = RecoveryFiles(context_->get_directory()).get_memory_alert_path(run_number_, nonce_, *consumer);
+  }
+  if (context_->get_settings().has_shared_directory()) {
+    context_->get_lock_thread().post_operation([record = record_, path] {
       try {
         record->reset();
-        if (is_alerting) {
-          record->emplace(path);
+        if (path) {
+          record->emplace(*path);
         }
       } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the voters still get the alert.
       }

@@ -1,15 +1,17 @@
 // A process that is killed for lack of memory cannot report that, so it sends an alert beforehand. If it then
-// disappears, that counts as a task crash. See journal/memory-exhaustion.md.
+// disappears and its tasks have caused the growth, that counts as a task crash. If its replicas have, it
+// counts only against a run that is lost. See journal/memory-exhaustion.md.
 #pragma once
 
-#include <filesystem>
 #include <map>
 #include <memory>
 #include <optional>
 
 #include "client/tool_messages.hpp"
 #include "os/files.hpp"
+#include "runtime/memory_history.hpp"
 #include "runtime/node_context.hpp"
+#include "storage/recovery_files.hpp"
 #include "transport/transport.hpp"
 
 namespace lifeline::detail {
@@ -18,11 +20,17 @@ namespace lifeline::detail {
 class MemoryMonitor {
  public:
   /// Takes a sample if one is due, and returns the time of the next.
-  Time poll(Time now);
-  [[nodiscard]] bool is_exhaustion_near(Time now) const { return now < alert_end_time_; }
+  Time poll(const Node& node, Time now);
+
+  /// Returns nothing unless the exhaustion is near.
+  [[nodiscard]] std::optional<MemoryConsumer> find_consumer(Time now) const {
+    return now < alert_end_time_ ? std::optional(consumer_) : std::nullopt;
+  }
 
  private:
-  std::int64_t resident_bytes_ = 0;  ///< When `available_bytes_` was read.
+  MemoryHistory history_;
+  MemoryConsumer consumer_ = MemoryConsumer::tasks;  ///< Of the growth that has set `alert_end_time_`.
+  std::int64_t resident_bytes_ = 0;                  ///< When `available_bytes_` was read.
   std::int64_t available_bytes_ = 0;
   std::int64_t baseline_bytes_ = 0;  ///< Resident one to two growth windows ago.
   std::int64_t next_baseline_bytes_ = 0;
@@ -34,10 +42,10 @@ class MemoryMonitor {
 /// Sends this node's alerts to the voters and to the job directory, and judges the alerts of other nodes.
 class MemoryAlerts {
  public:
-  /// The file `record_path`, unless that is empty, is a LivenessFile for the duration of each alert of this
-  /// node.
-  MemoryAlerts(Node& node, Transport& transport, NodeContext& context, std::filesystem::path record_path)
-      : node_(&node), transport_(&transport), context_(&context), record_path_(std::move(record_path)) {}
+  /// In a shared job directory, each alert of this node is a LivenessFile of `run_number` and `nonce`.
+  MemoryAlerts(Node& node, Transport& transport, NodeContext& context, std::uint32_t run_number,
+               ProcessNonce nonce)
+      : node_(&node), transport_(&transport), context_(&context), run_number_(run_number), nonce_(nonce) {}
   ~MemoryAlerts();
   MemoryAlerts(const MemoryAlerts&) = delete;
   MemoryAlerts& operator=(const MemoryAlerts&) = delete;
@@ -54,18 +62,17 @@ class MemoryAlerts {
     Time time{};
   };
 
-  [[nodiscard]] bool is_filled_by_replicas() const;
-  void set_alerting(bool is_alerting);
+  void set_alert(std::optional<MemoryConsumer> consumer);
 
   Node* node_;
   Transport* transport_;
   NodeContext* context_;
-  std::filesystem::path record_path_;
+  std::uint32_t run_number_;
+  ProcessNonce nonce_;
   /// Only the lock thread uses the value.
   std::shared_ptr<std::optional<LivenessFile>> record_ = std::make_shared<std::optional<LivenessFile>>();
   MemoryMonitor monitor_;
-  bool is_alerting_ = false;
-  bool is_caused_by_replicas_ = false;
+  std::optional<MemoryConsumer> consumer_;  ///< Of the current alert.
   Time send_time_{};
   std::map<NodeId, ReceivedAlert> received_alerts_;  ///< The latest of each member.
   Address last_crashed_address_;                     ///< Empty until this node has reported a crash.

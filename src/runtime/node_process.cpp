@@ -57,6 +57,25 @@ void flush_streams() {
   completion.wait_for(timeout);
 }
 
+/// Returns the error of a job that a start from `point` would only crash again.
+std::optional<std::string> find_repeated_failure(const JobDirectory& directory, const RestartPoint& point) {
+  if (const std::size_t count = point.state.crashed_processes.size(); count >= max_task_crash_count) {
+    const std::optional<FailureRecord> record = read_failure_record(directory);
+    return point.has_memory_crash || !record
+               ? format_crash_error(count, "") +
+                     (point.has_memory_crash ? "; at least one ran out of memory" : "")
+               : format_crash_error(count,
+                                    "with " + record->failure.cause + record->failure.format_details());
+  }
+  if (point.exhausted_run_count >= max_task_crash_count) {
+    return fmt::format(
+        "out_of_memory: the job's objects, pending tasks and results have exceeded the memory of a node "
+        "in {} runs since {}; run `lifeline restart`, and start more or larger nodes",
+        point.exhausted_run_count, point.description);
+  }
+  return std::nullopt;
+}
+
 /// The outcome of a run that ended before this process joined. It is stored if no member remains to do so.
 struct ObservedResult {
   std::uint32_t run_number = 0;
@@ -253,20 +272,16 @@ class NodeProcess {
     description.solutions = locate_solutions(
         directory_, description.solutions, read_solution_path(context_.get_program(), job.problem.get_view()),
         settings_.solution_path, job.run_number);
+    description.has_version_1_names &= !point.snapshots.empty();
+    job.has_version_1_names = description.has_version_1_names;
     job.fingerprints = description.fingerprints;
     job.start_unix_time_ns = description.start_unix_time_ns;
     job.solutions = description.solutions.value_or(SolutionRecord{}).location;
     for (const std::string& warning : point.warnings) {
       report_event("snapshot_damaged", warning);
     }
-    if (const std::size_t count = point.state.crashed_processes.size(); count >= max_task_crash_count) {
-      const std::optional<FailureRecord> record = read_failure_record(directory_);
-      const std::string error =
-          point.has_memory_crash || !record
-              ? format_crash_error(count, "") +
-                    (point.has_memory_crash ? "; at least one ran out of memory" : "")
-              : format_crash_error(count, "with " + record->failure.cause + record->failure.format_details());
-      const View view{.outcome = {.state = RunState::failed, .text = SharedBytes(error)}};
+    if (std::optional<std::string> error = find_repeated_failure(directory_, point)) {
+      const View view{.outcome = {.state = RunState::failed, .text = SharedBytes(std::move(*error))}};
       directory_.record_result(make_result_document(view, job, get_unix_time_ns()));
       return;
     }
@@ -390,23 +405,19 @@ class NodeProcess {
     const RunOutcome& outcome = end.view->outcome;
     log_end(outcome.state);
     const bool is_shared = settings_.has_shared_directory();
-    ResultWatcher watcher(directory_);
-    const std::optional<ResultDuty> duty = exchange.wait_for_duty([&] {
-      const bool needs_document = !outcome.result_id || !settings_.is_quiet || exchange.has_tools();
-      return is_shared &&
-             watcher.poll_file(needs_document ? std::nullopt : std::optional(outcome.result_id->size));
-    });
-    if (!duty && !watcher.get_document()) {
-      exchange.complete_duty(true);
-      return ExitCode::success;  // Nothing here needs the large file.
-    }
-    const DirectoryState state = duty && is_shared ? directory_.read_unchecked_state() : DirectoryState{};
-    if (const std::optional<ResultDocument>& stored_result = duty ? state.result : watcher.get_document()) {
-      exchange.complete_duty(true, &*stored_result);
-      return report_result(*stored_result);
+    ResultWatcher watcher(directory_, *end.view, end.job);
+    const auto is_stored = [&] {
+      return is_shared && watcher.poll_file(!settings_.is_quiet || exchange.has_tools());
+    };
+    const std::optional<ResultDuty> duty = exchange.wait_for_duty(is_stored);
+    if (!duty || is_stored()) {  // The turn of this node also comes when the writer exits.
+      const std::optional<ResultDocument>& document = watcher.get_document();
+      exchange.complete_duty(true, document ? &*document : nullptr);
+      return document ? report_result(*document) : ExitCode::success;
     }
     // An answer is right whichever run finds it, but the failure of a superseded run ends nothing.
-    if (duty && duty->text && (state.run_number <= run_number || outcome.state == RunState::finished)) {
+    if (duty->text && (outcome.state == RunState::finished || !is_shared ||
+                       directory_.read_unchecked_state().run_number <= run_number)) {
       View view = *end.view;
       view.outcome.text = *duty->text;
       ResultDocument result = make_result_document(view, end.job, get_unix_time_ns());

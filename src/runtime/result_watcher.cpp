@@ -1,31 +1,42 @@
 #include "runtime/result_watcher.hpp"
 
+#include <fcntl.h>
+
 #include <utility>
 
 #include "os/files.hpp"
 
 namespace lifeline::detail {
 
-bool ResultWatcher::poll_file(std::optional<std::uint64_t> min_unread_size) {
-  const bool is_first_poll = !std::exchange(has_polled_, true);
+bool ResultWatcher::poll_file(bool needs_document) {
   const std::filesystem::path path = directory_->get_result_path();
-  if (!has_shared_file(path)) {
-    return false;
-  }
-  std::error_code size_error;
-  std::error_code time_error;
-  const FileVersion version{.size = std::filesystem::file_size(path, size_error),
-                            .write_time = std::filesystem::last_write_time(path, time_error)};
-  if (size_error || time_error) {
-    return false;  // The file is being replaced or removed.
-  }
-  if (std::exchange(read_version_, version) != version) {
-    if (!is_first_poll && min_unread_size && version.size >= *min_unread_size) {
-      return true;
+  try {
+    if (!has_shared_file(path)) {
+      return false;
     }
-    document_ = directory_->read_result();
+    const FileVersion version{.size = std::filesystem::file_size(path),
+                              .write_time = std::filesystem::last_write_time(path)};
+    if (read_version_ != version) {
+      if (!needs_document && has_expected_trailer()) {
+        return true;
+      }
+      document_ = directory_->read_result();
+      read_version_ = version;
+    }
+  } catch (const std::system_error&) {
+    return false;  // The file is being replaced, or the member that stores the outcome reports the error.
   }
   return document_.has_value();
+}
+
+bool ResultWatcher::has_expected_trailer() const {
+  constexpr std::size_t max_trailer_size = std::size_t{256} << 10U;
+  if (!view_->outcome.result_id) {
+    return false;
+  }
+  std::string trailer(max_trailer_size, '\0');
+  FileDescriptor(directory_->get_result_path(), O_RDONLY).read_range(get_trailer_offset(*view_), trailer);
+  return is_trailer_of(*view_, *job_, std::move(trailer));
 }
 
 }  // namespace lifeline::detail

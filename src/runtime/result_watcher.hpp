@@ -9,15 +9,16 @@
 namespace lifeline::detail {
 
 /// Detects that result.json holds the outcome of a job. The existence of the file does not show that: an
-/// empty or damaged one may be there already, and a member has yet to replace it.
+/// empty, damaged or foreign one may be there, and a member has yet to replace it.
 class ResultWatcher {
  public:
-  explicit ResultWatcher(const JobDirectory& directory) : directory_(&directory) {}
+  /// `view` has ended the job. The arguments must outlive the watcher.
+  ResultWatcher(const JobDirectory& directory, const View& view, const JobDefinition& job)
+      : directory_(&directory), view_(&view), job_(&job) {}
 
-  /// Returns whether the outcome is stored. Reads each version of the file at most once. A caller that does
-  /// not need the document passes the size of the result as `min_unread_size`: a file of at least that size
-  /// that was written after the first call is then accepted without being read.
-  bool poll_file(std::optional<std::uint64_t> min_unread_size);
+  /// Returns whether the outcome is stored. Reads each version of the file at most once. Unless
+  /// `needs_document`, it reads only the end of a large one, if that shows it to be written from `view`.
+  bool poll_file(bool needs_document);
 
   /// Returns the document, if poll_file() has read an intact one.
   [[nodiscard]] const std::optional<ResultDocument>& get_document() const { return document_; }
@@ -30,8 +31,11 @@ class ResultWatcher {
     bool operator==(const FileVersion&) const = default;
   };
 
+  [[nodiscard]] bool has_expected_trailer() const;
+
   const JobDirectory* directory_;
-  bool has_polled_ = false;
+  const View* view_;
+  const JobDefinition* job_;
   std::optional<FileVersion> read_version_;
   std::optional<ResultDocument> document_;
 };

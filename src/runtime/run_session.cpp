@@ -68,11 +68,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .solution_store = &context.get_solution_store(),
              .search_agreement = &require_search_agreement()}),
       tool_server_(node_, transport_, context, crash_tally_),
-      memory_alerts_(
-          node_, transport_, context,
-          context.get_settings().has_shared_directory()
-              ? RecoveryFiles(context.get_directory()).get_memory_alert_path(options_.run_number, nonce_)
-              : std::filesystem::path()),
+      memory_alerts_(node_, transport_, context, options_.run_number, nonce_),
       prober_(
           transport_, address_, context.get_settings().advertised_host.empty(),
           [this](const Address& member) {

@@ -25,6 +25,11 @@ class ShardLoader {
   /// Adds the loaded shards to `report`, or asks for the end of the run if a shard cannot be loaded.
   void poll(Report& report);
 
+  /// Estimates the memory of the shard that is being loaded.
+  [[nodiscard]] std::uint64_t count_loading_bytes() const {
+    return partial_replica_ ? partial_replica_->get_memory_bytes() : 0;
+  }
+
  private:
   void begin_next_load();
   void continue_load();

@@ -46,6 +46,7 @@ namespace {
 constexpr const char* token_name = "token";
 constexpr const char* description_name = "job.json";
 constexpr const char* result_name = "result.json";
+constexpr const char* replaced_result_name = "replaced-result.json";
 constexpr const char* contacts_name = "contacts.json";
 constexpr const char* run_end_name = "end.json";
 constexpr std::string_view run_prefix = "run-";
@@ -106,6 +107,15 @@ bool is_private_file(const std::filesystem::path& path) {
 
 bool contains_name(const std::vector<std::string>& names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
+}
+
+/// Returns nothing if `text` is damaged, or is the result of another job than that of `description`.
+std::optional<ResultDocument> parse_own_result(std::string text,
+                                               const std::optional<JobDescription>& description) {
+  std::optional<ResultDocument> result = parse_result_document(std::move(text));
+  const bool is_foreign =
+      result && description && describe_mismatch(description->fingerprints, result->fingerprints);
+  return is_foreign ? std::nullopt : std::move(result);
 }
 
 /// Runs are numbered in sequence, so an entry such as a backup named by its date is not the latest run.
@@ -223,7 +233,7 @@ DirectoryState JobDirectory::read_unchecked_state() const {
   if (std::optional<std::string> text =
           contains_name(names, result_name) ? read_file_if_present(get_result_path()) : std::nullopt) {
     const bool is_empty = text->empty();  // As after a shell's redirection. It holds nothing to lose.
-    state.result = parse_result_document(std::move(*text));
+    state.result = parse_own_result(std::move(*text), state.description);
     state.has_damaged_result = !state.result && !is_empty;
   }
   return state;
@@ -233,8 +243,8 @@ DirectoryState JobDirectory::read_state() const {
   DirectoryState state = read_unchecked_state();
   if (state.has_damaged_result) {
     throw std::runtime_error(fmt::format(
-        "the job has ended, but {} is damaged. Complete the copy or restore the file. To compute the result "
-        "again from the saved work, run `lifeline restart`",
+        "the job has ended, but {} is damaged or belongs to another job. Complete the copy or restore the "
+        "file. To compute the result again from the saved work, run `lifeline restart`",
         get_result_path().string()));
   }
   return state;
@@ -374,12 +384,21 @@ void JobDirectory::write_run_end(std::uint32_t run_number, const RunEnd& run_end
 
 std::optional<ResultDocument> JobDirectory::read_result() const {
   std::optional<std::string> text = read_shared_file(path_ / result_name);
-  return text ? parse_result_document(std::move(*text)) : std::nullopt;
+  return text ? parse_own_result(std::move(*text), read_description()) : std::nullopt;
 }
 
 ResultDocument JobDirectory::record_result(ResultDocument document) const {
-  std::optional<ResultDocument> existing = write_unless_intact(
-      path_ / result_name, document.text, {.is_durable = !is_temporary_}, [this] { return read_result(); });
+  const auto read_existing = [this] {
+    std::optional<ResultDocument> result = read_result();
+    if (std::error_code error;
+        !result && std::filesystem::file_size(get_result_path(), error) > 0 && !error) {
+      link_unless_present(get_result_path(),
+                          path_ / replaced_result_name);  // It may be another job's only copy.
+    }
+    return result;
+  };
+  std::optional<ResultDocument> existing =
+      write_unless_intact(get_result_path(), document.text, {.is_durable = !is_temporary_}, read_existing);
   if (!existing && !is_temporary_) {
     sync_path(path_);
   }

@@ -7,6 +7,7 @@
 //   run-N/contacts.json   a sample of the members of run N, rewritten every second
 //   run-N/end.json        present if run N has ended without ending the job
 //   result.json           present if the job has ended
+//   replaced-result.json  the damaged or foreign file that result.json has replaced
 //
 // recovery_files.hpp lists the snapshots and markers.
 //
@@ -44,7 +45,7 @@ struct DirectoryState {
   std::optional<RunEnd> run_end;
   std::optional<JobDescription> description;
   std::optional<ResultDocument> result;
-  bool has_damaged_result = false;
+  bool has_damaged_result = false;  ///< Also if result.json belongs to another job than `description`.
 
   /// Those of the result, or else of the description; empty without both.
   [[nodiscard]] Fingerprints get_fingerprints() const;
@@ -121,9 +122,10 @@ class JobDirectory {
   void write_contacts(std::uint32_t run_number, const RunContacts& contacts) const;
   void write_run_end(std::uint32_t run_number, const RunEnd& run_end) const;
 
+  /// Returns nothing if the file is missing, is damaged, or belongs to another job than job.json.
   [[nodiscard]] std::optional<ResultDocument> read_result() const;
 
-  /// Writes result.json durably unless it exists, and returns the document that it then holds.
+  /// Writes result.json durably unless read_result() finds one, and returns the document that it then holds.
   ResultDocument record_result(ResultDocument document) const;
   void delete_result() const;
   /// Keeps the file in the directory of `run_number`.

@@ -14,8 +14,11 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view marker_prefix = "marker-";
 constexpr std::string_view crash_prefix = "crash-";
-constexpr std::string_view memory_alert_prefix = "memory-alert-";
 constexpr const char* waiver_name = "waiver";
+
+std::string_view get_alert_prefix(MemoryConsumer consumer) {
+  return consumer == MemoryConsumer::tasks ? "memory-alert-" : "replica-alert-";
+}
 
 }  // namespace
 
@@ -27,8 +30,10 @@ fs::path RecoveryFiles::get_crash_path(std::uint32_t run_number, ProcessNonce no
   return directory_->get_run_path(run_number) / fmt::format("{}{}", crash_prefix, to_number(nonce));
 }
 
-fs::path RecoveryFiles::get_memory_alert_path(std::uint32_t run_number, ProcessNonce nonce) const {
-  return directory_->get_run_path(run_number) / fmt::format("{}{}", memory_alert_prefix, to_number(nonce));
+fs::path RecoveryFiles::get_memory_alert_path(std::uint32_t run_number, ProcessNonce nonce,
+                                              MemoryConsumer consumer) const {
+  return directory_->get_run_path(run_number) /
+         fmt::format("{}{}", get_alert_prefix(consumer), to_number(nonce));
 }
 
 /// Returns the numbers that follow `prefix` in the names of the run's files, highest first.
@@ -89,6 +94,17 @@ std::set<ProcessNonce> RecoveryFiles::list_crashes(std::uint32_t run_number) con
   return nonces;
 }
 
+std::set<ProcessNonce> RecoveryFiles::list_memory_crashes(std::uint32_t run_number,
+                                                          MemoryConsumer consumer) const {
+  std::set<ProcessNonce> nonces;
+  for (const std::uint64_t nonce : list_numbers(run_number, get_alert_prefix(consumer))) {
+    if (LivenessFile::is_abandoned(get_memory_alert_path(run_number, ProcessNonce{nonce}, consumer))) {
+      nonces.insert(ProcessNonce{nonce});
+    }
+  }
+  return nonces;
+}
+
 void RecoveryFiles::delete_markers(std::uint32_t run_number) const {
   for (const SnapshotId id : list_numbers(run_number, marker_prefix)) {
     fs::remove(get_marker_path(run_number, id));
@@ -109,11 +125,11 @@ RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description
   for (std::uint32_t run = last_run_number;
        run > 0 && !has_shared_file(directory_->get_run_path(run) / waiver_name); --run) {
     point.state.crashed_processes.merge(list_crashes(run));
-    for (const std::uint64_t nonce : list_numbers(run, memory_alert_prefix)) {
-      if (LivenessFile::is_abandoned(get_memory_alert_path(run, ProcessNonce{nonce}))) {
-        point.state.crashed_processes.insert(ProcessNonce{nonce});
-        point.has_memory_crash = true;
-      }
+    std::set<ProcessNonce> memory_crashes = list_memory_crashes(run, MemoryConsumer::tasks);
+    point.has_memory_crash |= !memory_crashes.empty();
+    point.state.crashed_processes.merge(memory_crashes);
+    if (run >= origin.run_number && !list_memory_crashes(run, MemoryConsumer::replicas).empty()) {
+      ++point.exhausted_run_count;
     }
     const std::vector<SnapshotId> markers = list_numbers(run, marker_prefix);
     point.loses_client_operations |= !markers.empty() && SnapshotName{run, markers.front()} >= origin;

@@ -3,7 +3,8 @@
 //   run-N/snapshot-K/           see snapshot_catalog.hpp
 //   run-N/marker-K              external clients were answered after the capture of snapshot K
 //   run-N/crash-NONCE           a task crashed that process
-//   run-N/memory-alert-NONCE    that process is about to exhaust its memory; if unlocked, it has died
+//   run-N/memory-alert-NONCE    tasks are about to exhaust that process's memory; if unlocked, it has died
+//   run-N/replica-alert-NONCE   the same for its replicas
 //   run-N/waiver                the markers and crashes of runs 1 to N no longer prevent a start
 #pragma once
 
@@ -16,11 +17,15 @@
 
 namespace lifeline::detail {
 
+enum class MemoryConsumer : std::uint8_t { tasks, replicas };
+
 struct RestartPoint : SnapshotChoice {
   std::string description = "the root tasks";
   /// A start from this point would take back what an external client wrote or read.
   bool loses_client_operations = false;
   bool has_memory_crash = false;  ///< One of `state.crashed_processes` ran out of memory.
+  /// The runs, from that of the snapshot on, in which replicas have exhausted the memory of a process.
+  std::size_t exhausted_run_count = 0;
 };
 
 /// Every function may block on the file system, and throws std::system_error if it fails. Thread-safe.
@@ -30,8 +35,8 @@ class RecoveryFiles {
 
   [[nodiscard]] const SnapshotCatalog& get_catalog() const { return catalog_; }
   [[nodiscard]] std::filesystem::path get_crash_path(std::uint32_t run_number, ProcessNonce nonce) const;
-  [[nodiscard]] std::filesystem::path get_memory_alert_path(std::uint32_t run_number,
-                                                            ProcessNonce nonce) const;
+  [[nodiscard]] std::filesystem::path get_memory_alert_path(std::uint32_t run_number, ProcessNonce nonce,
+                                                            MemoryConsumer consumer) const;
 
   /// Makes the snapshot durable, and adds it to the catalog. Throws std::runtime_error
   /// if the file of a shard is missing.
@@ -58,6 +63,9 @@ class RecoveryFiles {
                                                 std::uint32_t last_run_number) const;
 
  private:
+  /// Returns the processes of the run that have died during an alert for `consumer`.
+  [[nodiscard]] std::set<ProcessNonce> list_memory_crashes(std::uint32_t run_number,
+                                                           MemoryConsumer consumer) const;
   [[nodiscard]] std::filesystem::path get_marker_path(std::uint32_t run_number, SnapshotId snapshot) const;
   [[nodiscard]] std::vector<std::uint64_t> list_numbers(std::uint32_t run_number,
                                                         std::string_view prefix) const;

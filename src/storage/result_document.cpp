@@ -62,6 +62,10 @@ std::optional<SolutionSummary> parse_solutions(const nlohmann::ordered_json& doc
   return summary;
 }
 
+std::string format_header(RunState state) {
+  return fmt::format(R"({{"state":"{}","result":)", get_state_name(state));
+}
+
 /// Returns the members that follow the result or the error.
 nlohmann::ordered_json make_trailing_members(const View& view, const JobDefinition& job,
                                              std::uint64_t unix_time_ns) {
@@ -91,7 +95,7 @@ std::vector<SharedBytes> format_result_parts(const View& view, const JobDefiniti
   const RunOutcome& outcome = view.outcome;
   // The result stays text, because parsing would round integers beyond 64 bits.
   return {
-      SharedBytes(fmt::format(R"({{"state":"{}","result":)", get_state_name(outcome.state))),
+      SharedBytes(format_header(outcome.state)),
       outcome.state == RunState::finished
           ? outcome.text
           : SharedBytes(fmt::format(R"(null,"error":{})", dump_json(outcome.text.get_view()))),
@@ -107,6 +111,26 @@ ResultDocument make_result_document(const View& view, const JobDefinition& job, 
           .task_count = outcome.statistics.task_count,
           .epoch = view.epoch,
           .solutions = summarize_solutions(outcome, job)};
+}
+
+std::uint64_t get_trailer_offset(const View& view) {
+  return format_header(view.outcome.state).size() + view.outcome.result_id.value().size;
+}
+
+bool is_trailer_of(const View& view, const JobDefinition& job, std::string text) {
+  // These members depend on the time of the write, and on the text that `view` only names.
+  const auto erase_unknown_members = [](nlohmann::ordered_json members) {
+    members.at("statistics").erase("elapsed_seconds");
+    members.erase("result_checksum");
+    return dump_json(members);
+  };
+  try {
+    return text.starts_with(',') &&
+           erase_unknown_members(nlohmann::ordered_json::parse(text.replace(0, 1, "{"))) ==
+               erase_unknown_members(make_trailing_members(view, job, 0));
+  } catch (const nlohmann::json::exception&) {
+    return false;
+  }
 }
 
 std::optional<ResultDocument> parse_result_document(std::string text, bool verifies_checksum) {

@@ -39,6 +39,13 @@ ResultDocument make_result_document(const View& view, const JobDefinition& job, 
 std::vector<SharedBytes> format_result_parts(const View& view, const JobDefinition& job,
                                              std::uint64_t unix_time_ns);
 
+/// Returns where the members after the result begin in the document of `view`, which must have a `result_id`.
+std::uint64_t get_trailer_offset(const View& view);
+
+/// Whether `text` is the document of `view` from that offset on. Its statistics include the time of the last
+/// task in nanoseconds, so no other execution of the job has the same.
+bool is_trailer_of(const View& view, const JobDefinition& job, std::string text);
+
 /// Returns nothing if `text` is not an intact result document.
 std::optional<ResultDocument> parse_result_document(std::string text, bool verifies_checksum = true);
 

@@ -63,10 +63,10 @@ def test_rounds_and_constants_that_have_ended_are_released(cluster):
     assert event["statistics"]["peak_resident_bytes"] < 60 * 2_000_000
 
 
-def start_nodes_with_slow_result_sync(cluster, delay_s):
+def start_nodes_with_slow_result_sync(cluster, delay_s, *arguments):
     library = BIN_DIRECTORY / "libslow-result-sync.so"
     cluster.command_prefix = ["env", f"LD_PRELOAD={library}", f"RESULT_SYNC_DELAY_MS={delay_s * 1000:.0f}"]
-    cluster.start_nodes(5, "--report-size", 800_000, "--task-us", 100_000, worker_count=2)
+    cluster.start_nodes(5, "--report-size", 800_000, "--task-us", 100_000, *arguments, worker_count=2)
 
 
 def test_one_node_writes_the_result_on_a_slow_disk(cluster):
@@ -85,13 +85,42 @@ def test_next_node_writes_the_result_after_the_writer_crashes(cluster):
     assert len(list_result_writers(cluster)) == 2
 
 
-@pytest.mark.parametrize("stray_size", [0, 2_000_000])
-def test_quiet_nodes_replace_a_stray_result_file(cluster, stray_size):
+def make_stray_result(cluster, kind):
+    """Return a file that is no result of a job with a report of 800 kB, but is large enough to be one."""
+    if kind in ("empty", "zeros"):
+        return bytes(2_000_000 if kind == "zeros" else 0)
+    directory = cluster.directory / "other"
+    options = ["--report-size", 800_000, "--task-us", 0, "--nodes", 1, "--workers", 1, "--job-dir", directory]
+    cluster.run_process("value-search", "run", *options).assert_exit_code(0)
+    return (directory / "result.json").read_bytes()
+
+
+@pytest.mark.parametrize("kind", ["empty", "zeros", "foreign"])
+def test_quiet_nodes_replace_a_stray_result_file(cluster, kind):
     """Quiet nodes do not read a large result, but must not accept any existing file as one."""
+    contents = make_stray_result(cluster, kind)
     cluster.start_busy_nodes(3, "--quiet", "--report-size", 800_000, "--task-us", 100_000, worker_count=1)
     with (cluster.job_directory / "result.json").open("xb") as result_file:
-        result_file.write(bytes(stray_size))
+        result_file.write(contents)
     for node in cluster.nodes:
         node.assert_exit_code(0)
-    cluster.assert_finished(make_result(report_size=800_000))
+    document = cluster.assert_finished(make_result(report_size=800_000))
+    assert document["statistics"]["busy_worker_seconds"] >= TASK_COUNT * 0.1
     assert len(list_result_writers(cluster)) == 1
+    assert not contents or (cluster.job_directory / "replaced-result.json").read_bytes() == contents
+
+
+@pytest.mark.parametrize("kind", ["zeros", "foreign"])
+def test_stray_file_during_the_write_does_not_release_the_other_holders_of_the_result(cluster, kind):
+    contents = make_stray_result(cluster, kind)
+    start_nodes_with_slow_result_sync(cluster, 1, "--quiet")
+    (writer,) = wait_until(lambda: list_result_writers(cluster), "a writer")
+    for node in cluster.nodes:
+        node.wait_for_event("finished")
+    (cluster.job_directory / "result.json").write_bytes(contents)
+    writer.send_signal(signal.SIGKILL)
+    cluster.killed_nodes.append(writer)
+    for node in cluster.nodes:
+        node.wait_for_exit()
+    document = cluster.assert_finished(make_result(report_size=800_000))
+    assert document["statistics"]["busy_worker_seconds"] >= TASK_COUNT * 0.1

@@ -186,3 +186,14 @@ def test_small_nodes_that_die_of_their_replicas_do_not_fail_the_job(cluster):
         cluster.wait_for_stable_members(large_nodes + small_nodes)
     assert not any(node.read_events("memory_alert") for node in cluster.nodes)
     cluster.kill_processes()
+
+
+def test_state_that_outgrows_every_node_fails_the_job_after_three_runs(cluster):
+    cluster.program = "shared-state-search"
+    cluster.command_prefix = ["prlimit", f"--rss={LIMIT_MIB << 20}"]
+    for _ in range(3):
+        node = cluster.start_node("--value-size", 100_000, "--key-count", 10**6, "--sleep-us", 1000)
+        assert kill_node_above_limit(cluster) is node
+        assert node.read_events("replica_alert") and not node.read_events("memory_alert")
+    cluster.start_node().assert_exit_code(1)
+    assert cluster.read_result()["error"].startswith("out_of_memory")
