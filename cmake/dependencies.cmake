@@ -26,4 +26,15 @@ target_compile_definitions(external_xxhash INTERFACE XXH_INLINE_ALL)
 set(LIFELINE_PRIVATE_NAMES CLI asio asio_detail_posix_thread_function asio_signal_handler fmt nlohmann)
 list(TRANSFORM LIFELINE_PRIVATE_NAMES REPLACE "^.+$" "$<BUILD_INTERFACE:\\0=lifeline_\\0>")
 
+# Boost gets a private name too, unless a parent project compiles everything with one version. Its headers build include
+# paths from the token `boost`, so the private name must also lead to their directory.
+add_library(external_private_boost INTERFACE IMPORTED)
+if(PROJECT_IS_TOP_LEVEL)
+  get_target_property(boost_directory Boost::headers INTERFACE_INCLUDE_DIRECTORIES)
+  file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/private_include)
+  file(CREATE_LINK ${boost_directory}/boost ${PROJECT_BINARY_DIR}/private_include/lifeline_boost SYMBOLIC)
+  target_include_directories(external_private_boost INTERFACE ${PROJECT_BINARY_DIR}/private_include)
+  target_compile_definitions(external_private_boost INTERFACE boost=lifeline_boost)
+endif()
+
 set(LIFELINE_HEADER_ONLY_PATTERN "fmt::|nlohmann_json::|CLI11::|external_asio|external_xxhash")

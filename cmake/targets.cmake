@@ -54,7 +54,8 @@ function(lifeline_add_layer name)
   lifeline_enforce_layer_order(lifeline_${name} ${LAYER_DEPENDS})
   # Users of the installed library do not need the header-only libraries that were compiled into it.
   list(TRANSFORM LAYER_DEPENDS REPLACE "^.+$" "$<BUILD_INTERFACE:\\0>" REGEX "^(${LIFELINE_HEADER_ONLY_PATTERN})")
-  target_link_libraries(lifeline_${name} PUBLIC lifeline_headers Threads::Threads ${LAYER_DEPENDS})
+  target_link_libraries(lifeline_${name} PUBLIC lifeline_headers Threads::Threads ${LAYER_DEPENDS}
+                                                $<BUILD_INTERFACE:external_private_boost>)
 endfunction()
 
 # lifeline_add_program(NAME SOURCES files... DEPENDS targets...) defines an executable that users run. It is

@@ -71,6 +71,6 @@ inlined frames, but Debian 12 has it only inside GCC's directory, and every prog
   attribute now follows the main thread, which also covers the threads of user code.
 - libgomp pins the main thread in its constructor. Restoring the mask in `run_main` is not enough, since it pins each further thread
   that starts a team to the first place. An entry of `.preinit_array` rewrites the variables before that constructor.
-- The archives held weak symbols of CLI11, Asio, fmt and nlohmann-json. Macros now rename their namespaces. Boost failed: its headers
-  build include paths from the token `boost`. `ld -r` with `objcopy --localize-hidden` was not tried, since it would end the one
+- The archives held weak symbols of CLI11, Asio, fmt and nlohmann-json. Macros now rename their namespaces. Boost failed at first: its headers
+  build include paths from the token `boost`. A symbolic link with the private name, on the include path, solved that. `ld -r` with `objcopy --localize-hidden` was not tried, since it would end the one
   library per layer and needs care with COMDAT groups.

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from run_logs import NodeProcess, Record, RunLogs, read_run_logs
 
-ACCOUNT_NAMES = ["joining", "waiting", "object_wait", "publishing", "leaving"]
+ACCOUNT_NAMES = ["joining", "waiting", "object_wait", "output_wait", "publishing", "leaving"]
 NOTICE_SECONDS = 10.0
 
 
@@ -43,7 +43,7 @@ def measure_efficiency(
         worker_seconds += (exit_time - start_time) * process.worker_count
     useful_seconds = statistics["task_count"] * task_seconds
     efficiency = useful_seconds / granted_seconds
-    loss = {name: statistics[f"{name}_worker_seconds"] / worker_seconds for name in ACCOUNT_NAMES}
+    loss = {name: statistics.get(f"{name}_worker_seconds", 0) / worker_seconds for name in ACCOUNT_NAMES}
     # Wall time inside tasks beyond their CPU time: the network thread, the kernel and the hypervisor.
     loss["preempted"] = statistics["busy_worker_seconds"] / worker_seconds - efficiency
     loss["repeated_and_exit"] = 1 - efficiency - sum(loss.values())

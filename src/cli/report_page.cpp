@@ -51,13 +51,14 @@ struct TimeAccount {
   std::uint64_t WorkStatistics::* time_ns;
 };
 
-constexpr std::array<TimeAccount, 6> time_accounts{{
+constexpr std::array<TimeAccount, 7> time_accounts{{
     {"Running tasks", "#009e73", "busy_worker_seconds", &WorkStatistics::busy_worker_ns},
-    {"Joining, until the first task", "#56b4e9", "joining_worker_seconds",
-     &WorkStatistics::joining_worker_ns},
+    {"Joining", "#56b4e9", "joining_worker_seconds", &WorkStatistics::joining_worker_ns},
     {"Waiting for work", "#e69f00", "waiting_worker_seconds", &WorkStatistics::waiting_worker_ns},
     {"Waiting for global references", "#cc79a7", "object_wait_worker_seconds",
      &WorkStatistics::object_wait_worker_ns},
+    {"Waiting for the solution file", "#f0e442", "output_wait_worker_seconds",
+     &WorkStatistics::output_wait_worker_ns},
     {"Splitting and publishing bags", "#0072b2", "publishing_worker_seconds",
      &WorkStatistics::publishing_worker_ns},
     {"Leaving", "#d55e00", "leaving_worker_seconds", &WorkStatistics::leaving_worker_ns},

@@ -13,9 +13,10 @@ struct WorkStatistics {
   std::uint64_t last_task_unix_time_ns = 0;
 
   // Where the rest of the granted time went. The remainder is work that is unpublished or was rolled back.
-  std::uint64_t joining_worker_ns = 0;      ///< Before a worker's first task under the node's current id.
+  std::uint64_t joining_worker_ns = 0;      ///< Until the node, under its current id, can take work.
   std::uint64_t waiting_worker_ns = 0;      ///< Waiting for work.
   std::uint64_t object_wait_worker_ns = 0;  ///< Waiting for operations on global references.
+  std::uint64_t output_wait_worker_ns = 0;  ///< Paused until emitted solutions are written.
   std::uint64_t publishing_worker_ns = 0;   ///< Splitting, encoding, publishing and decoding bags.
   std::uint64_t leaving_worker_ns = 0;      ///< Idle after Workers::stop.
   std::uint64_t publication_count = 0;
@@ -23,7 +24,8 @@ struct WorkStatistics {
   /// The granted time that went into tasks that are still unpublished, or were rolled back.
   [[nodiscard]] std::uint64_t get_remainder_ns() const {
     const std::uint64_t accounted_ns = busy_worker_ns + joining_worker_ns + waiting_worker_ns +
-                                       object_wait_worker_ns + publishing_worker_ns + leaving_worker_ns;
+                                       object_wait_worker_ns + output_wait_worker_ns + publishing_worker_ns +
+                                       leaving_worker_ns;
     return granted_worker_ns - std::min(granted_worker_ns, accounted_ns);
   }
 
@@ -42,6 +44,7 @@ struct WorkStatistics {
     joining_worker_ns += other.joining_worker_ns;
     waiting_worker_ns += other.waiting_worker_ns;
     object_wait_worker_ns += other.object_wait_worker_ns;
+    output_wait_worker_ns += other.output_wait_worker_ns;
     publishing_worker_ns += other.publishing_worker_ns;
     leaving_worker_ns += other.leaving_worker_ns;
     publication_count += other.publication_count;

@@ -20,6 +20,18 @@ MachineFactory make_machine_factory(const NodeDependencies& dependencies, const 
   };
 }
 
+PauseCause find_pause_cause(const View& view, const SolutionService& solutions,
+                            const DeferredFlusher& flusher) {
+  // What the workers did after a final capture would be repeated, and would enlarge the held captures.
+  if (view.snapshot_origin.is_final) {
+    return PauseCause::suspension;
+  }
+  if (solutions.is_backlogged()) {
+    return PauseCause::output_backlog;
+  }
+  return flusher.is_backlogged() ? PauseCause::object_backlog : PauseCause::none;
+}
+
 }  // namespace
 
 MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefinition& job,
@@ -168,9 +180,7 @@ void MemberStack::poll_layers(Report report) {
   thief_.poll(sources, victim_.find_unserved_hop_count());
   solutions_.poll(report);
   flusher_.poll();
-  // What the workers did after a final capture would be repeated, and would enlarge the held captures.
-  workers_.set_paused(solutions_.is_backlogged() || flusher_.is_backlogged() ||
-                      context_.get_view().snapshot_origin.is_final);
+  workers_.set_pause_cause(find_pause_cause(context_.get_view(), solutions_, flusher_));
   objects_.poll(report);
   replication_.poll();
   report.promotions = replication_.get_promotions();

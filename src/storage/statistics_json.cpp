@@ -11,6 +11,7 @@ nlohmann::ordered_json make_statistics_json(const WorkStatistics& work) {
           {"joining_worker_seconds", to_seconds(Duration(work.joining_worker_ns))},
           {"waiting_worker_seconds", to_seconds(Duration(work.waiting_worker_ns))},
           {"object_wait_worker_seconds", to_seconds(Duration(work.object_wait_worker_ns))},
+          {"output_wait_worker_seconds", to_seconds(Duration(work.output_wait_worker_ns))},
           {"publishing_worker_seconds", to_seconds(Duration(work.publishing_worker_ns))},
           {"leaving_worker_seconds", to_seconds(Duration(work.leaving_worker_ns))},
           {"publication_count", work.publication_count},

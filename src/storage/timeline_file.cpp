@@ -42,6 +42,7 @@ void visit_fields(Sample& sample, const Visitor& visit) {
 /// The samples of version 0.1.0 lack these.
 template <typename Sample, typename Visitor>
 void visit_optional_fields(Sample& sample, const Visitor& visit) {
+  visit("output_wait_worker_ns", sample.totals.work.output_wait_worker_ns);
   visit("unpublished_worker_ns", sample.totals.unpublished_worker_ns);
   visit("oldest_task_age_ns", sample.totals.oldest_task_age_ns);
 }

@@ -7,11 +7,30 @@
 namespace lifeline::detail {
 namespace {
 
+struct Version1Statistics {
+  std::uint64_t task_count, granted_ns, busy_ns, last_task_unix_time_ns, joining_ns, waiting_ns,
+      object_wait_ns, publishing_ns, leaving_ns, publication_count;
+};
+
+WorkStatistics convert_statistics(const Version1Statistics& statistics) {
+  return {.task_count = statistics.task_count,
+          .granted_worker_ns = statistics.granted_ns,
+          .busy_worker_ns = statistics.busy_ns,
+          .last_task_unix_time_ns = statistics.last_task_unix_time_ns,
+          .joining_worker_ns = statistics.joining_ns,
+          .waiting_worker_ns = statistics.waiting_ns,
+          .object_wait_worker_ns = statistics.object_wait_ns,
+          .publishing_worker_ns = statistics.publishing_ns,
+          .leaving_worker_ns = statistics.leaving_ns,
+          .publication_count = statistics.publication_count};
+}
+
 /// The start of the first record, whose rest holds the deferred updates.
 struct Version1Header {
   std::uint64_t result_phase_index = 0;
   std::uint64_t started_phase_count = 0;
-  ShardTotals totals;
+  Version1Statistics statistics{};
+  TransferCounters counters;
   std::uint64_t staged_part_count = 0;
   std::uint64_t result_size = 0;
   SharedBytes result_prefix;
@@ -85,7 +104,8 @@ std::vector<Bytes> upgrade_task_shard(std::vector<Bytes> records, const std::vec
   const Bytes first_record = take_record();
   Decoder decoder(first_record);
   const auto header = decoder.read<Version1Header>();
-  pieces.push_back(encode(TaskPiece(TaskSummary{header.started_phase_count, header.totals})));
+  pieces.push_back(encode(TaskPiece(
+      TaskSummary{header.started_phase_count, {convert_statistics(header.statistics), header.counters}})));
   pieces.push_back(encode(TaskPiece(DeferredBatch{SharedBytes(convert_batch(decoder.get_remainder()))})));
   ResultFragment fragment{.phase_index = header.result_phase_index};
   for (std::uint64_t size = 0; !fragment.is_last; ++fragment.index) {

@@ -23,6 +23,9 @@ namespace lifeline::detail {
 /// Workers pause while this many bytes of solutions wait in their pool, or in their node's task shards.
 inline constexpr std::size_t max_solution_backlog_size = std::size_t{2} << 20U;
 
+/// Why workers start no task. The cause selects the account in WorkStatistics that gets the time.
+enum class PauseCause : std::uint8_t { none, output_backlog, object_backlog, suspension };
+
 /// Unique in a job. A chunk keeps its id when it moves between shards.
 struct ChunkId {
   std::uint64_t origin = 0;
@@ -117,7 +120,7 @@ class Workers {
   [[nodiscard]] virtual Duration get_oldest_task_age() const { return {}; }
 
   /// While paused, workers start no task, but still publish and share. reset() ends a pause.
-  virtual void set_paused(bool /*is_paused*/) {}
+  virtual void set_pause_cause(PauseCause /*cause*/) {}
 
   /// If the result is idle, the next collect_progress() removes every chunk that the workers were given.
   [[nodiscard]] virtual WorkerLoad get_load() const = 0;

@@ -86,20 +86,14 @@ void RunPermits::record_tasks(const WorkStatistics& statistics) {
   }
 }
 
-void RunPermits::account_time(Time now, bool is_halted, std::uint32_t started_count) {
+void RunPermits::account_time(Time now, std::uint64_t WorkStatistics::* idle_account) {
   const std::uint64_t elapsed_ns = count_nanoseconds(now - accounted_time_);
   accounted_time_ = std::max(accounted_time_, now);
   statistics_.granted_worker_ns += permit_count_ * elapsed_ns;
   const std::uint32_t blocked_count = std::min(get_free_count(), released_count_);
   const std::uint32_t idle_count = get_free_count() - blocked_count;
   statistics_.object_wait_worker_ns += blocked_count * elapsed_ns;
-  if (is_halted) {
-    statistics_.leaving_worker_ns += idle_count * elapsed_ns;
-  } else {
-    const std::uint32_t joining_count = std::min(idle_count, permit_count_ - started_count);
-    statistics_.joining_worker_ns += joining_count * elapsed_ns;
-    statistics_.waiting_worker_ns += (idle_count - joining_count) * elapsed_ns;
-  }
+  statistics_.*idle_account += idle_count * elapsed_ns;
 }
 
 WorkStatistics RunPermits::take_statistics() {

@@ -52,8 +52,8 @@ class RunPermits {
   void record_tasks(const WorkStatistics& statistics);
 
   /// Attributes the time of the free permits since the last call. Must precede every change of their count.
-  /// `started_count` is the number of workers that have had work.
-  void account_time(Time now, bool is_halted, std::uint32_t started_count);
+  /// `idle_account` gets the time of those that no blocked thread has released.
+  void account_time(Time now, std::uint64_t WorkStatistics::* idle_account);
   WorkStatistics take_statistics();
 
   [[nodiscard]] std::uint32_t get_free_count() const {

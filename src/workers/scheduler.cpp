@@ -30,7 +30,9 @@ Scheduler::Scheduler(std::uint32_t worker_count, Time start_time)
 }
 
 void Scheduler::advance_time(Time now) {
-  permits_.account_time(now, requests_.is_halted(), started_worker_count_);
+  const auto active_account =
+      has_begun_phase_ ? &WorkStatistics::waiting_worker_ns : &WorkStatistics::joining_worker_ns;
+  permits_.account_time(now, requests_.is_halted() ? &WorkStatistics::leaving_worker_ns : active_account);
   previous_surplus_count_ = permits_.get_surplus_count();
 }
 
@@ -57,13 +59,19 @@ Grants Scheduler::dispatch(Time now) {
 
 void Scheduler::reset(std::uint64_t chunk_origin) {
   chunk_pool_.reset(chunk_origin);
-  requests_.set_paused(false);
+  requests_.set_pause_cause(PauseCause::none);
   requests_.collection_count_.store(chunk_pool_.get_collection_count(), relaxed);
   phase_ = std::make_shared<const Phase>(*phase_);
   thief_worker_count_ = 0;
   started_worker_count_ = 0;
+  has_begun_phase_ = false;
   requests_.is_halted_.store(false, relaxed);
   invalidate_bags();
+}
+
+void Scheduler::begin_phase(const Phase& phase) {
+  phase_ = std::make_shared<const Phase>(phase);
+  has_begun_phase_ = true;
 }
 
 void Scheduler::request_publication() {

@@ -67,7 +67,7 @@ class Scheduler {
 
   // Workers describes these.
   void reset(std::uint64_t chunk_origin);
-  void begin_phase(const Phase& phase) { phase_ = std::make_shared<const Phase>(phase); }
+  void begin_phase(const Phase& phase);
   void request_publication();
   void request_chunks(std::uint32_t thief_worker_count) { thief_worker_count_ = thief_worker_count; }
   Progress collect_progress();
@@ -136,6 +136,7 @@ class Scheduler {
   RunPermits permits_;
   std::vector<ThreadRecord> thread_records_;
   std::shared_ptr<const Phase> phase_ = std::make_shared<const Phase>();
+  bool has_begun_phase_ = false;  ///< Since reset().
   std::uint32_t thief_worker_count_ = 0;
   std::uint32_t publication_request_count_ = 0;
   std::uint32_t started_worker_count_ = 0;    ///< The maximum of count_busy_workers() since reset().

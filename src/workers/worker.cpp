@@ -19,6 +19,17 @@ Chunk make_chunk(EncodedBag bag) {
   return {.bytes = SharedBytes(std::move(bag.bytes)), .priority = bag.priority};
 }
 
+std::uint64_t& get_pause_account(WorkStatistics& statistics, PauseCause cause) {
+  switch (cause) {
+    case PauseCause::output_backlog:
+      return statistics.output_wait_worker_ns;
+    case PauseCause::object_backlog:
+      return statistics.object_wait_worker_ns;
+    default:
+      return statistics.leaving_worker_ns;
+  }
+}
+
 }  // namespace
 
 Worker::Worker(std::uint32_t index, std::shared_ptr<SharedScheduler> scheduler,
@@ -150,9 +161,9 @@ void Worker::run_bag() {
     }
     requests_->record_batch_start(index_, time_);
     serve_requests();
-    if (requests_->is_paused()) {
+    if (const PauseCause cause = requests_->get_pause_cause(); cause != PauseCause::none) {
       std::this_thread::sleep_for(pause_poll_interval);
-      statistics_.waiting_worker_ns += count_nanoseconds(advance_time());
+      get_pause_account(statistics_, cause) += count_nanoseconds(advance_time());
     } else if (!requests_->is_halted()) {
       run_batch(signal);
     }

@@ -95,8 +95,8 @@ Duration WorkerPool::get_oldest_task_age() const {
   return scheduler_->lock()->get_oldest_task_age(WorkerClock::now()).value_or(Duration());
 }
 
-void WorkerPool::set_paused(bool is_paused) {
-  scheduler_->get_requests().set_paused(is_paused);
+void WorkerPool::set_pause_cause(PauseCause cause) {
+  scheduler_->get_requests().set_pause_cause(cause);
 }
 
 WorkerLoad WorkerPool::get_load() const {

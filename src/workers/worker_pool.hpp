@@ -69,7 +69,7 @@ class WorkerPool final : public Workers {
   void stop() override;
   [[nodiscard]] bool has_task_to_finish() const override;
   [[nodiscard]] Duration get_oldest_task_age() const override;
-  void set_paused(bool is_paused) override;
+  void set_pause_cause(PauseCause cause) override;
   [[nodiscard]] WorkerLoad get_load() const override;
 
   /// Releases held progress. Returns the time at which it and the node are to be polled next.

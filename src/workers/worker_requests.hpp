@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "tasks/workers.hpp"
 #include "workers/spin_policy.hpp"
 
 namespace lifeline::detail {
@@ -32,8 +33,10 @@ class WorkerRequests {
   [[nodiscard]] bool is_halted() const { return is_halted_.load(relaxed); }
   [[nodiscard]] const std::atomic<bool>& get_halt_flag() const { return is_halted_; }
 
-  [[nodiscard]] bool is_paused() const { return is_paused_.load(relaxed) || is_backlog_full_.load(relaxed); }
-  void set_paused(bool is_paused) { is_paused_.store(is_paused, relaxed); }
+  [[nodiscard]] PauseCause get_pause_cause() const {
+    return is_backlog_full_.load(relaxed) ? PauseCause::output_backlog : pause_cause_.load(relaxed);
+  }
+  void set_pause_cause(PauseCause cause) { pause_cause_.store(cause, relaxed); }
 
   /// See Scheduler::enable_reserve.
   [[nodiscard]] bool has_reserve() const { return has_reserve_.load(relaxed); }
@@ -85,7 +88,7 @@ class WorkerRequests {
   std::atomic<std::uint32_t> claimed_share_count_ = 0;
   std::atomic<std::uint32_t> surplus_count_ = 0;  ///< That of RunPermits, less the recent claims.
   std::atomic<WorkerClock::time_point> stall_time_ = WorkerClock::time_point::max();
-  std::atomic<bool> is_paused_ = false;
+  std::atomic<PauseCause> pause_cause_ = PauseCause::none;
   std::atomic<bool> is_backlog_full_ = false;  ///< Of the solutions in the chunk pool.
 };
 

@@ -139,6 +139,17 @@ def assert_text_stays_text(page):
     assert {"script", "img", "link"}.isdisjoint(page.tags)
 
 
+def test_report_blames_scarce_tasks_on_waiting_and_not_on_joining(cluster):
+    """Five of six workers never get a task."""
+    cluster.program = "lifeline-leaf-search"
+    cluster.start_launcher("--nodes", 2, "--workers", 3, 1, "--sleep-us", 3_000_000).assert_exit_code(0)
+    text = read_report(cluster, "--job-dir", cluster.job_directory).text
+    joining, waiting = (
+        float(re.search(rf"{label}[^%]*?s(\d+\.\d\d)%", text)[1]) for label in ("Joining", "Waiting for work")
+    )
+    assert waiting > 50 > joining
+
+
 def test_report_is_self_contained_and_keeps_text_as_text(cluster):
     text = write_report_with_markup(cluster).read_text()
     assert_text_stays_text(Page(text))

@@ -75,7 +75,7 @@ def test_find_package_needs_no_header_only_library(prefix, tmp_path):
 def test_archives_define_no_symbol_of_another_library(prefix):
     symbols = run_command("nm", "--demangle", "--defined-only", "--extern-only", *prefix.rglob("*.a"))
     assert "lifeline::detail::run_program" in symbols
-    assert set(re.findall(r"\b(?:(?:CLI|asio|fmt|nlohmann)::|asio_|XXH)\w+", symbols)) == set()
+    assert set(re.findall(r"\b(?:(?:CLI|asio|boost|fmt|nlohmann)::|asio_|XXH)\w+", symbols)) == set()
 
 
 @pytest.mark.parametrize("compiler", ["g++", "clang++-19"])

@@ -83,9 +83,9 @@ TEST(RunPermits, ReleaseWaitsForTheMinimumTime) {
 TEST(RunPermits, WaitForAnObjectCountsOnlyWhileThePermitIsFree) {
   RunPermits permits = make_permits(1ms);
   block_thread(permits, 0);
-  permits.account_time(start_time + 3ns, false, 1);
+  permits.account_time(start_time + 3ns, &WorkStatistics::waiting_worker_ns);
   permits.acquire_permit();
-  permits.account_time(start_time + 10ns, false, 1);
+  permits.account_time(start_time + 10ns, &WorkStatistics::waiting_worker_ns);
   const WorkStatistics statistics = permits.take_statistics();
   EXPECT_EQ(statistics.granted_worker_ns, 10);
   EXPECT_EQ(statistics.object_wait_worker_ns, 3);

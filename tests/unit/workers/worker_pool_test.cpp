@@ -318,5 +318,24 @@ TEST(WorkerPool, ResultDeltasDoNotPileUpAndTimeIsAccountedFor) {
   EXPECT_EQ(statistics.leaving_worker_ns, 0);
 }
 
+TEST(WorkerPool, PauseIsAttributedToItsCause) {
+  const std::array accounts{std::pair(PauseCause::output_backlog, &WorkStatistics::output_wait_worker_ns),
+                            std::pair(PauseCause::object_backlog, &WorkStatistics::object_wait_worker_ns),
+                            std::pair(PauseCause::suspension, &WorkStatistics::leaving_worker_ns)};
+  for (const auto& [cause, paused_account] : accounts) {
+    PoolDriver driver(load_program(ChainWithLeaves{.length = 100}), 1);
+    driver.get_pool().set_pause_cause(cause);
+    driver.begin_phase();
+    while (driver.get_statistics().*paused_account == 0) {
+      driver.get_pool().request_publication();
+      ASSERT_TRUE(driver.wait_until([](const WorkerLoad& load) { return load.has_published; }));
+      driver.commit_progress();
+    }
+    for (const auto& [other_cause, account] : accounts) {
+      EXPECT_EQ(driver.get_statistics().*account > 0, other_cause == cause);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lifeline::detail
