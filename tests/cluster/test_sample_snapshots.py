@@ -78,3 +78,38 @@ def test_snapshot_of_version_1_with_ambiguous_types_is_refused_and_kept(cluster)
     for text in ["ambiguous_snapshot", "TopK<unsigned int, 3ul, std::less", "3ul, std::greater"]:
         assert text in process.read_stderr()
     assert resume_job(cluster, 1)["first_round"] == make_round_result(0, 100, LEAF_COUNT)
+
+
+UPGRADE_PROGRAM = "lifeline-upgrade-search"
+UPGRADE_RESULT = {
+    "result": {"cost": 7, "recorded_task_count": 1},
+    "zero_count": 2,
+    "wide_key_count": 2,
+    "wide_sum_high_bits": 10,
+    "entry": 42,
+}
+
+
+def resume_upgrade_sample(cluster):
+    cluster.run_tool("restart", "--accept-build", "--timeout-s", 0.1).assert_exit_code(0)
+    options = ["--nodes", 3, "--workers", 1, "--json", "--job-dir", cluster.job_directory]
+    return json.loads(cluster.run_process(UPGRADE_PROGRAM, "run", *options).read_stdout())
+
+
+@pytest.fixture(name="upgrade_sample")
+def unpack_upgrade_sample(cluster):
+    shutil.unpack_archive(Path(__file__).parent / "snapshots" / "version-1-upgrade.tar.gz", cluster.directory)
+
+
+@pytest.mark.usefixtures("upgrade_sample")
+def test_version_1_keeps_its_names_and_loses_the_bound_of_a_rolled_back_task(cluster):
+    assert resume_upgrade_sample(cluster)["result"] == UPGRADE_RESULT
+
+
+@pytest.mark.usefixtures("upgrade_sample")
+def test_read_of_a_bound_of_version_1_fails_and_the_job_stays_resumable(cluster, monkeypatch):
+    monkeypatch.setenv("LIFELINE_SAMPLE_READS_BOUND", "1")
+    error = resume_upgrade_sample(cluster)["error"]
+    assert "rolled_back_update_read" in error and '"bound"' in error
+    monkeypatch.delenv("LIFELINE_SAMPLE_READS_BOUND")
+    assert resume_upgrade_sample(cluster)["result"] == UPGRADE_RESULT
