@@ -17,6 +17,8 @@ namespace lifeline::detail {
 struct Phase {
   std::uint64_t index = 0;
   SharedBytes input;  ///< Empty in phase 0.
+  /// Set by a node's workers, from 1. It increases with every phase, and with every rollback of their tasks.
+  std::uint64_t execution_number = 0;
 };
 
 /// Returns nothing while another thread computes the value, and from then on the value at every call.
