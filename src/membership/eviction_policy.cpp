@@ -5,9 +5,6 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr int link_history_lease_count = 30;
-constexpr int outage_history_lease_count = 3;
-
 /// Fewer confirmations could come from an endpoint that is connected for a moment between two outages.
 constexpr std::uint32_t required_confirmation_count = 3;
 
@@ -171,18 +168,19 @@ void EvictionPolicy::remove_obsolete_entries() {
   });
   std::erase_if(stragglers_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
   std::erase_if(suspected_link_times_, [&](const auto& entry) {
-    return context_.get_time() - entry.second > context_.get_settings().lease * outage_history_lease_count ||
+    return context_.get_time() - entry.second > context_.get_settings().get_outage_history_duration() ||
            view.find_member(entry.first.first) == nullptr || view.find_member(entry.first.second) == nullptr;
   });
   std::erase_if(broken_link_times_, [&](const auto& entry) {
-    return context_.get_time() - entry.second > context_.get_settings().lease * link_history_lease_count;
+    return context_.get_time() - entry.second > context_.get_settings().get_link_history_duration();
   });
 }
 
 /// Once a link has been confirmed as broken for a quarter of a lease, chooses the endpoint with broken links
 /// to the most processes, now and recently. So one faulty node cannot get its peers evicted one by one and
-/// remain as the only replica, and it is recognized when it joins again. Among equals it chooses the one with
-/// more links that were silent a moment ago: the link may be the last one to recover from that node's outage.
+/// remain as the only replica, and it is recognized when it joins again. Among equals it chooses one that
+/// reports an outage (R50), and then the one with more links that were silent a moment ago: the link may be
+/// the last one to recover from that node's outage.
 std::optional<Eviction> EvictionPolicy::choose_endpoint() {
   const Time now = context_.get_time();
   std::vector<Eviction> candidates;
@@ -211,8 +209,8 @@ std::optional<Eviction> EvictionPolicy::choose_endpoint() {
     const auto suspected_link_count =
         std::ranges::count_if(std::views::keys(suspected_link_times_),
                               [node](const Link& link) { return link.first == node || link.second == node; });
-    return std::tuple(peer_count, suspected_link_count, node != context_.get_self(),
-                      !leaves_single_replica(node), !view.is_voter(node), node);
+    return std::tuple(peer_count, detector_.was_isolated(node), suspected_link_count,
+                      node != context_.get_self(), !leaves_single_replica(node), !view.is_voter(node), node);
   });
 }
 

@@ -9,6 +9,7 @@ FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
       messenger_(messenger),
       next_check_time_(context.get_time()),
       last_poll_time_(context.get_time()),
+      last_answer_time_(context.get_time()),
       quorum_tracker_(context),
       last_node_id_(context.get_view().last_node_id) {
   messenger.register_handler(this, &FailureDetector::on_ping);
@@ -148,6 +149,7 @@ void FailureDetector::on_wrong_recipient(NodeId node, ProcessNonce nonce) {
 void FailureDetector::on_joiner_answer(NodeId node, ProcessNonce nonce) {
   on_wrong_recipient(node, nonce);
   if (const auto entry = peers_.find(node); entry != peers_.end()) {
+    discount_own_outage(entry->second);
     entry->second.first_unanswered_time = never;
   }
 }
@@ -159,7 +161,9 @@ void FailureDetector::record_epoch(NodeId node, Epoch epoch) {
 }
 
 void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
-  messenger_.reply(sender, Pong{.ping_send_time = ping.send_time, .quorum = make_quorum_report()});
+  messenger_.reply(sender, Pong{.ping_send_time = ping.send_time,
+                                .quorum = make_quorum_report(),
+                                .was_isolated = was_isolated(context_.get_self())});
   const auto entry = peers_.find(sender.id);
   // A confirmation may have been delayed, so it does not outweigh this node's own unanswered pings.
   if (!ping.confirmation || entry == peers_.end() ||
@@ -183,6 +187,7 @@ void FailureDetector::on_pong(const Sender& sender, const Pong& pong) {
   if (const auto entry = peers_.find(sender.id); entry != peers_.end()) {
     record_answer(entry->second);
     entry->second.lacks_quorum = pong.quorum.lacks_quorum;
+    entry->second.was_isolated = pong.was_isolated;
   }
 }
 
@@ -200,6 +205,7 @@ void FailureDetector::poll() {
       watch_node(voter);
     }
   }
+  last_answer_time_ = peers_.empty() ? now : last_answer_time_;
   replace_dead_neighbors();
   std::erase_if(peers_, [now](const auto& entry) {
     return !entry.second.is_neighbor && entry.second.frequent_end_time <= now;
@@ -245,11 +251,13 @@ void FailureDetector::discount_own_stall() {
 // R3: if all peers were silent, the outage was this node's own. Each connection then needs time to recover.
 void FailureDetector::discount_own_outage(const Peer& answering_peer) {
   const Time now = context_.get_time();
-  const Duration outage_timeout = context_.get_settings().get_outage_timeout();
-  if (answering_peer.first_unanswered_time > now - outage_timeout ||
-      std::ranges::any_of(std::views::values(peers_), [&](const Peer& peer) {
-        return peer.has_answered && peer.last_answer_time > now - outage_timeout;
-      })) {
+  const bool ends_isolation = is_isolated();
+  last_answer_time_ = now;
+  if (!ends_isolation) {
+    return;
+  }
+  last_isolation_time_ = now;
+  if (answering_peer.first_unanswered_time > now - context_.get_settings().get_outage_timeout()) {
     return;
   }
   context_.trace_branch("own_outage_discounted");
@@ -261,6 +269,28 @@ void FailureDetector::discount_own_outage(const Peer& answering_peer) {
     peer.next_ping_time = {};
   }
   schedule_check(now);
+}
+
+bool FailureDetector::is_isolated() const {
+  return context_.get_time() - last_answer_time_ >= context_.get_settings().get_outage_timeout();
+}
+
+bool FailureDetector::was_isolated(NodeId node) const {
+  if (node == context_.get_self()) {
+    return is_isolated() ||
+           last_isolation_time_ > context_.get_time() - context_.get_settings().get_outage_history_duration();
+  }
+  const auto entry = peers_.find(node);
+  return entry != peers_.end() && entry->second.was_isolated;
+}
+
+// R50: no other voter can tell the only one that the outage is its own. With one peer, nothing can.
+Duration FailureDetector::get_accusation_timeout() const {
+  const View& view = context_.get_view();
+  const bool is_only_voter = view.voters.size() == 1 && view.is_voter(context_.get_self());
+  return is_only_voter && view.members.size() > 2 && is_isolated()
+             ? context_.get_settings().get_isolated_accusation_timeout()
+             : context_.get_settings().lease;
 }
 
 void FailureDetector::poll_peer(NodeId node, Peer& peer) {
@@ -288,11 +318,11 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
   if (silence >= settings.get_suspicion_timeout()) {
     suspicions_.push_back({.observer = context_.get_self(),
                            .suspect = node,
-                           .is_accusation = silence >= settings.lease,
+                           .is_accusation = silence >= get_accusation_timeout(),
                            .has_exited = peer.has_exited()});
   }
   for (const Duration threshold :
-       {settings.get_takeover_timeout(), settings.get_suspicion_timeout(), settings.lease}) {
+       {settings.get_takeover_timeout(), settings.get_suspicion_timeout(), get_accusation_timeout()}) {
     if (silence < threshold) {
       schedule_check(now + (threshold - silence));
     }
@@ -304,12 +334,12 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
 Duration FailureDetector::get_first_contact_allowance() const {
   constexpr std::ptrdiff_t large_member_count = 64;
   const std::ptrdiff_t member_count = std::ssize(context_.get_view().members);
-  return context_.get_settings().lease * std::min(member_count, large_member_count) / large_member_count;
+  return context_.get_settings().get_max_first_contact_extension() *
+         std::min(member_count, large_member_count) / large_member_count;
 }
 
-// A joiner gets new neighbors until it is established, which takes up to three leases.
 void FailureDetector::disable_first_contact_allowance() {
-  allowance_start_time_ = context_.get_time() + context_.get_settings().lease * 4;
+  allowance_start_time_ = context_.get_time() + context_.get_settings().get_integration_duration();
 }
 
 Duration FailureDetector::get_silence(NodeId node) const {

@@ -63,6 +63,10 @@ class FailureDetector {
   /// The time since the latest answer of `node`; nothing if it is not responsive.
   [[nodiscard]] std::optional<Duration> find_answer_age(NodeId node) const;
 
+  /// Whether `node`, which is this node or a watched one, has recently had no answer from any peer for the
+  /// outage timeout.
+  [[nodiscard]] bool was_isolated(NodeId node) const;
+
   /// The first voter that this voter reaches and that reaches a majority; `none` if there is no such voter.
   [[nodiscard]] NodeId get_coordinator() const;
 
@@ -90,6 +94,7 @@ class FailureDetector {
     Time last_answer_time{};
     Epoch epoch = 0;
     bool has_answered = false;
+    bool was_isolated = false;  ///< By its latest pong.
     // Since its last answer:
     bool is_refusing = false;
     bool has_closed = false;  ///< Its host has sent a FIN.
@@ -112,6 +117,8 @@ class FailureDetector {
   void update_peers_at(const Address& address, Function update);
   [[nodiscard]] bool is_reachable(NodeId node) const;
   [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] bool is_isolated() const;
+  [[nodiscard]] Duration get_accusation_timeout() const;
   [[nodiscard]] QuorumReport make_quorum_report() const;
   [[nodiscard]] Duration get_first_contact_allowance() const;
 
@@ -121,6 +128,8 @@ class FailureDetector {
   std::vector<Suspicion> suspicions_;
   Time next_check_time_;
   Time last_poll_time_;
+  Time last_answer_time_;  ///< Of any peer, or the latest check without peers.
+  Time last_isolation_time_ = Time::min();
   Time allowance_start_time_{};  ///< A first contact that began earlier gets no allowance.
   QuorumTracker quorum_tracker_;
   NodeId last_node_id_;

@@ -46,6 +46,18 @@ struct JobSettings {
   [[nodiscard]] constexpr Duration get_outage_timeout() const { return lease / 2; }
   /// A connection without acknowledgements is replaced after this time.
   [[nodiscard]] constexpr Duration get_connection_stall_timeout() const { return lease / 2; }
+  /// Added to the lease of a peer that has never answered, in a job of 64 members or more.
+  [[nodiscard]] constexpr Duration get_max_first_contact_extension() const { return lease; }
+  /// Replaces the lease at the only voter while none of its peers answers.
+  [[nodiscard]] constexpr Duration get_isolated_accusation_timeout() const { return lease * 2; }
+  /// How long after its admission a joiner can get new neighbors.
+  [[nodiscard]] constexpr Duration get_integration_duration() const { return lease * 4; }
+  /// How long an outage of a node, and a broken link, count when an endpoint of a broken link is chosen.
+  [[nodiscard]] constexpr Duration get_outage_history_duration() const { return lease * 3; }
+  [[nodiscard]] constexpr Duration get_link_history_duration() const { return lease * 30; }
+  /// The range of the delay before a node that is evicted for a broken link joins again.
+  [[nodiscard]] constexpr Duration get_min_rejoin_delay() const { return lease / 2; }
+  [[nodiscard]] constexpr Duration get_max_rejoin_delay() const { return lease * 4; }
 };
 
 // All timeouts are proportional to the lease, so the default stands for every lease.
@@ -69,6 +81,15 @@ static_assert(settings.get_connection_stall_timeout() + 2 * settings.get_heartbe
               "a ping on a new connection is answered before the accusation");
 static_assert(settings.get_idle_ping_interval() + settings.lease < 2 * settings.lease,
               "a node that only replication links watch is accused within two leases");
+static_assert(settings.get_heartbeat_interval() + settings.get_outage_timeout() < settings.lease,
+              "the only voter notices its isolation before it would accuse a peer");
+static_assert(settings.lease + settings.get_max_first_contact_extension() + settings.get_suspicion_timeout() <
+                  settings.get_outage_history_duration(),
+              "an outage is remembered until its last link is confirmed as broken");
+static_assert(settings.get_max_rejoin_delay() + settings.get_integration_duration() +
+                      settings.get_outage_history_duration() <
+                  settings.get_link_history_duration(),
+              "a node that returns with a broken link is recognized");
 }  // namespace timeout_relations
 
 /// Where a run writes its solutions. It differs from the problem's path once the files have been moved.

@@ -93,6 +93,7 @@ struct Pong {
   static constexpr Lane lane = Lane::control;
   Time ping_send_time{};
   QuorumReport quorum;
+  bool was_isolated = false;  ///< See FailureDetector::was_isolated.
 };
 
 struct Suspicion {

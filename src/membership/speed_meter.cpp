@@ -5,9 +5,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A stopped process shows only as the delay of its timers, so a late tick makes them this frequent.
+/// A stopped process shows only as the delay of its timers, so they become this frequent after a delay that
+/// the network thread has not spent running or waiting for a CPU.
 constexpr Duration frequent_tick_interval = 5ms;
 constexpr Duration min_suspicious_tick_delay = 50ms;
+
+/// After a sample below `min_ample_cpu_share`, no CPU test runs for this many samples.
+constexpr int scarce_cpu_sample_count = 18;
 
 /// A link with less traffic in a sample is not in use, or has an outage, which is the failure detector's job.
 constexpr std::uint64_t min_traffic_bytes = std::uint64_t{32} << 10U;
@@ -59,9 +63,6 @@ void SpeedMeter::poll_tick() {
   const Duration sample_interval = get_sample_interval(context_.get_settings());
   if (now >= tick_time_) {
     stall_time_ += now - tick_time_;
-    if (now - tick_time_ >= min_suspicious_tick_delay) {
-      frequent_tick_end_time_ = now + 2 * sample_interval;
-    }
     tick_time_ = never;
   }
   tick_time_ = std::min(tick_time_, now < frequent_tick_end_time_ ? now + frequent_tick_interval
@@ -86,10 +87,17 @@ std::optional<SpeedSample> SpeedMeter::poll(const std::function<std::vector<Node
   const Reading reading = take_reading();
   const Reading start = std::exchange(sample_start_, reading);
   const ResourceUsage usage = reading.usage - start.usage;
-  SpeedSample sample{
-      .duration = now - start.time,
-      .cpu_share = compute_cpu_share(usage, reading.stall_time - start.stall_time, now - start.time),
-      .has_late_echo = small_echo_.has_value()};
+  const Duration stall_time = reading.stall_time - start.stall_time;
+  SpeedSample sample{.duration = now - start.time,
+                     .cpu_share = compute_cpu_share(usage, stall_time, now - start.time),
+                     .has_late_echo = small_echo_.has_value()};
+  if (stall_time - usage.network_thread.get_demand() >= min_suspicious_tick_delay) {
+    frequent_tick_end_time_ = now + 2 * interval;
+    poll_tick();
+  }
+  if (sample.cpu_share.value_or(1) < min_ample_cpu_share) {
+    next_cpu_test_time_ = now + scarce_cpu_sample_count * interval;
+  }
   small_echo_.reset();
   const bool has_traffic = usage.sent_bytes + usage.received_bytes >= min_traffic_bytes;
   if (link_test_) {
@@ -114,7 +122,13 @@ void SpeedMeter::add_link_speed(SpeedSample& sample, const Reading& reading) {
   }
 }
 
+// R51: on a host whose CPU time is scarce, the load of a test makes other nodes slow, which request more
+// tests.
 void SpeedMeter::start_cpu_test() {
+  if (context_.get_time() < next_cpu_test_time_) {
+    return;
+  }
+  context_.trace_branch("cpu_test_started");
   const Duration duration = 2 * get_sample_interval(context_.get_settings());
   frequent_tick_end_time_ = context_.get_time() + duration;
   context_.get_environment().start_cpu_load(duration);
@@ -127,9 +141,16 @@ void SpeedMeter::start_link_test(std::vector<NodeId> peers) {
     }
     return;
   }
+  if (link_test_->end) {
+    return;
+  }
+  // These probes follow the test's echoes, so they end the test early only if those were lost.
+  for (const NodeId peer : link_test_->peers) {
+    messenger_.send_echo(peer, 0);
+  }
   const auto peer = std::ranges::find_if(
       peers, [this](NodeId id) { return std::ranges::count(link_test_->peers, id) == 0; });
-  if (peer != peers.end() && !link_test_->end) {
+  if (peer != peers.end()) {
     link_test_->peers.push_back(*peer);
     messenger_.send_echo(*peer, test_echo_bytes);
   }

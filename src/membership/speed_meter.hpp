@@ -30,17 +30,21 @@ class SpeedMeter {
   /// A link that returns a test's echo sooner is fast enough, whatever the speed of the others.
   static constexpr Duration min_slow_echo_time = std::chrono::milliseconds(100);
 
+  /// Samples below this share vary widely, since time slices are uneven.
+  static constexpr double min_ample_cpu_share = 0.25;
+
   SpeedMeter(MemberContext& context, Messenger& messenger);
 
   /// Returns a sample if one has ended. `choose_peers` returns the members that get the next small echo.
   std::optional<SpeedSample> poll(const std::function<std::vector<NodeId>()>& choose_peers);
 
-  /// Makes sure that the next samples have a `cpu_share`, also on an idle node.
+  /// Makes sure that the next samples have a `cpu_share`, also on an idle node. Does nothing if a recent
+  /// sample was below `min_ample_cpu_share`.
   void start_cpu_test();
 
-  /// Adds one of `peers` if a test is running, since its peers may have failed.
+  /// If a test is running, probes its peers and adds one of `peers`, since echoes can be lost and peers can
+  /// fail.
   void start_link_test(std::vector<NodeId> peers);
-  void cancel_link_test() { link_test_.reset(); }
 
  private:
   struct Reading {
@@ -66,6 +70,7 @@ class SpeedMeter {
   Messenger& messenger_;
   Time tick_time_;
   Time frequent_tick_end_time_{};
+  Time next_cpu_test_time_{};
   Duration stall_time_{};  ///< The sum of the delays of all ticks.
   Reading sample_start_;
   std::optional<Echoes> small_echo_;

@@ -6,8 +6,8 @@ namespace lifeline::detail {
 namespace {
 
 constexpr double max_slow_cpu_ratio = 0.1;
-/// Time slices are uneven, so a sample up to this share continues a streak, whose mean decides.
-constexpr double max_streak_cpu_share = 0.25;
+/// A sample up to this share continues a streak, whose mean decides.
+constexpr double max_streak_cpu_share = SpeedMeter::min_ample_cpu_share;
 /// Higher than the CPU's, because a short test underestimates a fast link, and not a saturated one.
 constexpr double max_slow_link_ratio = 0.25;
 
@@ -103,9 +103,6 @@ void StragglerDetector::poll() {
                                           .is_link_slow = has_slow_link(*sample)});
   }
   const Time now = context_.get_time();
-  if (!comparison_ && sample->link.value_or(LinkSpeed{.echo_time = never}).echo_time >= get_period()) {
-    meter_.cancel_link_test();  // Its echoes may be lost.
-  }
   if (now < next_comparison_time_) {
     return;
   }

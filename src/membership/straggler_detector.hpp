@@ -54,7 +54,7 @@ class StragglerDetector {
     std::map<NodeId, SpeedReply> replies;  ///< Has a key for each neighbor that is asked.
     Streak cpu;
     Streak link;
-    /// The samples of `link` in which a neighbor answered. In an outage, echoes are late and none does.
+    /// The samples of `link` in which most neighbors answered. In an outage, echoes are late too.
     std::uint32_t answered_sample_count = 0;
     Duration cpu_time{};  ///< The CPU shares of `cpu`, each times its sample's duration.
   };

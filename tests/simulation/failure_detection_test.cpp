@@ -299,6 +299,36 @@ TEST_P(FailureDetection, LastLinkToRecoverFromAnOutageDoesNotEvictItsOtherEndpoi
   EXPECT_GT(count_branch("link_endpoint_evicted"), 0);
 }
 
+TEST_P(FailureDetection, R50OnlyVoterThatIsIsolatedForOverALeaseEvictsNobody) {
+  start_run(3, 8s);
+  const ProcessList voters = get_processes(get_view().voters);
+  get_faults().crash_processes({voters.at(2)}, CloseMode::reset);
+  wait_until([&] { return get_view().voters.size() == 1; });
+  const Process& joiner = get_cluster().start_process();
+  wait_until([&] { return get_view().find_process(joiner.get_nonce()) != nullptr; });
+  get_faults().isolate_processes({voters.at(0)}, get_lease() * 3 / 2);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(count_fencings(), 0);
+}
+
+TEST_P(FailureDetection, R50EndpointReportsItsOutageToACoordinatorThatMissedIt) {
+  start_run(12, 8s);
+  const auto [lowest_id, highest_id] = std::ranges::minmax(get_view().voters | std::views::drop(1));
+  Process& impaired = get_cluster().get_process(lowest_id);
+  Process& healthy = get_cluster().get_process(highest_id);
+  get_faults().block_packets(
+      {.matches = [](const Packet& packet) { return packet.get_type() == MessageType::report; }}, {&impaired},
+      2s);
+  get_faults().block_packets(
+      {.matches = [](const Packet& packet) { return packet.get_type() == MessageType::probe_reply; }},
+      {&impaired}, 2s);
+  lose_outbound_packets(impaired, healthy, 3s);
+  get_cluster().run_for(1600ms);
+  get_faults().crash_processes({&get_coordinator()}, CloseMode::reset);
+  expect_no_fencing(healthy);
+  EXPECT_GT(count_branch("link_endpoint_evicted"), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FailureDetection, get_scenario_seeds());
 
 }  // namespace

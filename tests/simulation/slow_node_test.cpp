@@ -100,6 +100,40 @@ TEST_P(SlowNode, NodeThatIsCutOffDuringALinkTestReturnsAtOnce) {
   EXPECT_EQ(process.get_history().straggler_count, 0);
 }
 
+// Each asks the other for link tests, which then go to unreachable peers, and their echoes are the traffic.
+TEST_P(SlowNode, NeighborsThatAreCutOffTogetherAreNoStragglers) {
+  start_run_with_traffic(10, 12s);
+  Process& first = *get_non_voters().front();
+  Process& second = get_cluster().get_process(get_config(get_task_shard(first)).replicas.back());
+  wait_for_packet([&](const Packet& packet) {
+    return packet.source == first.get_endpoint() && packet.get_type() == MessageType::echo_request;
+  });
+  get_faults().isolate_processes({&first, &second}, 5700ms, {.direction = Direction::inbound});
+  expect_fencing_count(2);
+  EXPECT_EQ(first.get_history().straggler_count + second.get_history().straggler_count, 0);
+}
+
+TEST_P(SlowNode, LostEchoesDoNotMakeALinkLookSlow) {
+  start_run_with_traffic(4, 12s);
+  Process& process = *get_cluster().get_live_processes().back();
+  const auto is_echo = [&](const Packet& packet) {
+    return packet.source == process.get_endpoint() && packet.get_type() == MessageType::echo_request;
+  };
+  wait_for_packet(is_echo);
+  get_faults().block_packets({.matches = is_echo}, {&process}, 1500ms);
+  expect_fencing_count(0);
+}
+
+TEST_P(SlowNode, R51NodesThatLackCpuTimeAddNoTestLoad) {
+  start_run(8, 5s);
+  get_faults().throttle_workers(get_cluster().get_live_processes(), 15s, 0.02);
+  get_cluster().run_for(1s);
+  const std::uint64_t test_count = count_branch("cpu_test_started");
+  wait_for_branch("slow_node_has_slow_neighbors");
+  EXPECT_EQ(count_branch("cpu_test_started"), test_count);
+  expect_fencing_count(0);
+}
+
 TEST_P(SlowNode, NodeWithAThirdOfTheSpeedStays) {
   start_run_with_traffic(6, 10s);
   Process& slow = *get_non_voters().front();
