@@ -170,7 +170,8 @@ TEST(TaskMachine, RestoresEveryKindOfRecordAndPayloadOfFormatVersion1) {
                                    encode(no_chunks, Number{5}, Number{0}, std::uint32_t{0},
                                           std::vector{std::pair(ShardId::none, Bytes("1\n"))})};
   TestShard shard;
-  const std::vector<Bytes> pieces = upgrade_task_shard(records, {ShardKind::tasks});
+  const std::vector<Bytes> pieces =
+      upgrade_task_shard(records, {ShardKind::tasks}, [](BytesView batch) { return Bytes(batch); });
   for (const Bytes& piece : pieces | std::views::drop(1)) {
     shard.get_machine().restore_piece(piece);
   }
