@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "keys/key_hash.hpp"
+#include "keys/record_queue.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -18,12 +19,33 @@ struct HashedRecord {
 
 }  // namespace
 
-void KeyIndex::insert_records(RecordFormat format, BytesView records, Bytes& winners) {
-  if (format == RecordFormat::words) {
-    words_.insert_words(records, winners);
-  } else {
-    insert_general_records(records, winners);
+RecordBlocks KeyIndex::insert_blocks(const RecordBlocks& blocks) {
+  RecordBlocks output;
+  Bytes winners;
+  for (const RecordFormat format : {RecordFormat::words, RecordFormat::general}) {
+    const auto close_block = [&](std::size_t size) {
+      if (size > 0) {
+        output.push_back({format, SharedBytes(winners.substr(0, size))});
+        winners.erase(0, size);
+      }
+    };
+    for (const RecordBlock& block : blocks) {
+      if (block.format != format) {
+        continue;
+      }
+      const std::size_t previous_size = winners.size();
+      if (format == RecordFormat::words) {
+        words_.insert_words(block.bytes.get_view(), winners);
+      } else {
+        insert_general_records(block.bytes.get_view(), winners);
+      }
+      if (winners.size() > record_block_size) {
+        close_block(format == RecordFormat::words ? record_block_size : previous_size);
+      }
+    }
+    close_block(winners.size());
   }
+  return output;
 }
 
 void KeyIndex::insert_general_records(BytesView records, Bytes& winners) {
@@ -55,17 +77,18 @@ void KeyIndex::insert_general_records(BytesView records, Bytes& winners) {
   insert_group();
 }
 
-void KeyIndex::restore_blocks(const RecordBlocks& blocks) {
+void KeyIndex::reserve_blocks(const RecordBlocks& blocks) {
   std::size_t word_count = words_.get_key_count();
   for (const RecordBlock& block : blocks) {
     word_count += block.format == RecordFormat::words ? block.bytes.size() / word_size : 0;
   }
   words_.reserve_keys(word_count);
-  Bytes winners;
-  for (const RecordBlock& block : blocks) {
-    winners.clear();
-    insert_records(block.format, block.bytes.get_view(), winners);
-  }
+}
+
+bool KeyIndex::is_quick_insertion(std::size_t byte_count) const {
+  const std::size_t max_key_count = byte_count / word_size;
+  return byte_count <= max_inline_record_bytes && words_.is_quick_insertion(max_key_count) &&
+         other_keys_.is_quick_insertion(max_key_count);
 }
 
 }  // namespace lifeline::detail

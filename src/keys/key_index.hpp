@@ -9,11 +9,17 @@ namespace lifeline::detail {
 /// the cost. Keys are compared exactly.
 class KeyIndex {
  public:
-  /// Inserts `records`, and appends the winners to `winners` in the same format.
-  void insert_records(RecordFormat format, BytesView records, Bytes& winners);
+  /// Inserts the records of `blocks`, and returns the winners.
+  RecordBlocks insert_blocks(const RecordBlocks& blocks);
 
-  /// Inserts the records of `blocks`, which are known to be mostly distinct.
-  void restore_blocks(const RecordBlocks& blocks);
+  /// Makes room for the keys of `blocks`, which are known to be distinct.
+  void reserve_blocks(const RecordBlocks& blocks);
+
+  /// Whether it takes only microseconds to insert `byte_count` bytes of records.
+  [[nodiscard]] bool is_quick_insertion(std::size_t byte_count) const;
+
+  /// Whether it takes less than a millisecond to rehash or to free the index.
+  [[nodiscard]] bool is_small() const { return get_memory_bytes() <= max_small_table_bytes; }
 
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return words_.get_memory_bytes() + other_keys_.get_memory_bytes();

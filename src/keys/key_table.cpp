@@ -16,7 +16,7 @@ constexpr std::size_t max_length_size = 10;
 }  // namespace
 
 bool KeyTable::insert_record(const KeyRecord& record, std::uint64_t hash) {
-  if (4 * key_count_ >= 3 * slot_count_) {
+  if (is_full(key_count_)) {
     grow_slots();
   }
   auto* const slots = memory_.get_slots<Slot>();

@@ -18,6 +18,11 @@ class KeyTable {
   void prefetch_slot(std::uint64_t hash) const;
   void prefetch_entry(std::uint64_t hash) const;
 
+  /// Whether `key_count` further keys cause no rehash of a large table.
+  [[nodiscard]] bool is_quick_insertion(std::size_t key_count) const {
+    return slot_count_ * sizeof(Slot) <= max_small_table_bytes || !is_full(key_count_ + key_count);
+  }
+
   [[nodiscard]] std::size_t get_memory_bytes() const { return (slot_count_ * sizeof(Slot)) + entry_bytes_; }
 
  private:
@@ -25,6 +30,8 @@ class KeyTable {
     std::uint64_t hash;
     char* entry;  ///< A record without a task, in the general format. Null in an empty slot.
   };
+
+  [[nodiscard]] bool is_full(std::size_t key_count) const { return 4 * key_count >= 3 * slot_count_; }
 
   /// Returns the first slot from `index` on that is empty or has `hash`.
   [[nodiscard]] std::size_t find_slot(std::uint64_t hash, std::size_t index) const;

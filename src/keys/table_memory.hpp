@@ -5,6 +5,9 @@
 
 namespace lifeline::detail {
 
+/// A table of up to this size is rehashed in less than a millisecond.
+inline constexpr std::size_t max_small_table_bytes = std::size_t{256} << 10U;
+
 /// The zeroed memory of a hash table, aligned to a cache line. A large one has huge pages, without which most
 /// lookups would also miss the TLB.
 class TableMemory {

@@ -1,37 +1,105 @@
 #include "keys/word_set.hpp"
 
 #include <algorithm>
+#include <bit>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "keys/key_hash.hpp"
 
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
 namespace lifeline::detail {
 namespace {
 
-constexpr std::size_t slot_count = 8;
+using Bucket = WordSet::Bucket;
+
+constexpr std::size_t slot_count = std::tuple_size_v<Bucket>;
 constexpr std::size_t max_keys_per_bucket = 7;
 /// A smaller table doubles. A larger one grows by a third, which keeps two thirds of its slots in use.
 constexpr std::size_t min_dense_bucket_count = std::size_t{1} << 14U;
-/// The keys whose hashes are computed together.
-constexpr std::size_t group_size = 512;
-constexpr std::size_t prefetch_distance = 32;
+/// The keys whose cache misses overlap.
+constexpr std::size_t group_size = 1024;
+constexpr std::size_t prefetch_distance = 48;
 
-struct BucketScan {
-  bool has_hash = false;
-  std::size_t used_count = 0;
+struct Probe {
+  std::uint64_t word;
+  std::uint64_t hash;
+  Bucket* bucket;
 };
 
-/// Has no branch, since the outcome is unpredictable.
-BucketScan scan_bucket(const std::array<std::uint64_t, slot_count>& bucket, std::uint64_t hash) {
-  std::size_t match_count = 0;
-  std::size_t used_count = 0;
-#pragma GCC unroll 8
-  for (const std::uint64_t slot : bucket) {
-    match_count += slot == hash ? 1 : 0;
-    used_count += slot != 0 ? 1 : 0;
+// NOLINTBEGIN(*-pro-bounds-constant-array-index, *-pro-type-member-init, portability-simd-intrinsics)
+
+/// These return the first slot that is empty or holds `hash`, or `slot_count`. They have no branch, since the
+/// outcome is unpredictable.
+std::size_t find_slot(const Bucket& bucket, std::uint64_t hash) {
+  std::size_t index = slot_count;
+  for (std::size_t slot = slot_count; slot-- > 0;) {
+    index = std::min(bucket[slot], bucket[slot] ^ hash) == 0 ? slot : index;
   }
-  return {match_count != 0, used_count};
+  return index;
+}
+
+#ifdef __x86_64__
+[[gnu::target("avx2")]] std::size_t find_slot_with_avx2(const Bucket& bucket, std::uint64_t hash) {
+  const __m256i hashes = _mm256_set1_epi64x(static_cast<std::int64_t>(hash));
+  unsigned mask = 1U << slot_count;
+  for (const unsigned first : {0U, 4U}) {
+    const __m256i slots = _mm256_load_si256(reinterpret_cast<const __m256i*>(&bucket[first]));
+    const __m256i matches =
+        _mm256_or_si256(_mm256_cmpeq_epi64(slots, hashes), _mm256_cmpeq_epi64(slots, _mm256_setzero_si256()));
+    mask |= static_cast<unsigned>(_mm256_movemask_pd(_mm256_castsi256_pd(matches))) << first;
+  }
+  return static_cast<std::size_t>(std::countr_zero(mask));
+}
+#endif
+
+/// Inserts the first `count` of `probes`, and returns the end of the new words in `output`. Each pass looks
+/// at one bucket for each key, and keeps those whose bucket is full. All further `probes` must have a bucket.
+template <auto FindSlot>
+[[gnu::always_inline]] inline char* run_probes(Probe* probes, std::size_t count, std::span<Bucket> buckets,
+                                               char* output) {
+  std::uint64_t unused_slot = 0;
+  while (count > 0) {
+    std::size_t kept_count = 0;
+    for (std::size_t index = 0; index < count; ++index) {
+      __builtin_prefetch(probes[index + prefetch_distance].bucket);
+      const auto [word, hash, bucket] = probes[index];
+      const std::size_t slot_index = FindSlot(*bucket, hash);
+      const std::size_t is_full = slot_index / slot_count;
+      std::uint64_t* const slot = &(*bucket)[slot_index % slot_count];
+      const std::size_t is_new = *slot == 0 ? 1 : 0;
+      // A duplicate leaves its cache line clean.
+      *std::array{&unused_slot, slot}[is_new] = hash;
+      std::memcpy(output, &word, word_size);
+      output += is_new * word_size;
+      Bucket* const next_bucket = bucket == &buckets.back() ? buckets.data() : bucket + is_full;
+      __builtin_prefetch(next_bucket);
+      probes[kept_count] = {word, hash, next_bucket};
+      kept_count += is_full;
+    }
+    count = kept_count;
+  }
+  return output;
+}
+
+#ifdef __x86_64__
+[[gnu::target("avx2"), gnu::flatten]] char* run_probes_with_avx2(Probe* probes, std::size_t count,
+                                                                 std::span<Bucket> buckets, char* output) {
+  return run_probes<find_slot_with_avx2>(probes, count, buckets, output);
+}
+#endif
+
+char* run_fastest_probes(Probe* probes, std::size_t count, std::span<Bucket> buckets, char* output) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) {
+    return run_probes_with_avx2(probes, count, buckets, output);
+  }
+#endif
+  return run_probes<find_slot>(probes, count, buckets, output);
 }
 
 }  // namespace
@@ -43,72 +111,46 @@ void WordSet::insert_words(BytesView words, Bytes& new_words) {
   while (!words.empty()) {
     const BytesView group = words.substr(0, group_size * word_size);
     reserve_keys(key_count_ + (group.size() / word_size));
-    output = insert_group(group, output);
+    char* const end = insert_group(group, output);
+    key_count_ += static_cast<std::size_t>(end - output) / word_size;
+    output = end;
     words.remove_prefix(group.size());
   }
   new_words.resize(static_cast<std::size_t>(output - new_words.data()));
 }
 
-// NOLINTBEGIN(cppcoreguidelines-pro-bounds-constant-array-index, cppcoreguidelines-pro-type-member-init)
 char* WordSet::insert_group(BytesView words, char* output) {
-  auto* const buckets = memory_.get_slots<Bucket>();
-  const std::size_t bucket_count = bucket_count_;
-  const std::size_t count = words.size() / word_size;
-  std::array<std::uint64_t, group_size> hashes;
-  std::array<Bucket*, group_size + prefetch_distance> homes;
-  for (std::size_t index = 0; index < count; ++index) {
-    hashes[index] = hash_word(load_word(&words[index * word_size]));
-    homes[index] = &buckets[scale_hash(hashes[index], bucket_count)];
+  const std::span buckets(memory_.get_slots<Bucket>(), bucket_count_);
+  std::array<Probe, group_size + prefetch_distance> probes;
+  std::size_t count = 0;
+  for (std::size_t offset = 0; offset < words.size(); offset += word_size) {
+    const std::uint64_t word = load_word(&words[offset]);
+    if (const std::uint64_t hash = hash_word(word); hash != 0) [[likely]] {
+      probes[count++] = {word, hash, &buckets[scale_hash(hash, buckets.size())]};
+    } else if (!std::exchange(has_zero_hash_, true)) {
+      output = std::copy_n(&words[offset], word_size, output);
+    }
   }
   for (std::size_t index = 0; index < prefetch_distance; ++index) {
-    homes[count + index] = buckets;
-    __builtin_prefetch(homes[index], 1);
+    probes[count + index].bucket = buckets.data();
+    __builtin_prefetch(probes[index].bucket);
   }
-  char* const first_output = output;
-  // A key whose bucket is full waits for the prefetch of the next one.
-  std::array<std::uint16_t, group_size> deferred;
-  std::size_t deferred_count = 0;
-  std::uint64_t unused_slot = 0;
-  for (std::size_t index = 0; index < count; ++index) {
-    __builtin_prefetch(homes[index + prefetch_distance], 1);
-    const std::uint64_t hash = hashes[index];
-    Bucket& bucket = *homes[index];
-    const auto [has_hash, used_count] = scan_bucket(bucket, hash);
-    const std::size_t is_absent = has_hash ? 0 : 1;
-    const std::size_t is_full = used_count / slot_count;
-    const std::size_t is_deferred = (is_absent & is_full) | (hash == 0 ? 1 : 0);
-    const std::size_t is_new = is_absent & (1 - is_deferred);
-    *std::array{&unused_slot, bucket.data() + used_count}[is_new] = hash;
-    std::memcpy(output, &words[index * word_size], word_size);
-    output += is_new * word_size;
-    deferred[deferred_count] = static_cast<std::uint16_t>(index);
-    deferred_count += is_deferred;
-    __builtin_prefetch(&bucket + is_deferred, 1);
-  }
-  for (std::size_t number = 0; number < deferred_count; ++number) {
-    const std::size_t index = deferred[number];
-    std::memcpy(output, &words[index * word_size], word_size);
-    output +=
-        insert_hash(hashes[index], static_cast<std::size_t>(homes[index] - buckets) + 1) ? word_size : 0;
-  }
-  key_count_ += static_cast<std::size_t>(output - first_output) / word_size;
-  return output;
+  return run_fastest_probes(probes.data(), count, buckets, output);
 }
 
-bool WordSet::insert_hash(std::uint64_t hash, std::size_t bucket_index) {
+bool WordSet::insert_word(std::uint64_t word) {
+  reserve_keys(key_count_ + 1);
+  const std::uint64_t hash = hash_word(word);
   if (hash == 0) {
     return !std::exchange(has_zero_hash_, true);
   }
-  for (;; ++bucket_index) {
-    bucket_index = bucket_index == bucket_count_ ? 0 : bucket_index;
-    Bucket& bucket = memory_.get_slots<Bucket>()[bucket_index];
-    const auto [has_hash, used_count] = scan_bucket(bucket, hash);
-    if (has_hash) {
-      return false;
-    }
-    if (used_count < slot_count) {
-      bucket[used_count] = hash;
-      return true;
+  for (std::size_t index = scale_hash(hash, bucket_count_);;
+       index = index + 1 == bucket_count_ ? 0 : index + 1) {
+    Bucket& bucket = memory_.get_slots<Bucket>()[index];
+    if (const std::size_t slot_index = find_slot(bucket, hash); slot_index < slot_count) {
+      const bool is_new = std::exchange(bucket[slot_index], hash) == 0;
+      key_count_ += is_new ? 1 : 0;
+      return is_new;
     }
   }
 }
@@ -117,36 +159,37 @@ void WordSet::rehash(std::size_t bucket_count) {
   TableMemory memory(bucket_count * sizeof(Bucket));
   auto* const buckets = memory.get_slots<Bucket>();
   std::vector<std::uint8_t> used_counts(bucket_count);
-  for (std::size_t old_index = 0; old_index < bucket_count_; ++old_index) {
-    for (const std::uint64_t hash : memory_.get_slots<Bucket>()[old_index]) {
-      if (hash == 0) {
-        break;
-      }
+  std::uint8_t* const counts = used_counts.data();
+  const std::span old_slots(memory_.get_slots<std::uint64_t>(), bucket_count_ * slot_count);
+  std::array<std::uint64_t, group_size> hashes;
+  for (std::size_t start = 0; start < old_slots.size(); start += group_size) {
+    std::size_t hash_count = 0;
+    for (const std::uint64_t hash :
+         old_slots.subspan(start, std::min(group_size, old_slots.size() - start))) {
+      hashes[hash_count] = hash;
+      hash_count += hash != 0 ? 1 : 0;
+    }
+    for (const std::uint64_t hash : std::span(hashes).first(hash_count)) {
       std::size_t index = scale_hash(hash, bucket_count);
-      while (used_counts[index] == slot_count) {
+      while (counts[index] == slot_count) {
         index = index + 1 == bucket_count ? 0 : index + 1;
       }
-      buckets[index][used_counts[index]++] = hash;
+      buckets[index][counts[index]++] = hash;
     }
-    if (old_index % min_dense_bucket_count == 0) {
-      memory_.release_prefix(old_index * sizeof(Bucket));
-    }
+    memory_.release_prefix(start * word_size);
   }
   memory_ = std::move(memory);
   bucket_count_ = bucket_count;
 }
-// NOLINTEND(cppcoreguidelines-pro-bounds-constant-array-index, cppcoreguidelines-pro-type-member-init)
-
-bool WordSet::insert_word(std::uint64_t word) {
-  reserve_keys(key_count_ + 1);
-  const std::uint64_t hash = hash_word(word);
-  const bool is_new = insert_hash(hash, scale_hash(hash, bucket_count_));
-  key_count_ += is_new ? 1 : 0;
-  return is_new;
-}
+// NOLINTEND(*-pro-bounds-constant-array-index, *-pro-type-member-init, portability-simd-intrinsics)
 
 void WordSet::prefetch_word(std::uint64_t word) const {
-  __builtin_prefetch(memory_.get_slots<Bucket>() + scale_hash(hash_word(word), bucket_count_), 1);
+  __builtin_prefetch(memory_.get_slots<Bucket>() + scale_hash(hash_word(word), bucket_count_));
+}
+
+bool WordSet::is_quick_insertion(std::size_t key_count) const {
+  return get_memory_bytes() <= max_small_table_bytes ||
+         key_count_ + key_count <= bucket_count_ * max_keys_per_bucket;
 }
 
 void WordSet::reserve_keys(std::size_t key_count) {

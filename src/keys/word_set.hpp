@@ -12,6 +12,10 @@ namespace lifeline::detail {
 /// prefetching, and are half as fast (journal/unique-tasks.md).
 class WordSet {
  public:
+  /// One cache line of hashes, filled from the front. 0 is an empty slot. A full bucket overflows into the
+  /// next.
+  using Bucket = std::array<std::uint64_t, 8>;
+
   /// Inserts the keys of `words`. Appends the new ones to `new_words`, in any order.
   void insert_words(BytesView words, Bytes& new_words);
 
@@ -24,17 +28,15 @@ class WordSet {
   /// Makes room for `key_count` keys in all.
   void reserve_keys(std::size_t key_count);
 
+  /// Whether `key_count` further keys cause no rehash of a large table.
+  [[nodiscard]] bool is_quick_insertion(std::size_t key_count) const;
+
   [[nodiscard]] std::size_t get_key_count() const { return key_count_; }
   [[nodiscard]] std::size_t get_memory_bytes() const { return bucket_count_ * sizeof(Bucket); }
 
  private:
-  /// One cache line of hashes, filled from the front. 0 is an empty slot. A full bucket overflows into the
-  /// next.
-  using Bucket = std::array<std::uint64_t, 8>;
-
   /// Requires room for all keys. Returns the end of the new ones in `output`.
   char* insert_group(BytesView words, char* output);
-  bool insert_hash(std::uint64_t hash, std::size_t bucket_index);
   void rehash(std::size_t bucket_count);
 
   TableMemory memory_;

@@ -3,11 +3,8 @@
 namespace lifeline::detail {
 
 void LocalKeys::insert_blocks(const RecordBlocks& blocks) {
-  Bytes winners;
-  for (const RecordBlock& block : blocks) {
-    winners.clear();
-    index_.insert_records(block.format, block.bytes.get_view(), winners);
-    winners_.push_block({block.format, SharedBytes(winners)});
+  for (RecordBlock& block : index_.insert_blocks(blocks)) {
+    winners_.push_block(std::move(block));
   }
 }
 

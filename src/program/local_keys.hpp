@@ -16,10 +16,8 @@ class LocalKeys {
   std::optional<Bytes> take_chunk();
 
  private:
-  static constexpr std::size_t max_chunk_size = std::size_t{32} << 10U;
-
   KeyIndex index_;
-  RecordQueue winners_{max_chunk_size};
+  RecordQueue winners_;
 };
 
 }  // namespace lifeline::detail

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "lifeline/detail/application.hpp"
+#include "lifeline/detail/key_record.hpp"
 #include "membership/work_statistics.hpp"
 #include "wire/types.hpp"
 
@@ -25,6 +26,9 @@ inline constexpr std::size_t max_solution_backlog_size = std::size_t{2} << 20U;
 
 /// Why workers start no task. The cause selects the account in WorkStatistics that gets the time.
 enum class PauseCause : std::uint8_t { none, output_backlog, object_backlog, suspension };
+
+/// Workers pause while this many bytes of key records wait in their pool.
+inline constexpr std::size_t max_key_record_backlog_size = std::size_t{8} << 20U;
 
 /// Unique in a job. A chunk keeps its id when it moves between shards.
 struct ChunkId {
@@ -61,7 +65,8 @@ struct WorkerLoad {
   bool has_published = true;
   /// Enough solutions wait for a checkpoint that it should not wait for its timer.
   bool has_solution_batch = false;
-  bool is_ordered = false;  ///< Some chunk has had a priority.
+  bool has_key_records = false;  ///< For take_key_records().
+  bool is_ordered = false;       ///< Some chunk has had a priority.
 
   [[nodiscard]] bool is_idle() const { return busy_worker_count == 0 && available_chunk_count == 0; }
 };
@@ -109,6 +114,10 @@ class Workers {
   /// Returns the further result deltas of the last collect_progress(), which another thread may still be
   /// encoding, or an empty function. The function is not called again after it has returned them.
   virtual PendingValue<std::vector<Bytes>> take_pending_deltas() { return {}; }
+
+  /// Returns the key records that were published since the last call. After collect_progress(), the calls so
+  /// far have returned the records of all its tasks. A poll follows when `has_key_records` becomes true.
+  virtual RecordBlocks take_key_records() { return {}; }
 
   /// Asks every worker to publish after its current task and to start no other.
   virtual void stop() = 0;

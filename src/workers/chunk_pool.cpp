@@ -127,7 +127,16 @@ void ChunkPool::publish(std::uint32_t worker_index, Publication publication) {
     solution_size_ += publication.solutions.size();
     progress_.solutions.emplace_back(std::move(publication.solutions));
   }
+  for (RecordBlock& block : publication.key_records) {
+    key_record_size_ += block.bytes.size();
+    key_records_.push_back(std::move(block));
+  }
   progress_.statistics.merge(publication.statistics);
+}
+
+RecordBlocks ChunkPool::take_key_records() {
+  key_record_size_ = 0;
+  return std::exchange(key_records_, {});
 }
 
 std::vector<ChunkId> ChunkPool::withdraw_chunks(std::uint32_t thief_worker_count,

@@ -25,6 +25,7 @@ struct Publication {
   std::size_t detached_entry_count = 0;  ///< Result entries that the worker inserts into a ResultBuffer next.
   Bytes deferred_updates;
   Bytes solutions;
+  RecordBlocks key_records;
   WorkStatistics statistics;
 };
 
@@ -82,6 +83,9 @@ class ChunkPool {
 
   [[nodiscard]] std::size_t get_solution_size() const { return solution_size_; }
 
+  RecordBlocks take_key_records();
+  [[nodiscard]] std::size_t get_key_record_size() const { return key_record_size_; }
+
   /// The number of calls of collect_progress() and reset().
   [[nodiscard]] std::uint64_t get_collection_count() const { return collection_count_; }
 
@@ -113,6 +117,8 @@ class ChunkPool {
   std::map<ChunkId, Chunk> new_chunks_;  ///< Created since the last collection, and not yet consumed.
   Progress progress_;
   std::size_t solution_size_ = 0;  ///< In `progress_`.
+  RecordBlocks key_records_;
+  std::size_t key_record_size_ = 0;
   std::uint64_t collection_count_ = 0;
 };
 

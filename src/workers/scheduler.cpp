@@ -52,7 +52,7 @@ Grants Scheduler::dispatch(Time now) {
     requests_.raise_signal();
   }
   store_if_changed(requests_.stall_time_, permits_.get_stall_time());
-  store_if_changed(requests_.is_backlog_full_, chunk_pool_.get_solution_size() >= max_solution_backlog_size);
+  update_backlog();
   update_demand();
   return grants;
 }
@@ -88,10 +88,23 @@ void Scheduler::request_publication() {
 
 Progress Scheduler::collect_progress() {
   Progress progress = chunk_pool_.collect_progress();
-  requests_.is_backlog_full_.store(false, relaxed);
+  update_backlog();
   requests_.collection_count_.store(chunk_pool_.get_collection_count(), relaxed);
   progress.statistics.merge(permits_.take_statistics());
   return progress;
+}
+
+RecordBlocks Scheduler::take_key_records() {
+  RecordBlocks blocks = chunk_pool_.take_key_records();
+  update_backlog();
+  return blocks;
+}
+
+void Scheduler::update_backlog() {
+  store_if_changed(requests_.is_backlog_full_,
+                   chunk_pool_.get_solution_size() >= max_solution_backlog_size ||
+                       chunk_pool_.get_key_record_size() >= max_key_record_backlog_size);
+  store_if_changed(requests_.has_key_records_, chunk_pool_.get_key_record_size() > 0);
 }
 
 void Scheduler::stop() {
@@ -104,6 +117,7 @@ WorkerLoad Scheduler::get_load() const {
                   .available_chunk_count = chunk_pool_.get_available_count(),
                   .has_published = publication_request_count_ == 0,
                   .has_solution_batch = chunk_pool_.get_solution_size() >= max_solution_backlog_size / 8,
+                  .has_key_records = chunk_pool_.get_key_record_size() > 0,
                   .is_ordered = chunk_pool_.is_ordered()};
   // An idle thread that is not starving still expects a chunk from this node.
   const std::uint32_t expected_chunk_count =

@@ -71,6 +71,7 @@ class Scheduler {
   void request_publication();
   void request_chunks(std::uint32_t thief_worker_count) { thief_worker_count_ = thief_worker_count; }
   Progress collect_progress();
+  RecordBlocks take_key_records();
   void stop();
   [[nodiscard]] WorkerLoad get_load() const;
 
@@ -125,6 +126,7 @@ class Scheduler {
 
   Grant assign_chunk(Time now);
   void update_demand();
+  void update_backlog();
   void make_idle(std::uint32_t thread_index);
   void invalidate_bags();
   void clear_publication_request(std::uint32_t thread_index);

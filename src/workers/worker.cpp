@@ -13,6 +13,8 @@ constexpr std::size_t solution_block_size = std::size_t{32} << 10U;
 /// cache. Below the minimum, entries are cheaper in the delta than in the buffer (journal/large-results.md).
 constexpr std::size_t max_private_entry_count = 8192;
 constexpr std::size_t min_detached_entry_count = 1024;
+/// A worker publishes once its tasks have spawned this many bytes of key records.
+constexpr std::size_t max_private_record_size = std::size_t{256} << 10U;
 constexpr auto pause_poll_interval = std::chrono::milliseconds(1);
 
 Chunk make_chunk(EncodedBag bag) {
@@ -218,10 +220,17 @@ void Worker::serve_requests() {
     bag_->isolate_next_task(released_bags_);
     publish_bag(NextStep::run_isolated_task);
   } else if (is_isolated_ || !released_bags_.empty() || bag_->get_solution_size() >= solution_block_size ||
+             must_publish_records() ||
              pacing_.is_publication_due(time_, requests_->has_publication_request(index_) ||
                                                    bag_->count_result_entries() >= max_private_entry_count)) {
     publish_bag(NextStep::continue_chunk);
   }
+}
+
+/// While a thread is idle or a thief waits, the tasks of the records may be all that they can get.
+bool Worker::must_publish_records() const {
+  const std::size_t size = bag_->get_key_record_size();
+  return size >= max_private_record_size || (size > 0 && requests_->has_demand() && pacing_.may_share(time_));
 }
 
 void Worker::run_batch(std::uint32_t signal) {
@@ -283,6 +292,7 @@ void Worker::publish_bag(NextStep next_step) {
   }
   publication.result_delta = bag_->take_result();
   publication.solutions = bag_->take_solutions();
+  publication.key_records = bag_->take_key_records();
   pacing_.record_result_delta(time_, publication.result_delta.size(), scheduler_->get_worker_count());
   compactor_.prepare_publication(*program_, requests_->get_collection_count(), publication);
   if (service_) {

@@ -42,6 +42,7 @@ class Worker final : private WaitListener {
 
   /// Serves the requests that are pending before a batch.
   void serve_requests();
+  [[nodiscard]] bool must_publish_records() const;
   void run_batch(std::uint32_t signal);
   void publish_bag(NextStep next_step);
   Publication start_publication();

@@ -24,6 +24,7 @@ WorkerPool::~WorkerPool() = default;
 void WorkerPool::reset(std::uint64_t chunk_origin) {
   scheduler_->reset(chunk_origin);
   queue_ = {};
+  held_records_.clear();
   has_withdrawal_ = false;
 }
 
@@ -82,6 +83,22 @@ PendingValue<std::vector<Bytes>> WorkerPool::take_pending_deltas() {
   return queue_.take_pending_deltas();
 }
 
+RecordBlocks WorkerPool::take_key_records() {
+  queue_key_records();
+  RecordBlocks blocks;
+  for (; !held_records_.empty() && is_released(held_records_.front().second); held_records_.pop_front()) {
+    std::ranges::move(held_records_.front().first, std::back_inserter(blocks));
+  }
+  return blocks;
+}
+
+void WorkerPool::queue_key_records() {
+  if (scheduler_->get_requests().has_key_records()) {
+    RecordBlocks blocks = scheduler_->lock()->take_key_records();
+    held_records_.emplace_back(std::move(blocks), get_release_time_());
+  }
+}
+
 void WorkerPool::stop() {
   scheduler_->begin_transaction()->stop();
 }
@@ -124,6 +141,7 @@ Time WorkerPool::poll(Time now) {
 
 void WorkerPool::queue_progress() {
   Progress progress = scheduler_->collect_progress();
+  queue_key_records();  // They are released no later than the progress of their tasks.
   // After the collection, so that it covers the child processes of all collected tasks.
   const Time release_time = get_release_time_();
   queue_.add_progress(std::move(progress), scheduler_->take_pending_deltas(), release_time);

@@ -66,6 +66,7 @@ class WorkerPool final : public Workers {
   [[nodiscard]] std::uint64_t get_latest_priority() const override;
   Progress collect_progress() override;
   PendingValue<std::vector<Bytes>> take_pending_deltas() override;
+  RecordBlocks take_key_records() override;
   void stop() override;
   [[nodiscard]] bool has_task_to_finish() const override;
   [[nodiscard]] Duration get_oldest_task_age() const override;
@@ -79,6 +80,7 @@ class WorkerPool final : public Workers {
   /// Passes the workers' publications to `queue_`.
   void queue_progress();
   bool release_progress();
+  void queue_key_records();
 
   /// Only chunks of released progress may leave the node, so a collection precedes a withdrawal.
   template <typename Withdraw>
@@ -86,6 +88,8 @@ class WorkerPool final : public Workers {
 
   std::function<Time()> get_release_time_;
   ProgressQueue queue_;
+  /// Key records with their release times. One that a killed child has falsified could never be taken back.
+  std::deque<std::pair<RecordBlocks, Time>> held_records_;
   bool has_withdrawal_ = false;  ///< Since the last collect_progress(), which then need not collect again.
   Time next_collection_time_{};
   std::shared_ptr<SharedScheduler> scheduler_;

@@ -38,6 +38,9 @@ class WorkerRequests {
   }
   void set_pause_cause(PauseCause cause) { pause_cause_.store(cause, relaxed); }
 
+  /// Spares the network thread the mutex. It sees all publications that precede its wake-up or its last lock.
+  [[nodiscard]] bool has_key_records() const { return has_key_records_.load(relaxed); }
+
   /// See Scheduler::enable_reserve.
   [[nodiscard]] bool has_reserve() const { return has_reserve_.load(relaxed); }
 
@@ -89,7 +92,8 @@ class WorkerRequests {
   std::atomic<std::uint32_t> surplus_count_ = 0;  ///< That of RunPermits, less the recent claims.
   std::atomic<WorkerClock::time_point> stall_time_ = WorkerClock::time_point::max();
   std::atomic<PauseCause> pause_cause_ = PauseCause::none;
-  std::atomic<bool> is_backlog_full_ = false;  ///< Of the solutions in the chunk pool.
+  std::atomic<bool> is_backlog_full_ = false;  ///< Of the solutions or key records in the chunk pool.
+  std::atomic<bool> has_key_records_ = false;
 };
 
 }  // namespace lifeline::detail

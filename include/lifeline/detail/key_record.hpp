@@ -48,6 +48,9 @@ enum class RecordFormat : std::uint8_t {
   general,  ///< Each record is the length `4 * key size + 2 * has cost + has task`, and then those parts.
 };
 
+/// A block is closed at about this size. A worker gets the tasks of one block as one chunk.
+inline constexpr std::size_t record_block_size = std::size_t{32} << 10U;
+
 /// Whole records of one format.
 struct RecordBlock {
   RecordFormat format = RecordFormat::words;
@@ -94,7 +97,9 @@ enum class ChunkKind : std::uint8_t {
 };
 
 inline Bytes make_record_chunk(RecordFormat format, BytesView records) {
-  return encode(ChunkKind::records, format).append(records);
+  Bytes chunk = encode(ChunkKind::records, format);
+  chunk.append(records);
+  return chunk;
 }
 
 }  // namespace lifeline::detail

@@ -55,8 +55,6 @@ class RecordBuffer {
   }
 
  private:
-  static constexpr std::size_t block_size = std::size_t{32} << 10U;
-
   template <typename Key>
   static consteval bool is_word_key() {
     return sizeof(Key) <= word_size && !std::is_array_v<Key> && is_raw<Key>() && !contains_float<Key>;
@@ -104,15 +102,15 @@ class RecordBuffer {
     }
     has_records_.store(true, std::memory_order_relaxed);
     append_record(records_, record);
-    if (records_.size() >= block_size) {
+    if (records_.size() >= record_block_size) {
       close_records();
     }
   }
 
   [[gnu::noinline]] void open_words() {
     close_words();
-    words_.resize(block_size);
-    word_limit_ = block_size;
+    words_.resize(record_block_size);
+    word_limit_ = record_block_size;
     has_records_.store(true, std::memory_order_relaxed);
   }
 

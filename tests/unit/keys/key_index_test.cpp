@@ -75,7 +75,9 @@ TEST(KeyIndex, AcceptsExactlyTheRecordsThatLowerACost) {
     }
   }
   Bytes winners;
-  KeyIndex().insert_records(RecordFormat::general, records, winners);
+  for (const RecordBlock& block : KeyIndex().insert_blocks({{RecordFormat::general, SharedBytes(records)}})) {
+    winners += block.bytes.get_view();
+  }
   EXPECT_EQ(winners, expected_winners);
 }
 
@@ -84,10 +86,8 @@ TEST(KeyIndex, FindsAWordInEitherFormat) {
   Bytes record;
   append_record(record, {.key = key, .task = "task"});
   KeyIndex index;
-  index.restore_blocks({{RecordFormat::words, SharedBytes(key)}});
-  Bytes winners;
-  index.insert_records(RecordFormat::general, record, winners);
-  EXPECT_EQ(winners, "");
+  index.insert_blocks({{RecordFormat::words, SharedBytes(key)}});
+  EXPECT_TRUE(index.insert_blocks({{RecordFormat::general, SharedBytes(record)}}).empty());
 }
 
 TEST(KeyCost, OrdersIntegersAndDoublesExactly) {
@@ -100,13 +100,13 @@ TEST(KeyCost, OrdersIntegersAndDoublesExactly) {
 }
 
 TEST(RecordQueue, JoinsSmallBlocksAndKeepsTheirOrder) {
-  RecordQueue queue(1024);
+  RecordQueue queue;
   Bytes expected_words;
   for (std::uint64_t word = 0; word < 10'000; ++word) {
     queue.push_block({RecordFormat::words, SharedBytes(encode(word))});
     expected_words += encode(word);
   }
-  EXPECT_LE(queue.get_blocks().size(), 4 * expected_words.size() / 1024);
+  EXPECT_LE(queue.get_blocks().size(), 20);
   Bytes words;
   while (!queue.is_empty()) {
     words += queue.pop_block().bytes.get_view();

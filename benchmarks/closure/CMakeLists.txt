@@ -1,0 +1,1 @@
+lifeline_add_program(closure-benchmark NO_INSTALL SOURCES closure_benchmark.cpp DEPENDS lifeline::lifeline)

@@ -1,0 +1,48 @@
+// The graphs of the closure benchmarks. A state is an integer below `state_count`, has up to four edges, and
+// is reachable from state 0.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+namespace closure {
+
+struct Graph {
+  std::uint64_t state_count = 0;
+  /// If positive, the states form levels of this width, and every edge leads to the next level.
+  std::uint64_t level_width = 0;
+  /// Two of the four edges then lead to state k with a probability of about 1 / k.
+  bool is_zipf = false;
+
+  static std::uint64_t mix_bits(std::uint64_t value) {
+    value = (value ^ (value >> 31U)) * 0x9E3779B97F4A7C15U;
+    return (value ^ (value >> 29U)) * 0xD1B54A32D192ED03U;
+  }
+
+  [[nodiscard]] static std::uint64_t scale_bits(std::uint64_t bits, std::uint64_t count) {
+    __extension__ using Wide = unsigned __int128;
+    return static_cast<std::uint64_t>((Wide{bits} * count) >> 64U);
+  }
+
+  template <typename Visitor>
+  [[gnu::always_inline]] void visit_successors(std::uint64_t state, Visitor visit) const {
+    const std::uint64_t bits = mix_bits(state + 1);
+    const std::uint64_t width = level_width > 0 ? level_width : state_count;
+    const std::uint64_t first_target = level_width > 0 ? state - (state % width) + width : 0;
+    // The first two edges form a binary tree in the first level, and then lead straight on.
+    const std::uint64_t child = (2 * state) + 1;
+    for (const std::uint64_t target :
+         {child < width ? child : state + width, child + 1 < width ? child + 1 : state + width,
+          first_target + draw_target(bits, width), first_target + draw_target(std::rotl(bits, 32), width)}) {
+      visit(target < state_count ? target : scale_bits(mix_bits(target ^ bits), width));
+    }
+  }
+
+  [[nodiscard]] std::uint64_t draw_target(std::uint64_t bits, std::uint64_t width) const {
+    const std::uint64_t target = scale_bits(bits, width);
+    return is_zipf ? target >> ((bits & 0xFFFFU) * static_cast<unsigned>(std::bit_width(width)) >> 16U)
+                   : target;
+  }
+};
+
+}  // namespace closure
