@@ -147,6 +147,9 @@ class BagContext : public TaskEnvironment<Search> {
   /// This worker's partial result. It restarts from `Result{}` between calls of `process` at any time.
   [[nodiscard]] Result& get_result() const { return *result_; }
 
+  /// For the library's own bags.
+  [[nodiscard]] const detail::YieldCondition& get_yield_condition() const { return condition_; }
+
  private:
   friend class detail::TaskStack<Search>;
 

@@ -79,7 +79,11 @@ class SearchBag final : public WorkerBag {
       isolate_top(bag_, output);
     }
     output.push_back(spill_and_encode(output));
-    bag_ = Bag{};
+    if constexpr (requires { bag_.discard_tasks(); }) {
+      bag_.discard_tasks();
+    } else {
+      bag_ = Bag{};
+    }
   }
 
   [[nodiscard]] bool is_ordered() const override { return has_priority; }
