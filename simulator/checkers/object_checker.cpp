@@ -22,11 +22,12 @@ class ReplicaReader final : public CallExecutor {
   void start_call(const CallPointer& call, bool /*is_set_up*/) override {
     const ShardId shard = table_.routes.at(get_shard_index(call->key.address, table_.pool_size)).shard;
     for (const NodeId node : view_->find_shard(shard)->replicas) {
-      if (const Process& process = cluster_->get_process(node);
-          process.is_alive() && process.get_id() == node) {
+      if (Process& process = cluster_->get_process(node); process.is_alive() && process.get_id() == node) {
+        process.get_executor().run_jobs();
         auto& machine =
             dynamic_cast<ObjectMachine&>(process.get_node().get_replicas().at(shard)->get_machine());
-        const OperationResult result = machine.get_store().execute_operation(make_operation(*call), true);
+        const OperationResult result =
+            machine.get_state().get_store().execute_operation(make_operation(*call), true);
         return complete_call(*call, result.status, result.bytes);
       }
     }

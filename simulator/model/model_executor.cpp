@@ -34,11 +34,15 @@ void ModelExecutor::set_suspended(bool is_suspended) {
   }
 }
 
+void ModelExecutor::run_jobs() {
+  while (!jobs_.empty()) {
+    jobs_.extract(jobs_.begin()).mapped()();
+  }
+}
+
 void ModelExecutor::shut_down() {
   is_shut_down_ = true;
-  for (const auto& [number, job] : std::exchange(jobs_, {})) {
-    job();
-  }
+  run_jobs();
 }
 
 }  // namespace lifeline::detail::simulator

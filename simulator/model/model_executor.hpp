@@ -23,6 +23,9 @@ class ModelExecutor final : public Executor {
   /// While suspended, no job starts.
   void set_suspended(bool is_suspended);
 
+  /// Runs jobs until none remains.
+  void run_jobs();
+
   /// Runs the remaining jobs, which frees what they hold. Later jobs run inline, and nothing is woken.
   void shut_down();
 

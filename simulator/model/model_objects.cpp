@@ -48,7 +48,7 @@ bool is_deferred_batch(BytesView payload) {
   // The marker and the first update's length precede its type.
   const auto type =
       try_decode<TypeId>(payload.substr(std::min<std::size_t>(2, payload.size()), sizeof(TypeId)));
-  return payload.starts_with('\0') && type &&
+  return !payload.empty() && payload.front() % 2 == 0 && type &&
          (*type == operation_batch_type || find_operation(*type, Opcode::combine) != nullptr);
 }
 

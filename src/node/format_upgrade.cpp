@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "lifeline/detail/codec.hpp"
-#include "objects/object_machine.hpp"
+#include "objects/object_state.hpp"
 #include "objects/packed_updates.hpp"
 #include "replication/replica.hpp"
 #include "tasks/format_1.hpp"
@@ -43,13 +43,13 @@ Bytes make_proposals_provisional(BytesView batch) {
 
 /// `pieces` starts with the channel record, which stays.
 void mark_provisional_values(std::vector<Bytes>& pieces) {
-  ObjectMachine machine;
+  ObjectState state;
   for (Bytes& piece : pieces | std::views::drop(1)) {
-    machine.restore_piece(std::exchange(piece, {}));
+    state.restore_piece(std::exchange(piece, {}));
   }
-  machine.get_store().mark_version_1_values();
+  state.get_store().mark_version_1_values();
   pieces.resize(1);
-  for (const auto capture = machine.capture_state(); std::optional<Bytes> piece = capture->read_piece();) {
+  for (const auto capture = state.capture_state(); std::optional<Bytes> piece = capture->read_piece();) {
     pieces.push_back(std::move(*piece));
   }
 }

@@ -14,7 +14,7 @@ constexpr int max_pass_count = 16;
 MachineFactory make_machine_factory(const NodeDependencies& dependencies, const ProcessValues& values) {
   return [dependencies, value_store = values.store](ShardKind kind) -> std::unique_ptr<ShardMachine> {
     if (kind == ShardKind::objects) {
-      return std::make_unique<ObjectMachine>(dependencies.object_gateway->get_disposer());
+      return std::make_unique<ObjectMachine>(dependencies.environment->get_executor());
     }
     return std::make_unique<TaskMachine>(*dependencies.application, value_store);
   };
@@ -251,7 +251,7 @@ NodeStatus MemberStack::get_status() const {
           .shard_statistics = tasks_.get_committed_statistics(),
           .rejected_message_count = messenger_.get_rejected_message_count(),
           .object_count = objects_.get_home().get_object_count(),
-          .best_bound = objects_.get_home().read_display_value(make_address("incumbent")),
+          .best_bound = objects_.get_home().get_display_value(),
           .steal_request_count = victim_.get_request_count(),
           .sent_transfer_count = victim_.get_transfer_count(),
           .received_transfer_count = received_transfer_count_,

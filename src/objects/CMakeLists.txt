@@ -8,6 +8,7 @@ lifeline_add_layer(objects
     constant_cache.cpp
     constant_collector.cpp
     constant_references.cpp
+    decoded_state.cpp
     deferred_updates.cpp
     gateway.cpp
     home_service.cpp
@@ -16,8 +17,11 @@ lifeline_add_layer(objects
     object_call.cpp
     object_machine.cpp
     object_names.cpp
+    object_page.cpp
     object_service.cpp
+    object_state.cpp
     object_store.cpp
+    object_store_accumulators.cpp
     object_store_marks.cpp
     object_table.cpp
     operation.cpp
@@ -28,5 +32,6 @@ lifeline_add_layer(objects
     routing_table.cpp
     sequential_access.cpp
     type_registry.cpp
+    update_combiner.cpp
     worker_access.cpp
   DEPENDS lifeline_values external_xxhash)

@@ -1,11 +1,12 @@
 #include "objects/constant_references.hpp"
 
+#include <algorithm>
 #include <cstring>
 
 namespace lifeline::detail {
 namespace {
 
-/// Of one call on one shard. A node may be the primary of 64 shards, and scans them in one poll.
+/// Of one call on one shard. The other requests to the shard wait meanwhile.
 constexpr std::size_t max_scanned_size = std::size_t{512} << 10U;
 
 }  // namespace
@@ -35,21 +36,23 @@ ReferenceScanResult scan_objects(const std::map<std::uint64_t, ObjectTable>& gro
   ReferenceScanResult result;
   for (auto entry = groups.lower_bound(scan.start.group); entry != groups.end() && !result.end; ++entry) {
     const auto& [group, table] = *entry;
-    std::optional<std::uint64_t> id_high = group == scan.start.group ? scan.start.id_high : 0;
-    while (id_high && group != skipped_group) {
+    const std::uint64_t start_id =
+        std::max(group == scan.start.group ? scan.start.id_high : 0, table.get_range().first);
+    for (std::optional<std::uint64_t> id_high = start_id;
+         id_high && table.get_range().contains(*id_high) && group != skipped_group;) {
       if (result.scanned_size >= max_scanned_size) {
         result.end = {.group = group, .id_high = *id_high};
         break;
       }
-      const ObjectTable::Page& page = table.get_page(*id_high);
-      result.scanned_size += page.slots.size() * sizeof(StoredObject);
-      for (const StoredObject& object : page.slots) {
+      const auto [page, range] = table.get_page(*id_high);
+      page.visit_objects([&](const StoredObject& object) {
+        result.scanned_size += sizeof(object);
         if (object.type != constant_chunk_type && object.type != constant_registry_type) {
-          finder.find_ids(object.state.get_view(), result.found_ids);
-          result.scanned_size += object.state.get_view().size();
+          finder.find_ids(object.state, result.found_ids);
+          result.scanned_size += object.state.size();
         }
-      }
-      const std::uint64_t last_id = *id_high | (UINT64_MAX >> page.prefix_length);
+      });
+      const std::uint64_t last_id = range.get_last();
       id_high = last_id == UINT64_MAX ? std::nullopt : std::optional(last_id + 1);
     }
   }

@@ -1,50 +1,41 @@
 #pragma once
 
-#include <unordered_map>
+#include <deque>
 #include <vector>
 
-#include "objects/operation.hpp"
 #include "replication/shard_machine.hpp"
 
 namespace lifeline::detail {
 
-/// Tells a task shard to send its deferred updates. It carries the routes, because a machine has no view.
+/// Tells a task shard to replace its oldest batches by what its primary has computed from them.
 struct DeferredFlush {
-  std::uint32_t pool_size = 0;
-  std::vector<ShardId> object_shards;  ///< Empty if there is to be no flush.
+  std::uint64_t consumed_batch_count = 0;
+  std::vector<SharedBytes> retained_batches;
+  std::vector<std::pair<ShardId, SharedBytes>> payloads;
 };
 
-/// The part of a task shard's replicated state that holds committed `add` and `propose` operations, combined
-/// per object, until a flush passes them to the exactly-once channels.
+/// The part of a task shard's replicated state that holds committed `add` and `propose` operations until a
+/// flush passes them to the exactly-once channels. Its batches are opaque, so that it runs no user code.
 class DeferredUpdates {
  public:
-  void add_batch(BytesView batch);
-  void apply_flush(const DeferredFlush& flush, ChannelWriter& channels);
+  void add_batch(SharedBytes batch);
+  void apply_flush(DeferredFlush flush, ChannelWriter& channels);
 
-  /// Returns a batch from which add_batch() restores this state.
-  [[nodiscard]] Bytes encode_batch() const;
-
-  [[nodiscard]] bool is_empty() const { return updates_.empty(); }
+  [[nodiscard]] const std::deque<SharedBytes>& get_batches() const { return batches_; }
+  [[nodiscard]] bool is_empty() const { return batches_.empty(); }
   /// An update of a record may confirm a provisional value, so it should not wait.
-  [[nodiscard]] bool has_record() const { return has_record_; }
+  [[nodiscard]] bool has_record() const { return record_batch_count_ > 0; }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
+  /// The memory that `batch` adds to get_byte_count().
+  static std::size_t get_batch_bytes(const SharedBytes& batch);
+
  private:
-  struct Update {
-    ObjectAddress address;
-    TypeId type = 0;
-    Bytes operand;
-  };
+  void count_batch(const SharedBytes& batch);
 
-  bool try_combine(Update& update, const Operation& operation);
-
-  std::vector<Update> updates_;  ///< In order of arrival, which is the same on every replica.
-  std::unordered_map<ObjectAddress, std::size_t, AddressHash> indices_;
+  std::deque<SharedBytes> batches_;
   std::size_t byte_count_ = 0;
-  bool has_record_ = false;
+  std::size_t record_batch_count_ = 0;
 };
-
-/// Combines the plain batches of a checkpoint into at most one packed batch, for the backups.
-std::vector<Bytes> compact_batches(const std::vector<Bytes>& batches);
 
 }  // namespace lifeline::detail

@@ -71,8 +71,6 @@ class ObjectGateway {
   /// (R11).
   Bytes take_proposals();
 
-  [[nodiscard]] const Disposer& get_disposer() const { return dispose_; }
-
  private:
   /// Returns whether `update` has changed the bound.
   bool merge_locked(const BoundUpdate& update);
@@ -90,11 +88,5 @@ class ObjectGateway {
   std::map<ObjectAddress, BoundUpdate> proposals_;
   std::map<ConstantKey, std::shared_ptr<Constant>> constants_;
 };
-
-/// Returns `address` without its home index, as a key under which all references to one object are equal.
-inline ObjectAddress remove_home(ObjectAddress address) {
-  address.home_index = 0;
-  return address;
-}
 
 }  // namespace lifeline::detail

@@ -1,5 +1,6 @@
 #include "objects/home_service.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "objects/request_stream.hpp"
@@ -33,7 +34,7 @@ bool is_well_formed(const ObjectRequest& request) {
 Bytes encode_opening(ObjectRequest request, NodeId owner, const ObjectMachine& machine, const View& view) {
   SessionOpening opening{.owner = owner};
   if (machine.get_session_count() >= view.members.size()) {
-    opening.closed_sessions = machine.find_orphaned_sessions(view);
+    std::ranges::transform(view.members, std::back_inserter(opening.members), &Member::id);
   }
   request.operations = SharedBytes(encode(opening));
   return encode(request);
@@ -66,7 +67,7 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   } else if (request.shard_index < table_.routes.size() &&
              table_.routes[request.shard_index].primary == context_.get_self()) {
     Primary* primary = replication_.find_serving_primary(table_.routes[request.shard_index].shard);
-    if (primary == nullptr || primary->is_callback_queue_full()) {
+    if (primary == nullptr || primary->is_congested()) {
       return false;
     }
     execute_request(*primary, requester, request);
@@ -83,17 +84,18 @@ bool HomeService::try_request(const QueuedRequest& queued) {
 void HomeService::execute_request(Primary& primary, const Requester& requester,
                                   const ObjectRequest& request) {
   ObjectMachine& machine = get_machine(primary);
-  std::optional<ObjectReply> reply;
+  ObjectMachine::Result<std::optional<ObjectReply>> result;
+  bool needs_confirmations = false;
   if (request.kind == ObjectRequest::Kind::probe) {
-    reply =
-        ObjectReply{.shard_index = request.shard_index, .request_id = request.request_id, .is_probe = true};
+    result = std::make_shared<std::optional<ObjectReply>>(
+        ObjectReply{.shard_index = request.shard_index, .request_id = request.request_id, .is_probe = true});
   } else if (request.kind == ObjectRequest::Kind::read_only) {
-    reply = machine.execute_reads(request);
+    result = machine.execute_request(request);
     // A learner may have been promoted in a view that neither node knows, and the sender has not queried it.
     const ShardConfig& config = primary.get_config();
-    reply->needs_confirmations =
+    needs_confirmations =
         request.queried_version != 0 && request.queried_version == config.version && config.learners.empty();
-    if (reply->needs_confirmations) {
+    if (needs_confirmations) {
       primary.release_entries();
     } else {
       // The barrier commits only if this primary was not deposed when it executed the reads.
@@ -104,21 +106,25 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
                                ? encode_opening(request, requester.node, machine, context_.get_view())
                                : encode(request),
                            Urgency::immediate);
-    reply = machine.take_reply();
+    result = machine.take_reply();
   }
-  if (!reply) {
-    return;
-  }
-  primary.call_after_commit([this, requester, reply = std::move(*reply)] {
-    if (requester.node != NodeId::none) {
-      messenger_.send(requester.node, reply);
-    } else if (requester.is_monitor) {
-      messenger_.reply(Sender{.address = requester.address}, reply);
-    } else if (client_replies_.size() < max_client_reply_count) {
-      client_replies_.emplace_back(requester.address, reply);
-      release_client_replies();
+  primary.call_after_commit([this, requester, needs_confirmations, result = std::move(result)] {
+    if (std::optional<ObjectReply> reply = *result) {
+      reply->needs_confirmations = needs_confirmations;
+      send_reply(requester, std::move(*reply));
     }
   });
+}
+
+void HomeService::send_reply(const Requester& requester, ObjectReply reply) {
+  if (requester.node != NodeId::none) {
+    messenger_.send(requester.node, reply);
+  } else if (requester.is_monitor) {
+    messenger_.reply(Sender{.address = requester.address}, reply);
+  } else if (client_replies_.size() < max_client_reply_count) {
+    client_replies_.emplace_back(requester.address, std::move(reply));
+    release_client_replies();
+  }
 }
 
 /// Every reply to an external client, other than a monitor, leaves through this function.
@@ -132,22 +138,29 @@ void HomeService::release_client_replies() {
 std::optional<std::string> HomeService::poll() {
   release_client_replies();
   std::erase_if(requests_, [this](const QueuedRequest& queued) {
-    const bool is_handled = try_request(queued);
-    request_byte_count_ -= is_handled ? get_size(queued.request) : 0;
-    return is_handled;
+    if (budget_.is_exhausted(context_) || !try_request(queued)) {
+      return false;
+    }
+    budget_.add_bytes(get_size(queued.request));
+    request_byte_count_ -= get_size(queued.request);
+    return true;
   });
   expire_sessions();
   std::optional<std::string> failure;
+  is_applying_earlier_terms_ = false;
   for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
-    ObjectStore& store = get_machine(*primary).get_store();
-    if (!store.get_failure().empty()) {
-      failure = store.get_failure();
+    ObjectMachine& machine = get_machine(*primary);
+    is_applying_earlier_terms_ |= !primary->has_applied_earlier_terms();
+    if (std::optional<std::string> cause = machine.get_failure()) {
+      failure = std::move(cause);
     }
-    if (store.has_bound_updates() && primary->is_serving() && !primary->is_callback_queue_full()) {
+    machine.update_display_value();
+    if (auto updates =
+            primary->is_serving() && !primary->is_congested() ? machine.take_bound_updates() : nullptr) {
       // R11: a bound spreads only once its witness is committed.
       primary->call_after_commit(
-          [this, phase_index = context_.get_view().phase.index, updates = store.take_bound_updates()] {
-            hooks_.announce_bounds(phase_index, updates);
+          [this, phase_index = context_.get_view().phase.index, updates = std::move(updates)] {
+            hooks_.announce_bounds(phase_index, *updates);
           });
     }
   }
@@ -175,30 +188,24 @@ void HomeService::expire_sessions() {
 std::uint64_t HomeService::get_object_count() const {
   std::uint64_t object_count = 0;
   for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
-    object_count += get_machine(*primary).get_store().get_object_count();
+    object_count += get_machine(*primary).get_object_count();
   }
   return object_count;
 }
 
 std::optional<std::string> HomeService::describe_provisional_read() const {
   for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
-    if (std::optional<std::string> text = get_machine(*primary).get_store().describe_provisional_read()) {
+    if (std::optional<std::string> text = get_machine(*primary).describe_provisional_read()) {
       return text;
     }
   }
   return std::nullopt;
 }
 
-std::optional<std::string> HomeService::read_display_value(const ObjectAddress& address) const {
+std::optional<std::string> HomeService::get_display_value() const {
   for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
-    const OperationResult result = get_machine(*primary).get_store().execute_operation(
-        {{.key = {.address = address}, .opcode = Opcode::describe}, {}}, true);
-    if (result.status == CallStatus::ok) {
-      const BytesView text = decode<BytesView>(result.bytes).substr(value_member_prefix.size());
-      const BytesView value = text.substr(0, text.find(','));
-      const bool is_number =
-          value.find_first_of("-0123456789") == 0 || value == R"("Infinity")" || value == R"("-Infinity")";
-      return is_number ? std::optional<std::string>(value) : std::nullopt;
+    if (std::optional<std::string> value = get_machine(*primary).get_display_value()) {
+      return value;
     }
   }
   return std::nullopt;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "objects/object_machine.hpp"
+#include "replication/poll_budget.hpp"
 #include "replication/replication.hpp"
 
 namespace lifeline::detail {
@@ -41,11 +42,15 @@ class HomeService {
   /// Returns the cause if a deferred update has failed.
   std::optional<std::string> poll();
 
+  /// Whether, at the last poll, a shard had yet to apply updates that an earlier primary may have
+  /// acknowledged. One of them may fail (R47).
+  [[nodiscard]] bool is_applying_earlier_terms() const { return is_applying_earlier_terms_; }
+
   [[nodiscard]] std::uint64_t get_object_count() const;
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
 
-  /// Returns the JSON value of an object, if this node is its home and the value is a number.
-  [[nodiscard]] std::optional<std::string> read_display_value(const ObjectAddress& address) const;
+  /// Returns the JSON value of the object `incumbent`, if this node is its home and the value is a number.
+  [[nodiscard]] std::optional<std::string> get_display_value() const;
 
  private:
   struct QueuedRequest {
@@ -56,6 +61,7 @@ class HomeService {
   /// Returns false if the request must wait for a view, or for its primary to serve.
   bool try_request(const QueuedRequest& queued);
   void execute_request(Primary& primary, const Requester& requester, const ObjectRequest& request);
+  void send_reply(const Requester& requester, ObjectReply reply);
   void release_client_replies();
   void expire_sessions();
 
@@ -67,6 +73,8 @@ class HomeService {
   std::vector<QueuedRequest> requests_;
   std::size_t request_byte_count_ = 0;
   std::deque<std::pair<Address, ObjectReply>> client_replies_;  ///< Committed; they wait for the marker.
+  PollBudget budget_;
+  bool is_applying_earlier_terms_ = false;
   Time expiry_time_ = never;
   Epoch expiry_epoch_ = 0;
 };

@@ -39,7 +39,7 @@ struct ObjectRequest {
 /// The primary puts this into the `operations` of an `open_session` command.
 struct SessionOpening {
   NodeId owner = NodeId::none;
-  std::vector<SessionId> closed_sessions;  ///< Their owners have departed.
+  std::vector<NodeId> members;  ///< In order. Unless empty, the sessions of all other nodes are closed.
 };
 
 struct ObjectReply {

@@ -3,180 +3,166 @@
 #include <utility>
 
 #include "objects/packed_updates.hpp"
-#include "objects/request_stream.hpp"
+#include "wire/invariant.hpp"
 
 namespace lifeline::detail {
 namespace {
 
-constexpr std::uint32_t format_version = 1;
-
-constexpr int max_idle_interval_count = session_lease_count / expiry_interval_lease_count;
-static_assert(max_idle_interval_count < UINT8_MAX);
-
-/// Once a reply has this size, the remaining reads of the batch are returned to the sender.
-constexpr std::size_t max_reply_size = std::size_t{2} << 20U;
-
-/// An object takes about 120 bytes of table slots, of which its encoding in a capture accounts for 30.
-constexpr std::uint64_t overhead_bytes_per_object = 90;
-
-struct CaptureHeader {
-  std::uint32_t version = format_version;
-  SessionId last_session = 0;
-  std::uint64_t session_count = 0;
-};
-
-using SessionEntry = std::pair<SessionId, ObjectMachine::Session>;
-
-/// The header, then pieces with sessions, then the pieces of the store.
-class MachineCapture final : public CopyableCapture<MachineCapture> {
+/// Waits for the executor to take a capture, and then reads a clone of it.
+class PendingCapture final : public StateCapture {
  public:
-  MachineCapture(Bytes header, std::vector<SessionEntry> sessions, NestedCapture store)
-      : header_(std::move(header)), sessions_(std::move(sessions)), store_(std::move(store)) {}
+  struct Source {
+    std::unique_ptr<const StateCapture> capture;
+    std::atomic<bool> is_ready = false;
+  };
+
+  explicit PendingCapture(std::shared_ptr<const Source> source) : source_(std::move(source)) {}
+
+  [[nodiscard]] bool is_ready() const override { return source_->is_ready; }
 
   std::optional<Bytes> read_piece() override {
-    if (header_) {
-      return std::exchange(header_, std::nullopt);
+    if (!reader_) {
+      check_invariant(is_ready(), "a capture is read only once it is ready");
+      reader_ = source_->capture->clone();
     }
-    if (sessions_.empty()) {
-      return store_->read_piece();
-    }
-    Bytes piece;
-    for (; !sessions_.empty() && piece.size() < piece_bytes; sessions_.pop_back()) {
-      Encoder(piece).write(sessions_.back());
-    }
-    return piece;
+    return reader_->read_piece();
+  }
+
+  [[nodiscard]] std::unique_ptr<StateCapture> clone() const override {
+    return reader_ ? reader_->clone() : std::make_unique<PendingCapture>(source_);
   }
 
  private:
-  std::optional<Bytes> header_;
-  std::vector<SessionEntry> sessions_;
-  NestedCapture store_;
+  std::shared_ptr<const Source> source_;
+  std::unique_ptr<StateCapture> reader_;
 };
 
-ObjectReply make_reply(const ObjectRequest& request, SharedBytes results) {
-  return {
-      .shard_index = request.shard_index, .request_id = request.request_id, .results = std::move(results)};
-}
+constexpr auto is_always_brief = [](const ObjectState& /*state*/) { return true; };
+constexpr auto is_never_brief = [](const ObjectState& /*state*/) { return false; };
 
 }  // namespace
 
+void ObjectMachine::Shared::publish_status() {
+  // Relaxed: the network thread needs the values of an operation only after the strand has reported its end.
+  constexpr auto relaxed = std::memory_order_relaxed;
+  const ObjectStore& store = state.get_store();
+  const std::uint64_t capture_bytes = store.get_capture_bytes();
+  content_bytes.store(capture_bytes, relaxed);
+  overhead_bytes.store(store.get_memory_bytes() - std::min(capture_bytes, store.get_memory_bytes()), relaxed);
+  object_count.store(store.get_object_count(), relaxed);
+  session_count.store(state.get_session_count(), relaxed);
+  has_bound_updates.store(store.has_bound_updates(), relaxed);
+  has_display_change.store(store.has_display_change(), relaxed);
+  std::optional<std::string> read_text = store.describe_provisional_read();
+  if (const bool has_text = read_text || !store.get_failure().empty();
+      has_text || has_error_text.load(relaxed)) {
+    const std::scoped_lock lock(text_mutex);
+    failure = store.get_failure().empty() ? std::nullopt : std::optional(store.get_failure());
+    provisional_read = std::move(read_text);
+    has_error_text.store(has_text, relaxed);
+  }
+}
+
+ObjectMachine::ObjectMachine(Executor& executor)
+    : shared_(std::make_shared<Shared>(
+          [&executor](std::shared_ptr<void> value) { executor.dispose_value(std::move(value)); })),
+      strand_(executor) {}
+
+template <typename Predicate, typename Function>
+void ObjectMachine::run_operation(const Predicate& is_brief, std::size_t byte_count,
+                                  Function operation) const {
+  if (strand_.is_idle() && is_brief(shared_->state)) {
+    operation(*shared_);
+    return shared_->publish_status();
+  }
+  strand_.post_operation(
+      [shared = shared_, operation = std::move(operation)] {
+        operation(*shared);
+        shared->publish_status();
+      },
+      byte_count);
+}
+
 void ObjectMachine::apply_command(BytesView command, ChannelWriter& /*channels*/) {
-  const auto request = decode<ObjectRequest>(command);
-  reply_.reset();
-  if (request.kind == ObjectRequest::Kind::open_session) {
-    open_session(request);
-  } else if (request.kind == ObjectRequest::Kind::in_session) {
-    apply_session_batch(request);
-  } else if (request.kind == ObjectRequest::Kind::expire_sessions) {
-    for (auto entry = sessions_.begin(); entry != sessions_.end();) {
-      entry = ++entry->second.idle_interval_count > max_idle_interval_count ? sessions_.erase(entry)
-                                                                            : std::next(entry);
-    }
-  }
+  reply_ = execute_request(decode<ObjectRequest>(command));
 }
 
-void ObjectMachine::open_session(const ObjectRequest& request) {
-  const auto opening = decode<SessionOpening>(request.operations.get_view());
-  for (const SessionId session : opening.closed_sessions) {
-    sessions_.erase(session);
-  }
-  const SessionId session = (SessionId{to_number(opening.owner)} << session_owner_shift) | ++last_session_;
-  sessions_[session] = {};
-  reply_ = make_reply(request, SharedBytes(encode(session)));
-}
-
-std::vector<SessionId> ObjectMachine::find_orphaned_sessions(const View& view) const {
-  std::vector<SessionId> orphans;
-  for (const auto& [id, session] : sessions_) {
-    const NodeId owner{static_cast<std::uint32_t>(id >> session_owner_shift)};
-    if (owner != NodeId::none && view.find_member(owner) == nullptr) {
-      orphans.push_back(id);
-    }
-  }
-  return orphans;
-}
-
-void ObjectMachine::apply_session_batch(const ObjectRequest& request) {
-  const auto entry = sessions_.find(request.session);
-  if (entry == sessions_.end()) {
-    reply_ = make_reply(request, {});
-    reply_->is_session_unknown = true;
-    return;
-  }
-  Session& session = entry->second;
-  std::vector<SharedBytes>& replies = session.replies;
-  session.idle_interval_count = 0;
-  if (request.sequence == session.last_sequence + 1) {
-    const std::uint64_t needed_count =
-        request.sequence - std::min(request.lowest_outstanding, request.sequence);
-    if (replies.size() > needed_count) {
-      replies.erase(replies.begin(), replies.end() - static_cast<std::ptrdiff_t>(needed_count));
-    }
-    replies.push_back(execute_batch(request));
-    ++session.last_sequence;
-  }
-  if (request.sequence <= session.last_sequence &&
-      session.last_sequence - request.sequence < replies.size()) {
-    reply_ = make_reply(request, replies[replies.size() - 1 - (session.last_sequence - request.sequence)]);
-  }
-}
-
-SharedBytes ObjectMachine::execute_batch(const ObjectRequest& request) {
-  Bytes results;
-  Encoder encoder(results);
-  const bool is_read_only = request.kind == ObjectRequest::Kind::read_only;
-  store_.prefetch_objects(request.operations.get_view());
-  visit_operations(request.operations.get_view(), [&](const Operation& operation) {
-    const bool is_read = operation.opcode == Opcode::read || operation.opcode == Opcode::read_constant;
-    if (is_read && results.size() >= max_reply_size) {
-      encoder.write(OperationResult{CallStatus::reply_full});
-    } else if (operation.set_up_step != 0 && !is_read_only) {
-      encoder.write(store_.execute_set_up_step(operation, request.phase_index));
-    } else {
-      encoder.write(store_.execute_operation(operation, is_read_only));
-    }
-  });
-  return SharedBytes(std::move(results));
-}
-
-ObjectReply ObjectMachine::execute_reads(const ObjectRequest& request) {
-  return make_reply(request, execute_batch(request));
+ObjectMachine::Result<std::optional<ObjectReply>> ObjectMachine::execute_request(ObjectRequest request) {
+  auto reply = std::make_shared<std::optional<ObjectReply>>();
+  run_operation([&](const ObjectState& state) { return state.is_brief_request(request); },
+                request.operations.size(),
+                [reply, request](Shared& shared) { *reply = shared.state.execute_request(request); });
+  return reply;
 }
 
 void ObjectMachine::apply_delivery(ShardId /*source*/, BytesView payload, ChannelWriter& /*channels*/) {
-  store_.apply_deferred_updates(unpack_updates(payload));
+  run_operation(is_never_brief, payload.size(), [batch = SharedBytes::retain_range(payload)](Shared& shared) {
+    shared.state.get_store().apply_deferred_updates(unpack_updates(batch.get_view()));
+  });
 }
 
 std::unique_ptr<StateCapture> ObjectMachine::capture_state() const {
-  return std::make_unique<MachineCapture>(
-      encode(CaptureHeader{.last_session = last_session_, .session_count = sessions_.size()}),
-      std::vector<SessionEntry>(sessions_.begin(), sessions_.end()), store_.capture_state());
+  const auto source = std::make_shared<PendingCapture::Source>();
+  run_operation([](const ObjectState& state) { return state.get_store().is_capture_brief(); }, 0,
+                [source](Shared& shared) {
+                  source->capture = shared.state.capture_state();
+                  source->is_ready = true;
+                });
+  return std::make_unique<PendingCapture>(source);
 }
 
-std::uint64_t ObjectMachine::get_content_bytes() const {
-  constexpr std::uint64_t key_bytes = 32;
-  return store_.get_state_bytes() + store_.get_object_count() * key_bytes;
-}
-
-ShardSize ObjectMachine::get_size() const {
-  return {.overhead_bytes = store_.get_object_count() * overhead_bytes_per_object};
-}
-
+// A piece has a bounded count of objects, and their states stay encoded.
 void ObjectMachine::restore_piece(BytesView piece) {
-  if (!unrestored_session_count_) {
-    const auto header = decode<CaptureHeader>(piece);
-    if (header.version != format_version) {
-      throw DecodeError("the object shard has an unknown format version");
-    }
-    last_session_ = header.last_session;
-    unrestored_session_count_ = header.session_count;
-  } else if (*unrestored_session_count_ > 0) {
-    for (Decoder decoder(piece); !decoder.get_remainder().empty(); --*unrestored_session_count_) {
-      sessions_.insert(decoder.read<SessionEntry>());
-    }
-  } else {
-    store_.restore_piece(piece);
+  get_state().restore_piece(piece);
+  shared_->publish_status();
+}
+
+ObjectMachine::Result<std::vector<BoundUpdate>> ObjectMachine::take_bound_updates() {
+  if (!shared_->has_bound_updates || !strand_.has_finished(bound_ticket_)) {
+    return nullptr;
   }
+  auto updates = std::make_shared<std::vector<BoundUpdate>>();
+  run_operation(is_always_brief, 0,
+                [updates](Shared& shared) { *updates = shared.state.get_store().take_bound_updates(); });
+  bound_ticket_ = strand_.get_last_ticket();
+  return updates;
+}
+
+void ObjectMachine::update_display_value() {
+  if (shared_->has_display_change && strand_.has_finished(display_ticket_)) {
+    run_operation(is_never_brief, 0, [](Shared& shared) {
+      std::optional<std::string> value = shared.state.get_store().read_display_value();
+      const std::scoped_lock lock(shared.text_mutex);
+      shared.display_value = std::move(value);
+    });
+    display_ticket_ = strand_.get_last_ticket();
+  }
+}
+
+std::optional<std::string> ObjectMachine::get_failure() const {
+  if (!shared_->has_error_text) {
+    return std::nullopt;
+  }
+  const std::scoped_lock lock(shared_->text_mutex);
+  return shared_->failure;
+}
+
+std::optional<std::string> ObjectMachine::describe_provisional_read() const {
+  if (!shared_->has_error_text) {
+    return std::nullopt;
+  }
+  const std::scoped_lock lock(shared_->text_mutex);
+  return shared_->provisional_read;
+}
+
+std::optional<std::string> ObjectMachine::get_display_value() const {
+  const std::scoped_lock lock(shared_->text_mutex);
+  return shared_->display_value;
+}
+
+ObjectState& ObjectMachine::get_state() {
+  check_invariant(strand_.is_idle(), "the state of a shard belongs to its pending operations");
+  return shared_->state;
 }
 
 }  // namespace lifeline::detail

@@ -1,59 +1,85 @@
 #pragma once
 
-#include <map>
+#include <atomic>
+#include <memory>
+#include <mutex>
 #include <optional>
-#include <vector>
 
-#include "objects/messages.hpp"
-#include "objects/object_store.hpp"
+#include "objects/object_state.hpp"
 
 namespace lifeline::detail {
 
-/// A primary submits an expiry command after each interval of this many leases for which it held the shard.
-/// The interval is short and the count is replicated, so that sessions also expire while primaries change.
-inline constexpr int expiry_interval_lease_count = 2;
-
-/// The state of an object shard: its objects, and the sessions that make requests take effect once. A command
-/// is an encoded ObjectRequest, and a channel payload is a batch of deferred updates.
+/// Runs an ObjectState on the executor. A command is an encoded ObjectRequest, and a channel payload is a
+/// batch of deferred updates. A brief operation without user code runs at once if none is pending, which
+/// spares a blocked task two thread switches (journal/executor.md).
 class ObjectMachine final : public ShardMachine {
  public:
-  explicit ObjectMachine(Disposer dispose = {}) : store_(std::move(dispose)) {}
+  /// Holds its value once the strand has finished the operation, as in Primary::call_after_commit.
+  template <typename Value>
+  using Result = std::shared_ptr<const Value>;
+
+  explicit ObjectMachine(Executor& executor);
 
   void apply_command(BytesView command, ChannelWriter& channels) override;
   void apply_delivery(ShardId source, BytesView payload, ChannelWriter& channels) override;
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const override;
-  [[nodiscard]] ShardSize get_size() const override;
-  [[nodiscard]] std::uint64_t get_content_bytes() const override;
+  [[nodiscard]] ShardSize get_size() const override { return {.overhead_bytes = shared_->overhead_bytes}; }
+  [[nodiscard]] std::uint64_t get_content_bytes() const override { return shared_->content_bytes; }
   void restore_piece(BytesView piece) override;
+  [[nodiscard]] Strand* find_strand() override { return &strand_; }
 
-  /// Returns the reply to the last command; nothing if it was ahead of its session's sequence, or obsolete.
-  std::optional<ObjectReply> take_reply() { return std::exchange(reply_, std::nullopt); }
+  /// Returns the result of ObjectState::execute_request for the last command.
+  Result<std::optional<ObjectReply>> take_reply() { return std::move(reply_); }
 
-  /// Executes a request of kind `read_only` on the current state.
-  ObjectReply execute_reads(const ObjectRequest& request);
+  /// A request that is not a command of the log must be of kind `read_only`.
+  Result<std::optional<ObjectReply>> execute_request(ObjectRequest request);
 
-  [[nodiscard]] ObjectStore& get_store() { return store_; }
-  [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
+  /// Returns null if no watched record has changed since the last call.
+  Result<std::vector<BoundUpdate>> take_bound_updates();
 
-  /// Returns the sessions of nodes that are not members of `view`.
-  [[nodiscard]] std::vector<SessionId> find_orphaned_sessions(const View& view) const;
+  /// Starts to compute get_display_value() if that is outdated.
+  void update_display_value();
 
-  struct Session {
-    std::uint64_t last_sequence = 0;
-    std::uint8_t idle_interval_count = 0;  ///< Expiry commands since the last use.
-    std::vector<SharedBytes> replies;      ///< To the latest batches, up to `last_sequence`.
-  };
+  // These describe the state after the latest finished operation.
+
+  [[nodiscard]] std::uint64_t get_object_count() const { return shared_->object_count; }
+  [[nodiscard]] std::size_t get_session_count() const { return shared_->session_count; }
+  [[nodiscard]] std::optional<std::string> get_failure() const;
+  [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
+  [[nodiscard]] std::optional<std::string> get_display_value() const;
+
+  /// For checkers. Requires that the strand is idle.
+  [[nodiscard]] ObjectState& get_state();
 
  private:
-  void open_session(const ObjectRequest& request);
-  void apply_session_batch(const ObjectRequest& request);
-  SharedBytes execute_batch(const ObjectRequest& request);
+  /// The state, and copies of what the network thread reads while an operation runs.
+  struct Shared {
+    explicit Shared(Disposer dispose) : state(std::move(dispose)) {}
+    void publish_status();
 
-  ObjectStore store_;
-  std::map<SessionId, Session> sessions_;
-  SessionId last_session_ = 0;
-  std::optional<ObjectReply> reply_;
-  std::optional<std::uint64_t> unrestored_session_count_;
+    ObjectState state;
+    std::atomic<std::uint64_t> content_bytes = 0;
+    std::atomic<std::uint64_t> overhead_bytes = 0;
+    std::atomic<std::uint64_t> object_count = 0;
+    std::atomic<std::size_t> session_count = 0;
+    std::atomic<bool> has_bound_updates = false;
+    std::atomic<bool> has_display_change = false;
+    std::atomic<bool> has_error_text = false;  ///< `failure` or `provisional_read` has a value.
+    std::mutex text_mutex;
+    std::optional<std::string> failure;
+    std::optional<std::string> provisional_read;
+    std::optional<std::string> display_value;
+  };
+
+  /// `is_brief` is called with the state, and only while the strand is idle.
+  template <typename Predicate, typename Function>
+  void run_operation(const Predicate& is_brief, std::size_t byte_count, Function operation) const;
+
+  std::shared_ptr<Shared> shared_;
+  mutable Strand strand_;  ///< A capture is an operation too.
+  Result<std::optional<ObjectReply>> reply_;
+  Strand::Ticket bound_ticket_ = 0;    ///< Of the latest take_bound_updates().
+  Strand::Ticket display_ticket_ = 0;  ///< Of the latest update_display_value().
 };
 
 }  // namespace lifeline::detail

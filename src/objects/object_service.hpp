@@ -36,8 +36,10 @@ class ObjectService final : private RequestSender {
   /// Returns the routes. If the pool does not exist, they are empty, and the next report requests it.
   const RoutingTable& request_routes();
 
-  /// Whether a deferred update has failed at this home, so that the phase must not complete.
-  [[nodiscard]] bool has_failure() const { return failure_.has_value(); }
+  /// Whether a deferred update has failed at this home, or still may, so that the phase must not complete.
+  [[nodiscard]] bool blocks_completion() const {
+    return failure_.has_value() || home_.is_applying_earlier_terms();
+  }
 
   [[nodiscard]] ObjectGateway& get_gateway() const { return gateway_; }
   [[nodiscard]] const HomeService& get_home() const { return home_; }

@@ -18,9 +18,12 @@ constexpr TypeId home_record_type = 1;
 /// Restoring an object costs far more than copying its bytes, and requests queue behind a piece.
 constexpr std::size_t max_piece_object_count = 1024;
 
-struct GroupPage {
+/// Of the requests and the objects with which the network thread works itself.
+constexpr std::size_t max_brief_size = 4096;
+
+struct GroupPages {
   std::uint64_t group = 0;
-  std::shared_ptr<const ObjectTable::Page> page;
+  std::vector<ObjectTable::PagePointer> pages;
 };
 
 struct CapturedObject {
@@ -42,48 +45,46 @@ void dispose_value(const Disposer& dispose, T value) {
 /// The first piece is the summary, and each other is a sequence of CapturedObject.
 class StoreCapture final : public CopyableCapture<StoreCapture> {
  public:
-  StoreCapture(Bytes summary, std::vector<GroupPage> pages, Disposer dispose)
-      : summary_(std::move(summary)), pages_(std::move(pages)), dispose_(std::move(dispose)) {}
-  StoreCapture(const StoreCapture&) = default;
-  StoreCapture& operator=(const StoreCapture&) = delete;
-
-  ~StoreCapture() override {
-    if (!pages_.empty()) {
-      dispose_value(dispose_, std::move(pages_));
-    }
-  }
+  StoreCapture(Bytes summary, std::vector<GroupPages> groups, const Disposer& dispose)
+      : summary_(std::move(summary)),
+        groups_(new std::vector<GroupPages>(std::move(groups)), [dispose](std::vector<GroupPages>* released) {
+          dispose_value(dispose, std::unique_ptr<std::vector<GroupPages>>(released));
+        }) {}
 
   std::optional<Bytes> read_piece() override {
-    if (summary_ || pages_.empty()) {
+    if (summary_ || group_index_ == groups_->size()) {
       return std::exchange(summary_, std::nullopt);
     }
     Bytes piece;
-    piece.reserve(piece_bytes + (piece_bytes / 8));
-    for (std::size_t object_count = 0;
-         !pages_.empty() && piece.size() < piece_bytes && object_count < max_piece_object_count;) {
-      const auto& [group, page] = pages_.back();
-      if (const StoredObject& object = page->slots[slot_index_]; object.id_high != 0) {
+    for (std::size_t object_count = 0; group_index_ < groups_->size() && piece.size() < piece_bytes &&
+                                       object_count < max_piece_object_count;) {
+      const auto& [group, pages] = (*groups_)[group_index_];
+      if (const std::optional<StoredObject> object = pages[page_index_]->read_slot(slot_index_)) {
         ++object_count;
-        Encoder(piece).write(CapturedObject{group, object.id_high, object.id_low, object.is_watched,
-                                            object.type, object.state.get_view()});
+        Encoder(piece).write(CapturedObject{group, object->id_high, object->id_low, object->is_watched,
+                                            object->type, object->state});
       }
-      if (++slot_index_ == page->slots.size()) {
+      if (++slot_index_ == pages[page_index_]->get_slot_count()) {
         slot_index_ = 0;
-        pages_.pop_back();
+        page_index_ = (page_index_ + 1) % pages.size();
+        group_index_ += page_index_ == 0 ? 1 : 0;
       }
-    }
-    if (piece.size() < piece_bytes / 2) {
-      piece.shrink_to_fit();
     }
     return piece;
   }
 
  private:
   std::optional<Bytes> summary_;
-  std::vector<GroupPage> pages_;
+  std::shared_ptr<const std::vector<GroupPages>> groups_;
+  std::size_t group_index_ = 0;
+  std::size_t page_index_ = 0;
   std::size_t slot_index_ = 0;
-  Disposer dispose_;
 };
+
+const ObjectAddress& get_display_address() {
+  static const ObjectAddress address = make_address("incumbent");
+  return address;
+}
 
 bool are_states_equal(TypeId type, BytesView left, BytesView right) {
   const OperationFunction encode_key = left == right ? nullptr : find_operation(type, Opcode::encode_key);
@@ -111,13 +112,81 @@ bool is_registered(Opcode opcode) {
 
 ObjectStore::~ObjectStore() {
   if (!groups_.empty()) {
-    dispose_value(dispose_, std::move(groups_));
+    dispose_value(dispose_, std::pair(std::move(groups_), std::move(accumulators_)));
   }
 }
 
-const StoredObject* ObjectStore::find_object(const ObjectKey& key) const {
+std::optional<StoredObject> ObjectStore::find_object(const ObjectKey& key) const {
   const auto group = groups_.find(key.group);
-  return group == groups_.end() ? nullptr : group->second.find_object(key.address);
+  return group == groups_.end() ? std::nullopt : group->second.find_object(key.address);
+}
+
+template <typename Function>
+void ObjectStore::modify_table(std::uint64_t group, const Function& modify) {
+  const auto [entry, is_new] = groups_.try_emplace(group);
+  ObjectTable& table = entry->second;
+  const TableSize previous_size = is_new ? TableSize{} : table.get_size();
+  modify(table);
+  size_.replace_part(previous_size, table.get_size());
+  hidden_object_count_ +=
+      is_hidden_group(group) ? table.get_size().object_count - previous_size.object_count : 0;
+}
+
+void ObjectStore::put_object(const ObjectKey& key, TypeId type, BytesView state, bool is_watched) {
+  has_display_change_ |= key.address.id_high == get_display_address().id_high;
+  modify_table(key.group, [&](ObjectTable& table) {
+    table.store_object({key.address.id_high, key.address.id_low, is_watched, type, state});
+  });
+}
+
+bool ObjectStore::remove_object(const ObjectKey& key) {
+  if (!find_object(key)) {
+    return false;
+  }
+  has_display_change_ |= key.address.id_high == get_display_address().id_high;
+  modify_table(key.group, [&](ObjectTable& table) { table.erase_object(key.address); });
+  return true;
+}
+
+bool ObjectStore::is_brief_batch(BytesView batch) const {
+  if (batch.size() > max_brief_size) {
+    return false;
+  }
+  bool is_brief = true;
+  visit_operations(batch,
+                   [&](const Operation& operation) { is_brief = is_brief && is_brief_operation(operation); });
+  return is_brief;
+}
+
+bool ObjectStore::is_brief_operation(const Operation& operation) const {
+  switch (operation.opcode) {
+    case Opcode::read:
+    case Opcode::read_constant:
+    case Opcode::create:
+    case Opcode::write:
+    case Opcode::get_or_insert:
+    case Opcode::destroy:
+    case Opcode::bind:
+    case Opcode::fetch_add:
+    case Opcode::update_min:
+    case Opcode::update_max:
+      break;
+    case Opcode::compare_exchange:
+      if (find_operation(operation.type, Opcode::encode_key) != nullptr) {
+        return false;
+      }
+      break;
+    case Opcode::provisional_update:
+      if (is_record_type(operation.type)) {
+        return false;
+      }
+      break;
+    default:
+      return false;
+  }
+  const std::optional<StoredObject> object = find_object(operation.key);
+  return !object || (object->state.size() <= max_brief_size &&
+                     !accumulators_.contains(remove_home(operation.key.address)));
 }
 
 void ObjectStore::prefetch_objects(BytesView batch) const {
@@ -132,15 +201,18 @@ CallStatus ObjectStore::store_state(const ObjectKey& key, TypeId type, BytesView
   if (state.size() > max_object_size) {
     return CallStatus::too_large;
   }
-  StoredObject& object = groups_[key.group].upsert_object(key.address);
-  if (key.group == 0 && object.state.get_view() != state) {
-    if (object.is_watched) {
+  const std::optional<StoredObject> object = key.group == 0 ? find_object(key) : std::nullopt;
+  const bool is_watched = object && object->is_watched;
+  if (object && object->state != state) {
+    if (is_watched) {
       changed_records_.insert(key.address);
     }
     erase_mark(key.address);
   }
-  object.type = type;
-  groups_[key.group].assign_state(object, state);
+  put_object(key, type, state, is_watched);
+  if (object) {
+    erase_accumulator(key.address);
+  }
   return CallStatus::ok;
 }
 
@@ -150,15 +222,21 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
   }
   if (operation.opcode == Opcode::find_references) {
     const std::optional<ReferenceScan> scan = try_decode<ReferenceScan>(operation.argument);
+    encode_accumulators();
     result_ = scan ? encode(scan_objects(groups_, set_up_group, *scan)) : Bytes();
     return {scan ? CallStatus::ok : CallStatus::unknown_operation, result_};
   }
-  const StoredObject* object = find_object(operation.key);
+  if (const auto entry = accumulators_.find(remove_home(operation.key.address));
+      entry != accumulators_.end() && operation.opcode != Opcode::combine) {
+    encode_accumulator(entry->first, entry->second);
+  }
+  const std::optional<StoredObject> found_object = find_object(operation.key);
+  const StoredObject* object = found_object ? &*found_object : nullptr;
   if (operation.opcode == Opcode::bind && !is_read_only) {
     return bind_home(operation, object);
   }
   if (object != nullptr && object->type == home_record_type) {
-    return {CallStatus::has_home, object->state.get_view()};
+    return {CallStatus::has_home, object->state};
   }
   if (object != nullptr && operation.type != 0 && !is_same_type(operation.type, object->type)) {
     return {CallStatus::type_mismatch};
@@ -167,7 +245,7 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
     if (object == nullptr) {
       return {CallStatus::not_found};
     }
-    return {get_read_status(operation.key), object->state.get_view()};
+    return {get_read_status(operation.key), object->state};
   }
   try {
     if (is_registered(operation.opcode)) {
@@ -207,23 +285,18 @@ OperationResult ObjectStore::execute_update(const Operation& operation, const St
       if (object == nullptr) {
         return {CallStatus::not_found};
       }
-      result_ = object->state.get_view();
+      result_ = object->state;
       Decoder argument(operation.argument);
       const bool is_equal = are_states_equal(operation.type, argument.read<BytesView>(), result_);
       return {is_equal ? store(argument.get_remainder()) : CallStatus::ok, result_};
     }
     case Opcode::get_or_insert:
-      return object != nullptr ? OperationResult{CallStatus::ok, object->state.get_view()}
+      return object != nullptr ? OperationResult{CallStatus::ok, object->state}
                                : OperationResult{store(operation.argument), operation.argument};
-    case Opcode::watch: {
-      StoredObject& record = groups_[operation.key.group].upsert_object(operation.key.address);
-      if (object == nullptr) {
-        record.type = operation.type;
-        groups_[operation.key.group].assign_state(record, operation.argument);
-      }
-      record.is_watched = true;
-      return {CallStatus::ok, get_committed_record(operation, record)};
-    }
+    case Opcode::watch:
+      put_object(operation.key, object != nullptr ? object->type : operation.type,
+                 object != nullptr ? object->state : operation.argument, true);
+      return {CallStatus::ok, get_committed_record(operation, find_object(operation.key).value())};
     case Opcode::provisional_update:
       return execute_provisional_update(operation, object);
     case Opcode::confirm_value:
@@ -235,7 +308,8 @@ OperationResult ObjectStore::execute_update(const Operation& operation, const St
     case Opcode::destroy:
       if (object != nullptr) {
         erase_mark(operation.key.address);
-        groups_[operation.key.group].erase_object(operation.key.address);
+        erase_accumulator(operation.key.address);
+        remove_object(operation.key);
       }
       return {};
     case Opcode::destroy_group:
@@ -261,22 +335,33 @@ OperationResult ObjectStore::execute_registered(const Operation& operation, cons
   if (function == nullptr) {
     return {CallStatus::unknown_operation};
   }
+  const bool is_accumulation =
+      operation.opcode == Opcode::combine && operation.key.group == 0 && !is_read_only;
+  if (const std::optional<StoredObject> budget =
+          is_accumulation && object != nullptr
+              ? find_object({.address = operation.key.address, .group = budget_group})
+              : std::nullopt) {
+    return {combine_decoded(operation, *object, decode<std::uint64_t>(budget->state))};
+  }
   new_state_.clear();
   result_.clear();
-  const BytesView state = object != nullptr ? object->state.get_view() : BytesView();
+  const BytesView state = object != nullptr ? object->state : BytesView();
   if (const UserCodeScope scope;
       !function(object != nullptr ? &state : nullptr, operation.argument, new_state_, result_)) {
     return {CallStatus::ok, result_};
   }
   const CallStatus status =
       is_read_only ? CallStatus::read_only : store_state(operation.key, type, new_state_);
+  if (is_accumulation && status == CallStatus::ok) {
+    reset_budget(operation.key.address, type, new_state_.size());
+  }
   return {status, status == CallStatus::ok ? result_ : BytesView()};
 }
 
 OperationResult ObjectStore::bind_home(const Operation& operation, const StoredObject* object) {
   constexpr BytesView no_home("\0\0\0\0", sizeof(ObjectAddress::home_index));
   if (object != nullptr) {
-    return {CallStatus::ok, object->type == home_record_type ? object->state.get_view() : no_home};
+    return {CallStatus::ok, object->type == home_record_type ? object->state : no_home};
   }
   if (operation.argument.size() != no_home.size() || operation.argument == no_home) {
     return {CallStatus::ok, no_home};
@@ -287,6 +372,8 @@ OperationResult ObjectStore::bind_home(const Operation& operation, const StoredO
 
 void ObjectStore::destroy_group(std::uint64_t group) {
   if (auto entry = groups_.extract(group)) {
+    size_.replace_part(entry.mapped().get_size(), {});
+    hidden_object_count_ -= is_hidden_group(group) ? entry.mapped().get_size().object_count : 0;
     dispose_value(dispose_, std::move(entry.mapped()));
   }
 }
@@ -302,18 +389,16 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
   if (std::exchange(summary_.set_up_phase_index, phase_index) != phase_index) {
     destroy_group(set_up_group);
   }
-  const ObjectAddress step = make_address(encode(operation.set_up_step));
+  const ObjectKey step{.address = make_address(encode(operation.set_up_step)), .group = set_up_group};
   const std::uint64_t operation_hash =
       hash_set_up_step(operation.key.address, operation.opcode, operation.argument);
-  if (const StoredObject* record = groups_[set_up_group].find_object(step)) {
-    return record->type == operation_hash ? decode<OperationResult>(record->state.get_view())
+  if (const std::optional<StoredObject> record = find_object(step)) {
+    return record->type == operation_hash ? decode<OperationResult>(record->state)
                                           : OperationResult{CallStatus::nondeterministic_set_up};
   }
   const OperationResult result = execute_operation(operation);
   if (result.status != CallStatus::has_home) {
-    StoredObject& record = groups_[set_up_group].upsert_object(step);
-    record.type = operation_hash;
-    groups_[set_up_group].assign_state(record, encode(result));
+    put_object(step, operation_hash, encode(result));
   }
   return result;
 }
@@ -336,43 +421,54 @@ void ObjectStore::apply_deferred_updates(BytesView batch) {
   });
 }
 
-std::uint64_t ObjectStore::get_state_bytes() const {
-  std::uint64_t byte_count = 0;
-  for (const auto& [group, table] : groups_) {
-    byte_count += table.get_state_bytes();
-  }
-  return byte_count;
+std::uint64_t ObjectStore::get_capture_bytes() const {
+  constexpr std::uint64_t header_bytes = 30;
+  return size_.state_bytes + (size_.object_count * header_bytes);
 }
 
 std::uint64_t ObjectStore::get_object_count() const {
-  std::uint64_t object_count = 0;
-  for (const auto& [group, table] : groups_) {
-    object_count += is_hidden_group(group) ? 0 : table.size();
+  return size_.object_count - hidden_object_count_ - summary_.home_record_count;
+}
+
+std::optional<std::string> ObjectStore::read_display_value() {
+  const OperationResult result =
+      execute_operation({{.key = {.address = get_display_address()}, .opcode = Opcode::describe}, {}}, true);
+  has_display_change_ = false;
+  if (result.status != CallStatus::ok) {
+    return std::nullopt;
   }
-  return object_count - summary_.home_record_count;
+  const BytesView text = decode<BytesView>(result.bytes).substr(value_member_prefix.size());
+  const BytesView value = text.substr(0, text.find(','));
+  const bool is_number =
+      value.find_first_of("-0123456789") == 0 || value == R"("Infinity")" || value == R"("-Infinity")";
+  return is_number ? std::optional<std::string>(value) : std::nullopt;
 }
 
 std::vector<BoundUpdate> ObjectStore::take_bound_updates() {
   std::vector<BoundUpdate> updates;
   for (const ObjectAddress& address : std::exchange(changed_records_, {})) {
-    if (const StoredObject* record = find_object({.address = address})) {
+    if (const std::optional<StoredObject> record = find_object({.address = address})) {
       updates.push_back({.address = address,
                          .type = resolve_layout_id(record->type),
-                         .record = Bytes(record->state.get_view()),
+                         .record = Bytes(record->state),
                          .mark = find_mark(address)});
     }
   }
   return updates;
 }
 
-std::unique_ptr<StateCapture> ObjectStore::capture_state() const {
-  std::vector<GroupPage> pages;
-  for (const auto& [group, table] : groups_) {
-    for (const auto& page : table.get_pages()) {
-      pages.push_back({.group = group, .page = page});
-    }
+bool ObjectStore::is_capture_brief() const {
+  constexpr std::uint64_t max_object_count = 16384;
+  return accumulators_.empty() && size_.object_count <= max_object_count;
+}
+
+std::unique_ptr<StateCapture> ObjectStore::capture_state() {
+  encode_accumulators();
+  std::vector<GroupPages> groups;
+  for (auto& [group, table] : groups_) {
+    groups.push_back({.group = group, .pages = table.share_pages()});
   }
-  return std::make_unique<StoreCapture>(encode(summary_), std::move(pages), dispose_);
+  return std::make_unique<StoreCapture>(encode(summary_), std::move(groups), dispose_);
 }
 
 void ObjectStore::restore_piece(BytesView piece) {
@@ -382,11 +478,8 @@ void ObjectStore::restore_piece(BytesView piece) {
   }
   for (Decoder decoder(piece); !decoder.get_remainder().empty();) {
     const auto captured = decoder.read<CapturedObject>();
-    StoredObject& object =
-        groups_[captured.group].upsert_object({.id_high = captured.id_high, .id_low = captured.id_low});
-    object.is_watched = captured.is_watched;
-    object.type = captured.type;
-    groups_[captured.group].assign_state(object, captured.state);
+    put_object({.address = {.id_high = captured.id_high, .id_low = captured.id_low}, .group = captured.group},
+               captured.type, captured.state, captured.is_watched);
   }
 }
 

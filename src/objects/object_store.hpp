@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "lifeline/detail/object_types.hpp"
 #include "objects/object_table.hpp"
 #include "objects/provisional_update.hpp"
 #include "replication/shard_machine.hpp"
@@ -28,6 +29,9 @@ class ObjectStore {
   /// Overlaps the cache misses of the operations of `batch`.
   void prefetch_objects(BytesView batch) const;
 
+  /// Whether `batch` takes microseconds, and runs no user code.
+  [[nodiscard]] bool is_brief_batch(BytesView batch) const;
+
   /// Executes a step of the set-up code of phase `phase_index` once, and then repeats its result.
   OperationResult execute_set_up_step(const Operation& operation, std::uint64_t phase_index);
 
@@ -45,13 +49,21 @@ class ObjectStore {
   void mark_version_1_values();
 
   [[nodiscard]] std::uint64_t get_object_count() const;
-  [[nodiscard]] std::uint64_t get_state_bytes() const;
+  /// Both are estimates.
+  [[nodiscard]] std::uint64_t get_capture_bytes() const;
+  [[nodiscard]] std::uint64_t get_memory_bytes() const { return size_.memory_bytes + decoded_bytes_; }
+
+  /// Returns the JSON value of the object `incumbent`, if this store has it and the value is a number.
+  std::optional<std::string> read_display_value();
+  /// Whether that object has changed since the last read_display_value(). This is not replicated state.
+  [[nodiscard]] bool has_display_change() const { return has_display_change_; }
 
   /// Returns the watched records that have changed since the last call. This is not replicated state.
   std::vector<BoundUpdate> take_bound_updates();
   [[nodiscard]] bool has_bound_updates() const { return !changed_records_.empty(); }
 
-  [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const;
+  [[nodiscard]] std::unique_ptr<StateCapture> capture_state();
+  [[nodiscard]] bool is_capture_brief() const;
   void restore_piece(BytesView piece);
 
  private:
@@ -60,6 +72,8 @@ class ObjectStore {
   static constexpr std::uint64_t mark_group = 4;    ///< The ProvisionalMark of each object that has one.
   static constexpr std::uint64_t provisional_read_group =
       6;  ///< The names of the marked objects that were read.
+
+  static constexpr std::uint64_t budget_group = 8;  ///< See object_store_accumulators.cpp.
 
   static bool is_hidden_group(std::uint64_t group) { return group != 0 && group % 2 == 0; }
 
@@ -71,7 +85,20 @@ class ObjectStore {
     std::string failure;
   };
 
-  [[nodiscard]] const StoredObject* find_object(const ObjectKey& key) const;
+  /// A large accumulator. Its value is the state in the table, combined with `operands`.
+  struct DecodedAccumulator {
+    std::unique_ptr<DecodedState> value;  ///< Null after a failed operation.
+    std::vector<Bytes> operands;
+    std::uint64_t memory_bytes = 0;
+  };
+
+  [[nodiscard]] std::optional<StoredObject> find_object(const ObjectKey& key) const;
+  template <typename Function>
+  void modify_table(std::uint64_t group, const Function& modify);
+  void put_object(const ObjectKey& key, TypeId type, BytesView state, bool is_watched = false);
+  /// Returns whether the object existed.
+  bool remove_object(const ObjectKey& key);
+  [[nodiscard]] bool is_brief_operation(const Operation& operation) const;
   CallStatus store_state(const ObjectKey& key, TypeId type, BytesView state);
   CallStatus create_object(const Operation& operation, const StoredObject* object);
   OperationResult execute_update(const Operation& operation, const StoredObject* object);
@@ -79,6 +106,15 @@ class ObjectStore {
                                      bool is_read_only);
   OperationResult bind_home(const Operation& operation, const StoredObject* object);
   void destroy_group(std::uint64_t group);
+
+  void reset_budget(const ObjectAddress& address, TypeId type, std::size_t state_size);
+  CallStatus combine_decoded(const Operation& operation, const StoredObject& object, std::uint64_t budget);
+  std::unique_ptr<DecodedState> take_value(DecodedAccumulator& accumulator, const StoredObject& object);
+  void set_memory_estimate(DecodedAccumulator& accumulator, std::size_t state_size);
+  /// Brings the state in the table up to date.
+  void encode_accumulator(const ObjectAddress& address, DecodedAccumulator& accumulator);
+  void encode_accumulators();
+  void erase_accumulator(const ObjectAddress& address);
 
   [[nodiscard]] std::optional<ProvisionalMark> find_mark(const ObjectAddress& address) const;
   [[nodiscard]] CallStatus get_read_status(const ObjectKey& key) const;
@@ -95,7 +131,12 @@ class ObjectStore {
   Disposer dispose_;
   Summary summary_;
   std::map<std::uint64_t, ObjectTable> groups_;
+  TableSize size_;  ///< Of all groups.
+  std::uint64_t hidden_object_count_ = 0;
+  std::map<ObjectAddress, DecodedAccumulator> accumulators_;  ///< By address without the home index.
+  std::uint64_t decoded_bytes_ = 0;
   std::set<ObjectAddress> changed_records_;
+  bool has_display_change_ = false;
   Bytes new_state_;
   Bytes result_;
   bool has_restored_summary_ = false;

@@ -3,15 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "objects/object_store.hpp"
 
 namespace lifeline::detail {
 
 std::optional<ProvisionalMark> ObjectStore::find_mark(const ObjectAddress& address) const {
-  const StoredObject* mark = find_object({.address = address, .group = mark_group});
-  return mark == nullptr ? std::nullopt : std::optional(decode<ProvisionalMark>(mark->state.get_view()));
+  const std::optional<StoredObject> mark = find_object({.address = address, .group = mark_group});
+  return !mark ? std::nullopt : std::optional(decode<ProvisionalMark>(mark->state));
 }
 
 CallStatus ObjectStore::get_read_status(const ObjectKey& key) const {
@@ -24,24 +23,22 @@ CallStatus ObjectStore::get_read_status(const ObjectKey& key) const {
 }
 
 void ObjectStore::store_mark(const ObjectAddress& address, const ProvisionalMark& mark) {
-  ObjectTable& marks = groups_[mark_group];
-  marks.assign_state(marks.upsert_object(address), encode(mark));
+  put_object({.address = address, .group = mark_group}, 0, encode(mark));
   announce_if_watched(address);
 }
 
 void ObjectStore::erase_mark(const ObjectAddress& address) {
   for (const std::uint64_t group : {mark_group, provisional_read_group}) {
-    if (find_object({.address = address, .group = group}) == nullptr) {
+    if (!remove_object({.address = address, .group = group})) {
       return;
     }
-    groups_[group].erase_object(address);
     announce_if_watched(address);
   }
 }
 
 void ObjectStore::announce_if_watched(const ObjectAddress& address) {
-  if (const StoredObject* record = find_object({.address = address});
-      record != nullptr && record->is_watched) {
+  if (const std::optional<StoredObject> record = find_object({.address = address});
+      record && record->is_watched) {
     changed_records_.insert(address);
   }
 }
@@ -49,7 +46,7 @@ void ObjectStore::announce_if_watched(const ObjectAddress& address) {
 BytesView ObjectStore::get_committed_record(const Operation& watch, const StoredObject& record) {
   const std::optional<ProvisionalMark> mark = find_mark(watch.key.address);
   if (!mark) {
-    return record.state.get_view();
+    return record.state;
   }
   changed_records_.insert(watch.key.address);
   result_ = combine_records(watch.type, watch.argument, mark->committed_record);
@@ -61,14 +58,14 @@ OperationResult ObjectStore::execute_provisional_update(const Operation& operati
   const ObjectAddress& address = operation.key.address;
   const auto [proposer, opcode, operand] = decode<ProvisionalUpdate>(operation.argument);
   const std::optional<ProvisionalMark> previous_mark = find_mark(address);
-  const Bytes previous_state(object == nullptr ? BytesView() : object->state.get_view());
+  const Bytes previous_state(object == nullptr ? BytesView() : object->state);
   const Operation update{{.key = operation.key, .type = operation.type, .opcode = opcode}, operand};
   OperationResult result = opcode == Opcode::create ? OperationResult{create_object(update, object)}
                                                     : execute_registered(update, object, false);
   if (result.status != CallStatus::ok && result.status != CallStatus::already_exists) {
     return result;
   }
-  const BytesView state = find_object(operation.key)->state.get_view();
+  const BytesView state = find_object(operation.key).value().state;
   const bool has_changed = state != previous_state;
   if (get_value_key(operation.type, state) == get_value_key(operation.type, operand) &&
       (has_changed || previous_mark)) {
@@ -87,7 +84,7 @@ void ObjectStore::confirm_value(const Operation& operation) {
   if (!mark) {
     return;
   }
-  const BytesView state = find_object(operation.key)->state.get_view();
+  const BytesView state = find_object(operation.key).value().state;
   if (get_value_key(operation.type, state) == get_value_key(operation.type, operation.argument)) {
     erase_mark(operation.key.address);
   } else if (is_record_type(operation.type)) {
@@ -99,25 +96,22 @@ void ObjectStore::confirm_value(const Operation& operation) {
 void ObjectStore::note_provisional_read(const Operation& operation) {
   const auto read = decode<ProvisionalRead>(operation.argument);
   if (find_mark(operation.key.address) &&
-      get_value_key(operation.type, find_object(operation.key)->state.get_view()) == read.value_key) {
-    ObjectTable& reads = groups_[provisional_read_group];
-    reads.assign_state(reads.upsert_object(operation.key.address), read.object_name);
+      get_value_key(operation.type, find_object(operation.key).value().state) == read.value_key) {
+    put_object({.address = operation.key.address, .group = provisional_read_group}, 0, read.object_name);
   }
 }
 
 void ObjectStore::mark_version_1_values() {
   const auto visit_objects = [this](std::uint64_t group, const auto& visit) {
     if (const auto entry = groups_.find(group); entry != groups_.end()) {
-      for (const auto& page : entry->second.get_pages()) {
-        std::ranges::for_each(page->slots | std::views::filter(&StoredObject::id_high), visit);
-      }
+      entry->second.visit_objects(visit);
     }
   };
   std::set<std::uint64_t> step_hashes;
   visit_objects(set_up_group, [&](const StoredObject& step) { step_hashes.insert(step.type); });
   visit_objects(0, [&](const StoredObject& object) {
     const ObjectAddress address{.id_high = object.id_high, .id_low = object.id_low};
-    const BytesView state = object.state.get_view();
+    const BytesView state = object.state;
     const auto is_stored_by_set_up = [&](Opcode opcode) {
       return step_hashes.contains(hash_set_up_step(address, opcode, state));
     };
@@ -132,19 +126,17 @@ void ObjectStore::mark_version_1_values() {
 
 std::optional<std::string> ObjectStore::describe_provisional_read() const {
   const auto group = groups_.find(provisional_read_group);
-  if (group == groups_.end() || group->second.size() == 0) {
+  if (group == groups_.end() || group->second.get_size().object_count == 0) {
     return std::nullopt;
   }
-  const auto& page = **std::ranges::find_if(
-      group->second.get_pages(), [](const auto& candidate) { return candidate->object_count > 0; });
+  BytesView name;
+  group->second.visit_objects([&](const StoredObject& read) { name = read.state; });
   return fmt::format(
       "rolled_back_update_read: a task was rolled back after it had updated {}, and no repeated task stored "
       "that value again, although tasks have read it. If they pruned by it, the result lacks a part of the "
       "search. Prune by `get_cached_bound` of a record, or remove duplicates with `claim` of a Table. If the "
       "result does not depend on which task stored a value, use `read_uncommitted`",
-      std::ranges::find_if(page.slots, [](const StoredObject& slot) {
-        return slot.id_high != 0;
-      })->state.get_view());
+      name);
 }
 
 }  // namespace lifeline::detail

@@ -6,134 +6,111 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr std::size_t initial_slot_count = 4;
-constexpr std::size_t max_slot_count = 256;
-
-/// Returns the index of the slot with this id, or of the empty slot where it belongs.
-std::size_t find_slot(const ObjectTable::Page& page, std::uint64_t id_high, std::uint32_t id_low) {
-  const std::size_t mask = page.slots.size() - 1;
-  for (std::size_t index = id_high >> 1U;; ++index) {
-    const StoredObject& slot = page.slots[index & mask];
-    if (slot.id_high == 0 || (slot.id_high == id_high && slot.id_low == id_low)) {
-      return index & mask;
-    }
-  }
-}
-
-void move_into_page(ObjectTable::Page& page, StoredObject object) {
-  const std::size_t index = find_slot(page, object.id_high, object.id_low);
-  page.slots[index] = std::move(object);
-  ++page.object_count;
+TableSize measure_page(const ObjectPage& page) {
+  return {.object_count = page.get_object_count(),
+          .state_bytes = page.get_state_bytes(),
+          .memory_bytes = page.get_memory_bytes()};
 }
 
 }  // namespace
 
-void StoredBytes::assign(BytesView bytes) {
-  size_ = static_cast<std::uint32_t>(bytes.size());
-  // NOLINTNEXTLINE(*-avoid-c-arrays)
-  heap_ =
-      bytes.size() > inline_bytes_.size() ? std::make_shared_for_overwrite<char[]>(bytes.size()) : nullptr;
-  std::ranges::copy(bytes, heap_ ? heap_.get() : inline_bytes_.data());
+ObjectTable::ObjectTable(HashRange range)
+    : range_(range),
+      pages_{{.page = std::make_shared<ObjectPage>(), .prefix_length = range.depth}},
+      prefix_length_(range.depth),
+      size_(measure_page(*pages_.front().page)) {}
+
+std::pair<const ObjectPage&, HashRange> ObjectTable::get_page(std::uint64_t id_high) const {
+  const PageEntry& entry = get_entry(id_high);
+  return {*entry.page,
+          {.first = id_high & ~(UINT64_MAX >> entry.prefix_length), .depth = entry.prefix_length}};
 }
 
-ObjectTable::ObjectTable() : pages_{std::make_shared<Page>()}, directory_{0} {
-  pages_.front()->slots.resize(initial_slot_count);
-}
-
-std::size_t ObjectTable::get_directory_index(std::uint64_t id_high) const {
-  return id_high >> 1U >> (63 - prefix_length_);
-}
-
-const StoredObject* ObjectTable::find_object(const ObjectAddress& address) const {
-  const Page& page = *pages_[directory_[get_directory_index(address.id_high)]];
-  const StoredObject& slot = page.slots[find_slot(page, address.id_high, address.id_low)];
-  return slot.id_high == 0 ? nullptr : &slot;
-}
-
-void ObjectTable::prefetch_object(const ObjectAddress& address) const {
-  const Page& page = *pages_[directory_[get_directory_index(address.id_high)]];
-  const StoredObject& slot = page.slots[(address.id_high >> 1U) & (page.slots.size() - 1)];
-  __builtin_prefetch(&slot);
-  __builtin_prefetch(&slot + 1);
-}
-
-ObjectTable::Page& ObjectTable::get_writable_page(std::uint64_t id_high) {
-  std::shared_ptr<Page>& page = pages_[directory_[get_directory_index(id_high)]];
-  if (page.use_count() > 1) {
-    page = std::make_shared<Page>(*page);
-  }
-  return *page;
-}
-
-StoredObject& ObjectTable::upsert_object(const ObjectAddress& address) {
-  while (true) {
-    Page& page = get_writable_page(address.id_high);
-    StoredObject& slot = page.slots[find_slot(page, address.id_high, address.id_low)];
-    if (slot.id_high != 0) {
-      return slot;
+template <typename Function>
+void ObjectTable::modify_page(std::uint64_t id_high, const Function& modify) {
+  PageEntry& entry = pages_[directory_[get_directory_index(id_high)]];
+  const TableSize previous_size = measure_page(*entry.page);
+  // The argument of `modify` may point into the shared page, which another thread may release.
+  std::shared_ptr<const ObjectPage> shared_page;
+  if (std::exchange(entry.generation, generation_) != generation_) {
+    const bool is_shared = entry.page.use_count() > 1;
+    // Unlike use_count(), a change of the count synchronizes with the thread that has read the page last.
+    shared_page = entry.page;
+    if (is_shared) {
+      entry.page = std::make_shared<ObjectPage>(*shared_page);
     }
-    if (std::size_t{page.object_count} * 4 < page.slots.size() * 3) {
-      slot.id_high = address.id_high;
-      slot.id_low = address.id_low;
-      ++page.object_count;
-      ++object_count_;
-      return slot;
-    }
-    make_room(page, address.id_high);
   }
+  modify(*entry.page);
+  size_.replace_part(previous_size, measure_page(*entry.page));
 }
 
-/// Doubles a small page, and splits a large one by the next bit of the ids.
-void ObjectTable::make_room(Page& page, std::uint64_t id_high) {
+void ObjectTable::store_object(const StoredObject& object) {
+  modify_page(object.id_high, [&](ObjectPage& page) { page.store_object(object); });
   // Ids are hashes, but a client can send any. The limit keeps the directory proportional to the table.
-  const bool can_split =
-      page.prefix_length < prefix_length_ || directory_.size() < 1024 * (pages_.size() + 64);
-  const bool should_split = page.slots.size() >= max_slot_count && can_split;
-  const std::size_t slot_count = should_split ? page.slots.size() : 2 * page.slots.size();
-  std::vector<StoredObject> objects = std::exchange(page.slots, std::vector<StoredObject>(slot_count));
-  page.object_count = 0;
-  if (should_split) {
-    if (page.prefix_length++ == prefix_length_) {
-      ++prefix_length_;
-      directory_.resize(2 * directory_.size());
-      for (std::size_t index = directory_.size(); index-- > 0;) {
-        directory_[index] = directory_[index / 2];
-      }
-    }
-    const std::size_t half_size = std::size_t{1} << (prefix_length_ - page.prefix_length);
-    const std::size_t upper_half = (get_directory_index(id_high) | half_size) & ~(half_size - 1);
-    std::fill_n(&directory_[upper_half], half_size, pages_.size());
-    pages_.push_back(std::make_shared<Page>(page));
+  if (const PageEntry& entry = get_entry(object.id_high);
+      entry.page->get_object_count() >= ObjectPage::full_object_count &&
+      (entry.prefix_length < prefix_length_ || directory_.size() < 1024 * (pages_.size() + 64))) {
+    split_page(object.id_high);
   }
-  for (StoredObject& object : objects) {
-    if (object.id_high != 0) {
-      Page& target = get_writable_page(object.id_high);
-      move_into_page(target, std::move(object));
-    }
-  }
-}
-
-void ObjectTable::assign_state(StoredObject& object, BytesView state) {
-  state_bytes_ += state.size() - object.state.get_view().size();
-  object.state.assign(state);
 }
 
 void ObjectTable::erase_object(const ObjectAddress& address) {
-  if (find_object(address) == nullptr) {
-    return;
+  modify_page(address.id_high, [&](ObjectPage& page) { page.erase_object(address.id_high, address.id_low); });
+}
+
+/// Splits the page of `id_high` by the next bit of the ids.
+void ObjectTable::split_page(std::uint64_t id_high) {
+  const std::uint32_t prefix_length = ++pages_[directory_[get_directory_index(id_high)]].prefix_length;
+  auto upper_page = std::make_shared<ObjectPage>();
+  modify_page(id_high, [&](ObjectPage& page) {
+    *upper_page = page.split_page(std::uint64_t{1} << (64 - prefix_length));
+  });
+  if (prefix_length > prefix_length_) {
+    ++prefix_length_;
+    directory_.resize(2 * directory_.size());
+    for (std::size_t index = directory_.size(); index-- > 0;) {
+      directory_[index] = directory_[index / 2];
+    }
   }
-  Page& page = get_writable_page(address.id_high);
-  const std::size_t mask = page.slots.size() - 1;
-  std::size_t index = find_slot(page, address.id_high, address.id_low);
-  state_bytes_ -= page.slots[index].state.get_view().size();
-  page.slots[index] = {};
-  --page.object_count;
-  --object_count_;
-  // The objects that follow in the same probe sequence are inserted again.
-  for (index = (index + 1) & mask; page.slots[index].id_high != 0; index = (index + 1) & mask) {
-    --page.object_count;
-    move_into_page(page, std::exchange(page.slots[index], {}));
+  const std::size_t half_size = std::size_t{1} << (prefix_length_ - prefix_length);
+  const std::size_t upper_half = (get_directory_index(id_high) | half_size) & ~(half_size - 1);
+  std::fill_n(&directory_[upper_half], half_size, pages_.size());
+  size_.replace_part({}, measure_page(*upper_page));
+  pages_.push_back(
+      {.page = std::move(upper_page), .prefix_length = prefix_length, .generation = generation_});
+}
+
+std::vector<ObjectTable::PagePointer> ObjectTable::share_pages() {
+  ++generation_;
+  std::vector<PagePointer> pages(pages_.size());
+  std::ranges::transform(pages_, pages.begin(), &PageEntry::page);
+  return pages;
+}
+
+ObjectTable ObjectTable::clone_table() {
+  ++generation_;
+  return *this;
+}
+
+void ObjectTable::narrow_range(HashRange range) {
+  while (get_entry(range.first).prefix_length < range.depth) {
+    split_page(range.first);
   }
+  const auto first = directory_.begin() + static_cast<std::ptrdiff_t>(get_directory_index(range.first));
+  std::vector<std::uint32_t> directory(first, first + (std::ptrdiff_t{1} << (prefix_length_ - range.depth)));
+  std::vector<PageEntry> pages;
+  size_ = {};
+  for (std::uint32_t& page_index : directory) {
+    // The indices of a page are adjacent, and the first of them takes it.
+    if (PageEntry& entry = pages_[page_index]; entry.page) {
+      size_.replace_part({}, measure_page(*entry.page));
+      pages.push_back(std::move(entry));
+    }
+    page_index = static_cast<std::uint32_t>(pages.size() - 1);
+  }
+  range_ = range;
+  pages_ = std::move(pages);
+  directory_ = std::move(directory);
 }
 
 }  // namespace lifeline::detail

@@ -46,6 +46,12 @@ struct AddressHash {
   std::size_t operator()(const ObjectAddress& address) const noexcept { return address.id_high; }
 };
 
+/// Returns `address` without its home index, as a key under which all references to one object are equal.
+inline ObjectAddress remove_home(ObjectAddress address) {
+  address.home_index = 0;
+  return address;
+}
+
 /// Returns the combination of two states of a record or an accumulator. Throws what user code throws.
 Bytes combine_states(TypeId type, BytesView state, BytesView operand);
 

@@ -1,11 +1,13 @@
 #include "objects/packed_updates.hpp"
 
 #include "lifeline/detail/object_access.hpp"
+#include "objects/provisional_update.hpp"
 
 namespace lifeline::detail {
 namespace {
 
 constexpr char packed_marker = 0;
+constexpr char record_marker = 2;
 
 struct UpdateLayout {
   TypeId type = 0;
@@ -29,6 +31,7 @@ Bytes pack_updates(BytesView batch) {
     encoder.write_length((2 * stored_size) + (has_layout ? 1 : 0));
     if (has_layout) {
       encoder.write(layout);
+      packed.front() = is_record_type(update.type) ? record_marker : packed.front();
     }
     encoder.write(address.id_high);
     encoder.write(address.id_low);
@@ -37,8 +40,12 @@ Bytes pack_updates(BytesView batch) {
   return packed;
 }
 
+bool may_update_record(BytesView batch) {
+  return !batch.starts_with(packed_marker);
+}
+
 Bytes unpack_updates(BytesView batch) {
-  if (!batch.starts_with(packed_marker)) {
+  if (!batch.starts_with(packed_marker) && !batch.starts_with(record_marker)) {
     return Bytes(batch);
   }
   Bytes plain;

@@ -22,7 +22,7 @@ void ChannelEndpoint::on_data(NodeId sender, ChannelData data) {
     context_.trace_branch("payload_of_deleted_shard_refused");
     return;
   }
-  if (primary_.is_callback_queue_full()) {
+  if (primary_.is_congested()) {
     return;  // The sender's next probe finds the gap.
   }
   std::uint64_t sequence = primary_.get_replica().get_channels().get_received_count(data.source);

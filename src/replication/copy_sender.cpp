@@ -13,6 +13,7 @@ void CopySender::read_piece() {
   using Part = CapturePiece::Part;
   const bool is_held = held_capture_->state != nullptr;
   if (std::optional<Bytes> piece = part_ == Part::state || is_held ? capture_->read_piece() : std::nullopt) {
+    byte_count_ += piece->size();
     pieces_.push_back({.part = part_, .bytes = SharedBytes(std::move(*piece))});
   } else if (part_ == Part::state && is_held) {
     part_ = Part::held_capture;
@@ -20,14 +21,18 @@ void CopySender::read_piece() {
   } else {
     const CopyEnd end{.capture = held_capture_->record, .has_held_capture = is_held};
     pieces_.push_back({.part = Part::end, .bytes = SharedBytes(encode(end))});
+    byte_count_ += pieces_.back().bytes.size();
     capture_.reset();
   }
 }
 
-void CopySender::poll(MemberContext& context, Messenger& messenger, std::size_t window_piece_count) {
-  while (capture_ && pieces_.size() < window_piece_count &&
-         context.retry_unless_ready(capture_->is_ready())) {
+void CopySender::poll(MemberContext& context, Messenger& messenger, std::size_t window_piece_count,
+                      PollBudget& budget) {
+  while (capture_ && pieces_.size() < window_piece_count && byte_count_ < window_piece_count * piece_bytes &&
+         !budget.is_exhausted(context) && context.retry_unless_ready(capture_->is_ready())) {
+    const std::size_t previous_byte_count = byte_count_;
     read_piece();
+    budget.add_bytes(byte_count_ - previous_byte_count);
   }
   while (window_.get_sent() - window_.get_acknowledged() < pieces_.size()) {
     send_pieces(context, messenger, {pieces_[window_.get_sent() - window_.get_acknowledged()]});
@@ -53,6 +58,7 @@ std::size_t CopySender::on_receipt(const MemberContext& context, const StreamRec
     acknowledged_bytes += pieces_.front().bytes.size();
     pieces_.pop_front();
   }
+  byte_count_ -= acknowledged_bytes;
   return acknowledged_bytes;
 }
 

@@ -1,6 +1,12 @@
 #include "replication/follower.hpp"
 
 namespace lifeline::detail {
+namespace {
+
+/// Beyond this, a follower withholds its replies, so that the primary's window stops further entries.
+constexpr std::size_t max_pending_operation_bytes = std::size_t{4} << 20U;
+
+}  // namespace
 
 FollowerService::FollowerService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
                                  ReplicaStore& replicas, const MachineFactory& make_machine)
@@ -31,6 +37,10 @@ void FollowerService::on_view() {
   std::erase_if(sync_reply_times_, [&](const auto& entry) {
     const ShardConfig* config = view.find_shard(entry.first.first);
     return config == nullptr || config->term != entry.first.second;
+  });
+  std::erase_if(held_replies_, [&](const auto& entry) {
+    return !replicas_.contains(entry.first) ||
+           view.get_shard(entry.first).term != entry.second.reply.target.term;
   });
   std::erase_if(append_times_, [&](const auto& entry) { return !replicas_.contains(entry.first); });
   for (const ShardConfig& config : view.shards) {
@@ -99,7 +109,30 @@ void FollowerService::on_append(const Sender& sender, Append append) {
   }
   replica.advance_commit_index(append.commit_index);
   replica.discard_entries_up_to(append.commit_index);
-  messenger_.send(sender.id, AppendReply{.target = append.target, .receipt = receipt});
+  const AppendReply reply{.target = append.target, .receipt = receipt};
+  Strand* strand = replica.get_machine().find_strand();
+  if (strand != nullptr) {
+    strand->run_completions();
+  }
+  if (strand != nullptr && strand->get_pending_bytes() >= max_pending_operation_bytes) {
+    context_.trace_branch("append_reply_withheld");
+    held_replies_[append.target.shard] = {
+        .primary = sender.id, .reply = reply, .ticket = strand->get_last_ticket()};
+  } else {
+    held_replies_.erase(append.target.shard);
+    messenger_.send(sender.id, reply);
+  }
+}
+
+void FollowerService::poll() {
+  std::erase_if(held_replies_, [this](const auto& entry) {
+    const auto& [shard, held] = entry;
+    const bool has_finished = replicas_.at(shard)->get_machine().find_strand()->has_finished(held.ticket);
+    if (has_finished) {
+      messenger_.send(held.primary, held.reply);
+    }
+    return has_finished;
+  });
 }
 
 void FollowerService::on_copy_piece(const Sender& sender, CopyPiece message) {

@@ -17,6 +17,7 @@ class FollowerService {
                   ReplicaStore& replicas, const MachineFactory& make_machine);
 
   void on_view();
+  void poll();
 
   /// Estimates the memory of the copies that are still incomplete.
   [[nodiscard]] std::uint64_t count_copy_bytes() const;
@@ -29,6 +30,13 @@ class FollowerService {
     std::uint64_t piece_count = 0;
     std::unique_ptr<Replica> partial_replica;  ///< Null once it is complete and in the store.
     std::vector<SharedBytes> held_pieces;
+  };
+
+  /// Waits until the machine has finished the operations up to `ticket`.
+  struct HeldReply {
+    NodeId primary = NodeId::none;
+    AppendReply reply;
+    Strand::Ticket ticket = 0;
   };
 
   void on_sync_request(const Sender& sender, const SyncRequest& request);
@@ -45,6 +53,7 @@ class FollowerService {
   ReplicaStore& replicas_;
   const MachineFactory& make_machine_;
   std::map<ShardId, Copy> copies_;
+  std::map<ShardId, HeldReply> held_replies_;                   ///< The latest for each shard.
   std::map<std::pair<ShardId, Epoch>, Time> sync_reply_times_;  ///< By term.
   std::map<ShardId, Time> append_times_;                        ///< The arrival of the latest Append.
 };

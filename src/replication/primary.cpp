@@ -6,6 +6,7 @@ namespace lifeline::detail {
 namespace {
 
 constexpr std::size_t window_bytes = 8 * piece_bytes;
+constexpr std::size_t max_pending_operation_bytes = std::size_t{16} << 20U;
 constexpr Duration short_deferral_time = std::chrono::milliseconds(1);
 
 std::int64_t get_earned_credit(std::uint64_t acknowledged_bytes) {
@@ -92,12 +93,20 @@ void Primary::release_entries() {
 }
 
 void Primary::call_after_commit(std::function<void()> callback) {
-  callbacks_.push_back({.index = replica_.get_last_index(), .callback = std::move(callback)});
+  callbacks_.push_back(
+      {.index = replica_.get_last_index(), .ticket = get_last_ticket(), .callback = std::move(callback)});
   if (is_fully_committed()) {
     context_.wake_at(context_.get_time());
   } else if (release_time_ != never) {
     schedule_release(Urgency::deferred);
   }
+}
+
+bool Primary::is_congested() const {
+  // has_finished() makes the end of the operations cause a poll.
+  return callbacks_.size() >= max_callback_count ||
+         (strand_ != nullptr && strand_->get_pending_bytes() >= max_pending_operation_bytes &&
+          !has_finished(get_last_ticket()));
 }
 
 bool Primary::is_fully_committed() const {
@@ -151,6 +160,9 @@ void Primary::on_copy_reply(NodeId sender, const CopyReply& reply) {
 }
 
 void Primary::update_commit_index() {
+  if (strand_ != nullptr) {
+    strand_->run_completions();
+  }
   if (!is_serving_) {
     return;
   }
@@ -175,14 +187,15 @@ void Primary::update_commit_index() {
     follower.commit_credit -= follower.is_started ? static_cast<std::int64_t>(committed_bytes) : 0;
   }
   replica_.discard_entries_up_to(std::min(retained_index, replica_.get_commit_index()));
-  while (!callbacks_.empty() && callbacks_.front().index <= replica_.get_commit_index()) {
+  while (!callbacks_.empty() && callbacks_.front().index <= replica_.get_commit_index() &&
+         has_finished(callbacks_.front().ticket)) {
     const std::function<void()> callback = std::move(callbacks_.front().callback);
     callbacks_.pop_front();
     callback();
   }
 }
 
-void Primary::poll(std::size_t copy_window_piece_count) {
+void Primary::poll(std::size_t copy_window_piece_count, PollBudget& copy_budget) {
   if (!is_serving_) {
     // The log can only grow by the missing replies, so a learner can replace a silent backup meanwhile.
     request_logs();
@@ -193,7 +206,7 @@ void Primary::poll(std::size_t copy_window_piece_count) {
   }
   for (auto& [node, follower] : followers_) {
     if (!follower.is_counted) {
-      poll_learner(node, follower, copy_window_piece_count);
+      poll_learner(node, follower, copy_window_piece_count, copy_budget);
     } else if (follower.is_started) {
       send_entries(node, follower);
     }
@@ -212,7 +225,8 @@ void Primary::request_logs() {
   sync_time_ = context_.schedule_after(context_.get_settings().get_retry_interval());
 }
 
-void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_window_piece_count) {
+void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_window_piece_count,
+                           PollBudget& copy_budget) {
   if (!std::exchange(learner.is_started, true)) {
     learner.copy_index = replica_.get_last_index();
     release_entries();  // The promotion waits for the commit of `copy_index`.
@@ -221,7 +235,7 @@ void Primary::poll_learner(NodeId node, Follower& learner, std::size_t copy_wind
     learner.copy.emplace(get_term(), Learner{.node = node, .since = learner.learner_since}, replica_);
   }
   if (learner.copy) {
-    learner.copy->poll(context_, messenger_, copy_window_piece_count);
+    learner.copy->poll(context_, messenger_, copy_window_piece_count, copy_budget);
     return;
   }
   send_entries(node, learner);

@@ -37,12 +37,16 @@ class Primary {
   /// Makes the deferred entries immediate.
   void release_entries();
 
-  /// Calls `callback` from a later poll, once all entries so far are committed. Drops it if the term ends
-  /// first.
+  /// Calls `callback` from a later poll, once all entries so far are committed, and the machine has finished
+  /// its operations so far. Drops it if the term ends first.
   void call_after_commit(std::function<void()> callback);
 
-  /// Whether so many callbacks wait for a commit that requests of other shards and nodes must be put off.
-  [[nodiscard]] bool is_callback_queue_full() const { return callbacks_.size() >= max_callback_count; }
+  /// Whether so many callbacks or operations are pending that requests of other shards and nodes must be put
+  /// off.
+  [[nodiscard]] bool is_congested() const;
+
+  /// Whether the machine has applied the entries that this replica received as a follower.
+  [[nodiscard]] bool has_applied_earlier_terms() const { return has_finished(first_ticket_); }
 
   [[nodiscard]] bool is_fully_committed() const;
   [[nodiscard]] const ShardConfig& get_config() const { return config_; }
@@ -57,7 +61,7 @@ class Primary {
   void update_commit_index();
 
   /// Sends what is due. Each copy keeps up to `copy_window_piece_count` pieces in transit.
-  void poll(std::size_t copy_window_piece_count);
+  void poll(std::size_t copy_window_piece_count, PollBudget& copy_budget);
 
   void add_promotions(std::vector<Promotion>& promotions) const;
 
@@ -80,21 +84,31 @@ class Primary {
 
   struct CommitCallback {
     LogIndex index = 0;
+    Strand::Ticket ticket = 0;
     std::function<void()> callback;
   };
 
   [[nodiscard]] ShardTerm get_term() const { return {.shard = config_.id, .term = config_.term}; }
   [[nodiscard]] Duration get_release_delay(Urgency urgency) const;
+  [[nodiscard]] Strand::Ticket get_last_ticket() const {
+    return strand_ != nullptr ? strand_->get_last_ticket() : 0;
+  }
+  [[nodiscard]] bool has_finished(Strand::Ticket ticket) const {
+    return ticket == 0 || strand_->has_finished(ticket);
+  }
   void schedule_release(Urgency urgency);
   void update_serving();
   void request_logs();
-  void poll_learner(NodeId node, Follower& learner, std::size_t copy_window_piece_count);
+  void poll_learner(NodeId node, Follower& learner, std::size_t copy_window_piece_count,
+                    PollBudget& copy_budget);
   void send_entries(NodeId node, Follower& follower);
   void send_append(NodeId node, Follower& follower, std::vector<LogEntry> entries);
 
   MemberContext& context_;
   Messenger& messenger_;
   Replica& replica_;
+  Strand* strand_ = replica_.get_machine().find_strand();
+  Strand::Ticket first_ticket_ = get_last_ticket();
   ShardConfig config_;
   std::map<NodeId, Follower> followers_;
   std::deque<CommitCallback> callbacks_;

@@ -56,6 +56,7 @@ void Replication::process_commits() {
 }
 
 void Replication::poll() {
+  followers_.poll();
   // The sets with the fewest staying members get most of the bandwidth.
   std::size_t fewest_staying_count = SIZE_MAX;
   std::size_t copy_count = 0;
@@ -69,7 +70,7 @@ void Replication::poll() {
   const std::size_t piece_count =
       std::max<std::size_t>(1, copy_window_piece_count / std::max<std::size_t>(1, copy_count));
   for (auto& [id, shard] : hosted_shards_) {
-    shard.primary.poll(shard.staying_replica_count <= fewest_staying_count ? piece_count : 1);
+    shard.primary.poll(shard.staying_replica_count <= fewest_staying_count ? piece_count : 1, copy_budget_);
     shard.channels.poll();
   }
 }

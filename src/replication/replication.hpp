@@ -60,6 +60,7 @@ class Replication {
   ReplicaStore& replicas_;
   MachineFactory make_machine_;
   FollowerService followers_;
+  PollBudget copy_budget_;
   std::function<void(Primary&)> on_serving_;
   std::map<ShardId, HostedShard> hosted_shards_;
   std::array<std::vector<Primary*>, 2> primaries_by_kind_;

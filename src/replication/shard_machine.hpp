@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "membership/view.hpp"
+#include "wire/executor.hpp"
 
 namespace lifeline::detail {
 
@@ -85,6 +86,11 @@ class ShardMachine {
 
   /// Called on a new machine with each piece of a capture, in order.
   virtual void restore_piece(BytesView piece) = 0;
+
+  /// A machine that applies entries on the executor returns its strand. Replication then runs its
+  /// completions, holds back commit callbacks until the earlier operations have finished, and applies back
+  /// pressure while too many are pending.
+  [[nodiscard]] virtual Strand* find_strand() { return nullptr; }
 };
 
 /// Returns the initial state of a shard.

@@ -9,6 +9,7 @@
 #include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "os/thread_pool.hpp"
 #include "program/mapped_files.hpp"
 #include "runtime/delayed_worker_access.hpp"
 
@@ -36,13 +37,9 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
                     .mapped_files = list_mapped_files(),
                     .invocation = settings_.invocation},
       log_(settings_.event_log_path),
-      object_gateway_(std::make_shared<ObjectGateway>(send_notification,
-                                                      [this](std::shared_ptr<void> garbage) {
-                                                        deallocation_thread_.post_operation(
-                                                            [garbage = std::move(garbage)]() mutable {
-                                                              garbage.reset();
-                                                            });
-                                                      })),
+      object_gateway_(std::make_shared<ObjectGateway>(
+          send_notification,
+          [](std::shared_ptr<void> garbage) { get_thread_pool().dispose_value(std::move(garbage)); })),
       workers_(program_,
                {.worker_count = settings_.worker_count,
                 .process_start_time = to_time_point(start_time),

@@ -73,7 +73,6 @@ class NodeContext {
   FailureReporter failure_reporter_{*this};
   std::mutex input_file_mutex_;
   std::optional<std::string> input_file_failure_;
-  BackgroundThread deallocation_thread_;  ///< Frees large object shards.
   std::shared_ptr<ObjectGateway> object_gateway_;
   ProgressSampler progress_sampler_{*program_, object_gateway_, settings_.worker_count};
   WorkerPool workers_;

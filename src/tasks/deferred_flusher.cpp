@@ -1,5 +1,6 @@
 #include "tasks/deferred_flusher.hpp"
 
+#include "objects/update_combiner.hpp"
 #include "tasks/task_machine.hpp"
 
 namespace lifeline::detail {
@@ -7,10 +8,12 @@ namespace {
 
 /// With the default interval, an update waits 0.8 s for its checkpoint and 8 s for its flush.
 constexpr int checkpoints_per_flush = 10;
-constexpr std::size_t max_deferred_byte_count = std::size_t{4} << 20U;
+/// One flush takes this much. A shard that has more flushes or combines its updates at once, and one with
+/// twice as much pauses the workers.
+constexpr std::size_t max_deferred_byte_count = std::size_t{2} << 20U;
 
-/// A shard whose outboxes hold this much does not flush, so its updates keep combining.
-constexpr std::size_t max_outbox_byte_count = 2 * max_deferred_byte_count;
+/// A shard whose outboxes hold this much sends no more.
+constexpr std::size_t max_outbox_byte_count = 4 * max_deferred_byte_count;
 constexpr std::size_t max_outbox_item_count = 64;
 
 /// In a deep, narrow tree a node is idle thousands of times per second.
@@ -18,10 +21,47 @@ constexpr Duration min_idle_flush_interval = std::chrono::milliseconds(10);
 /// A burst, as of improvements of a bound, may use the flushes of this much earlier time.
 constexpr Duration flush_burst_duration = 16 * min_idle_flush_interval;
 
+/// What the executor needs to compute a DeferredFlush.
+struct FlushInput {
+  std::vector<SharedBytes> batches;
+  std::size_t byte_count = 0;
+  std::uint32_t pool_size = 0;
+  std::vector<ShardId> object_shards;
+  bool may_retain = false;
+};
+
+DeferredFlush compute_flush(const FlushInput& input) {
+  std::vector<BytesView> batches(input.batches.size());
+  std::ranges::transform(input.batches, batches.begin(), &SharedBytes::get_view);
+  const Bytes updates = combine_updates(batches);
+  DeferredFlush flush{.consumed_batch_count = batches.size()};
+  if (input.may_retain) {
+    std::size_t byte_count = 0;
+    for (PackedBatch& batch : divide_updates(updates, [](const ObjectAddress& /*address*/) { return 0; })) {
+      byte_count +=
+          DeferredUpdates::get_batch_bytes(flush.retained_batches.emplace_back(std::move(batch.bytes)));
+    }
+    if (byte_count <= max_deferred_byte_count / 2) {
+      return flush;
+    }
+    flush.retained_batches.clear();
+  }
+  for (PackedBatch& batch : divide_updates(updates, [&](const ObjectAddress& address) {
+         return get_shard_index(address, input.pool_size);
+       })) {
+    flush.payloads.emplace_back(input.object_shards.at(batch.target_index), std::move(batch.bytes));
+  }
+  return flush;
+}
+
 }  // namespace
 
 void DeferredFlusher::poll() {
+  strand_.run_completions();
   is_backlogged_ = false;
+  if (std::exchange(phase_index_, context_.get_view().phase.index) != context_.get_view().phase.index) {
+    idle_flush_time_ = {};  // A short round must not wait for the flushes of the previous ones.
+  }
   const Time idle_flush_time = idle_flush_time_;
   for (Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
     const TaskMachine& machine = get_task_machine(*primary);
@@ -37,13 +77,12 @@ void DeferredFlusher::poll() {
     }
     const bool is_full = updates.get_byte_count() >= max_deferred_byte_count;
     const bool is_urgent = !is_own || machine.get_chunks().empty() || updates.has_record();
-    const bool is_due = is_full || context_.is_due(is_urgent ? idle_flush_time : busy_flush_time_);
-    if (!objects_.request_routes().routes.empty() && is_due && !has_full_outbox(*primary)) {
-      flush_shard(*primary);
-      busy_flush_time_ = is_own ? never : busy_flush_time_;
-    } else {
-      is_backlogged_ |= is_full;
+    const bool is_due = context_.is_due(is_urgent ? idle_flush_time : busy_flush_time_);
+    if (!objects_.request_routes().routes.empty() && (is_due || is_full) &&
+        !flushing_shards_.contains(primary->get_config().id) && !has_full_outbox(*primary)) {
+      start_flush(*primary, !is_due);
     }
+    is_backlogged_ |= updates.get_byte_count() >= 2 * max_deferred_byte_count;
   }
 }
 
@@ -64,16 +103,44 @@ bool DeferredFlusher::has_full_outbox(const Primary& primary) const {
   return byte_count >= max_outbox_byte_count;
 }
 
-void DeferredFlusher::flush_shard(Primary& primary) {
+void DeferredFlusher::start_flush(Primary& primary, bool may_retain) {
   const RoutingTable& table = objects_.request_routes();
-  Checkpoint command{.phase_index = context_.get_view().phase.index};
-  command.flush.pool_size = table.pool_size;
-  for (const Route& route : table.routes) {
-    command.flush.object_shards.push_back(route.shard);
+  FlushInput input{.pool_size = table.pool_size, .may_retain = may_retain};
+  std::ranges::transform(table.routes, std::back_inserter(input.object_shards), &Route::shard);
+  const std::deque<SharedBytes>& batches = get_task_machine(primary).get_deferred_updates().get_batches();
+  for (auto batch = batches.begin(); batch != batches.end() && input.byte_count < max_deferred_byte_count;
+       ++batch) {
+    input.byte_count += DeferredUpdates::get_batch_bytes(input.batches.emplace_back(*batch));
   }
-  primary.submit_command(encode(command), Urgency::immediate);
-  idle_flush_time_ =
-      std::max(idle_flush_time_, context_.get_time() - flush_burst_duration) + min_idle_flush_interval;
+  if (input.byte_count <= max_uncombined_bytes) {
+    return submit_flush(primary, compute_flush(input), batches.size());
+  }
+  const ShardConfig& config = primary.get_config();
+  flushing_shards_.insert(config.id);
+  const auto flush = std::make_shared<DeferredFlush>();
+  strand_.post_operation([flush, input = std::move(input)] { *flush = compute_flush(input); }, 0,
+                         [this, flush, shard = config.id, term = config.term, batch_count = batches.size()] {
+                           flushing_shards_.erase(shard);
+                           // Within a term, the oldest batches change only by this node's flushes.
+                           if (Primary* current = replication_.find_serving_primary(shard);
+                               current != nullptr && current->get_config().term == term) {
+                             submit_flush(*current, std::move(*flush), batch_count);
+                           }
+                         });
+}
+
+/// The shard had `batch_count` batches when the flush began. It stays due until all of those are sent.
+void DeferredFlusher::submit_flush(Primary& primary, DeferredFlush flush, std::size_t batch_count) {
+  if (flush.consumed_batch_count == batch_count && flush.retained_batches.empty()) {
+    busy_flush_time_ = primary.get_config().owner == context_.get_self() ? never : busy_flush_time_;
+    idle_flush_time_ =
+        std::max(idle_flush_time_, context_.get_time() - flush_burst_duration) + min_idle_flush_interval;
+  } else {
+    context_.wake_at(context_.get_time());
+  }
+  primary.submit_command(
+      encode(Checkpoint{.phase_index = context_.get_view().phase.index, .flush = std::move(flush)}),
+      Urgency::immediate);
 }
 
 }  // namespace lifeline::detail

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+
+#include "objects/deferred_updates.hpp"
 #include "objects/object_service.hpp"
 #include "replication/replication.hpp"
 
@@ -19,13 +22,18 @@ class DeferredFlusher {
 
  private:
   [[nodiscard]] bool has_full_outbox(const Primary& primary) const;
-  void flush_shard(Primary& primary);
+  /// With `may_retain`, updates that combine to a small size stay in the shard.
+  void start_flush(Primary& primary, bool may_retain);
+  void submit_flush(Primary& primary, DeferredFlush flush, std::size_t batch_count);
 
   MemberContext& context_;
   Replication& replication_;
   ObjectService& objects_;
-  Time busy_flush_time_ = never;  ///< Of this node's own shard.
+  Strand strand_{context_.get_environment().get_executor()};
+  std::set<ShardId> flushing_shards_;  ///< The strand computes their flush.
+  Time busy_flush_time_ = never;       ///< Of this node's own shard.
   Time idle_flush_time_{};
+  std::uint64_t phase_index_ = 0;
   bool is_backlogged_ = false;
 };
 

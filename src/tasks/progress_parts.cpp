@@ -32,6 +32,9 @@ ProgressSplitter::ProgressSplitter(const Progress& progress)
   for (const Bytes& delta : progress.result_deltas) {
     remaining_size_ += delta.size();
   }
+  for (const Bytes& batch : progress.deferred_updates) {
+    remaining_size_ += batch.size();
+  }
 }
 
 bool ProgressSplitter::has_next_part() const {
@@ -40,7 +43,10 @@ bool ProgressSplitter::has_next_part() const {
 
 ProgressPart ProgressSplitter::take_part(Progress& progress) {
   ProgressPart part;
-  if (progress.result_deltas.empty()) {
+  if (!progress.deferred_updates.empty()) {
+    part.deferred_batch = SharedBytes(std::move(progress.deferred_updates.front()));
+    progress.deferred_updates.erase(progress.deferred_updates.begin());
+  } else if (progress.result_deltas.empty()) {
     part.chunks = take_piece(progress.added_chunks);
   } else {
     const Bytes& delta = progress.result_deltas.back();
@@ -52,7 +58,7 @@ ProgressPart ProgressSplitter::take_part(Progress& progress) {
       delta_offset_ = 0;
     }
   }
-  remaining_size_ -= count_bytes(part.chunks) + part.delta_fragment.size();
+  remaining_size_ -= count_bytes(part.chunks) + part.delta_fragment.size() + part.deferred_batch.size();
   return part;
 }
 

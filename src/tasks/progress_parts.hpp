@@ -1,6 +1,6 @@
 // A checkpoint can hold gigabytes, and one log entry of that size would stall the network threads of all
-// replicas past the lease. So its chunks and result deltas are staged in the shard first, one part per entry.
-// They take effect with the checkpoint's own entry, or never.
+// replicas past the lease. So its chunks, result deltas and deferred updates are staged in the shard first,
+// one part per entry. They take effect with the checkpoint's own entry, or never.
 #pragma once
 
 #include <vector>
@@ -14,12 +14,14 @@ struct ProgressPart {
   std::vector<Chunk> chunks;
   SharedBytes delta_fragment;
   bool ends_delta = false;
+  SharedBytes deferred_batch;
 };
 
 /// Removes chunks from the back of `chunks` until they fill one piece, and returns them.
 std::vector<Chunk> take_piece(std::vector<Chunk>& chunks);
 
-/// Moves the chunks and result deltas of a Progress into parts, until the rest is small enough for one entry.
+/// Moves the chunks, result deltas and deferred updates of a Progress into parts, until the rest is small
+/// enough for one entry.
 class ProgressSplitter {
  public:
   explicit ProgressSplitter(const Progress& progress);

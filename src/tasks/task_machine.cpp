@@ -53,10 +53,10 @@ void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
   summary_.totals.statistics.merge(progress.statistics);
   solutions_.add_blocks(std::move(progress.solutions));
   solutions_.apply_command(checkpoint.solution_command, channels);
-  for (const Bytes& batch : progress.deferred_updates) {
-    deferred_updates_.add_batch(batch);
+  for (Bytes& batch : progress.deferred_updates) {
+    deferred_updates_.add_batch(SharedBytes(std::move(batch)));
   }
-  deferred_updates_.apply_flush(checkpoint.flush, channels);
+  deferred_updates_.apply_flush(std::move(checkpoint.flush), channels);
   for (const Transfer& transfer : checkpoint.transfers) {
     send_transfer(transfer, channels);
   }
@@ -83,6 +83,7 @@ void TaskMachine::apply_staging(Staging staging) {
     for (Chunk& chunk : part.chunks) {
       add_chunk(std::move(chunk));
     }
+    deferred_updates_.add_batch(std::move(part.deferred_batch));
     if (!part.delta_fragment.empty()) {
       fragments.push_back(std::move(part.delta_fragment));
     }
@@ -157,7 +158,10 @@ Chunk TaskMachine::remove_chunk(ChunkId id) {
 }
 
 std::unique_ptr<StateCapture> TaskMachine::capture_state() const {
-  std::deque<TaskPiece> pieces{summary_, DeferredBatch{SharedBytes(deferred_updates_.encode_batch())}};
+  std::deque<TaskPiece> pieces{summary_};
+  for (const SharedBytes& batch : deferred_updates_.get_batches()) {
+    pieces.emplace_back(DeferredBatch{batch});
+  }
   std::ranges::move(result_.list_fragments(), std::back_inserter(pieces));
   std::ranges::copy(staged_parts_, std::back_inserter(pieces));
   const auto all_chunks = std::views::values(chunks_);
@@ -174,7 +178,7 @@ void TaskMachine::restore_piece(BytesView piece) {
                 [this](ReceivedFragment received) {
                   result_.receive_fragment(received.source, std::move(received.fragment));
                 },
-                [this](const DeferredBatch& batch) { deferred_updates_.add_batch(batch.bytes.get_view()); },
+                [this](const DeferredBatch& batch) { deferred_updates_.add_batch(batch.bytes); },
                 [this](ProgressPart part) { staged_parts_.push_back(std::move(part)); },
                 [this](std::vector<Chunk> chunks) { receive_chunks(ShardId::none, std::move(chunks)); },
                 [this](SolutionLog::Piece solutions) { solutions_.restore_piece(std::move(solutions)); },

@@ -1,6 +1,7 @@
 #include "tasks/task_service.hpp"
 
 #include "lifeline/detail/codec.hpp"
+#include "objects/update_combiner.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {
@@ -214,14 +215,16 @@ void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urg
   if (Bytes proposals = objects_.get_gateway().take_proposals(); !proposals.empty()) {
     checkpoint.progress.deferred_updates.push_back(std::move(proposals));
   }
-  checkpoint.progress.deferred_updates = compact_batches(checkpoint.progress.deferred_updates);
+  auto pending_updates = start_compaction(context_.get_environment().get_executor(),
+                                          std::exchange(checkpoint.progress.deferred_updates, {}));
   own_statistics_.merge(checkpoint.progress.statistics);
   checkpoint.progress.statistics.merge(std::exchange(idle_statistics_, {}));
   check_invariant(!is_staging(), "checkpoints are appended one at a time");
   pending_checkpoint_ = {.checkpoint = std::move(checkpoint),
                          .urgency = urgency,
                          .collection_time = context_.get_time(),
-                         .pending_deltas = workers_.take_pending_deltas()};
+                         .pending_deltas = workers_.take_pending_deltas(),
+                         .pending_updates = std::move(pending_updates)};
   append_pending_checkpoint();
 }
 
@@ -234,13 +237,22 @@ std::vector<ShardId> TaskService::list_pending_targets() const {
   return targets;
 }
 
-/// Returns false while the workers' deltas are being encoded, or this replica is behind with earlier ones.
+/// Returns false while the workers' deltas or updates are being encoded, or this replica is behind with
+/// earlier ones.
 bool TaskService::prepare_splitter(PendingCheckpoint& pending) {
   if (pending.splitter) {
     return true;
   }
   if (get_task_machine(*active_).get_result().is_congested()) {
     return false;
+  }
+  if (pending.pending_updates) {
+    std::optional<std::vector<Bytes>> batches = pending.pending_updates();
+    if (!batches) {
+      return false;
+    }
+    pending.checkpoint.progress.deferred_updates = std::move(*batches);
+    pending.pending_updates = {};
   }
   if (pending.pending_deltas) {
     std::optional<std::vector<Bytes>> deltas = pending.pending_deltas();
@@ -257,7 +269,7 @@ void TaskService::append_pending_checkpoint() {
   if (!pending_checkpoint_ || !context_.retry_unless_ready(prepare_splitter(*pending_checkpoint_))) {
     return;
   }
-  auto& [checkpoint, urgency, collection_time, pending_deltas, splitter, staged_part_count] =
+  auto& [checkpoint, urgency, collection_time, pending_deltas, pending_updates, splitter, staged_part_count] =
       *pending_checkpoint_;
   const Replica& replica = active_->get_replica();
   while (splitter->has_next_part()) {
@@ -319,7 +331,7 @@ bool TaskService::is_shard_empty(const Primary& primary) const {
 std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results) {
   const std::vector<Primary*>& primaries = replication_.get_primaries(ShardKind::tasks);
   const auto is_idle = [this](const Primary* primary) { return is_shard_idle(*primary); };
-  if (objects_.has_failure() || !std::ranges::all_of(primaries, is_idle)) {
+  if (objects_.blocks_completion() || !std::ranges::all_of(primaries, is_idle)) {
     return std::nullopt;
   }
   if (active_ != nullptr) {

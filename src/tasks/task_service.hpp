@@ -78,6 +78,7 @@ class TaskService {
     Urgency urgency = Urgency::immediate;
     Time collection_time{};
     PendingValue<std::vector<Bytes>> pending_deltas;
+    PendingValue<std::vector<Bytes>> pending_updates;
     std::optional<ProgressSplitter> splitter;  ///< Set once the checkpoint has all its deltas.
     std::uint64_t staged_part_count = 0;
   };

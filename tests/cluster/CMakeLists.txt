@@ -11,6 +11,8 @@ lifeline_add_program(lifeline-upgrade-search NO_INSTALL SOURCES upgrade_search.c
 lifeline_add_program(lifeline-repeated-search NO_INSTALL SOURCES repeated_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-derived-search NO_INSTALL SOURCES derived_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(closure-search NO_INSTALL SOURCES closure_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(object-workload-search NO_INSTALL SOURCES object_workload_search.cpp
+                     DEPENDS lifeline::lifeline)
 lifeline_add_program(object-host NO_INSTALL SOURCES object_host.cpp DEPENDS lifeline::lifeline lifeline_simulation)
 lifeline_add_program(object-load NO_INSTALL SOURCES object_load.cpp
                      DEPENDS lifeline::lifeline lifeline_simulation CLI11::CLI11)

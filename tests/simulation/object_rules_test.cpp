@@ -89,7 +89,10 @@ class ObjectRules : public Scenario {
         12s);
     wait_until([&] {
       const ShardConfig& config = get_config(get_routes().routes.at(0).shard);
-      return !config.has_replica(id) && config.replicas.size() == get_settings().job.replica_count;
+      // The reader gets no view, so as a learner it is not promoted.
+      const std::size_t unpromoted_count = config.find_learner(reader.get_id()) != nullptr ? 1 : 0;
+      return !config.has_replica(id) &&
+             config.replicas.size() + unpromoted_count == get_settings().job.replica_count;
     });
   }
 

@@ -2,6 +2,7 @@
 // program can invoke is registered on every node before `main` starts.
 #pragma once
 
+#include <memory>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -113,11 +114,43 @@ bool run_operation(const BytesView* encoded_state, BytesView argument, Bytes& ne
   }
 }
 
+/// A state that stays decoded between the operands that are combined into it.
+class DecodedState {
+ public:
+  virtual ~DecodedState() = default;
+  /// After an exception, the state is unspecified.
+  virtual void combine_operand(BytesView operand) = 0;
+  [[nodiscard]] virtual Bytes encode_state() const = 0;
+};
+
+template <typename State, typename Operation>
+class TypedDecodedState final : public DecodedState {
+ public:
+  explicit TypedDecodedState(BytesView state) : state_(decode<State>(state)) {}
+  void combine_operand(BytesView operand) override { decode<Operation>(operand).apply(state_); }
+  [[nodiscard]] Bytes encode_state() const override { return encode(state_); }
+
+ private:
+  State state_;
+};
+
+using StateDecoder = std::unique_ptr<DecodedState> (*)(BytesView state);
+bool register_state_decoder(const ObjectType& type, StateDecoder decoder) noexcept;
+
+template <typename Kind, typename State, typename Operation>
+bool register_typed_operation() noexcept {
+  if constexpr (get_opcode<Operation>() == Opcode::combine) {
+    register_state_decoder(get_object_type<Kind>(), [](BytesView state) -> std::unique_ptr<DecodedState> {
+      return std::make_unique<TypedDecodedState<State, Operation>>(state);
+    });
+  }
+  return register_operation(get_object_type<Kind>(), get_opcode<Operation>(), get_type_info<Operation>(),
+                            &run_operation<State, Operation>);
+}
+
 /// Taking the address of this variable registers the operation.
 template <typename Kind, typename State, typename Operation>
-inline const bool operation_registration =
-    register_operation(get_object_type<Kind>(), get_opcode<Operation>(), get_type_info<Operation>(),
-                       &run_operation<State, Operation>);
+inline const bool operation_registration = register_typed_operation<Kind, State, Operation>();
 
 template <typename Kind, typename State, typename... Operations>
 constexpr void require_operations() {

@@ -109,14 +109,15 @@ class Sessions : public testing::Test {
 
   Sessions() {
     apply_request({.kind = Kind::open_session, .operations = SharedBytes(encode(SessionOpening{}))});
-    get_machine().get_store().execute_operation(make_test_operation(0, Opcode::create, encode(0L)));
+    get_machine().get_state().get_store().execute_operation(
+        make_test_operation(0, Opcode::create, encode(0L)));
   }
 
   ObjectMachine& get_machine() { return dynamic_cast<ObjectMachine&>(replica_->get_machine()); }
 
   std::optional<ObjectReply> apply_request(const ObjectRequest& request) {
     replica_->append_entry({.kind = LogEntry::Kind::command, .bytes = SharedBytes(encode(request))});
-    return get_machine().take_reply();
+    return *get_machine().take_reply();
   }
 
   /// Returns the previous value; -1 for no reply, and -2 for an unknown session.
@@ -136,12 +137,13 @@ class Sessions : public testing::Test {
 
   void move_shard() {
     const std::unique_ptr<StateCapture> capture = replica_->capture_state();
-    replica_ = std::make_unique<Replica>(std::make_unique<ObjectMachine>());
+    replica_ = std::make_unique<Replica>(std::make_unique<ObjectMachine>(get_inline_executor()));
     restore_capture(*capture, *replica_);
   }
 
  private:
-  std::unique_ptr<Replica> replica_ = std::make_unique<Replica>(std::make_unique<ObjectMachine>());
+  std::unique_ptr<Replica> replica_ =
+      std::make_unique<Replica>(std::make_unique<ObjectMachine>(get_inline_executor()));
 };
 
 TEST_F(Sessions, BatchesApplyOnceAndInOrderAcrossAMove) {

@@ -52,7 +52,8 @@ class NewPrimary : public RecordingMember {
   void poll_layer() {
     endpoint_.deliver_early_data();
     primary_.update_commit_index();
-    primary_.poll(1);
+    PollBudget budget;
+    primary_.poll(1, budget);
     endpoint_.poll();
   }
 

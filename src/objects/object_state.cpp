@@ -1,0 +1,165 @@
+#include "objects/object_state.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "objects/request_stream.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::uint32_t format_version = 1;
+
+constexpr int max_idle_interval_count = session_lease_count / expiry_interval_lease_count;
+static_assert(max_idle_interval_count < UINT8_MAX);
+
+/// Once a reply has this size, the remaining reads of the batch are returned to the sender.
+constexpr std::size_t max_reply_size = std::size_t{2} << 20U;
+
+struct CaptureHeader {
+  std::uint32_t version = format_version;
+  SessionId last_session = 0;
+  std::uint64_t session_count = 0;
+};
+
+using SessionEntry = std::pair<SessionId, ObjectState::Session>;
+
+/// The header, then pieces with sessions, then the pieces of the store.
+class ObjectStateCapture final : public CopyableCapture<ObjectStateCapture> {
+ public:
+  ObjectStateCapture(Bytes header, std::vector<SessionEntry> sessions, NestedCapture store)
+      : header_(std::move(header)), sessions_(std::move(sessions)), store_(std::move(store)) {}
+
+  std::optional<Bytes> read_piece() override {
+    if (header_) {
+      return std::exchange(header_, std::nullopt);
+    }
+    if (sessions_.empty()) {
+      return store_->read_piece();
+    }
+    Bytes piece;
+    for (; !sessions_.empty() && piece.size() < piece_bytes; sessions_.pop_back()) {
+      Encoder(piece).write(sessions_.back());
+    }
+    return piece;
+  }
+
+ private:
+  std::optional<Bytes> header_;
+  std::vector<SessionEntry> sessions_;
+  NestedCapture store_;
+};
+
+ObjectReply make_reply(const ObjectRequest& request, SharedBytes results) {
+  return {
+      .shard_index = request.shard_index, .request_id = request.request_id, .results = std::move(results)};
+}
+
+}  // namespace
+
+std::optional<ObjectReply> ObjectState::execute_request(const ObjectRequest& request) {
+  switch (request.kind) {
+    case ObjectRequest::Kind::read_only:
+      return make_reply(request, execute_batch(request));
+    case ObjectRequest::Kind::open_session:
+      return open_session(request);
+    case ObjectRequest::Kind::in_session:
+      return apply_session_batch(request);
+    case ObjectRequest::Kind::probe:
+      break;
+    case ObjectRequest::Kind::expire_sessions:
+      for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+        entry = ++entry->second.idle_interval_count > max_idle_interval_count ? sessions_.erase(entry)
+                                                                              : std::next(entry);
+      }
+      break;
+  }
+  return std::nullopt;
+}
+
+bool ObjectState::is_brief_request(const ObjectRequest& request) const {
+  return request.kind == ObjectRequest::Kind::open_session ||
+         store_.is_brief_batch(request.operations.get_view());
+}
+
+ObjectReply ObjectState::open_session(const ObjectRequest& request) {
+  const auto opening = decode<SessionOpening>(request.operations.get_view());
+  if (!opening.members.empty()) {
+    std::erase_if(sessions_, [&](const auto& entry) {
+      const NodeId owner{static_cast<std::uint32_t>(entry.first >> session_owner_shift)};
+      return owner != NodeId::none && !std::ranges::binary_search(opening.members, owner);
+    });
+  }
+  const SessionId session = (SessionId{to_number(opening.owner)} << session_owner_shift) | ++last_session_;
+  sessions_[session] = {};
+  return make_reply(request, SharedBytes(encode(session)));
+}
+
+std::optional<ObjectReply> ObjectState::apply_session_batch(const ObjectRequest& request) {
+  const auto entry = sessions_.find(request.session);
+  if (entry == sessions_.end()) {
+    ObjectReply reply = make_reply(request, {});
+    reply.is_session_unknown = true;
+    return reply;
+  }
+  Session& session = entry->second;
+  std::vector<SharedBytes>& replies = session.replies;
+  session.idle_interval_count = 0;
+  if (request.sequence == session.last_sequence + 1) {
+    const std::uint64_t needed_count =
+        request.sequence - std::min(request.lowest_outstanding, request.sequence);
+    if (replies.size() > needed_count) {
+      replies.erase(replies.begin(), replies.end() - static_cast<std::ptrdiff_t>(needed_count));
+    }
+    replies.push_back(execute_batch(request));
+    ++session.last_sequence;
+  }
+  if (request.sequence <= session.last_sequence &&
+      session.last_sequence - request.sequence < replies.size()) {
+    return make_reply(request, replies[replies.size() - 1 - (session.last_sequence - request.sequence)]);
+  }
+  return std::nullopt;
+}
+
+SharedBytes ObjectState::execute_batch(const ObjectRequest& request) {
+  Bytes results;
+  Encoder encoder(results);
+  const bool is_read_only = request.kind == ObjectRequest::Kind::read_only;
+  store_.prefetch_objects(request.operations.get_view());
+  visit_operations(request.operations.get_view(), [&](const Operation& operation) {
+    const bool is_read = operation.opcode == Opcode::read || operation.opcode == Opcode::read_constant;
+    if (is_read && results.size() >= max_reply_size) {
+      encoder.write(OperationResult{CallStatus::reply_full});
+    } else if (operation.set_up_step != 0 && !is_read_only) {
+      encoder.write(store_.execute_set_up_step(operation, request.phase_index));
+    } else {
+      encoder.write(store_.execute_operation(operation, is_read_only));
+    }
+  });
+  return SharedBytes(std::move(results));
+}
+
+std::unique_ptr<StateCapture> ObjectState::capture_state() {
+  return std::make_unique<ObjectStateCapture>(
+      encode(CaptureHeader{.last_session = last_session_, .session_count = sessions_.size()}),
+      std::vector<SessionEntry>(sessions_.begin(), sessions_.end()), store_.capture_state());
+}
+
+void ObjectState::restore_piece(BytesView piece) {
+  if (!unrestored_session_count_) {
+    const auto header = decode<CaptureHeader>(piece);
+    if (header.version != format_version) {
+      throw DecodeError("the object shard has an unknown format version");
+    }
+    last_session_ = header.last_session;
+    unrestored_session_count_ = header.session_count;
+  } else if (*unrestored_session_count_ > 0) {
+    for (Decoder decoder(piece); !decoder.get_remainder().empty(); --*unrestored_session_count_) {
+      sessions_.insert(decoder.read<SessionEntry>());
+    }
+  } else {
+    store_.restore_piece(piece);
+  }
+}
+
+}  // namespace lifeline::detail
