@@ -4,6 +4,7 @@
 #include <sstream>
 #include <thread>
 
+#include "model/task_tree.hpp"
 #include "seed_sweep.hpp"
 #include "studies/schedule_study.hpp"
 
@@ -23,6 +24,8 @@ struct StudyArguments {
   std::uint32_t core_count = 0;
   std::uint32_t group_size = 1;
   std::uint64_t task_count = 100'000'000;
+  std::string tree_name;
+  std::optional<std::tuple<double, double, std::uint32_t, std::int32_t>> binomial_tree;
   double task_duration_us = 276;
   double delay_us = 50;
   double message_cpu_us = 0;
@@ -45,11 +48,20 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
   command.add_option("--nodes", settings.initial_node_count, "At the start")
       ->check(CLI::Range(1U, max_scheduled_node_count));
   command.add_option("--workers", settings.worker_count, "Of each node")->check(CLI::Range(1, 1024));
-  command.add_option("--group-size", arguments.group_size, "Model this many workers as one faster worker")
-      ->check(CLI::Range(1, 1024));
+  CLI::Option* group_size =
+      command
+          .add_option("--group-size", arguments.group_size, "Model this many workers as one faster worker")
+          ->check(CLI::Range(1, 1024));
   command.add_option("--rack-size", settings.rack_size, "Nodes per rack; 0 for unknown racks")
       ->check(CLI::Range(std::int64_t{0}, INT64_MAX));
-  command.add_option("--tasks", arguments.task_count)->check(CLI::Range(std::int64_t{1}, INT64_MAX));
+  CLI::Option* tasks =
+      command.add_option("--tasks", arguments.task_count)->check(CLI::Range(std::int64_t{1}, INT64_MAX));
+  CLI::Option* tree = command.add_option("--tree", arguments.tree_name, "Run this UTS tree task by task")
+                          ->check(CLI::IsMember(uts::get_named_trees()))
+                          ->excludes(tasks, group_size);
+  command
+      .add_option("--binomial-tree", arguments.binomial_tree, "The same for the UTS flags -b, -q, -m and -r")
+      ->excludes(tasks, group_size, tree);
   command.add_option("--task-duration-us", arguments.task_duration_us)->check(CLI::Range(1.0, 1e7));
   command.add_option("--delay-us", arguments.delay_us, "One way; the jitter adds up to as much again")
       ->check(CLI::Range(1.0, 1e5));
@@ -71,6 +83,24 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
   add_trace_option(command, settings.cluster.trace_level);
 }
 
+/// Returns null unless the arguments name a tree. Throws CLI::ValidationError.
+std::shared_ptr<const TaskTree> make_tree(const StudyArguments& arguments) {
+  uts::TreeParameters parameters{.type = uts::TreeType::binomial};
+  if (arguments.binomial_tree) {
+    std::tie(parameters.branching_factor, parameters.parent_probability, parameters.binomial_child_count,
+             parameters.root_seed) = *arguments.binomial_tree;
+    if (!(parameters.branching_factor >= 0 && parameters.branching_factor <= INT32_MAX &&
+          parameters.parent_probability >= 0 && parameters.parent_probability <= 1)) {
+      throw CLI::ValidationError("--binomial-tree", "-b must be in [0, 2^31), and -q in [0, 1]");
+    }
+  } else if (!arguments.tree_name.empty()) {
+    parameters = uts::get_named_trees().at(arguments.tree_name);
+  } else {
+    return nullptr;
+  }
+  return std::make_shared<const TaskTree>(parameters);
+}
+
 /// Throws CLI::ValidationError or ScheduleError.
 StudySettings make_study_settings(const StudyArguments& arguments) {
   if (static_cast<double>(arguments.task_count) * arguments.task_duration_us * 1e3 > 0x1p62) {
@@ -86,7 +116,8 @@ StudySettings make_study_settings(const StudyArguments& arguments) {
   const double workers_per_core = static_cast<double>(settings.worker_count) / core_count;
   settings.worker_count /= arguments.group_size;
   settings.cores_per_worker = static_cast<double>(core_count) / settings.worker_count;
-  settings.cluster.workload = {.phase_task_counts = {arguments.task_count},
+  const auto& tree = settings.cluster.tree = make_tree(arguments);
+  settings.cluster.workload = {.phase_task_counts = {tree ? tree->get_task_count() : arguments.task_count},
                                .task_duration = from_seconds(arguments.task_duration_us / 1e6 *
                                                              workers_per_core / arguments.group_size),
                                .group_size = arguments.group_size};

@@ -25,8 +25,12 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
     cluster_.add_observer(object_checker_.emplace(cluster_, faults_.get_budget()));
   }
   cluster_.add_observer(faults_);
-  directory.set_snapshot_handler([workload = cluster_.get_settings().workload](
-                                     const StoredSnapshot& snapshot) { check_snapshot(snapshot, workload); });
+  if (!cluster_.get_settings().tree) {
+    directory.set_snapshot_handler(
+        [workload = cluster_.get_settings().workload](const StoredSnapshot& snapshot) {
+          check_snapshot(snapshot, workload);
+        });
+  }
 }
 
 RunStatus Simulation::finish_run() {

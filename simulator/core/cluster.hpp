@@ -12,12 +12,17 @@
 
 namespace lifeline::detail::simulator {
 
+class TaskTree;
+
 enum class TraceLevel : std::uint8_t { none, events, messages };
 
 struct ClusterSettings {
   std::uint64_t seed = 1;
   JobSettings job;
   Workload workload;
+  /// If set, the tasks of the workload's only phase form this tree. The checks of the replicas cannot read
+  /// it.
+  std::shared_ptr<const TaskTree> tree;
   std::shared_ptr<ModelSolutionFiles> solution_files;  ///< Null for a job without a solution file.
   NetworkConditions network;
   double batching_probability = 0.2;  ///< That a node is not polled directly after an input.

@@ -150,6 +150,7 @@ void Network::charge_cpu(Endpoint& endpoint, const Packet& packet, Time& complet
   const Duration cpu_time =
       conditions_.message_cpu_time * (packet.opens_connection ? 1 + handshake_message_count : 1);
   cpu_time_ += cpu_time;
+  endpoint.cpu_time += cpu_time;
   endpoint.cpu_free_time = std::max(endpoint.cpu_free_time, events_->get_time()) +
                            std::chrono::duration_cast<Duration>(cpu_time / conditions_.cpu_share);
   completion_time = endpoint.cpu_free_time;

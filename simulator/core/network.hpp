@@ -116,6 +116,7 @@ class Network {
 
   /// Returns the CPU time that all endpoints have spent on messages and handshakes.
   [[nodiscard]] Duration get_cpu_time() const { return cpu_time_; }
+  [[nodiscard]] Duration get_cpu_time(EndpointIndex endpoint) const { return endpoints_[endpoint].cpu_time; }
 
  private:
   struct Connection {
@@ -145,6 +146,7 @@ class Network {
     Link inbound_link;
     Time data_lane_free_time{};
     Time cpu_free_time{};
+    Duration cpu_time{};
     boost::unordered_flat_map<EndpointIndex, Connection> connections;
   };
 

@@ -3,6 +3,7 @@
 #include "core/check.hpp"
 #include "core/cluster.hpp"
 #include "core/trace.hpp"
+#include "model/tree_workers.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -25,9 +26,7 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
       objects_([this] {
         cluster_->get_events().schedule_after(0s, [this] { apply_input([](Node& /*node*/) {}); });
       }),
-      workers_(
-          std::make_unique<ModelWorkers>(cluster.get_work_context(), application_, spec_.worker_count,
-                                         cluster.get_settings().workload.uses_objects ? &objects_ : nullptr)),
+      workers_(make_workers()),
       store_(cluster.get_directory(), cluster.get_events(), cluster.get_random(),
              [this] { apply_input([](Node& /*node*/) {}); }),
       solution_store_(
@@ -56,6 +55,17 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
                                                                   .snapshot_store = &store_,
                                                                   .object_gateway = objects_.get_gateway(),
                                                                   .solution_store = &solution_store_});
+}
+
+std::unique_ptr<SimulatedWorkers> Process::make_workers() {
+  const ClusterSettings& settings = cluster_->get_settings();
+  if (settings.tree) {
+    return std::make_unique<TreeWorkers>(
+        cluster_->get_work_context(), *settings.tree, spec_.worker_count,
+        [this] { return cluster_->get_network().get_cpu_time(get_endpoint()); });
+  }
+  return std::make_unique<ModelWorkers>(cluster_->get_work_context(), application_, spec_.worker_count,
+                                        settings.workload.uses_objects ? &objects_ : nullptr);
 }
 
 void Process::apply_input(std::function<void(Node&)> input) {
@@ -234,6 +244,7 @@ void Process::finish_input() {
 
 void Process::poll_node() {
   if (!node_->get_exit()) {
+    workers_->catch_up();
     poll_time_ = to_simulation_time(node_->poll());
   }
   finish_step();

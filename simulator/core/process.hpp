@@ -69,7 +69,7 @@ class Process final : public Environment, public NetworkListener {
 
   /// Both require is_alive().
   [[nodiscard]] const Node& get_node() const { return *node_; }
-  [[nodiscard]] ModelWorkers& get_workers() const { return *workers_; }
+  [[nodiscard]] SimulatedWorkers& get_workers() const { return *workers_; }
 
   ModelObjects& get_objects() { return objects_; }
 
@@ -100,6 +100,8 @@ class Process final : public Environment, public NetworkListener {
   void on_connection_refused(EndpointIndex peer) override;
 
  private:
+  std::unique_ptr<SimulatedWorkers> make_workers();
+
   /// Polls now, or shortly, so that inputs also reach the node in batches.
   void finish_input();
   void poll_node();
@@ -123,7 +125,7 @@ class Process final : public Environment, public NetworkListener {
   ModelApplication application_;
   ModelExecutor executor_;
   ModelObjects objects_;
-  std::unique_ptr<ModelWorkers> workers_;
+  std::unique_ptr<SimulatedWorkers> workers_;
   ModelStore store_;
   ModelSolutionStore solution_store_;
   std::unique_ptr<Node> node_;

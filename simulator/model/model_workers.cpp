@@ -1,16 +1,12 @@
 #include "model/model_workers.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "core/check.hpp"
 #include "lifeline/detail/codec.hpp"
 
 namespace lifeline::detail::simulator {
-namespace {
-
-constexpr Duration thread_wakeup_delay = 20us;
-
-}  // namespace
 
 void ModelWorkers::reset(std::uint64_t chunk_origin) {
   discard_bags();
@@ -59,25 +55,34 @@ void ModelWorkers::request_chunks(std::uint32_t thief_worker_count) {
   }
 }
 
-std::vector<ChunkId> ModelWorkers::withdraw_chunks(std::uint32_t thief_worker_count,
-                                                   std::uint32_t waiting_worker_count) {
-  check_call_order();
-  check_property(thief_worker_count > 0 && thief_worker_count <= waiting_worker_count, "workers interface",
-                 "withdraw_chunks({}, {})", thief_worker_count, waiting_worker_count);
-  return record_withdrawal(chunk_pool_.withdraw_chunks(thief_worker_count, waiting_worker_count));
+// A range stands for the stack of a depth-first search of a binary tree.
+std::uint64_t ModelWorkers::get_pending_size() const {
+  std::uint64_t size = chunk_pool_.get_available_size();
+  for (const Worker& worker : workers_) {
+    size += worker.bag ? std::bit_width(get_remaining_range(worker).get_size()) : 0;
+  }
+  return size;
 }
 
-std::vector<ChunkId> ModelWorkers::withdraw_earlier_chunks(std::uint64_t priority) {
+std::vector<Chunk> ModelWorkers::withdraw_chunks(const ChunkQuota& quota) {
+  check_call_order();
+  check_property(quota.thief_worker_count > 0 && quota.thief_worker_count <= quota.waiting_worker_count,
+                 "workers interface", "withdraw_chunks for {} of {} workers", quota.thief_worker_count,
+                 quota.waiting_worker_count);
+  return record_withdrawal(chunk_pool_.withdraw_chunks(quota));
+}
+
+std::vector<Chunk> ModelWorkers::withdraw_earlier_chunks(std::uint64_t priority) {
   check_call_order();
   return record_withdrawal(chunk_pool_.withdraw_earlier_chunks(priority));
 }
 
-std::vector<ChunkId> ModelWorkers::record_withdrawal(std::vector<ChunkId> ids) {
-  if (!ids.empty()) {
+std::vector<Chunk> ModelWorkers::record_withdrawal(std::vector<Chunk> chunks) {
+  if (!chunks.empty()) {
     has_uncollected_withdrawal_ = true;
     schedule_wakeup();
   }
-  return ids;
+  return chunks;
 }
 
 Progress ModelWorkers::collect_progress() {

@@ -1,34 +1,20 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <vector>
 
-#include "core/random.hpp"
 #include "model/model_objects.hpp"
-#include "model/workload.hpp"
+#include "model/simulated_workers.hpp"
 #include "workers/chunk_pool.hpp"
 #include "workers/result_compactor.hpp"
 
 namespace lifeline::detail::simulator {
 
-/// What the workers of all processes share.
-struct WorkContext {
-  const Workload* workload = nullptr;
-  const EventQueue* events = nullptr;
-  Random* random = nullptr;
-  /// If set, may change each result of collect_progress(). For mutation tests.
-  std::function<void(Progress&)> intercept_progress;
-
-  std::uint64_t executed_task_count = 0;  ///< Includes tasks whose result was lost.
-  Time last_task_time{};                  ///< When the latest task ended.
-};
-
 /// A node's workers as a discrete-event model on the production ChunkPool. Tasks cause no events: a
 /// worker's position in its bag follows from the time. A worker answers a request one whole task duration
 /// later, or at the end of a long task, and splits its bag at a uniformly random point, so chunk sizes are
 /// irregular.
-class ModelWorkers final : public Workers {
+class ModelWorkers final : public SimulatedWorkers {
  public:
   ModelWorkers(WorkContext& context, const Application& application, std::uint32_t worker_count,
                ModelObjects* objects = nullptr)
@@ -44,9 +30,9 @@ class ModelWorkers final : public Workers {
   void add_chunks(std::vector<Chunk> chunks) override;
   void request_publication() override;
   void request_chunks(std::uint32_t thief_worker_count) override;
-  std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count,
-                                       std::uint32_t waiting_worker_count) override;
-  std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority) override;
+  [[nodiscard]] std::uint64_t get_pending_size() const override;
+  std::vector<Chunk> withdraw_chunks(const ChunkQuota& quota) override;
+  std::vector<Chunk> withdraw_earlier_chunks(std::uint64_t priority) override;
   [[nodiscard]] std::uint64_t get_latest_priority() const override {
     return chunk_pool_.get_latest_priority();
   }
@@ -54,19 +40,12 @@ class ModelWorkers final : public Workers {
   void stop() override;
   [[nodiscard]] WorkerLoad get_load() const override;
 
-  [[nodiscard]] Time get_next_event_time() const { return next_event_time_; }
-
-  /// Runs the events that are due. Returns true if the Workers interface requires a poll of the node.
-  bool advance_tasks();
-
-  void pause();
-  void resume();
-
-  /// Counts the tasks that were completed and never published. Precedes the end of the process.
-  void discard_bags();
-
-  /// Returns the time that one worker would need for the bags that the workers hold.
-  [[nodiscard]] Duration get_remaining_work() const;
+  [[nodiscard]] Time get_next_event_time() const override { return next_event_time_; }
+  bool advance_tasks() override;
+  void pause() override;
+  void resume() override;
+  void discard_bags() override;
+  [[nodiscard]] Duration get_remaining_work() const override;
 
  private:
   struct Worker {
@@ -81,7 +60,7 @@ class ModelWorkers final : public Workers {
   [[nodiscard]] TaskRange get_remaining_range(const Worker& worker) const;
   [[nodiscard]] std::size_t get_missing_chunk_count() const;
   void check_call_order() const;
-  std::vector<ChunkId> record_withdrawal(std::vector<ChunkId> ids);
+  std::vector<Chunk> record_withdrawal(std::vector<Chunk> chunks);
   void set_request_flag(Worker& worker);
   void start_bag(Worker& worker, TaskRange bag, Time start_time);
   void assign_chunks();

@@ -122,7 +122,8 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
   JobDirectory directory;
   Simulation simulation(
       settings.cluster, directory,
-      {.checks_shards = false, .checks_deadlines = settings.cluster.network.message_cpu_time == 0ns});
+      {.checks_shards = false,
+       .checks_deadlines = settings.cluster.network.message_cpu_time == 0ns && !settings.cluster.tree});
   Cluster& cluster = simulation.get_cluster();
   LoadMonitor monitor(cluster, settings.report_interval, output);
   ScheduleDriver driver(settings, simulation);
@@ -141,11 +142,11 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
   const Workload& workload = settings.cluster.workload;
   const WorkContext& work = cluster.get_work_context();
   const std::uint64_t task_count = workload.get_all_tasks().get_size();
-  // The modelled workers are never preempted, so their share of the cores is applied afterwards.
   const double message_share = to_seconds(cluster.get_network().get_cpu_time()) /
                                (count_granted_seconds(cluster) * settings.cores_per_worker);
-  const double work_seconds =
-      static_cast<double>(task_count) * to_seconds(workload.task_duration) * (1 - message_share);
+  // ModelWorkers are never preempted, so the share of the messages is applied afterwards.
+  const double work_seconds = static_cast<double>(task_count) * to_seconds(workload.task_duration) *
+                              (settings.cluster.tree ? 1 : 1 - message_share);
   result.efficiency = work_seconds / count_granted_seconds(cluster);
   output
       << "exact result: " << cluster.get_latest_view().outcome.text.get_view() << '\n'
@@ -159,6 +160,12 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
       << fmt::format("last task to done: {:.1f} ms\n",
                      1e3 * to_seconds(cluster.get_report_time() - work.last_task_time))
       << "messages: " << monitor.describe_traffic() << '\n';
+  if (settings.cluster.tree) {
+    const double busy_seconds =
+        to_seconds((workload.task_duration * work.executed_task_count) + work.message_delay);
+    output << fmt::format("waiting for work: {:.2f}%\n",
+                          100 * (1 - (busy_seconds / count_granted_seconds(cluster))));
+  }
   write_latencies(cluster, settings.initial_node_count, output);
   return result;
 }

@@ -49,7 +49,8 @@ void Victim::on_earlier_chunk_request(const Sender& sender, const EarlierChunkRe
   if (member == nullptr || !member->is_working() || !tasks_.is_working() || tasks_.is_staging()) {
     return;
   }
-  if (std::vector<ChunkId> chunks = workers_.withdraw_earlier_chunks(request.priority); !chunks.empty()) {
+  if (std::vector<ChunkId> chunks = list_ids(workers_.withdraw_earlier_chunks(request.priority));
+      !chunks.empty()) {
     context_.trace_branch("earlier_chunks_transferred");
     ++transfer_count_;
     tasks_.submit_checkpoint({{.target = member->task_shard, .chunks = std::move(chunks)}},
@@ -103,7 +104,8 @@ void Victim::serve_thieves() {
   std::vector<Transfer> transfers;
   std::uint32_t waiting_worker_count = count_waiting_workers();
   for (const WaitingThief& thief : thieves_) {
-    std::vector<ChunkId> chunks = workers_.withdraw_chunks(thief.worker_count, waiting_worker_count);
+    std::vector<ChunkId> chunks =
+        list_ids(workers_.withdraw_chunks({thief.worker_count, waiting_worker_count}));
     if (chunks.empty()) {
       break;
     }

@@ -10,6 +10,7 @@
 // and a checkpoint can commit the publications at any moment without waiting for a running task (R8).
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <vector>
@@ -45,6 +46,12 @@ struct Chunk {
   std::uint64_t priority = 0;
 };
 
+inline std::vector<ChunkId> list_ids(const std::vector<Chunk>& chunks) {
+  std::vector<ChunkId> ids(chunks.size());
+  std::ranges::transform(chunks, ids.begin(), &Chunk::id);
+  return ids;
+}
+
 /// The net effect of all publications since the previous Workers::collect_progress. A chunk that was created
 /// and consumed in between appears in neither list.
 struct Progress {
@@ -71,6 +78,14 @@ struct WorkerLoad {
   [[nodiscard]] bool is_idle() const { return busy_worker_count == 0 && available_chunk_count == 0; }
 };
 
+/// Limits a thief's share of the available chunks.
+struct ChunkQuota {
+  std::uint32_t thief_worker_count = 1;
+  std::uint32_t waiting_worker_count = 1;  ///< Of all waiting thieves, this one included.
+  /// No further chunk is added once another of the mean size would end farther from this many bytes.
+  std::uint64_t target_size = UINT64_MAX;
+};
+
 /// Called on the network thread only. No function waits for a task. The implementation must cause a call of
 /// Node::poll soon after `needs_work` or `is_idle()` changes, after `has_published` becomes true, and after a
 /// chunk becomes available while request_chunks() is in force.
@@ -95,16 +110,23 @@ class Workers {
   /// split their bags. Stays in force until the next call; 0 cancels it.
   virtual void request_chunks(std::uint32_t thief_worker_count) = 0;
 
-  /// Withdraws available chunks for a thief with `thief_worker_count` workers: its share of the available
-  /// tasks, given that all waiting thieves, this one included, have `waiting_worker_count` workers. Returns
-  /// at least one chunk unless the local workers need all of them. For collect_progress() a withdrawn chunk
-  /// still exists: it appears in `added_chunks` if it is new, and never in `removed_chunks`. The caller
-  /// collects the progress next, before any add_chunks().
-  virtual std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count,
-                                               std::uint32_t waiting_worker_count) = 0;
+  /// Returns the estimated encoded size of all pending and running tasks. It is the measure of a node's load.
+  [[nodiscard]] virtual std::uint64_t get_pending_size() const = 0;
+
+  /// Requests one call of Node::poll soon after get_pending_size() falls below `size`. 0 cancels the request.
+  virtual void set_low_watermark(std::uint64_t /*size*/) {}
+
+  /// Withdraws a thief's share of the available chunks: at least one, unless the local workers need all of
+  /// them. For collect_progress() a withdrawn chunk still exists: it appears in `added_chunks` if it is new,
+  /// and never in `removed_chunks`. The caller collects the progress next, before any add_chunks().
+  virtual std::vector<Chunk> withdraw_chunks(const ChunkQuota& quota) = 0;
+
+  std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count, std::uint32_t waiting_worker_count) {
+    return list_ids(withdraw_chunks({thief_worker_count, waiting_worker_count}));
+  }
 
   /// Like withdraw_chunks(), but withdraws every second available chunk whose priority is below `priority`.
-  virtual std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority) = 0;
+  virtual std::vector<Chunk> withdraw_earlier_chunks(std::uint64_t priority) = 0;
 
   /// Returns the highest priority value of a chunk that a worker holds, or 0 if none has a priority.
   [[nodiscard]] virtual std::uint64_t get_latest_priority() const = 0;

@@ -67,16 +67,15 @@ const Chunk& ChunkPool::take_chunk(std::uint32_t worker_index) {
   if (!prioritized_chunks_.empty() || worker.released_chunks.empty()) {
     return worker.held_chunk.emplace(remove_for_thief(UINT64_MAX).value());
   }
-  --available_count_;
-  return worker.held_chunk.emplace(remove_back(worker.released_chunks));
+  return worker.held_chunk.emplace(count_removal(remove_back(worker.released_chunks)));
 }
 
 std::vector<SharedBytes> ChunkPool::take_chunks_to_merge(std::uint32_t worker_index) {
   WorkerRecord& worker = workers_[worker_index];
   std::vector<SharedBytes> chunks;
   std::size_t size = 0;
-  const auto add_chunk = [&](Chunk chunk) {
-    --available_count_;
+  const auto add_chunk = [&](Chunk removed_chunk) {
+    Chunk chunk = count_removal(std::move(removed_chunk));
     size += chunk.bytes.size() + sizeof(Chunk);
     worker.merged_ids.push_back(chunk.id);
     chunks.push_back(std::move(chunk.bytes));
@@ -139,32 +138,34 @@ RecordBlocks ChunkPool::take_key_records() {
   return std::exchange(key_records_, {});
 }
 
-std::vector<ChunkId> ChunkPool::withdraw_chunks(std::uint32_t thief_worker_count,
-                                                std::uint32_t waiting_worker_count,
-                                                std::uint64_t max_sequence) {
+std::vector<Chunk> ChunkPool::withdraw_chunks(const ChunkQuota& quota, std::uint64_t max_sequence) {
   // The busy workers have a bag each, so a held chunk counts as one share.
-  const std::uint64_t thief_weight = std::max(thief_worker_count, 1U);
-  const std::uint64_t waiting_weight = std::max<std::uint64_t>(waiting_worker_count, thief_weight);
+  const std::uint64_t thief_weight = std::max(quota.thief_worker_count, 1U);
+  const std::uint64_t waiting_weight = std::max<std::uint64_t>(quota.waiting_worker_count, thief_weight);
   const std::uint64_t share_of_available =
       ((available_count_ * thief_weight) + waiting_weight - 1) / waiting_weight;
   const std::uint64_t share_of_all =
       (std::uint64_t{available_count_} + held_count_) * thief_weight / (waiting_weight + held_count_);
   const std::uint64_t chunk_count = std::min(share_of_available, std::max<std::uint64_t>(share_of_all, 1));
 
-  std::vector<ChunkId> ids;
-  for (std::size_t size = 0; ids.size() < chunk_count && size < max_withdrawal_size;) {
-    const std::optional<Chunk> chunk = remove_for_thief(max_sequence);
+  std::vector<Chunk> chunks;
+  for (std::size_t size = 0; chunks.size() < chunk_count && available_count_ > 0 &&
+                             size + (chunks.size() * sizeof(Chunk)) < max_withdrawal_size;) {
+    if (!chunks.empty() && size + (available_size_ / available_count_ / 2) > quota.target_size) {
+      break;
+    }
+    std::optional<Chunk> chunk = remove_for_thief(max_sequence);
     if (!chunk) {
       break;
     }
-    size += chunk->bytes.size() + sizeof(Chunk);
-    ids.push_back(chunk->id);
+    size += chunk->bytes.size();
+    chunks.push_back(std::move(*chunk));
   }
-  return ids;
+  return chunks;
 }
 
-std::vector<ChunkId> ChunkPool::withdraw_earlier_chunks(std::uint64_t priority, std::uint64_t max_sequence) {
-  std::vector<ChunkId> ids;
+std::vector<Chunk> ChunkPool::withdraw_earlier_chunks(std::uint64_t priority, std::uint64_t max_sequence) {
+  std::vector<Chunk> chunks;
   std::size_t size = 0;
   bool is_withdrawn = true;
   for (auto entry = prioritized_chunks_.begin();
@@ -172,14 +173,13 @@ std::vector<ChunkId> ChunkPool::withdraw_earlier_chunks(std::uint64_t priority, 
        is_withdrawn = !is_withdrawn) {
     if (is_withdrawn && may_withdraw(entry->second, max_sequence)) {
       size += entry->second.bytes.size() + sizeof(Chunk);
-      ids.push_back(entry->second.id);
-      --available_count_;
+      chunks.push_back(count_removal(std::move(entry->second)));
       entry = prioritized_chunks_.erase(entry);
     } else {
       ++entry;
     }
   }
-  return ids;
+  return chunks;
 }
 
 std::uint64_t ChunkPool::get_latest_priority() const {
@@ -213,6 +213,7 @@ void ChunkPool::record_new_chunk(Chunk& chunk) {
 
 void ChunkPool::make_available(Chunk chunk, std::deque<Chunk>& queue) {
   ++available_count_;
+  available_size_ += chunk.bytes.size();
   if (const std::uint64_t priority = chunk.priority; priority != 0) {
     is_ordered_ = true;
     // Of equal priorities, the newest chunk runs first, as in a depth-first search.
@@ -222,11 +223,13 @@ void ChunkPool::make_available(Chunk chunk, std::deque<Chunk>& queue) {
   }
 }
 
+Chunk ChunkPool::count_removal(Chunk chunk) {
+  --available_count_;
+  available_size_ -= chunk.bytes.size();
+  return chunk;
+}
+
 std::optional<Chunk> ChunkPool::remove_for_thief(std::uint64_t max_sequence) {
-  const auto count_removal = [this](Chunk chunk) {
-    --available_count_;
-    return chunk;
-  };
   if (const auto entry = std::ranges::find_if(
           prioritized_chunks_, [&](const auto& other) { return may_withdraw(other.second, max_sequence); });
       entry != prioritized_chunks_.end()) {

@@ -65,12 +65,10 @@ class ChunkPool {
 
   /// See Workers::withdraw_chunks. Idle workers should have taken their chunks before. Of the chunks that
   /// this chunk pool has created, those with a sequence number above `max_sequence` stay.
-  std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count, std::uint32_t waiting_worker_count,
-                                       std::uint64_t max_sequence = UINT64_MAX);
+  std::vector<Chunk> withdraw_chunks(const ChunkQuota& quota, std::uint64_t max_sequence = UINT64_MAX);
 
   /// See Workers::withdraw_earlier_chunks.
-  std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority,
-                                               std::uint64_t max_sequence = UINT64_MAX);
+  std::vector<Chunk> withdraw_earlier_chunks(std::uint64_t priority, std::uint64_t max_sequence = UINT64_MAX);
 
   /// See Workers::get_latest_priority.
   [[nodiscard]] std::uint64_t get_latest_priority() const;
@@ -79,6 +77,7 @@ class ChunkPool {
   Progress collect_progress();
 
   [[nodiscard]] std::uint32_t get_available_count() const { return available_count_; }
+  [[nodiscard]] std::uint64_t get_available_size() const { return available_size_; }
   [[nodiscard]] std::uint32_t get_held_count() const { return held_count_; }
 
   [[nodiscard]] std::size_t get_solution_size() const { return solution_size_; }
@@ -99,6 +98,8 @@ class ChunkPool {
 
   void record_new_chunk(Chunk& chunk);
   void make_available(Chunk chunk, std::deque<Chunk>& queue);
+  /// Accounts for `chunk`, which the caller has removed from a queue of available chunks, and returns it.
+  Chunk count_removal(Chunk chunk);
   [[nodiscard]] bool may_withdraw(const Chunk& chunk, std::uint64_t max_sequence) const {
     return chunk.id.origin != next_id_.origin || chunk.id.sequence <= max_sequence;
   }
@@ -111,6 +112,7 @@ class ChunkPool {
   bool is_ordered_ = false;  ///< Whether `prioritized_chunks_` has ever held a chunk.
   std::size_t next_victim_index_ = 0;
   std::uint32_t available_count_ = 0;
+  std::uint64_t available_size_ = 0;  ///< The bytes of the available chunks.
   std::uint32_t held_count_ = 0;
 
   ChunkId next_id_;

@@ -9,20 +9,12 @@ namespace {
 constexpr std::memory_order relaxed = std::memory_order_relaxed;
 constexpr std::uint32_t max_shares_per_worker = 63;
 
-/// Busy threads read `target` between batches, so an unchanged value must not invalidate its cache line.
-template <typename T>
-void store_if_changed(std::atomic<T>& target, T value) {
-  if (target.load(relaxed) != value) {
-    target.store(value, relaxed);
-  }
-}
-
 }  // namespace
 
 Scheduler::Scheduler(std::uint32_t worker_count, Time start_time)
     : worker_count_(worker_count),
       threads_(worker_count),
-      requests_(threads_.get_capacity()),
+      requests_(worker_count, threads_.get_capacity()),
       chunk_pool_(worker_count),
       permits_(worker_count, start_time),
       thread_records_(worker_count, {.expects_chunk = true}) {
@@ -53,6 +45,8 @@ Grants Scheduler::dispatch(Time now) {
   }
   store_if_changed(requests_.stall_time_, permits_.get_stall_time());
   update_backlog();
+  store_if_changed(requests_.used_thread_count_, chunk_pool_.get_worker_count());
+  store_if_changed(requests_.available_size_, chunk_pool_.get_available_size());
   update_demand();
   return grants;
 }
@@ -135,6 +129,8 @@ void Scheduler::shut_down() {
 bool Scheduler::publish(std::uint32_t thread_index, Publication publication, NextStep next_step) {
   const bool is_current = !requests_.is_stale(thread_index);
   if (is_current) {
+    requests_.record_bag_size(thread_index,
+                              publication.held_chunk ? publication.held_chunk->bytes.size() : 0);
     permits_.record_tasks(publication.statistics);
     chunk_pool_.publish(thread_index, std::move(publication));
   }
@@ -206,6 +202,7 @@ Grant Scheduler::assign_chunk(Time now) {
   permits_.acquire_permit();
   requests_.record_batch_start(thread_index, now);
   Assignment assignment{.chunk = chunk_pool_.take_chunk(thread_index).bytes, .phase = phase_};
+  requests_.record_bag_size(thread_index, assignment.chunk.size());
   if (count_busy_workers() > started_worker_count_) {
     ++started_worker_count_;
     assignment.is_first_task = started_worker_count_ == 1;
@@ -235,6 +232,7 @@ void Scheduler::make_idle(std::uint32_t thread_index) {
   const bool has_surplus = permits_.get_surplus_count() > 0;
   thread_records_[thread_index] = {.expects_chunk = !has_surplus};
   permits_.release_permit();
+  requests_.record_bag_size(thread_index, 0);
   store_if_changed(requests_.threads_[thread_index].is_stale, false);
   threads_.make_idle(thread_index);
   if (has_surplus) {

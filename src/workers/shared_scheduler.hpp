@@ -94,6 +94,13 @@ class SharedScheduler final {
   std::optional<PublicationReceipt> publish(std::uint32_t thread_index, Publication publication,
                                             NextStep next_step, std::uint32_t claimed_share_count);
 
+  /// Wakes the network thread if WorkerRequests::claim_low_watermark succeeds.
+  void check_low_watermark(std::uint64_t bag_size) {
+    if (get_requests().claim_low_watermark(bag_size)) {
+      invoke_callback(&WorkerPoolCallbacks::wake_network_thread);
+    }
+  }
+
   /// See Scheduler::fail_assignment.
   void report_exception(std::uint32_t thread_index, TaskFailure failure);
 

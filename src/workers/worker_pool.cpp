@@ -44,25 +44,31 @@ void WorkerPool::request_chunks(std::uint32_t thief_worker_count) {
   scheduler_->begin_transaction()->request_chunks(thief_worker_count);
 }
 
+std::uint64_t WorkerPool::get_pending_size() const {
+  return scheduler_->get_requests().get_pending_size();
+}
+
+void WorkerPool::set_low_watermark(std::uint64_t size) {
+  scheduler_->get_requests().set_low_watermark(size);
+}
+
 template <typename Withdraw>
-std::vector<ChunkId> WorkerPool::withdraw_released_chunks(const Withdraw& withdraw) {
+std::vector<Chunk> WorkerPool::withdraw_released_chunks(const Withdraw& withdraw) {
   if (!has_withdrawal_) {
     queue_progress();
   }
-  std::vector<ChunkId> ids = withdraw(queue_.get_released_sequence());
-  has_withdrawal_ |= !ids.empty();
-  return ids;
+  std::vector<Chunk> chunks = withdraw(queue_.get_released_sequence());
+  has_withdrawal_ |= !chunks.empty();
+  return chunks;
 }
 
-std::vector<ChunkId> WorkerPool::withdraw_chunks(std::uint32_t thief_worker_count,
-                                                 std::uint32_t waiting_worker_count) {
+std::vector<Chunk> WorkerPool::withdraw_chunks(const ChunkQuota& quota) {
   return withdraw_released_chunks([&](std::uint64_t max_sequence) {
-    return scheduler_->begin_transaction()->get_chunk_pool().withdraw_chunks(
-        thief_worker_count, waiting_worker_count, max_sequence);
+    return scheduler_->begin_transaction()->get_chunk_pool().withdraw_chunks(quota, max_sequence);
   });
 }
 
-std::vector<ChunkId> WorkerPool::withdraw_earlier_chunks(std::uint64_t priority) {
+std::vector<Chunk> WorkerPool::withdraw_earlier_chunks(std::uint64_t priority) {
   return withdraw_released_chunks([&](std::uint64_t max_sequence) {
     return scheduler_->begin_transaction()->get_chunk_pool().withdraw_earlier_chunks(priority, max_sequence);
   });

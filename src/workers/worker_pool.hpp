@@ -60,9 +60,10 @@ class WorkerPool final : public Workers {
   void add_chunks(std::vector<Chunk> chunks) override;
   void request_publication() override;
   void request_chunks(std::uint32_t thief_worker_count) override;
-  std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count,
-                                       std::uint32_t waiting_worker_count) override;
-  std::vector<ChunkId> withdraw_earlier_chunks(std::uint64_t priority) override;
+  [[nodiscard]] std::uint64_t get_pending_size() const override;
+  void set_low_watermark(std::uint64_t size) override;
+  std::vector<Chunk> withdraw_chunks(const ChunkQuota& quota) override;
+  std::vector<Chunk> withdraw_earlier_chunks(std::uint64_t priority) override;
   [[nodiscard]] std::uint64_t get_latest_priority() const override;
   Progress collect_progress() override;
   PendingValue<std::vector<Bytes>> take_pending_deltas() override;
@@ -84,7 +85,7 @@ class WorkerPool final : public Workers {
 
   /// Only chunks of released progress may leave the node, so a collection precedes a withdrawal.
   template <typename Withdraw>
-  std::vector<ChunkId> withdraw_released_chunks(const Withdraw& withdraw);
+  std::vector<Chunk> withdraw_released_chunks(const Withdraw& withdraw);
 
   std::function<Time()> get_release_time_;
   ProgressQueue queue_;

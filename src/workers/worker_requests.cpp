@@ -1,6 +1,7 @@
 #include "workers/worker_requests.hpp"
 
 #include <algorithm>
+#include <span>
 
 namespace lifeline::detail {
 
@@ -27,6 +28,24 @@ bool WorkerRequests::claim_surplus() {
   while (count > 0 && !surplus_count_.compare_exchange_weak(count, count - 1, relaxed)) {
   }
   return count > 0;
+}
+
+std::uint64_t WorkerRequests::get_pending_size() const {
+  std::uint64_t size = available_size_.load(relaxed);
+  for (const ThreadState& thread : std::span(threads_).first(used_thread_count_.load(relaxed))) {
+    size += thread.bag_size.load(relaxed);
+  }
+  return size;
+}
+
+void WorkerRequests::set_low_watermark(std::uint64_t size) {
+  store_if_changed(low_watermark_, size);
+}
+
+bool WorkerRequests::claim_low_watermark(std::uint64_t bag_size) {
+  const std::uint64_t watermark = low_watermark_.load(relaxed);
+  return bag_size * worker_count_ < watermark && get_pending_size() < watermark &&
+         low_watermark_.exchange(0, relaxed) > 0;
 }
 
 }  // namespace lifeline::detail

@@ -11,13 +11,22 @@ namespace lifeline::detail {
 
 inline constexpr std::size_t cache_line_size = 64;
 
+/// Busy threads read `target` between batches, so an unchanged value must not invalidate its cache line.
+template <typename T>
+void store_if_changed(std::atomic<T>& target, T value) {
+  if (target.load(std::memory_order_relaxed) != value) {
+    target.store(value, std::memory_order_relaxed);
+  }
+}
+
 /// What the Scheduler asks of busy threads, which poll it between batches without a lock.
 ///
 /// Every access but that to the signal is relaxed: the signal orders the requests, and the scheduler's mutex
 /// decides what a publication changes.
 class WorkerRequests {
  public:
-  explicit WorkerRequests(std::uint32_t thread_capacity) : threads_(thread_capacity) {}
+  WorkerRequests(std::uint32_t worker_count, std::uint32_t thread_capacity)
+      : worker_count_(worker_count), threads_(thread_capacity) {}
 
   /// Changes after every new request. A worker loads it before the requests, so it misses none.
   [[nodiscard]] const std::atomic<std::uint32_t>& get_signal() const { return signal_; }
@@ -68,6 +77,21 @@ class WorkerRequests {
     threads_[index].batch_start_time.store(time, relaxed);
   }
 
+  /// Records the estimated encoded size of the thread's bag.
+  void record_bag_size(std::uint32_t index, std::uint64_t size) {
+    threads_[index].bag_size.store(size, relaxed);
+  }
+
+  /// See Workers::get_pending_size. It reads one cache line of each thread.
+  [[nodiscard]] std::uint64_t get_pending_size() const;
+
+  /// See Workers::set_low_watermark.
+  void set_low_watermark(std::uint64_t size);
+
+  /// Returns true, to one caller, if the pending size is below the watermark. Then some bag is below its even
+  /// share, so a thread with a larger `bag_size` need not sum the sizes.
+  bool claim_low_watermark(std::uint64_t bag_size);
+
  private:
   friend class Scheduler;
 
@@ -77,6 +101,7 @@ class WorkerRequests {
     std::atomic<bool> is_stale = false;
     std::atomic<bool> has_publication_request = false;
     std::atomic<WorkerClock::time_point> batch_start_time{};
+    std::atomic<std::uint64_t> bag_size = 0;
   };
 
   // Busy workers read this cache line between tasks, so it is written only for a new request.
@@ -84,6 +109,7 @@ class WorkerRequests {
   std::atomic<bool> is_halted_ = false;
   std::atomic<bool> has_reserve_ = false;
   std::atomic<std::uint64_t> collection_count_ = 0;
+  std::uint32_t worker_count_;
   std::vector<ThreadState> threads_;
 
   alignas(cache_line_size) std::atomic<std::uint32_t> demand_ = 0;  ///< Chunks that the pool lacks.
@@ -94,6 +120,10 @@ class WorkerRequests {
   std::atomic<PauseCause> pause_cause_ = PauseCause::none;
   std::atomic<bool> is_backlog_full_ = false;  ///< Of the solutions or key records in the chunk pool.
   std::atomic<bool> has_key_records_ = false;
+  std::atomic<std::uint64_t> low_watermark_ = 0;
+  std::atomic<std::uint32_t> used_thread_count_ = 0;  ///< No later element of `threads_` has had a bag.
+
+  alignas(cache_line_size) std::atomic<std::uint64_t> available_size_ = 0;  ///< That of the chunk pool.
 };
 
 }  // namespace lifeline::detail

@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "model/task_tree.hpp"
 #include "studies/schedule_study.hpp"
 
 namespace lifeline::detail::simulator {
@@ -41,6 +42,24 @@ TEST(Study, MessagesTakeTheirCpuTimeFromTheWorkers) {
   const double efficiency = run_schedule("", 16, 10s, settings).efficiency;
   settings.cluster.network.message_cpu_time = 1ms;
   EXPECT_LT(run_schedule("", 16, 10s, settings).efficiency, efficiency - 0.01);
+}
+
+StudyResult run_deep_tree(std::string_view schedule) {
+  static const auto tree = std::make_shared<const TaskTree>(uts::get_named_trees().at("T3"));
+  StudySettings settings{
+      .cluster = {.workload = {.phase_task_counts = {tree->get_task_count()}},
+                  .tree = tree,
+                  .network = {.minimum_delay = 667us, .maximum_jitter = 667us, .message_cpu_time = 250us}},
+      .schedule = parse_schedule(schedule),
+      .initial_node_count = 32,
+      .worker_count = 4};
+  std::ostringstream output;
+  return run_study(settings, output);
+}
+
+TEST(Study, TreeIsSearchedExactlyUnderFaults) {
+  EXPECT_EQ(run_deep_tree("1s join 8\n2s crash 1\n5s leave 8 oldest\n6s pause 1 for=500ms").status,
+            RunStatus::finished);
 }
 
 TEST(Study, PausedTimeCountsAsGranted) {

@@ -81,7 +81,7 @@ TEST(ChunkPool, NewestChunkOfABacklogIsTakenFirst) {
   EXPECT_EQ(pool.take_chunk(0).id.sequence, 999);
   pool.add_chunks({{.id = {.origin = 4, .sequence = 2000}}});
   EXPECT_EQ(pool.take_chunk(1).id.sequence, 2000);
-  const std::vector<ChunkId> ids = pool.withdraw_chunks(2, 2);
+  const std::vector<ChunkId> ids = list_ids(pool.withdraw_chunks({2, 2}));
   ASSERT_THAT(ids, SizeIs(500));
   EXPECT_EQ(ids.back().sequence, 499);
   pool.publish(0, {.released_chunks = {make_chunk("child")}});
@@ -122,7 +122,8 @@ class BlockingNode {
   std::vector<Chunk> withdraw_chunks() {
     std::vector<Chunk> chunks;
     // The threads hold no chunk between two steps, so they are counted as waiting.
-    for (const ChunkId id : chunk_pool_.withdraw_chunks(worker_count, worker_count + thread_count)) {
+    for (const ChunkId id :
+         list_ids(chunk_pool_.withdraw_chunks({worker_count, worker_count + thread_count}))) {
       chunks.push_back(std::move(shard_.extract(id).mapped()));
     }
     return chunks;
@@ -192,7 +193,7 @@ TEST(ChunkPool, EverySecondEarlierChunkIsWithdrawn) {
       {make_chunk("a", 1), make_chunk("b", 2), make_chunk("c", 3), make_chunk("d", 4), make_chunk("e", 5)});
   EXPECT_TRUE(pool.is_ordered());
   EXPECT_THAT(pool.withdraw_earlier_chunks(1), IsEmpty());
-  EXPECT_THAT(pool.withdraw_earlier_chunks(5), ElementsAre(make_chunk("a").id, make_chunk("c").id));
+  EXPECT_THAT(list_ids(pool.withdraw_earlier_chunks(5)), ElementsAre(make_chunk("a").id, make_chunk("c").id));
   EXPECT_EQ(pool.get_available_count(), 3);
   EXPECT_EQ(pool.get_latest_priority(), 0);
   pool.take_chunk(1);
@@ -203,20 +204,29 @@ TEST(ChunkPool, WithdrawnChunkIsAddedAndNeverRemoved) {
   ChunkPool pool = make_busy_pool();
   pool.collect_progress();
   pool.publish(0, {.held_chunk = make_chunk("a"), .released_chunks = {make_chunk("b")}});
-  const std::vector<ChunkId> ids = pool.withdraw_chunks(1, 100);
+  const std::vector<ChunkId> ids = list_ids(pool.withdraw_chunks({1, 100}));
   const Progress progress = pool.collect_progress();
   ASSERT_THAT(progress.added_chunks, SizeIs(2));
   EXPECT_THAT(ids, ElementsAre(progress.added_chunks[1].id));
   EXPECT_THAT(progress.removed_chunks, SizeIs(1));
-  EXPECT_THAT(pool.withdraw_chunks(1, 1), IsEmpty());
+  EXPECT_THAT(pool.withdraw_chunks({1, 1}), IsEmpty());
+}
+
+TEST(ChunkPool, ShareEndsNearItsTargetSizeAndIsNeverEmpty) {
+  ChunkPool pool = make_busy_pool();
+  pool.add_chunks(std::vector<Chunk>(79, make_chunk("0123456789")));
+  EXPECT_THAT(pool.withdraw_chunks({.target_size = 34}), SizeIs(3));
+  EXPECT_THAT(pool.withdraw_chunks({.target_size = 36}), SizeIs(4));
+  EXPECT_THAT(pool.withdraw_chunks({.target_size = 0}), SizeIs(1));
+  EXPECT_EQ(pool.get_available_size(), 710);
 }
 
 TEST(ChunkPool, ThievesGetSharesByWorkerCount) {
   ChunkPool pool = make_busy_pool();
   pool.add_chunks(std::vector<Chunk>(79, make_chunk("x")));
-  EXPECT_THAT(pool.withdraw_chunks(4, 7), SizeIs(40));
-  EXPECT_THAT(pool.withdraw_chunks(2, 3), SizeIs(20));
-  EXPECT_THAT(pool.withdraw_chunks(1, 1), SizeIs(10));
+  EXPECT_THAT(pool.withdraw_chunks({4, 7}), SizeIs(40));
+  EXPECT_THAT(pool.withdraw_chunks({2, 3}), SizeIs(20));
+  EXPECT_THAT(pool.withdraw_chunks({1, 1}), SizeIs(10));
   EXPECT_EQ(pool.get_available_count(), 9);
 }
 

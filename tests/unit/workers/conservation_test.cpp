@@ -95,12 +95,10 @@ struct IntervalSum {
 };
 
 void steal_and_return_chunks(PoolDriver& driver) {
-  const std::vector<ChunkId> ids = driver.get_pool().withdraw_chunks(2, 3);
+  std::vector<Chunk> chunks = driver.get_pool().withdraw_chunks({2, 3});
   driver.commit_progress();
-  std::vector<Chunk> chunks;
-  chunks.reserve(ids.size());
-  for (const ChunkId& id : ids) {
-    chunks.push_back(driver.get_chunks().at(id));
+  for (const Chunk& chunk : chunks) {
+    EXPECT_EQ(chunk.bytes, driver.get_chunks().at(chunk.id).bytes);
   }
   driver.get_pool().add_chunks(std::move(chunks));
 }

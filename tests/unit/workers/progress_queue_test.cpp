@@ -32,7 +32,7 @@ class ProgressQueueTest : public testing::TestWithParam<std::uint64_t> {
   }
 
   std::vector<ChunkId> withdraw_all() {
-    return pool.withdraw_chunks(100, 100, queue.get_released_sequence());
+    return list_ids(pool.withdraw_chunks({100, 100}, queue.get_released_sequence()));
   }
 
   ChunkPool pool{1};

@@ -71,7 +71,7 @@ TEST_P(WorkerPoolWithLongTasks, LateThiefGetsTheTasksBehindOne) {
   ASSERT_TRUE(current_barrier->wait_for_arrivals(1));
   driver.get_pool().request_chunks(4);
   ASSERT_TRUE(driver.wait_until([](const WorkerLoad& load) { return load.available_chunk_count > 0; }));
-  EXPECT_FALSE(driver.get_pool().withdraw_chunks(4, 4).empty());
+  EXPECT_FALSE(driver.get_pool().withdraw_chunks({4, 4}).empty());
   driver.commit_progress();
   EXPECT_EQ(driver.get_statistics().task_count, GetParam());
 }
@@ -136,7 +136,7 @@ TEST(WorkerPool, WithoutWorkersKeepsChunksForThieves) {
   PoolDriver driver(load_program(LongTasks{}), 0);
   EXPECT_FALSE(driver.get_pool().get_load().needs_work);
   driver.begin_phase();
-  EXPECT_EQ(driver.get_pool().withdraw_chunks(1, 1).size(), 1);
+  EXPECT_EQ(driver.get_pool().withdraw_chunks({1, 1}).size(), 1);
   EXPECT_TRUE(driver.get_pool().get_load().is_idle());
 }
 
