@@ -74,6 +74,7 @@ void Coordinator::on_view() {
   needs_plan_ = true;
 
   const Time now = context_.get_time();
+  notices_.on_view(view, now);
   if (now - std::exchange(last_view_time_, now) >= get_wave_allowance()) {
     churn_start_time_ = now;
   }
@@ -216,6 +217,7 @@ void Coordinator::poll() {
           return detector_.get_silence(id) >= context_.get_settings().get_takeover_timeout();
         });
   }
+  needs_plan_ |= context_.is_due(retention_end_time_);
   // Sizes change all the time, so they mostly wait for a view with another cause.
   needs_plan_ |=
       !requests_.shard_sizes.empty() && context_.is_due(last_view_time_ + context_.get_settings().lease / 4);
@@ -278,6 +280,25 @@ void Coordinator::update_silent_nodes() {
   requests_.silent_nodes = std::move(silent_nodes);
 }
 
+void Coordinator::update_retained_leavers() {
+  const View& view = context_.get_view();
+  const std::vector<Straggler> new_stragglers = eviction_policy_.get_new_stragglers();
+  requests_.retained_leavers.clear();
+  retention_end_time_ = never;
+  for (const Member& member : view.members) {
+    if (!member.is_leaving && !requests_.leaves.contains(member.id) &&
+        !requests_.finishing_leaves.contains(member.id)) {
+      continue;
+    }
+    const Time end_time = notices_.get_retention_end_time(member, context_.get_time());
+    if (!view.is_straggler(member.id) && std::ranges::count(new_stragglers, member.id, &Straggler::id) == 0 &&
+        !context_.is_due(end_time)) {
+      requests_.retained_leavers.insert(member.id);
+      retention_end_time_ = std::min(retention_end_time_, end_time);
+    }
+  }
+}
+
 void Coordinator::update_voter_candidates() {
   const View& view = context_.get_view();
   voter_candidates_ = planner_.choose_voters(view, [&](NodeId id) {
@@ -317,6 +338,7 @@ void Coordinator::propose_next_view() {
   ViewDelta delta{.epoch = view.epoch + 1, .voters = view.voters, .outcome = outcome_};
   if (!outcome_) {
     requests_.voters = select_voters();
+    update_retained_leavers();
     delta = planner_.plan_delta(view, requests_);
     requests_.shard_sizes.clear();
     delta.new_stragglers = eviction_policy_.get_new_stragglers();

@@ -7,6 +7,7 @@
 #include "membership/consensus.hpp"
 #include "membership/eviction_policy.hpp"
 #include "membership/failure_detector.hpp"
+#include "membership/notice_tracker.hpp"
 #include "membership/view_planner.hpp"
 
 namespace lifeline::detail {
@@ -42,6 +43,8 @@ class Coordinator {
   void request_deletion(ShardId shard, const ShardTotals& totals);
   [[nodiscard]] bool has_deletion_request(ShardId shard) const { return requests_.deletions.contains(shard); }
 
+  [[nodiscard]] const NoticeTracker& get_notices() const { return notices_; }
+
   /// Returns why the view that this node has just decided evicts `node`.
   [[nodiscard]] std::string describe_eviction(NodeId node) const;
 
@@ -49,6 +52,7 @@ class Coordinator {
   void step_down();
   void check_unavailable_shards();
   void update_silent_nodes();
+  void update_retained_leavers();
   void update_voter_candidates();
   [[nodiscard]] bool are_voter_candidates_confirmed();
   [[nodiscard]] std::vector<NodeId> select_voters();
@@ -61,6 +65,7 @@ class Coordinator {
   Consensus& consensus_;
   const ViewPlanner& planner_;
   EvictionPolicy eviction_policy_;
+  NoticeTracker notices_;
 
   ViewRequests requests_;
   bool completes_phase_ = false;
@@ -76,6 +81,7 @@ class Coordinator {
   Time last_view_time_{};
   Time churn_start_time_{};  ///< Since then, no epoch has lasted long enough for termination detection.
   Time deferral_end_time_{};
+  Time retention_end_time_ = never;  ///< The earliest one of `requests_.retained_leavers`.
   NodeId sampled_last_node_id_;
   Time next_sample_time_{};
 };

@@ -65,11 +65,14 @@ struct RecoveryState {
     crashed_processes.insert(other.crashed_processes.begin(), other.crashed_processes.end());
   }
 
-  /// Forgets that a snapshot was saved if `decided` has started its successor without recording that. The
-  /// successor deletes a snapshot whose manifest it does not find.
+  /// Forgets that a snapshot was saved or has failed if `decided` has started its successor without recording
+  /// that. The successor deletes a snapshot whose manifest it does not find.
   void discard_late_save(const RecoveryState& decided) {
     if (saved_snapshot < decided.started_snapshot) {
       saved_snapshot = decided.saved_snapshot;
+    }
+    if (settled_snapshot < decided.started_snapshot) {
+      settled_snapshot = decided.settled_snapshot;
     }
   }
 

@@ -52,9 +52,12 @@ void update_snapshots(View& next, const View& view) {
               .deleted_totals = next.deleted_totals,
               .starting_shard = next.starting_shard,
               .phase = next.phase,
-              .is_final = true};
+              .is_final = true,
+              .follows_final_snapshot = view.has_final_snapshot(),
+              .has_finishing_leaver = next.has_finishing_leaver()};
   }
-  if (!recovery.has_running_snapshot()) {
+  origin.follows_final_snapshot = origin.follows_final_snapshot && next.is_stopping();
+  if (!recovery.has_running_snapshot() && !origin.follows_final_snapshot) {
     origin.is_final &= !recovery.is_snapshot_failing();
   }
   origin.is_final = origin.is_final && next.is_stopping();
@@ -164,7 +167,12 @@ const char* View::find_snapshot_blocker() const {
 }
 
 bool View::are_all_leaving() const {
-  return std::ranges::all_of(members, &Member::has_stopped);
+  return std::ranges::all_of(members, &Member::is_leaving);
+}
+
+bool View::has_finishing_leaver() const {
+  return std::ranges::any_of(members,
+                             [](const Member& member) { return member.is_leaving && !member.has_stopped(); });
 }
 
 bool View::needs_evacuation() const {

@@ -29,6 +29,7 @@ struct ProcessInfo {
   bool has_shared_directory = true;
   /// The resident size that the process can reach before it may be killed, as measured before it joined.
   std::uint64_t memory_limit_bytes = unlimited_memory_bytes;
+  Duration leave_timeout{};  ///< The time from a notice until the process must have exited.
 
   friend bool operator==(const ProcessInfo&, const ProcessInfo&) = default;
 };
@@ -133,9 +134,13 @@ struct SnapshotOrigin {
   ShardTotals deleted_totals;
   ShardId starting_shard = root_shard;
   PhaseDescriptor phase;
-  /// R20: the run has been stopping since the snapshot started, and the snapshot has not failed. Meanwhile no
-  /// operation of a task or client is executed.
+  /// R20: the run has been stopping since the snapshot started, and the snapshot has not failed, or
+  /// `follows_final_snapshot`. Meanwhile no operation of a task or client is executed.
   bool is_final = false;
+  /// An earlier final snapshot is saved and no operation has followed it, so this one only adds finished
+  /// tasks.
+  bool follows_final_snapshot = false;
+  bool has_finishing_leaver = false;  ///< The snapshot lacks tasks that a leaver may still finish.
 };
 
 /// The snapshot from which a run starts.
@@ -220,8 +225,15 @@ struct View {
   /// Returns why no snapshot can start, or null.
   [[nodiscard]] const char* find_snapshot_blocker() const;
 
-  /// Whether no member will run another task.
+  /// Whether no member will start another task.
   [[nodiscard]] bool are_all_leaving() const;
+  [[nodiscard]] bool has_finishing_leaver() const;
+
+  /// Whether a saved snapshot holds every operation that was executed.
+  [[nodiscard]] bool has_final_snapshot() const {
+    return snapshot_origin.follows_final_snapshot ||
+           (snapshot_origin.is_final && !recovery.has_running_snapshot());
+  }
 
   /// Whether the next snapshot is a final one.
   [[nodiscard]] bool is_stopping() const { return recovery.suspension || are_all_leaving(); }

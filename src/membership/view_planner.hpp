@@ -24,6 +24,8 @@ struct ViewRequests {
   /// These leavers keep their task shards until they appear in `leaves`, so that their running tasks can
   /// finish.
   std::set<NodeId> finishing_leaves;
+  /// R31: these leavers keep their replicas and primaries for now, while the copies to others proceed.
+  std::set<NodeId> retained_leavers;
   std::set<Promotion> promotions;
   std::set<LoadedShard> loaded_shards;
   std::map<ShardId, ShardTotals> deletions;  ///< Retiring shards that are empty for good (R15).

@@ -19,9 +19,11 @@ constexpr Duration max_straggler_delay = std::chrono::minutes(16);
 
 constexpr Duration preferred_handover_time = std::chrono::seconds(5);
 
+constexpr const char* evacuation_cause = "every node has left";
+
 RecoveryState make_evacuation_request() {
   RecoveryState request;
-  request.suspension = Suspension{.cause = "every node has left", .may_continue = true};
+  request.suspension = Suspension{.cause = evacuation_cause, .may_continue = true};
   return request;
 }
 
@@ -33,6 +35,7 @@ Node::Lifecycle::Lifecycle(NodeOptions options, NodeDependencies dependencies)
       environment_(*dependencies_.environment),
       random_(options_.random_seed),
       values_{.downloader = ValueDownloader(environment_, options_.random_seed)} {
+  options_.process.leave_timeout = options_.leave_timeout;
   if (!dependencies_.object_gateway) {
     dependencies_.object_gateway = std::make_shared<ObjectGateway>();
   }
@@ -262,7 +265,9 @@ Time Node::Lifecycle::poll_leave() {
     add_recovery_request(make_evacuation_request());
     if (now >= end_time && !requests_.end) {
       requests_.end = EndRequest{.state = RunState::suspended,
-                                 .cause = "every node has left before a final snapshot was saved",
+                                 .cause = view.has_final_snapshot()
+                                              ? evacuation_cause
+                                              : "every node has left before a final snapshot was saved",
                                  .may_continue = true};
     }
   }

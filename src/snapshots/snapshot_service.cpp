@@ -12,7 +12,7 @@ constexpr Duration marker_timeout = std::chrono::seconds(60);
 /// Whether the job directory holds the run's whole state. Requires that no snapshot is running.
 bool is_saved(const View& view) {
   const std::size_t unloaded_count = view.count_unloaded_shards();
-  return view.snapshot_origin.is_final ||
+  return view.has_final_snapshot() ||
          (unloaded_count > 0 && unloaded_count == view.restored_snapshot.shard_count);
 }
 
@@ -101,7 +101,7 @@ void SnapshotService::poll(RecoveryState& report) {
   report.merge(own_report_);
   report.discard_late_save(decided);
   if (decided.has_running_snapshot()) {
-    report.started_snapshot = decided.started_snapshot;
+    report.started_snapshot = decided.started_snapshot + (must_replace_running_snapshot() ? 1 : 0);
   }
 }
 
@@ -145,6 +145,14 @@ void SnapshotService::watch_store() {
   }
 }
 
+// R32: the notice may not last for the rest of a snapshot that is not final and for the final one.
+bool SnapshotService::must_replace_running_snapshot() const {
+  const View& view = context_.get_view();
+  return is_stopping_ && can_save_ && coordinator_.is_active() && !view.snapshot_origin.is_final &&
+         manifest_snapshot_ < view.recovery.started_snapshot && view.are_all_leaving() &&
+         coordinator_.get_notices().has_time_for_new_snapshot(context_.get_time());
+}
+
 void SnapshotService::poll_running_snapshot() {
   const SnapshotId snapshot = context_.get_view().recovery.started_snapshot;
   if (own_report_.settled_snapshot < snapshot && manifest_snapshot_ < snapshot && !wave_.is_running()) {
@@ -155,6 +163,15 @@ void SnapshotService::poll_running_snapshot() {
 void SnapshotService::poll_schedule() {
   const View& view = context_.get_view();
   const RecoveryState& recovery = view.recovery;
+  const bool may_wait = !recovery.suspension || recovery.suspension->may_continue;
+  if (view.has_final_snapshot() && view.snapshot_origin.has_finishing_leaver && can_save_ && may_wait) {
+    // R32: the final snapshot did not wait for the running tasks, so one more saves those that have finished.
+    if (!view.has_finishing_leaver()) {
+      context_.trace_branch("finished_tasks_saved");
+      request_snapshot();
+    }
+    return;
+  }
   if (view.snapshot_origin.is_final || !can_save_) {
     // A run that cannot be saved goes on, unless its nodes must exit anyway.
     if (recovery.suspension && (is_saved(view) || recovery.suspension->may_continue)) {

@@ -48,6 +48,7 @@ class SnapshotService {
   void schedule_next_snapshot();
   void process_completions();
   void watch_store();
+  [[nodiscard]] bool must_replace_running_snapshot() const;
   void poll_running_snapshot();
   void poll_schedule();
   void settle_snapshot(SnapshotId snapshot, const std::optional<std::string>& error);

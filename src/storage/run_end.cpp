@@ -41,8 +41,8 @@ RunEnd make_run_end(const View& view) {
     end.cause = fmt::format("{}, and {}", cause, end.cause);
     return end;
   }
-  const bool are_all_leaving = std::ranges::all_of(view.members, &Member::is_leaving);
-  return {.kind = are_all_leaving ? RunEndKind::vacated : RunEndKind::restarting, .cause = std::move(cause)};
+  return {.kind = view.are_all_leaving() ? RunEndKind::vacated : RunEndKind::restarting,
+          .cause = std::move(cause)};
 }
 
 bool is_restarting(const View& view) {
@@ -69,7 +69,7 @@ NodeId find_private_founder(const View& view) {
 }
 
 std::vector<Address> sample_contacts(const View& view, std::mt19937_64& random_generator) {
-  const bool are_all_leaving = std::ranges::all_of(view.members, &Member::is_leaving);
+  const bool are_all_leaving = view.are_all_leaving();
   return sample_members(view, random_generator,
                         [&](const Member& member) { return are_all_leaving || !member.is_leaving; });
 }

@@ -21,10 +21,14 @@ bool is_window_open(const Primary& source, ShardId target) {
 
 }  // namespace
 
+bool ShardDrainer::is_leaving() const {
+  return context_.get_view().find_member(context_.get_self())->is_leaving;
+}
+
 bool ShardDrainer::must_move_result(const Primary& primary) const {
   const View& view = context_.get_view();
   return primary.get_config().owner == NodeId::none && !view.slots.empty() && !view.is_phase_complete &&
-         get_task_machine(primary).get_result().has_value(view.phase.index);
+         !is_leaving() && get_task_machine(primary).get_result().has_value(view.phase.index);
 }
 
 void ShardDrainer::poll(const Primary* own_shard) {
@@ -62,6 +66,14 @@ ShardId ShardDrainer::choose_target(const Primary* own_shard) {
 
 void ShardDrainer::send_chunks(Primary& source, ShardId target) {
   const std::map<ChunkId, Chunk>& chunks = get_task_machine(source).get_chunks();
+  if (is_leaving()) {
+    if (partly_drained_shards_.insert(source.get_config().id).second) {
+      source.submit_command(
+          encode(Checkpoint{.transfers = {{.target = target, .chunks = {chunks.begin()->first}}}}),
+          Urgency::immediate);
+    }
+    return;
+  }
   while (!chunks.empty() && is_window_open(source, target)) {
     Transfer transfer{.target = target};
     std::size_t size = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "replication/replication.hpp"
 #include "tasks/task_machine.hpp"
@@ -27,6 +28,10 @@ class ShardDrainer {
   ShardId choose_target(const Primary* own_shard);
 
  private:
+  /// R31: a leaver that is still a primary keeps the contents, which would otherwise collect on the nodes
+  /// whose notice comes last. It sends one chunk of each shard, so that the staying nodes have work.
+  [[nodiscard]] bool is_leaving() const;
+
   /// A node moves one result at a time, which bounds the memory for encodings and fragments.
   struct ResultMove {
     ShardTerm source;
@@ -42,6 +47,7 @@ class ShardDrainer {
 
   MemberContext& context_;
   Replication& replication_;
+  std::set<ShardId> partly_drained_shards_;  ///< Those of which this node has sent a chunk as a leaver.
   std::optional<ResultMove> move_;
 };
 

@@ -332,12 +332,17 @@ void add_learners(ShardConfig& shard, const Selection& target, Epoch epoch) {
 }
 
 /// Drops the surplus replicas once no learner remains, and picks the primary.
-void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureDomains& domains) {
+void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureDomains& domains,
+                     const std::set<NodeId>& retained_leavers) {
   if (shard.learners.empty()) {
     // An owner that finishes its tasks before it leaves is a replica in addition to the target set.
     std::erase_if(shard.replicas, [&](NodeId id) {
-      return id != shard.owner && !contains(target, domains.find_candidate(id));
+      return id != shard.owner && !retained_leavers.contains(id) &&
+             !contains(target, domains.find_candidate(id));
     });
+  }
+  if (retained_leavers.contains(shard.get_primary())) {
+    return;
   }
   auto primary = std::ranges::find(shard.replicas, shard.owner);
   if (primary == shard.replicas.end()) {
@@ -351,7 +356,7 @@ void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureD
 
 /// The notices of one reclaim span several views, and each has moved primaries to the members that remained.
 void spread_primaries(View& view) {
-  const std::size_t max_count = (view.shards.size() / view.members.size()) + 1;
+  const std::size_t max_count = (view.shards.size() + view.members.size() - 1) / view.members.size();
   std::unordered_map<NodeId, std::size_t> counts;
   for (ShardConfig& shard : view.shards) {
     const bool is_pinned = shard.kind == ShardKind::tasks && shard.owner != NodeId::none;
@@ -411,7 +416,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
       avoid_silent_nodes(shard, target);
       add_learners(shard, target, view.epoch);
       if (!keeps_replicas) {
-        hand_over_shard(shard, target, domains);
+        hand_over_shard(shard, target, domains, requests.retained_leavers);
       }
     }
   }

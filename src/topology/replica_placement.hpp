@@ -12,7 +12,8 @@ namespace lifeline::detail {
 /// are dropped once no learner remains. A task shard also replaces `requests.silent_nodes`, because a victim
 /// commits each transfer on all of its replicas.
 ///
-/// While View::is_evacuating(), no replica is dropped and no primary changes.
+/// While View::is_evacuating(), no replica is dropped and no primary changes. The same holds for the replicas
+/// and primaries of `requests.retained_leavers`.
 ///
 /// A shard from id `first_new_shard` on is empty, so its whole target set is in sync at once. That set
 /// includes a member up to `requests.last_established_id`, so that a batch of faulty joiners cannot lose a

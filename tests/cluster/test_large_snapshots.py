@@ -63,6 +63,22 @@ def test_last_node_with_a_later_notice_does_not_write_alone(cluster, state):
     state.finish_job(cluster.start_nodes(2))
 
 
+def test_nodes_with_early_notices_share_the_final_snapshot(cluster, state):
+    """One node would need 12 s, and the notice is 10 s."""
+    state.set_limits(bytes_per_second=MEGABYTE * 2 / 3)
+    nodes = state.start_job(3, "--snapshot-interval-s", 0)
+    cluster.take_snapshot()
+    for node in nodes:
+        cluster.signal_nodes([node], signal.SIGTERM)
+        time.sleep(0.15)
+    for node in nodes:
+        node.assert_exit_code(75)
+        assert "before a final snapshot was saved" not in node.read_stderr()
+    assert len(list(state.list_snapshots()[-1].glob("node-*"))) == 3
+    state.set_limits()
+    state.finish_job(cluster.start_nodes(2))
+
+
 def test_leave_that_is_too_short_for_a_snapshot_says_what_is_saved(cluster, state):
     state.set_limits(bytes_per_second=MEGABYTE / 10)
     nodes = state.start_job(1, "--leave-timeout-ms", 2000, "--snapshot-interval-s", 0)

@@ -59,6 +59,14 @@ def test_tasks_finish_when_every_node_leaves(cluster, log_path):
     assert len(read_starts(log_path)) == 4
 
 
+def test_final_snapshot_waits_for_no_running_task(cluster, log_path):
+    options = ("--leave-timeout-ms", 600_000, "--snapshot-interval-s", 0)
+    nodes = start_leaves(cluster, log_path, 2, *options, "sleep", 2, 600_000)
+    cluster.signal_nodes(nodes, signal.SIGTERM)
+    wait_until(lambda: any(node.read_events("snapshot_saved") for node in nodes), "the final snapshot")
+    cluster.kill_processes()
+
+
 def test_task_that_does_not_fit_is_repeated_and_shown(cluster, log_path):
     nodes = start_leaves(cluster, log_path, 2, "--leave-timeout-ms", 4000, "sleep", 2, 600_000)
     status = cluster.wait_for_status(lambda status: status["oldest_task_seconds"] > 1, "a task of 1 s")

@@ -273,6 +273,7 @@ TEST_P(Retirement, ResultMoveStartsAgainAfterItsPrimaryCrashes) {
   wait_until(
       [&] { return get_shards().get_committed_state(get_task_shard(leaver)).completed_tasks.count > 0; });
   const ShardId shard = retire_shard(leaver);
+  wait_until([&] { return get_config(shard).get_primary() != leaver.get_id(); });  // R31 delays that.
   Process& primary = get_cluster().get_process(get_config(shard).get_primary());
   const ShardId target = get_task_shard(primary);
   wait_until([&] { return get_shards().get_committed_state(target).started_results.contains(shard); });

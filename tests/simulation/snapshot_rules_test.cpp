@@ -1,4 +1,4 @@
-// The named scenarios of rules R19 to R21: snapshots on slow or failing storage, and final snapshots.
+// The named scenarios of rules R19 to R21, R31 and R32: snapshots on slow or failing storage, and final ones.
 #include "objects/messages.hpp"
 #include "scenario.hpp"
 
@@ -31,6 +31,19 @@ class SnapshotRules : public Scenario {
   void wait_for_snapshot(SnapshotId snapshot, Duration timeout = 30s) {
     wait_until([&] { return get_view().recovery.settled_snapshot >= snapshot; }, timeout);
     EXPECT_EQ(get_view().recovery.saved_snapshot, snapshot) << get_view().recovery.failure.cause;
+  }
+
+  void reclaim_all_nodes(Duration notice_interval) {
+    for (Process* process : ProcessList(get_cluster().get_live_processes())) {
+      get_faults().reclaim_processes({process});
+      get_cluster().run_for(notice_interval);
+    }
+  }
+
+  void expect_final_snapshot() {
+    EXPECT_EQ(finish_run(), RunStatus::suspended);
+    EXPECT_TRUE(get_view().has_final_snapshot());
+    expect_resumption(2);
   }
 
   void expect_resumption(std::uint32_t node_count) {
@@ -173,6 +186,66 @@ TEST_P(SnapshotRules, R21LeaversHandOverInTimeIfTheirSnapshotIsTooSlow) {
   }
   EXPECT_GT(get_view().recovery.overdue_snapshot, 0U);
   EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+// One node would need 12 s for the snapshot.
+TEST_P(SnapshotRules, R31EarlyLeaversShareTheFinalSnapshot) {
+  start_slow_run(3, 4s);
+  wait_for_snapshot(request_snapshot());
+  reclaim_all_nodes(300ms);
+  EXPECT_EQ(get_view().members.size(), 3U);
+  expect_final_snapshot();
+}
+
+TEST_P(SnapshotRules, R31LeaverExitsAfterASecondIfNoFurtherNoticeComes) {
+  start_slow_run(5, 4s);
+  wait_for_snapshot(request_snapshot());
+  Process& leaver = get_coordinator();
+  get_faults().reclaim_processes({&leaver});
+  get_cluster().run_for(900ms);
+  EXPECT_TRUE(leaver.is_alive());
+  wait_until([&] { return !leaver.is_alive(); }, 300ms);
+  EXPECT_EQ(leaver.get_history().exit.value_or(NodeExit{}).reason, ExitReason::left);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(SnapshotRules, R32FinalSnapshotReplacesThatOfTheEvacuation) {
+  start_slow_run(8, 3s);
+  wait_for_snapshot(request_snapshot());
+  reclaim_all_nodes(50ms);
+  EXPECT_TRUE(get_view().snapshot_origin.is_final);
+  EXPECT_EQ(get_view().recovery.started_snapshot, get_view().recovery.settled_snapshot + 2);
+  expect_final_snapshot();
+}
+
+TEST_P(SnapshotRules, R32FinalSnapshotReplacesAPeriodicOne) {
+  start_slow_run(4, 3s);
+  request_snapshot();
+  reclaim_all_nodes(0ms);
+  wait_until([&] { return get_view().snapshot_origin.is_final; }, 200ms);
+  expect_final_snapshot();
+}
+
+TEST_P(SnapshotRules, R32RunningSnapshotContinuesIfANewOneMayNotFinish) {
+  start_slow_run(4, 7s, 60s);
+  const SnapshotId snapshot = request_snapshot();
+  get_cluster().run_for(6s);
+  reclaim_all_nodes(0ms);
+  wait_for_snapshot(snapshot);
+  EXPECT_EQ(finish_run(), RunStatus::suspended);
+}
+
+TEST_P(SnapshotRules, R32FinalSnapshotWaitsForNoRunningTask) {
+  get_settings().workload = {
+      .phase_task_counts = {4000}, .task_duration = 1ms, .long_task_period = 100, .long_task_duration = 20s};
+  start_nodes(3);
+  reclaim_all_nodes(0ms);
+  wait_until([&] { return get_view().has_final_snapshot(); }, 500ms);
+  EXPECT_TRUE(get_view().has_finishing_leaver());
+  // The second snapshot, for the tasks that have finished meanwhile, is optional.
+  get_directory().get_conditions().failure_probability = 1;
+  wait_for_branch("finished_tasks_saved");
+  expect_final_snapshot();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotRules, get_scenario_seeds());

@@ -1,0 +1,69 @@
+#include "membership/notice_tracker.hpp"
+
+#include <algorithm>
+
+namespace lifeline::detail {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// Assumed for the state that no snapshot has measured yet. It equals 10 MB/s.
+constexpr Duration write_time_per_byte = std::chrono::nanoseconds(100);
+
+/// Below this write time, a few nodes can write the shares of all.
+constexpr Duration min_retention_period = milliseconds(100);
+constexpr Duration max_retention_period = milliseconds(1000);
+
+std::uint64_t count_bytes_per_member(const View& view) {
+  std::uint64_t byte_count = 0;
+  for (const ShardConfig& shard : view.shards) {
+    byte_count += shard.memory_bytes;
+  }
+  return byte_count / std::max<std::size_t>(view.members.size(), 1);
+}
+
+}  // namespace
+
+void NoticeTracker::on_view(const View& view, Time now) {
+  std::erase_if(notices_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
+  for (const Member& member : view.members) {
+    if (member.is_leaving) {
+      notices_.try_emplace(member.id,
+                           Notice{.time = now, .exit_deadline = now + member.process.leave_timeout});
+    }
+  }
+  const std::uint64_t byte_count = count_bytes_per_member(view);
+  if (view.recovery.saved_snapshot > saved_snapshot_ && view.recovery.saved_snapshot == started_snapshot_) {
+    saved_duration_ = now - snapshot_start_time_;
+    saved_bytes_ = byte_count;
+  }
+  saved_snapshot_ = view.recovery.saved_snapshot;
+  is_writing_ = view.recovery.has_running_snapshot();
+  if (view.recovery.started_snapshot > started_snapshot_) {
+    started_snapshot_ = view.recovery.started_snapshot;
+    snapshot_start_time_ = now;
+  }
+  const auto added_bytes = static_cast<std::int64_t>(byte_count - std::min(byte_count, saved_bytes_));
+  expected_write_time_ =
+      view.has_shared_directory() ? saved_duration_ + added_bytes * write_time_per_byte : Duration{};
+}
+
+Time NoticeTracker::get_retention_end_time(const Member& leaver, Time now) const {
+  const auto notice = notices_.find(leaver.id);
+  const Time notice_time = notice == notices_.end() ? now : notice->second.time;
+  const Duration write_time =
+      std::max(expected_write_time_, is_writing_ ? notice_time - snapshot_start_time_ : Duration{});
+  if (write_time < min_retention_period) {
+    return notice_time;
+  }
+  return notice_time + std::min({write_time, max_retention_period, leaver.process.leave_timeout / 10});
+}
+
+bool NoticeTracker::has_time_for_new_snapshot(Time now) const {
+  // Unless an earlier snapshot took longer, the running one is assumed to be half written.
+  const Time end_time = now + std::max(saved_duration_, 2 * (now - snapshot_start_time_));
+  return std::ranges::all_of(notices_,
+                             [&](const auto& entry) { return end_time < entry.second.exit_deadline; });
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "membership/view.hpp"
+
+namespace lifeline::detail {
+
+/// Tracks the age of each leaver's notice and the duration of snapshots, as this member observes them in its
+/// views. Every member does, because the coordinator changes when it leaves.
+class NoticeTracker {
+ public:
+  void on_view(const View& view, Time now);
+
+  /// R31: returns the time until which `leaver` keeps its replicas and primaries. The notices of one reclaim
+  /// arrive over some time, and only the nodes that still hold shards at the last one can share the final
+  /// snapshot. The period is the time that each member would need for its share, up to a second, so the
+  /// fraction of the nodes that remains grows with the work that they must share.
+  [[nodiscard]] Time get_retention_end_time(const Member& leaver, Time now) const;
+
+  /// R32: whether a snapshot that replaces the running one now is expected to be saved before the first
+  /// leaver must exit.
+  [[nodiscard]] bool has_time_for_new_snapshot(Time now) const;
+
+ private:
+  struct Notice {
+    Time time;
+    Time exit_deadline;
+  };
+
+  std::map<NodeId, Notice> notices_;
+  SnapshotId started_snapshot_ = 0;
+  SnapshotId saved_snapshot_ = 0;
+  bool is_writing_ = false;
+  Time snapshot_start_time_{};
+  Duration saved_duration_{};       ///< Of the latest saved snapshot.
+  std::uint64_t saved_bytes_ = 0;   ///< For each member, when that snapshot was saved.
+  Duration expected_write_time_{};  ///< Of the next snapshot.
+};
+
+}  // namespace lifeline::detail
