@@ -122,6 +122,7 @@ void Coordinator::on_report(Report report) {
     requests_.shard_sizes[shard] = size;
   }
   needs_plan_ |= report.needs_object_pool && !std::exchange(requests_.needs_object_pool, true);
+  needs_plan_ |= report.needs_key_pool && !std::exchange(requests_.needs_key_pool, true);
   for (const NodeId id : report.object_homes) {
     needs_plan_ |= requests_.object_homes.insert(id).second;
   }

@@ -145,6 +145,7 @@ struct Report {
   std::vector<LoadedShard> loaded_shards;
   std::map<ShardId, std::uint64_t> shard_sizes;  ///< New values of ShardConfig::memory_bytes.
   bool needs_object_pool = false;
+  bool needs_key_pool = false;
   std::vector<NodeId> object_homes;  ///< Members that a creator of objects has chosen.
   std::optional<EndRequest> end;
   std::optional<RecoveryState> recovery;

@@ -56,6 +56,7 @@ void Reporter::relay_report(Report report) {
   append_elements(batch_.object_homes, report.object_homes);
   batch_.shard_sizes.merge(report.shard_sizes);
   batch_.needs_object_pool |= report.needs_object_pool;
+  batch_.needs_key_pool |= report.needs_key_pool;
   batch_.undecided_epoch = std::max(batch_.undecided_epoch, report.undecided_epoch);
   if (!batch_.end) {
     batch_.end = std::move(report.end);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <string>
@@ -56,7 +57,8 @@ struct Straggler {
   friend bool operator==(const Straggler&, const Straggler&) = default;
 };
 
-enum class ShardKind : std::uint8_t { tasks, objects };
+enum class ShardKind : std::uint8_t { tasks, objects, keys };
+inline constexpr std::array all_shard_kinds{ShardKind::tasks, ShardKind::objects, ShardKind::keys};
 
 struct Learner {
   NodeId node = NodeId::none;
@@ -206,6 +208,8 @@ struct View {
   ShardConfig& add_shard(ShardKind kind);
 
   [[nodiscard]] std::size_t count_task_shards() const;
+  /// Counts the task shards and the key partitions.
+  [[nodiscard]] std::size_t count_shards_with_tasks() const;
   [[nodiscard]] bool is_in_running_snapshot(ShardId id) const {
     return recovery.has_running_snapshot() && id < snapshot_origin.next_shard_id;
   }

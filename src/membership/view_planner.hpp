@@ -34,6 +34,7 @@ struct ViewRequests {
   std::set<NodeId> silent_nodes;
   std::map<ShardId, std::uint64_t> shard_sizes;
   bool needs_object_pool = false;
+  bool needs_key_pool = false;
   std::set<NodeId> object_homes;
   std::vector<NodeId> voters;
   /// Members up to this id joined long enough ago that an unreachable one would have been evicted.

@@ -29,7 +29,7 @@ void SizeReporter::poll(Report& report) {
   if (context_.get_time() >= sample_time_) {
     sample_time_ = context_.get_time() + context_.get_settings().get_retry_interval();
     outdated_sizes_.clear();
-    for (const ShardKind kind : {ShardKind::tasks, ShardKind::objects}) {
+    for (const ShardKind kind : all_shard_kinds) {
       for (const Primary* primary : replication_.get_primaries(kind)) {
         const ShardConfig& config = context_.get_view().get_shard(primary->get_config().id);
         if (const std::uint64_t size = primary->get_replica().get_state_bytes();

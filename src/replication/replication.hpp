@@ -63,7 +63,7 @@ class Replication {
   PollBudget copy_budget_;
   std::function<void(Primary&)> on_serving_;
   std::map<ShardId, HostedShard> hosted_shards_;
-  std::array<std::vector<Primary*>, 2> primaries_by_kind_;
+  std::array<std::vector<Primary*>, all_shard_kinds.size()> primaries_by_kind_;
 };
 
 }  // namespace lifeline::detail

@@ -30,7 +30,7 @@ void ShardSaver::on_view() {
     write_.reset();
   }
   primaries_.clear();
-  for (const ShardKind kind : {ShardKind::tasks, ShardKind::objects}) {
+  for (const ShardKind kind : all_shard_kinds) {
     for (Primary* primary : replication_.get_primaries(kind)) {
       if (snapshot_ != 0 && primary->get_config().id < view.snapshot_origin.next_shard_id) {
         primaries_.push_back(primary);

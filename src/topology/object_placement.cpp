@@ -95,4 +95,22 @@ void assign_object_shards(View& view, const ViewRequests& requests, std::uint32_
   }
 }
 
+void assign_key_partitions(View& view, const ViewRequests& requests) {
+  constexpr std::size_t min_partition_count = 16;
+  std::vector<ShardId> ids;
+  for (const ShardConfig& shard : view.shards) {
+    if (shard.kind == ShardKind::keys) {
+      ids.push_back(shard.id);
+    }
+  }
+  if (ids.empty() && requests.needs_key_pool && !std::ranges::all_of(view.members, &Member::is_leaving)) {
+    while (ids.size() < min_partition_count) {
+      ids.push_back(view.add_shard(ShardKind::keys).id);
+    }
+  }
+  if (!ids.empty()) {
+    balance_owners(view, ids);
+  }
+}
+
 }  // namespace lifeline::detail

@@ -9,4 +9,7 @@ namespace lifeline::detail {
 /// one chosen home, and serves another once its owner has departed.
 void assign_object_shards(View& view, const ViewRequests& requests, std::uint32_t pool_size);
 
+/// Adds the key partitions to `view` once they are requested, and gives them owners in the same way.
+void assign_key_partitions(View& view, const ViewRequests& requests);
+
 }  // namespace lifeline::detail

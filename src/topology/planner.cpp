@@ -245,6 +245,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   apply_joins(next, view, requests.joins);
   assign_task_shards(next);
   assign_object_shards(next, requests, object_shard_count_);
+  assign_key_partitions(next, requests);
   place_replicas(next, replica_count_, view.next_shard_id, requests);
   assign_loaders(next, replica_count_);
   remove_finished_leavers(next, view);

@@ -121,7 +121,7 @@ void assign_loaders(View& view, std::uint32_t replica_count) {
       static_cast<std::uint64_t>(std::ranges::count(view.members, false, &Member::is_leaving)));
   // Nothing is loaded unless all objects fit. Task shards count one by one, since their results merge.
   MemoryDemand demand = sum_memory(view, copy_count, [](const ShardConfig& shard) {
-    return shard.kind == ShardKind::objects || !shard.is_unloaded || shard.loader != NodeId::none;
+    return shard.kind != ShardKind::tasks || !shard.is_unloaded || shard.loader != NodeId::none;
   });
   for (const bool has_owner : {true, false}) {
     for (ShardConfig& shard : view.shards) {

@@ -42,6 +42,9 @@ enum class MessageType : std::uint8_t {
   // snapshots
   snapshot_wave_request = 48,
   snapshot_wave_reply,
+  // keys
+  key_data = 56,
+  key_receipt,
   // balancer
   steal_request = 64,
   steal_refusal,
