@@ -19,11 +19,19 @@ def main() -> None:
         status = path.stat()
         with path.open("rb") as file:
             file.seek(max(0, status.st_size - STATISTICS_SIZE))
-            (last_task_text,) = re.findall(rb'"last_task_unix_time_ns":(\d+)', file.read())
+            (statistics_text,) = re.findall(rb'"statistics":({.*?})', file.read())
+    statistics = json.loads(statistics_text)
     peak_mib = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1024
     # The change time is that of the link, which follows the sync.
-    done_s = round((status.st_ctime_ns - int(last_task_text)) / 1e9, 2)
-    print(json.dumps({"done_s": done_s, "file_size": status.st_size, "largest_process_mib": peak_mib}))
+    done_s = (status.st_ctime_ns - statistics["last_task_unix_time_ns"]) / 1e9
+    figures = {
+        "done_s": round(done_s, 2),
+        "elapsed_s": round(statistics["elapsed_seconds"], 2),
+        "busy_share": round(statistics["busy_worker_seconds"] / statistics["granted_worker_seconds"], 3),
+        "file_size": status.st_size,
+        "largest_process_mib": peak_mib,
+    }
+    print(json.dumps(figures))
 
 
 if __name__ == "__main__":

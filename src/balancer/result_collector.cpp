@@ -1,6 +1,13 @@
 #include "balancer/result_collector.hpp"
 
 namespace lifeline::detail {
+namespace {
+
+/// Each level of the tree merges and encodes the results below it again, but a node receives and holds the
+/// parts of all its children.
+constexpr std::size_t max_child_count = 4;
+
+}  // namespace
 
 ResultCollector::ResultCollector(MemberContext& context, Messenger& messenger, FailureDetector& detector,
                                  Replication& replication, ValueService& values,
@@ -35,7 +42,7 @@ void ResultCollector::on_view() {
   }
 }
 
-std::optional<SharedBytes> ResultCollector::poll_total_result() {
+std::optional<std::vector<SharedBytes>> ResultCollector::poll_result_parts() {
   const auto [entry, is_new] = collections_.try_emplace({context_.get_self(), 0});
   Collection& collection = entry->second;
   if (is_new) {
@@ -46,7 +53,10 @@ std::optional<SharedBytes> ResultCollector::poll_total_result() {
       }
     }
   }
-  return poll_collection(collection);
+  if (!poll_parts(collection)) {
+    return std::nullopt;
+  }
+  return collection.parts.empty() ? std::vector<SharedBytes>(1) : collection.parts;
 }
 
 void ResultCollector::on_request(const Sender& sender, ResultRequest request) {
@@ -70,8 +80,9 @@ void ResultCollector::on_reply(const Sender& /*sender*/, const ResultReply& repl
 
 void ResultCollector::poll() {
   for (auto& [key, collection] : collections_) {
-    const std::optional<SharedBytes> result = collection.reply ? std::nullopt : poll_collection(collection);
-    if (result && key.first != context_.get_self()) {
+    if (key.first == context_.get_self()) {
+      poll_parts(collection);
+    } else if (const auto result = collection.reply ? std::nullopt : poll_combined_result(collection)) {
       if (!collection.pending_reply) {
         collection.pending_reply = values_.get_store().start_adding(*result);
       }
@@ -99,7 +110,7 @@ std::optional<SharedBytes> ResultCollector::poll_delegation(Delegation& delegati
   return std::nullopt;
 }
 
-std::optional<SharedBytes> ResultCollector::poll_collection(Collection& collection) {
+bool ResultCollector::poll_parts(Collection& collection) {
   assign_shards(collection);
   for (auto entry = collection.delegations.begin(); entry != collection.delegations.end();) {
     if (std::optional<SharedBytes> part = poll_delegation(entry->second)) {
@@ -109,12 +120,25 @@ std::optional<SharedBytes> ResultCollector::poll_collection(Collection& collecti
       ++entry;
     }
   }
-  if (!collection.unassigned_shards.empty() || !collection.delegations.empty()) {
+  return collection.unassigned_shards.empty() && collection.delegations.empty();
+}
+
+std::optional<SharedBytes> ResultCollector::poll_combined_result(Collection& collection) {
+  const bool is_complete = poll_parts(collection);
+  if (!collection.accumulator && collection.parts.size() > 1) {
+    collection.accumulator = application_.make_accumulator();
+  }
+  for (; collection.accumulator && !collection.parts.empty(); collection.parts.pop_back()) {
+    collection.accumulator->merge_fragments({std::move(collection.parts.back())});
+  }
+  if (!is_complete) {
     return std::nullopt;
   }
   if (!collection.encoding) {
-    collection.encoding = collection.accumulator ? std::exchange(collection.accumulator, {})->start_encoding()
-                                                 : make_ready_value(collection.only_part);
+    collection.encoding =
+        collection.accumulator
+            ? std::exchange(collection.accumulator, {})->start_encoding()
+            : make_ready_value(collection.parts.empty() ? SharedBytes() : collection.parts.front());
   }
   return context_.retry_unless_ready(collection.encoding());
 }
@@ -140,25 +164,21 @@ void ResultCollector::assign_shards(Collection& collection) {
       collection.unassigned_shards.insert(id);
     }
   }
+  const std::size_t subtree_size = (remote_shards.size() + max_child_count - 1) / max_child_count;
   while (!remote_shards.empty()) {
     Delegation delegation{.node = remote_shards.begin()->first,
                           .request = {.phase_index = phase_index_, .number = ++last_number_}};
-    for (std::size_t node_count = (remote_shards.size() + 1) / 2; node_count > 0; --node_count) {
+    for (std::size_t node_count = std::min(subtree_size, remote_shards.size()); node_count > 0;
+         --node_count) {
       delegation.request.shards.merge(remote_shards.extract(remote_shards.begin()).mapped());
     }
     collection.delegations.emplace(last_number_, std::move(delegation));
   }
 }
 
-void ResultCollector::add_part(Collection& collection, SharedBytes part) const {
-  if (!collection.accumulator && collection.only_part.empty()) {
-    collection.only_part = std::move(part);
-  } else if (!part.empty()) {
-    if (!collection.accumulator) {
-      collection.accumulator = application_.make_accumulator();
-      collection.accumulator->merge_fragments({std::exchange(collection.only_part, {})});
-    }
-    collection.accumulator->merge_fragments({std::move(part)});
+void ResultCollector::add_part(Collection& collection, SharedBytes part) {
+  if (!part.empty()) {
+    collection.parts.push_back(std::move(part));
   }
 }
 

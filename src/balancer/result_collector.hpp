@@ -30,7 +30,8 @@ struct ResultReply {
 /// a wave a collection outlives views, and a departure repeats only the departed node's part.
 ///
 /// A node reads the requested shards of which it is primary, and divides the others among their primaries
-/// along a binomial tree.
+/// along a tree. The root does not merge the parts that it receives, since the user's result is decoded from
+/// them directly.
 class ResultCollector {
  public:
   ResultCollector(MemberContext& context, Messenger& messenger, FailureDetector& detector,
@@ -39,8 +40,9 @@ class ResultCollector {
   void on_view();
   void poll();
 
-  /// Starts the collection from all task shards, or returns its result. The current phase must be complete.
-  std::optional<SharedBytes> poll_total_result();
+  /// Starts the collection from all task shards, or returns the one or more parts of its result. The current
+  /// phase must be complete.
+  std::optional<std::vector<SharedBytes>> poll_result_parts();
 
  private:
   struct Delegation {
@@ -53,7 +55,7 @@ class ResultCollector {
   struct Collection {
     std::set<ShardId> unassigned_shards;
     std::map<std::uint64_t, Delegation> delegations;  ///< By request number.
-    SharedBytes only_part;                            ///< Moves to `accumulator` when a second one arrives.
+    std::vector<SharedBytes> parts;                   ///< Those that are not empty, and not in `accumulator`.
     std::unique_ptr<ResultAccumulator> accumulator;
     PendingValue<SharedBytes> encoding;
     PendingValue<Value> pending_reply;
@@ -65,11 +67,14 @@ class ResultCollector {
 
   void on_request(const Sender& sender, ResultRequest request);
   void on_reply(const Sender& sender, const ResultReply& reply);
-  std::optional<SharedBytes> poll_collection(Collection& collection);
+  /// Returns whether all parts have arrived.
+  bool poll_parts(Collection& collection);
+  /// Returns the combination of all parts once it is encoded.
+  std::optional<SharedBytes> poll_combined_result(Collection& collection);
   /// Returns the result of `delegation` once it has arrived.
   std::optional<SharedBytes> poll_delegation(Delegation& delegation);
   void assign_shards(Collection& collection);
-  void add_part(Collection& collection, SharedBytes part) const;
+  static void add_part(Collection& collection, SharedBytes part);
   void send_reply(const CollectionKey& key, const Collection& collection);
 
   MemberContext& context_;

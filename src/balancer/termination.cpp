@@ -140,14 +140,15 @@ void TerminationDetector::on_wave_complete(const Query& query, Summary summary) 
 std::optional<PhaseOutcome> TerminationDetector::poll_phase_outcome(const Summary& summary) {
   const PhaseDescriptor& phase = context_.get_view().phase;
   if (!outcome_ || outcome_phase_index_ != phase.index) {
-    const std::optional<SharedBytes> result =
-        summary.omits_results ? collector_.poll_total_result() : summary.results.at(0);
+    std::optional<std::vector<SharedBytes>> parts =
+        summary.omits_results ? collector_.poll_result_parts() : summary.results;
     const std::optional<Phase> completed_phase =
         phase.is_input_shared ? phase_values_.find_phase() : Phase{.index = phase.index};
-    if (!result || !completed_phase) {
+    if (!parts || !completed_phase) {
       return std::nullopt;
     }
-    outcome_ = application_.start_finishing_phase(*completed_phase, *result);
+    outcome_ = parts->size() == 1 ? application_.start_finishing_phase(*completed_phase, parts->front())
+                                  : application_.start_finishing_parts(*completed_phase, std::move(*parts));
     outcome_phase_index_ = phase.index;
   }
   return context_.retry_unless_ready(outcome_());

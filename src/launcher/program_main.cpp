@@ -373,16 +373,13 @@ class ProgramCommands {
   MachineShare machine_{.base_port = default_base_port};
 };
 
-}  // namespace
-
-int run_program(std::shared_ptr<Program> program, int argc, const char* const* argv) {
+int run_subcommand(const std::shared_ptr<Program>& program, int argc, const char* const* argv) {
   const Time start_time = get_monotonic_time();
   const std::string_view command_name = argc > 1 ? argv[1] : "";
   if (command_name == "node") {
     install_signal_handlers();
   }
   link_libc_overrides();
-  set_default_stack_size();
   CLI::App application("A search that runs on an elastic cluster. Each subcommand has its own --help.");
   ProgramCommands commands(program, argv[0], start_time);
   const auto run_command = [&commands](const CLI::App& command) {
@@ -402,6 +399,19 @@ int run_program(std::shared_ptr<Program> program, int argc, const char* const* a
   // Outside of the exception handlers above.
   return commands.get_failed_task() ? to_number(replay_failed_task(*program, *commands.get_failed_task()))
                                     : exit_code;
+}
+
+}  // namespace
+
+int run_program(std::shared_ptr<Program> program, int argc, const char* const* argv) {
+  // The stack of the main thread cannot be enlarged, but has this much to spare.
+  constexpr std::size_t max_main_value_size = std::size_t{1} << 20U;
+  const std::size_t value_size = program->get_value_stack_size();
+  set_default_stack_size(value_size);
+  int exit_code = 0;
+  const auto run_command = [&] { exit_code = run_subcommand(program, argc, argv); };
+  value_size <= max_main_value_size ? run_command() : call_on_new_stack(run_command);
+  return exit_code;
 }
 
 }  // namespace lifeline::detail

@@ -2,12 +2,15 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
+#include <ucontext.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 #include <span>
+#include <system_error>
 
 #include "os/elf_file.hpp"
 #include "os/system.hpp"
@@ -54,10 +57,10 @@ std::size_t count_thread_local_bytes() {
 
 }  // namespace
 
-void set_default_stack_size() {
+void set_default_stack_size(std::size_t extra_size) {
   const std::size_t limit = get_soft_limit(RLIMIT_STACK);
   const std::size_t size = (limit == RLIM_INFINITY ? choose_unlimited_stack_size() : limit) +
-                           count_thread_local_bytes() + runtime_stack_bytes;
+                           count_thread_local_bytes() + runtime_stack_bytes + extra_size;
   pthread_attr_t attributes;
   if (::pthread_getattr_default_np(&attributes) == 0) {
     std::size_t default_size = 0;
@@ -66,6 +69,34 @@ void set_default_stack_size() {
     ::pthread_setattr_default_np(&attributes);
     ::pthread_attr_destroy(&attributes);
   }
+}
+
+void call_on_new_stack(const std::function<void()>& function) {
+  constexpr std::size_t guard_size = std::size_t{1} << 20U;
+  pthread_attr_t attributes;
+  std::size_t size = 0;
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_getstacksize(&attributes, &size);
+  ::pthread_attr_destroy(&attributes);
+  size += guard_size;
+  void* const stack = ::mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+  if (stack == MAP_FAILED) {
+    throw std::system_error(errno, std::generic_category(),
+                            "cannot allocate a stack for the program's values");
+  }
+  ::mprotect(stack, guard_size, PROT_NONE);
+  thread_local const std::function<void()>* called_function = nullptr;  // makecontext passes only integers.
+  called_function = &function;
+  ucontext_t caller{};
+  ucontext_t callee{};
+  ::getcontext(&callee);
+  callee.uc_stack = {.ss_sp = stack, .ss_flags = 0, .ss_size = size};
+  callee.uc_link = &caller;
+  ::makecontext(&callee, +[] { (*called_function)(); }, 0);
+  ::swapcontext(&caller, &callee);
+  called_function = nullptr;
+  ::munmap(stack, size);
 }
 
 /// Also runs before the constructors of the program, which may open files.

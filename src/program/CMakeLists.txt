@@ -9,6 +9,7 @@ lifeline_add_layer(program
     mapped_files.cpp
     parallel_loop.cpp
     repeating_program.cpp
+    result_encoding.cpp
     sequential.cpp
     set_up_bag.cpp
     solution_path.cpp

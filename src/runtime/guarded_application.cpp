@@ -69,6 +69,12 @@ PhaseOutcome GuardedApplication::finish_phase(const Phase& phase, BytesView resu
   return call_user_code([&] { return application_->finish_phase(phase, result); });
 }
 
+PendingValue<PhaseOutcome> GuardedApplication::start_finishing_parts(const Phase& phase,
+                                                                     std::vector<SharedBytes> parts) const {
+  return guard_pending_value(
+      call_user_code([&] { return application_->start_finishing_parts(phase, std::move(parts)); }));
+}
+
 PendingValue<PhaseOutcome> GuardedApplication::start_finishing_phase(const Phase& phase,
                                                                      const SharedBytes& result) const {
   return guard_pending_value(

@@ -24,6 +24,8 @@ class GuardedApplication final : public Application {
     return application_->is_input_shared(phase_index);
   }
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override;
+  [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_parts(
+      const Phase& phase, std::vector<SharedBytes> parts) const override;
   [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_phase(const Phase& phase,
                                                                  const SharedBytes& result) const override;
 

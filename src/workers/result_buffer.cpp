@@ -1,10 +1,7 @@
 #include "workers/result_buffer.hpp"
 
-#include <future>
-#include <thread>
-
+#include "os/thread_pool.hpp"
 #include "program/pending_future.hpp"
-#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -22,7 +19,7 @@ void ResultBuffer::insert_entries(WorkerBag& bag, std::size_t entry_count) {
   std::exception_ptr error;
   try {
     std::call_once(table_creation_, [&] { table_ = bag.make_result_table(); });
-    bag.insert_detached_entries(*table_);
+    bag.insert_detached_part(*table_);
   } catch (...) {
     error = std::current_exception();
   }
@@ -33,17 +30,13 @@ void ResultBuffer::insert_entries(WorkerBag& bag, std::size_t entry_count) {
 }
 
 PendingValue<std::vector<Bytes>> ResultBuffer::start_encoding() {
-  std::packaged_task<std::vector<Bytes>()> task([self = shared_from_this()] { return self->take_deltas(); });
-  std::future<std::vector<Bytes>> future = task.get_future();
+  auto [job, future] =
+      package_job<std::vector<Bytes>>([self = shared_from_this()] { return self->take_deltas(); });
   std::unique_lock lock(mutex_);
   const bool can_run_inline =
       inserted_count_ == announced_count_ && announced_count_ <= max_inline_entry_count;
   lock.unlock();
-  if (can_run_inline) {
-    task();
-  } else {
-    std::thread(std::move(task)).detach();
-  }
+  (can_run_inline ? get_inline_executor() : get_thread_pool()).post_job(std::move(job));
   return make_pending_value(std::move(future));
 }
 
@@ -53,7 +46,6 @@ std::vector<Bytes> ResultBuffer::take_deltas() {
   if (error_) {
     std::rethrow_exception(error_);
   }
-  const UserCodeScope scope;
   return std::exchange(table_, nullptr)->take_deltas();
 }
 

@@ -10,9 +10,9 @@
 
 namespace lifeline::detail {
 
-/// Combines the map and set entries that all workers publish between two collections, so that a checkpoint
-/// holds each key once. A publication only announces its entries, and the worker inserts them afterwards,
-/// outside the pool's lock.
+/// Combines the map and set entries, and the large results, that all workers publish between two collections,
+/// so that a checkpoint holds each key once. A publication only announces its entries, and the worker inserts
+/// them afterwards, outside the pool's lock.
 class ResultBuffer : public std::enable_shared_from_this<ResultBuffer> {
  public:
   void announce_entries(std::size_t entry_count);

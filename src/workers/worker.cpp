@@ -10,9 +10,8 @@ namespace {
 /// A worker publishes once its tasks have emitted this many bytes.
 constexpr std::size_t solution_block_size = std::size_t{32} << 10U;
 /// A worker publishes once the maps and sets of its result hold this many entries, so that they stay in its
-/// cache. Below the minimum, entries are cheaper in the delta than in the buffer (journal/large-results.md).
+/// cache (journal/large-results.md).
 constexpr std::size_t max_private_entry_count = 8192;
-constexpr std::size_t min_detached_entry_count = 1024;
 /// A worker publishes once its tasks have spawned this many bytes of key records.
 constexpr std::size_t max_private_record_size = std::size_t{256} << 10U;
 constexpr auto pause_poll_interval = std::chrono::milliseconds(1);
@@ -112,7 +111,13 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
   statistics_.task_count += published_task_count_;
   Publication publication = start_publication();
   publication.held_chunk = make_chunk(std::move(running_task->bag));
-  scheduler_->publish(index_, std::move(publication), NextStep::run_isolated_task, 0);
+  publication.detached_entry_count = running_task->result.detached_entry_count;
+  const std::optional<PublicationReceipt> receipt =
+      scheduler_->publish(index_, std::move(publication), NextStep::run_isolated_task, 0);
+  if (receipt &&
+      receipt->result_buffer) {  // The task cannot reach its result while this thread has the lock.
+    receipt->result_buffer->insert_entries(*bag_, running_task->result.detached_entry_count);
+  }
 }
 
 void Worker::run_assignment(const Assignment& assignment) {
@@ -285,15 +290,12 @@ void Worker::publish_bag(NextStep next_step) {
   }
   Publication publication = start_publication();
   publication.held_chunk = held_chunk;
-  const std::size_t entry_count = bag_->count_result_entries();
-  if (entry_count >= min_detached_entry_count) {
-    bag_->detach_result_entries();
-    publication.detached_entry_count = entry_count;
-  }
-  publication.result_delta = bag_->take_result();
+  ResultDelta result = bag_->take_result_delta();
+  pacing_.record_result_delta(time_, result, scheduler_->get_worker_count());
+  publication.result_delta = std::move(result.bytes);
+  publication.detached_entry_count = result.detached_entry_count;
   publication.solutions = bag_->take_solutions();
   publication.key_records = bag_->take_key_records();
-  pacing_.record_result_delta(time_, publication.result_delta.size(), scheduler_->get_worker_count());
   compactor_.prepare_publication(*program_, requests_->get_collection_count(), publication);
   if (service_) {
     WorkStatistics& statistics = publication.statistics;
@@ -313,15 +315,18 @@ void Worker::publish_bag(NextStep next_step) {
     origin_ = {.phase = origin_.phase, .chunk = std::move(held_chunk->bytes)};
   }
   is_isolated_ = next_step == NextStep::run_isolated_task;
-  const WorkerClock::duration cost = park_cost.value_or(advance_time());
-  pacing_.record_publication(time_, cost);
+  WorkerClock::duration cost = park_cost.value_or(advance_time());
   statistics_.publishing_worker_ns = count_nanoseconds(cost);
   if (receipt && receipt->result_buffer) {
-    receipt->result_buffer->insert_entries(*bag_, entry_count);
+    receipt->result_buffer->insert_entries(*bag_, result.detached_entry_count);
     if (!is_idle_step(next_step)) {  // Otherwise the pool counts this time as waiting.
-      statistics_.publishing_worker_ns += count_nanoseconds(advance_time());
+      const WorkerClock::duration insertion_cost = advance_time();
+      statistics_.publishing_worker_ns += count_nanoseconds(insertion_cost);
+      // An entry is inserted once in any case, but every publication passes over all of a large result.
+      cost += result.is_large ? insertion_cost : WorkerClock::duration();
     }
   }
+  pacing_.record_publication(time_, cost);
 }
 
 WorkerClock::duration Worker::advance_time() {

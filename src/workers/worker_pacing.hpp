@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 
+#include "lifeline/detail/program.hpp"
 #include "workers/spin_policy.hpp"
 
 namespace lifeline::detail {
@@ -50,10 +51,13 @@ class WorkerPacing {
     return now >= next_result_time_ && (is_requested || now >= next_publication_time_);
   }
 
-  /// Keeps the result deltas of all `worker_count` workers below 50 MB/s, because the network threads of this
-  /// node and of its backups must combine them.
-  void record_result_delta(Time now, std::size_t size, std::uint32_t worker_count) {
-    next_result_time_ = now + std::chrono::nanoseconds(20 * size * worker_count);
+  /// Keeps the encoded deltas of all `worker_count` workers below 50 MB/s, because this node and its backups
+  /// must combine them. The workers share one delta for large results, whose fixed part is kept below 10
+  /// MB/s. Waiting would not reduce the part that grows with the tasks.
+  void record_result_delta(Time now, const ResultDelta& delta, std::uint32_t worker_count) {
+    next_result_time_ = std::max(
+        next_result_time_,
+        now + std::chrono::nanoseconds((20 * delta.bytes.size() * worker_count) + (100 * delta.fixed_size)));
   }
 
   [[nodiscard]] Time get_next_result_time() const { return next_result_time_; }

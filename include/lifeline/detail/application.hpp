@@ -92,6 +92,17 @@ class Application {
                                                                          const SharedBytes& result) const {
     return make_ready_value(finish_phase(phase, result.get_view()));
   }
+
+  /// Like start_finishing_phase() for the combination of `parts`, of which there is at least one. An
+  /// implementation can save merging and encoding them.
+  [[nodiscard]] virtual PendingValue<PhaseOutcome> start_finishing_parts(
+      const Phase& phase, std::vector<SharedBytes> parts) const {
+    const std::unique_ptr<ResultAccumulator> accumulator = make_accumulator();
+    for (SharedBytes& part : parts) {
+      accumulator->merge_fragments({std::move(part)});
+    }
+    return start_finishing_phase(phase, SharedBytes(accumulator->encode_result()));
+  }
 };
 
 }  // namespace lifeline::detail

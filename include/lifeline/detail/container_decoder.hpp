@@ -6,6 +6,7 @@
 
 #include <iterator>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -102,19 +103,27 @@ class KeyGrouping {
 template <typename Container>
 class ContainerDecoder {
  public:
-  /// Reads an encoded container, and combines the values of equivalent keys.
-  static void decode_container(Decoder& decoder, Container& container) {
-    const std::size_t entry_count = read_entry_count<Entry>(decoder);
+  /// Reads an encoded container from each of `decoders`, and combines the values of equivalent keys.
+  static void decode_container(std::span<Decoder> decoders, Container& container) {
+    std::vector<std::size_t> entry_counts;
+    for (Decoder& decoder : decoders) {
+      entry_counts.push_back(read_entry_count<Entry>(decoder));
+    }
+    const std::size_t entry_count = std::accumulate(entry_counts.begin(), entry_counts.end(), std::size_t{0});
     container.clear();
     if constexpr (NodeContainer<Container>) {
       if (entry_count >= min_parallel_element_count) {
-        return decode_in_parallel(decoder, entry_count, container);
+        return decode_in_parallel(decoders, entry_counts, entry_count, container);
       }
     }
     if constexpr (requires { container.reserve(entry_count); }) {
       container.reserve(entry_count);
     }
-    std::vector<Entry> entries = read_entries<Entry>(decoder, entry_count);
+    std::vector<Entry> entries = read_entries<Entry>(decoders.front(), entry_counts.front());
+    for (std::size_t index = 1; index < decoders.size(); ++index) {
+      std::ranges::move(read_entries<Entry>(decoders[index], entry_counts[index]),
+                        std::back_inserter(entries));
+    }
     insert_entries(entries, container);
   }
 
@@ -145,8 +154,11 @@ class ContainerDecoder {
     }
   }
 
-  static void decode_in_parallel(Decoder& decoder, std::size_t entry_count, Container& container) {
-    EntrySlices<Entry> encoded_slices(decoder, entry_count);
+  static void decode_in_parallel(std::span<Decoder> decoders, std::span<const std::size_t> entry_counts,
+                                 std::size_t entry_count, Container& container) {
+    std::vector<std::optional<EntrySlices<Entry>>> parts(decoders.size());
+    run_parallel_loop(parts.size(),
+                      [&](std::size_t index) { parts[index].emplace(decoders[index], entry_counts[index]); });
     std::vector<Slice> slices(EntrySlices<Entry>::slice_count);
     run_parallel_loop(slices.size(), [&](std::size_t index) {
       if constexpr (UnorderedContainer<Container>) {
@@ -154,7 +166,11 @@ class ContainerDecoder {
           container.reserve(entry_count);
         }
       }
-      slices[index].entries = encoded_slices.take_slice(index);
+      std::vector<Entry>& entries = slices[index].entries;
+      entries.reserve((entry_count / slices.size()) + parts.size());
+      for (std::optional<EntrySlices<Entry>>& part : parts) {
+        std::ranges::move(part->take_slice(index), std::back_inserter(entries));
+      }
     });
     const Grouping grouping(container, slices, entry_count);
     run_parallel_loop(slices.size(), [&](std::size_t index) {

@@ -3,17 +3,14 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <tuple>
-#include <variant>
 
 #include "lifeline/detail/container_decoder.hpp"
 #include "lifeline/detail/flat_table.hpp"
-#include "lifeline/detail/program.hpp"
+#include "lifeline/detail/result_encoding.hpp"
 
 namespace lifeline::detail {
-
-/// The first byte of an encoded partial result.
-enum class ResultKind : std::uint8_t { search, set_up };
 
 template <typename T>
 concept CombinedByField =
@@ -40,145 +37,147 @@ void visit_elements(const auto& visit, First&& first, Others&&... others) {
   }(std::make_index_sequence<std::tuple_size_v<std::remove_reference_t<First>>>());
 }
 
+/// Returns references to the leaves that a FlatTable can hold.
+template <typename Result>
+auto tie_containers(Result& result) {
+  const auto tie_if_container = []<typename Leaf>(Leaf& leaf) {
+    if constexpr (FlattenableContainer<std::remove_const_t<Leaf>>) {
+      return std::tie(leaf);
+    } else {
+      return std::tuple();
+    }
+  };
+  return std::apply([&](auto&... leaves) { return std::tuple_cat(tie_if_container(leaves)...); },
+                    tie_leaves(result));
+}
+
+template <template <typename> typename Wrapper, typename... Containers>
+std::tuple<Wrapper<Containers>...> wrap_containers(std::tuple<Containers&...>);
+
+template <typename Result, template <typename> typename Wrapper = std::type_identity_t>
+using ContainersOf = decltype(wrap_containers<Wrapper>(tie_containers(std::declval<Result&>())));
+
 template <typename Result>
 std::size_t count_container_entries(const Result& result) {
-  std::size_t entry_count = 0;
-  visit_elements(
-      [&]<typename Leaf>(const Leaf& leaf) {
-        if constexpr (FlattenableContainer<Leaf>) {
-          entry_count += leaf.size();
-        }
-      },
-      tie_leaves(result));
-  return entry_count;
+  return std::apply([](const auto&... containers) { return (containers.size() + ... + std::size_t{0}); },
+                    tie_containers(result));
 }
 
 template <typename Result>
-void swap_containers(Result& left, Result& right) {
-  visit_elements(
-      []<typename Leaf>(Leaf& left_leaf, Leaf& right_leaf) {
-        if constexpr (FlattenableContainer<Leaf>) {
-          std::ranges::swap(left_leaf, right_leaf);
-        }
-      },
-      tie_leaves(left), tie_leaves(right));
+void swap_containers(Result& result, ContainersOf<Result>& containers) {
+  visit_elements([](auto& left, auto& right) { std::ranges::swap(left, right); }, tie_containers(result),
+                 containers);
 }
 
-/// Decodes a Result whose containers may repeat a key, as those of a FlatResult do.
+/// Sets `result` to the combination of the encodings that `decoders` read, of which there is at least one.
+/// Their containers may repeat a key, as those of a FlatResult do.
 template <typename Result>
-void decode_flat_result(Decoder& decoder, Result& result) {
+void decode_flat_result(std::span<Decoder> decoders, Result& result) {
   visit_elements(
       [&]<typename Leaf>(Leaf& leaf) {
         if constexpr (FlattenableContainer<Leaf>) {
-          ContainerDecoder<Leaf>::decode_container(decoder, leaf);
+          ContainerDecoder<Leaf>::decode_container(decoders, leaf);
         } else {
-          decoder.read_into(leaf);
+          decoders.front().read_into(leaf);
+          for (Decoder& decoder : decoders.subspan(1)) {
+            const auto part = std::make_unique<std::array<Leaf, 1>>();  // A leaf may be a C array.
+            decoder.read_into(part->front());
+            lifeline::combine(leaf, std::move(part->front()));
+          }
         }
       },
       tie_leaves(result));
-  decoder.check_end();
+  std::ranges::for_each(decoders, &Decoder::check_end);
 }
 
-template <typename Leaf>
-using TableOf = std::conditional_t<FlattenableContainer<Leaf>, FlatTable<Leaf>, std::monostate>;
-
-template <typename... Leaves>
-std::tuple<TableOf<Leaves>...> list_tables(std::tuple<Leaves&...>);
-
 template <typename Result>
-class FlatResult final : public ResultTable {
+class FlatResult {
  public:
-  /// Moves the entries of the containers of `result` here. Several threads may call this at once.
-  void merge_moved_containers(Result& result) {
-    visit_elements(
-        []<typename Leaf>(Leaf& leaf, auto& table) {
-          if constexpr (FlattenableContainer<Leaf>) {
-            table.merge_moved_container(leaf);
-          }
-        },
-        tie_leaves(result), tables_);
+  /// Moves the entries of `containers` here, which is a tuple like that of tie_containers(). Several threads
+  /// may call this at once.
+  void merge_moved_containers(auto&& containers) {
+    visit_elements([](auto& table, auto& container) { table.merge_moved_container(container); }, tables_,
+                   containers);
   }
 
-  /// Adds the containers of an encoded Result, and returns its other leaves for combine_other_leaves().
-  /// Several threads may call this at once.
-  [[nodiscard]] std::unique_ptr<Result> merge_containers(Decoder decoder) {
-    auto part = std::make_unique<Result>();
-    visit_elements(
-        [&]<typename Leaf>(Leaf& leaf, auto& table) {
-          if constexpr (FlattenableContainer<Leaf>) {
-            table.merge_encoding(decoder);
-          } else {
-            decoder.read_into(leaf);
-          }
-        },
-        tie_leaves(*part), tables_);
+  /// Adds the containers of an encoded result. Returns its other leaves for combine_other_leaves(), or null
+  /// if it has none. Several threads may call this at once.
+  [[nodiscard]] std::unique_ptr<Result> merge_containers(BytesView encoding) {
+    Decoder decoder(encoding);
+    std::unique_ptr<Result> part;
+    if (decoder.read<ResultKind>() == ResultKind::containers) {
+      visit_elements([&](auto& table) { table.merge_encoding(decoder); }, tables_);
+    } else {
+      part = std::make_unique<Result>();
+      visit_leaves(
+          *part, [&](auto& leaf) { decoder.read_into(leaf); },
+          [&](auto& table) { table.merge_encoding(decoder); }, tables_);
+    }
     decoder.check_end();
     return part;
   }
 
   void combine_other_leaves(std::unique_ptr<Result> part) {
-    if (std::exchange(has_other_leaves_, true)) {
-      lifeline::combine(*other_leaves_, std::move(*part));
-    } else {
+    if (!other_leaves_) {
       other_leaves_ = std::move(part);  // Combining with the identity would copy a large leaf.
+    } else if (part) {
+      lifeline::combine(*other_leaves_, std::move(*part));
     }
   }
 
-  [[nodiscard]] Bytes encode_partitions(PartitionRange range) const {
+  [[nodiscard]] Bytes encode_result() const {
     Bytes bytes = encode(ResultKind::search);
-    Encoder encoder(bytes);
-    visit_elements(
-        [&]<typename Leaf>(const Leaf& leaf, const auto& table) {
-          if constexpr (FlattenableContainer<Leaf>) {
-            if constexpr (is_raw<FlatEntry<Leaf>>()) {
-              reserve_more_bytes(bytes, table.count_entries(range) * sizeof(FlatEntry<Leaf>));
-            }
-            table.encode_partitions(encoder, range);
-          } else {
-            encoder.write(leaf);
-          }
-        },
-        tie_leaves(*other_leaves_), tables_);
+    const std::unique_ptr<const Result> identity = other_leaves_ ? nullptr : std::make_unique<Result>();
+    visit_leaves(
+        other_leaves_ ? *other_leaves_ : *identity, [&](const auto& leaf) { Encoder(bytes).write(leaf); },
+        [&](const auto& table) { table.encode_partitions(bytes, {}); }, tables_);
     return bytes;
   }
 
-  /// Requires that only merge_moved_containers() has added to this, so that the other leaves are the
-  /// identity.
-  std::vector<Bytes> take_deltas() override {
+  /// Removes the entries of the containers, and returns them as encoded results of bounded size.
+  std::vector<Bytes> take_container_deltas() {
     constexpr std::size_t min_delta_entry_count = std::size_t{1} << 15U;
     std::vector<PartitionRange> ranges;
     for (PartitionRange range{.end = 1}; range.end <= partition_count; ++range.end) {
       std::size_t entry_count = 0;
-      visit_tables([&](const auto& table) { entry_count += table.count_entries(range); });
-      if (entry_count >= min_delta_entry_count || range.end == partition_count) {
+      visit_elements([&](const auto& table) { entry_count += table.count_entries(range); }, tables_);
+      if (entry_count >= (range.end == partition_count ? 1 : min_delta_entry_count)) {
         ranges.push_back(range);
         range.begin = range.end;
       }
     }
-    std::vector<Bytes> deltas(ranges.size());
+    std::vector<Bytes> deltas(ranges.size(), encode(ResultKind::containers));
     run_parallel_loop(ranges.size(), [&](std::size_t index) {
-      deltas[index] = encode_partitions(ranges[index]);
-      for (std::size_t partition = ranges[index].begin; partition < ranges[index].end; ++partition) {
-        visit_tables([&](auto& table) { table.release_partition(partition); });
-      }
+      visit_elements(
+          [&](auto& table) {
+            table.encode_partitions(deltas[index], ranges[index]);
+            table.release_partitions(ranges[index]);
+          },
+          tables_);
     });
     return deltas;
   }
 
  private:
-  void visit_tables(const auto& visit) {
+  /// Visits the leaves of `result` in order, with the element of `tables` in place of each container.
+  static void visit_leaves(auto& result, const auto& visit_leaf, const auto& visit_table, auto& tables) {
+    std::size_t container_index = 0;
     visit_elements(
-        [&]<typename Table>(Table& table) {
-          if constexpr (!std::is_same_v<Table, std::monostate>) {
-            visit(table);
+        [&]<typename Leaf>(Leaf& leaf) {
+          if constexpr (FlattenableContainer<std::remove_const_t<Leaf>>) {
+            std::size_t table_index = 0;
+            visit_elements(
+                [&](auto& table) { table_index++ == container_index ? visit_table(table) : void(); }, tables);
+            ++container_index;
+          } else {
+            visit_leaf(leaf);
           }
         },
-        tables_);
+        tie_leaves(result));
   }
 
-  decltype(list_tables(tie_leaves(std::declval<Result&>()))) tables_;
-  std::unique_ptr<Result> other_leaves_ = std::make_unique<Result>();  ///< Its containers are not used.
-  bool has_other_leaves_ = false;
+  ContainersOf<Result, FlatTable> tables_;
+  std::unique_ptr<Result> other_leaves_;  ///< Null for the identity. Its containers are not used.
 };
 
 }  // namespace lifeline::detail

@@ -68,8 +68,12 @@ class FlatTable {
   }
 
   /// Writes the encoding of a container with the entries of `range`.
-  void encode_partitions(Encoder& encoder, PartitionRange range) const {
+  void encode_partitions(Bytes& output, PartitionRange range) const {
     const std::size_t entry_count = count_entries(range);
+    if constexpr (is_raw<Entry>()) {
+      reserve_more_bytes(output, entry_count * sizeof(Entry));
+    }
+    Encoder encoder(output);
     encoder.write_length(entry_count);
     const std::span partitions = std::span(partitions_).first(range.end).subspan(range.begin);
     if (is_raw<Entry>() || entry_count < min_parallel_element_count) {
@@ -90,9 +94,11 @@ class FlatTable {
         });
   }
 
-  void release_partition(std::size_t index) {
-    partitions_[index].entries = std::vector<Entry>();
-    partitions_[index].slots = std::vector<std::uint32_t>();
+  void release_partitions(PartitionRange range) {
+    for (std::size_t index = range.begin; index < range.end; ++index) {
+      partitions_[index].entries = std::vector<Entry>();
+      partitions_[index].slots = std::vector<std::uint32_t>();
+    }
   }
 
  private:

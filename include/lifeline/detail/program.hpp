@@ -83,9 +83,19 @@ struct EncodedBag {
   std::uint64_t priority = 0;  ///< 0 if the search defines no order. Otherwise, a lower value runs first.
 };
 
+/// The result of a worker's tasks since its previous publication.
+struct ResultDelta {
+  Bytes bytes{};  ///< An input of ResultAccumulator::merge.
+  /// Entries that are not in `bytes`, but go to a ResultTable. A large result counts as many.
+  std::size_t detached_entry_count = 0;
+  bool is_large = false;       ///< All of the result is detached.
+  std::size_t fixed_size = 0;  ///< With `is_large`: the encoded size that it has after however few tasks.
+};
+
 /// What a worker holds while it is inside a task.
 struct RunningTask {
-  EncodedBag bag;                          ///< That task, and the unpublished result of the tasks before it.
+  EncodedBag bag;  ///< That task, and the unpublished result of the tasks before it unless that is large.
+  ResultDelta result{};                    ///< Detaches a large result.
   std::uint64_t completed_task_count = 0;  ///< In the current call of process_tasks().
 };
 
@@ -95,12 +105,12 @@ struct TaskDescription {
   Bytes chunk{};  ///< Holds only that task, as it was before it ran.
 };
 
-/// The map and set entries of several workers' results, combined.
+/// The detached parts of several workers' results, combined.
 class ResultTable {
  public:
   virtual ~ResultTable() = default;
 
-  /// Returns the entries as inputs of ResultAccumulator::merge. The table is not used afterwards.
+  /// Returns them as inputs of ResultAccumulator::merge. The table is not used afterwards.
   virtual std::vector<Bytes> take_deltas() = 0;
 };
 
@@ -145,12 +155,13 @@ class WorkerBag {
   /// Returns the number of entries in the maps and sets of the result.
   [[nodiscard]] virtual std::size_t count_result_entries() const { return 0; }
 
-  /// Removes those entries from the result. insert_detached_entries() must follow before the next task.
-  virtual void detach_result_entries() {}
+  /// Like take_result(), but detaches what is cheaper to combine in memory. If it does,
+  /// insert_detached_part() must follow before the next task.
+  virtual ResultDelta take_result_delta() { return {.bytes = take_result()}; }
   [[nodiscard]] virtual std::unique_ptr<ResultTable> make_result_table() const { return nullptr; }
 
   /// `table` is from a bag of the same phase. Other bags may insert into it at the same time.
-  virtual void insert_detached_entries(ResultTable& /*table*/) {}
+  virtual void insert_detached_part(ResultTable& /*table*/) {}
 
   [[nodiscard]] virtual bool is_set_up() const { return false; }
 
@@ -196,6 +207,9 @@ class Program : public Application {
 
   /// Returns the absolute path of the loaded problem's solution file, or an empty string if it has none.
   [[nodiscard]] virtual std::string get_solution_path() const { return {}; }
+
+  /// Returns the stack space for the program's tasks, results and other values that are local variables.
+  [[nodiscard]] virtual std::size_t get_value_stack_size() const { return 0; }
 
   /// `service` may be null, and must outlive the bag.
   [[nodiscard]] virtual std::unique_ptr<WorkerBag> make_bag(const Phase& phase,

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include <mutex>
-#include "lifeline/detail/flat_result.hpp"
 #include "lifeline/detail/object_types.hpp"
 #include "lifeline/detail/search_traits.hpp"
+#include "lifeline/detail/worker_result.hpp"
 
 namespace lifeline::detail {
 
@@ -30,12 +30,14 @@ class SearchBag final : public WorkerBag {
   using Result = typename Search::Result;
   using Round = RoundOf<Search>;
 
-  SearchBag(const Search& search, std::shared_ptr<const Round> round, WorkerService* service,
+  SearchBag(const Search& search, std::shared_ptr<const Round> round,
+            std::shared_ptr<ResultPool<Result>> result_pool, WorkerService* service,
             bool has_solution_file = false)
       : search_(&search),
         round_(std::move(round)),
         service_(service),
-        has_solution_file_(has_solution_file) {}
+        has_solution_file_(has_solution_file),
+        result_(std::move(result_pool)) {}
 
   void load_chunk(BytesView chunk) override {
     if (chunk.empty()) {
@@ -50,7 +52,9 @@ class SearchBag final : public WorkerBag {
     }
     bag_.merge(decoder.read<Bag>());
     if (kind == ChunkKind::bag_and_result) {
-      lifeline::combine(*result_, decoder.read<Result>());
+      const auto result = std::make_unique<Result>();
+      decoder.read_into(*result);
+      lifeline::combine(result_.begin_change(), std::move(*result));
     }
     if (!decoder.get_remainder().empty()) {
       throw DecodeError("a bag's or task's `decode` read fewer bytes than its `encode` wrote");
@@ -58,7 +62,7 @@ class SearchBag final : public WorkerBag {
   }
 
   std::uint64_t process_tasks(const YieldCondition& condition) override {
-    BagContext<Search> context(condition, *result_, *round_, service_,
+    BagContext<Search> context(condition, result_.begin_change(), *round_, service_,
                                has_solution_file_ ? &solutions_ : nullptr, &records_);
     return bag_.process(*search_, context);
   }
@@ -94,37 +98,17 @@ class SearchBag final : public WorkerBag {
     return encode_bag(bag_);
   }
 
-  Bytes take_result() override {
-    Bytes bytes = encode(ResultKind::search, *result_);
-    if (bytes == encoded_identity_) {
-      return {};
-    }
-    std::destroy_at(result_.get());  // Unlike an assignment, this needs no Result on the call stack.
-    std::construct_at(result_.get());
-    return bytes;
-  }
+  Bytes take_result() override { return result_.take_encoding(); }
+  ResultDelta take_result_delta() override { return result_.take_delta(); }
 
   [[nodiscard]] std::size_t count_result_entries() const override {
-    return count_container_entries(*result_);
-  }
-
-  void detach_result_entries() override {
-    if (!detached_result_) {
-      detached_result_ = std::make_unique<Result>();
-    }
-    swap_containers(*result_, *detached_result_);
+    return count_container_entries(result_.get_value());
   }
 
   [[nodiscard]] std::unique_ptr<ResultTable> make_result_table() const override {
-    return std::make_unique<FlatResult<Result>>();
+    return result_.make_table();
   }
-
-  void insert_detached_entries(ResultTable& table) override {
-    static_cast<FlatResult<Result>&>(table).merge_moved_containers(*detached_result_);
-    if (count_result_entries() == 0) {  // Hash tables keep their buckets.
-      swap_containers(*result_, *detached_result_);
-    }
-  }
+  void insert_detached_part(ResultTable& table) override { result_.insert_detached_part(table); }
 
   Bytes take_solutions() override { return std::exchange(solutions_, {}); }
   [[nodiscard]] std::size_t get_solution_size() const override { return solutions_.size(); }
@@ -135,16 +119,25 @@ class SearchBag final : public WorkerBag {
   /// Another thread cannot take the solutions of the completed tasks while a task may be adding to them.
   [[nodiscard]] bool allows_inspection() const override { return is_inspectable && !has_solution_file_; }
 
-  /// The held chunk carries the unpublished result, because the worker's later delta will contain it too.
+  /// The held chunk carries an unpublished result that is not detached, because the worker's later delta will
+  /// contain it too.
   std::optional<RunningTask> isolate_running_task(std::vector<EncodedBag>& output) override {
     if constexpr (is_inspectable) {
-      if (auto inspection = bag_.inspect_running_task(*result_); inspection && !records_.may_have_records()) {
+      if (auto inspection = bag_.inspect_running_task(result_.get_value());
+          inspection && !records_.may_have_records()) {
         released_task_count_ = inspection->stack.size() - 1;
         isolate_top(inspection->stack, output);
         EncodedBag held_bag = encode_bag(inspection->stack);
-        held_bag.bytes.front() = static_cast<char>(ChunkKind::bag_and_result);
-        Encoder(held_bag.bytes).write(*inspection->result);
-        return RunningTask{std::move(held_bag), inspection->completed_task_count};
+        const std::optional<Bytes> result = SmallResult<Result>
+                                                ? encode(ResultKind::search, *inspection->result)
+                                                : result_.encode_unless_large();
+        if (result) {
+          held_bag.bytes.front() = static_cast<char>(ChunkKind::bag_and_result);
+          held_bag.bytes.append(*result, sizeof(ResultKind));
+        }
+        return RunningTask{.bag = std::move(held_bag),
+                           .result = result ? ResultDelta() : result_.make_large_delta(),
+                           .completed_task_count = inspection->completed_task_count};
       }
     }
     return std::nullopt;
@@ -322,9 +315,7 @@ class SearchBag final : public WorkerBag {
   Bytes solutions_;
   RecordBuffer records_;
   Bag bag_{};
-  std::unique_ptr<Result> result_ = std::make_unique<Result>();
-  std::unique_ptr<Result> detached_result_;  ///< Only its containers are used.
-  Bytes encoded_identity_ = encode(ResultKind::search, *result_);
+  WorkerResult<Result> result_;
   std::size_t released_task_count_ = 0;
   std::size_t entry_size_ = 32;  ///< Encoded bytes per entry in the last encoded bag.
 };

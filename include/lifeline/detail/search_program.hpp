@@ -8,12 +8,14 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <numeric>
 #include <optional>
+#include <span>
 #include <string>
-#include <thread>
 
 #include "lifeline/detail/derived_data.hpp"
 #include "lifeline/detail/json.hpp"
+#include "lifeline/detail/search_accumulator.hpp"
 #include "lifeline/detail/search_bag.hpp"
 #include "lifeline/input_file.hpp"
 
@@ -22,74 +24,21 @@ namespace lifeline::detail {
 /// Returns a bag whose only entry calls `set_up`, and whose result is the outcome that `set_up` returns.
 std::unique_ptr<WorkerBag> make_set_up_bag(std::function<PhaseOutcome()> set_up);
 
-/// The network thread leaves encoded results of this size or more to another thread.
-inline constexpr std::size_t min_background_size = std::size_t{256} << 10U;
-
 /// From this size on, set-up code that calls no object runs where the result was combined. As the input of a
 /// phase, the result would be copied and replicated first (journal/large-results.md).
 inline constexpr std::size_t min_direct_set_up_size = std::size_t{16} << 20U;
 
 PendingValue<PhaseOutcome> compute_in_background(std::function<PhaseOutcome()> compute_outcome);
 
-/// Wraps `accumulator` so that large partial results are merged on a temporary thread, and delay no heartbeat
-/// or steal. The start_encoding() of `accumulator` must return a ready value.
-std::unique_ptr<ResultAccumulator> make_background_accumulator(
-    std::unique_ptr<ResultAccumulator> accumulator);
+/// Runs `job`, which is user code and must not throw, on the thread pool.
+void run_in_background(std::function<void()> job);
 
-template <typename Result>
-class SearchAccumulator final : public ResultAccumulator {
- public:
-  void merge(BytesView partial_result) override {
-    if (is_search_result(partial_result)) {
-      get_result().combine_other_leaves(get_result().merge_containers(Decoder(partial_result.substr(1))));
-    } else if (!partial_result.empty()) {
-      set_up_result_ = SharedBytes::retain_range(partial_result);
-    }
-  }
+/// Encoded results whose combination is the result of a phase.
+using ResultParts = std::span<const BytesView>;
 
-  /// The deltas of one checkpoint hold different partitions, so their threads rarely need the same lock.
-  void merge_batch(std::vector<std::vector<SharedBytes>> batch) override {
-    constexpr std::size_t min_parallel_batch_size = 8;  // Below that, each merge has its own parallel loop.
-    const auto has_search_result = [](const std::vector<SharedBytes>& fragments) {
-      return !fragments.empty() && is_search_result(fragments.front().get_view());
-    };
-    if (batch.size() < min_parallel_batch_size || !std::ranges::all_of(batch, has_search_result)) {
-      return ResultAccumulator::merge_batch(std::move(batch));
-    }
-    FlatResult<Result>& result = get_result();
-    std::vector<std::unique_ptr<Result>> other_leaves(batch.size());
-    run_parallel_loop(
-        batch.size(),
-        [&](std::size_t index) {
-          const SharedBytes bytes = join_fragments(std::move(batch[index]));
-          other_leaves[index] = result.merge_containers(Decoder(bytes.get_view().substr(1)));
-        },
-        [&](std::size_t index) { result.combine_other_leaves(std::move(other_leaves[index])); });
-  }
-
-  [[nodiscard]] Bytes encode_result() const override {
-    return result_ ? result_->encode_partitions({}) : Bytes(set_up_result_.get_view());
-  }
-
-  [[nodiscard]] PendingValue<SharedBytes> start_encoding() const override {
-    return make_ready_value(result_ ? SharedBytes(encode_result()) : set_up_result_);
-  }
-
- private:
-  static bool is_search_result(BytesView partial_result) {
-    return !partial_result.empty() && Decoder(partial_result).read<ResultKind>() != ResultKind::set_up;
-  }
-
-  FlatResult<Result>& get_result() {
-    if (!result_) {
-      result_ = std::make_unique<FlatResult<Result>>();
-    }
-    return *result_;
-  }
-
-  std::unique_ptr<FlatResult<Result>> result_;
-  SharedBytes set_up_result_;
-};
+inline std::size_t count_part_bytes(ResultParts parts) {
+  return std::transform_reduce(parts.begin(), parts.end(), std::size_t{0}, std::plus(), std::ranges::size);
+}
 
 /// The phases of one search.
 template <typename Search>
@@ -113,16 +62,19 @@ struct SearchPhases {
   static Round decode_round(BytesView input) { return input.empty() ? Round{} : decode<Round>(input); }
 
   /// Another thread frees a large result, which takes as long as decoding it.
-  static std::shared_ptr<Result> decode_result(BytesView bytes) {
-    std::shared_ptr<Result> result(new Result(), [size = bytes.size()](Result* released) {
-      std::unique_ptr<Result> owner(released);
-      if (size >= min_background_size) {
-        std::thread([owner = std::move(owner)] {}).detach();
-      }
+  static std::shared_ptr<Result> decode_result(ResultParts parts) {
+    std::shared_ptr<Result> result(new Result(), [size = count_part_bytes(parts)](Result* released) {
+      const auto delete_result = [released] { delete released; };  // NOLINT(*-owning-memory)
+      size >= min_large_result_size ? run_in_background(delete_result) : delete_result();
     });
-    if (!bytes.empty()) {
-      Decoder decoder(bytes.substr(1));
-      decode_flat_result(decoder, *result);
+    std::vector<Decoder> decoders;
+    for (const BytesView part : parts) {
+      if (!part.empty()) {
+        decoders.emplace_back(part.substr(1));
+      }
+    }
+    if (!decoders.empty()) {
+      decode_flat_result(decoders, *result);
     }
     return result;
   }
@@ -149,13 +101,13 @@ struct SearchPhases {
     if (completed.result == encode(ResultKind::set_up)) {
       return {.is_final = false, .output = SharedBytes::retain_range(completed.round)};
     }
-    return continue_after_round(search, completed, context);
+    return continue_after_round(search, completed.round, {&completed.result, 1}, context);
   }
 
-  static PhaseOutcome continue_after_round(const Search& search, const CompletedRound& completed,
+  static PhaseOutcome continue_after_round(const Search& search, BytesView encoded_round, ResultParts parts,
                                            SetupContext& context) {
-    const Round round = decode_round(completed.round);
-    const std::shared_ptr<Result> decoded_result = decode_result(completed.result);
+    const Round round = decode_round(encoded_round);
+    const std::shared_ptr<Result> decoded_result = decode_result(parts);
     const Result& result = *decoded_result;
     if constexpr (HasNextRound<Search>) {
       if (const std::optional<Round> next_round = search.set_up_next_round(round, result, context)) {
@@ -171,29 +123,41 @@ struct SearchPhases {
     }
   }
 
-  static PhaseOutcome finish_phase(const Search& search, const Phase& phase, BytesView result) {
+  /// Requires at least one of `parts`.
+  static PhaseOutcome finish_phase(const Search& search, const Phase& phase, ResultParts parts) {
     if (is_set_up(phase)) {
-      return decode<std::pair<ResultKind, PhaseOutcome>>(result).second;
+      const auto part = std::ranges::max_element(parts, {}, &BytesView::size);
+      return decode<std::pair<ResultKind, PhaseOutcome>>(*part).second;
     }
     if constexpr (HasNextRound<Search> || HasSetUpReport<Search>) {
-      if (!has_set_up_calls && result.size() >= min_direct_set_up_size) {
+      if (!has_set_up_calls && count_part_bytes(parts) >= min_direct_set_up_size) {
         check_mapped_files();
         SetupContext context(nullptr);
-        PhaseOutcome outcome = continue_after_round(search, {phase.input.get_view(), result}, context);
+        PhaseOutcome outcome = continue_after_round(search, phase.input.get_view(), parts, context);
         if (!outcome.is_final) {
           outcome.output =
               SharedBytes(encode(CompletedRound{outcome.output.get_view(), encode(ResultKind::set_up)}));
         }
         return outcome;
       }
+      const Bytes combined_parts = parts.size() > 1 ? combine_parts(parts) : Bytes();
+      const BytesView result = parts.size() > 1 ? combined_parts : parts.front();
       Bytes output;
       reserve_more_bytes(output, phase.input.size() + result.size());
       Encoder(output).write(CompletedRound{phase.input.get_view(), result});
       return {.is_final = false, .output = SharedBytes(std::move(output))};
     } else {
       check_mapped_files();
-      return report_result(search, decode_round(phase.input.get_view()), *decode_result(result));
+      return report_result(search, decode_round(phase.input.get_view()), *decode_result(parts));
     }
+  }
+
+  static Bytes combine_parts(ResultParts parts) {
+    SearchAccumulator<Result> accumulator;
+    for (const BytesView part : parts) {
+      accumulator.merge(part);
+    }
+    return accumulator.encode_result();
   }
 };
 
@@ -228,8 +192,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   [[nodiscard]] std::string get_solution_path() const override { return solution_path_; }
 
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override {
-    return make_background_accumulator(
-        std::make_unique<SearchAccumulator<typename std::variant_alternative_t<0, Searches>::Result>>());
+    return make_background_accumulator(std::make_unique<SearchAccumulator<Result>>());
   }
 
   [[nodiscard]] bool is_input_shared(std::uint64_t phase_index) const override {
@@ -239,11 +202,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   }
 
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override {
-    return std::visit(
-        [&]<typename Search>(const Search& search) {
-          return SearchPhases<Search>::finish_phase(search, phase, result);
-        },
-        get_searches());
+    return finish_phase_from_parts(phase, {&result, 1});
   }
 
   [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_phase(const Phase& phase,
@@ -251,13 +210,29 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     const bool may_report = [&]<typename... Search>(std::variant<Search...>*) {
       return (SearchPhases<Search>::finishes_with_report(phase) || ...);
     }(static_cast<Searches*>(nullptr));
-    if (!may_report && result.size() < min_background_size) {
+    if (!may_report && result.size() < min_large_result_size) {
       return Program::start_finishing_phase(phase, result);
     }
-    return compute_in_background([self = this->shared_from_this(), phase, result] {
+    return start_finishing_parts(phase, {result});
+  }
+
+  [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_parts(
+      const Phase& phase, std::vector<SharedBytes> parts) const override {
+    return compute_in_background([self = this->shared_from_this(), phase, parts = std::move(parts)] {
       static_cast<void>(self->get_verified_searches());
-      return self->finish_phase(phase, result.get_view());
+      std::vector<BytesView> views(parts.size());
+      std::ranges::transform(parts, views.begin(), &SharedBytes::get_view);
+      return self->finish_phase_from_parts(phase, views);
     });
+  }
+
+  /// A worker's frames hold a few dozen bags while it divides one.
+  [[nodiscard]] std::size_t get_value_stack_size() const override {
+    return []<typename... Search>(std::variant<Search...>*) {
+      return (8 *
+              (sizeof(Problem) + sizeof(Result) + std::max({sizeof(Search) + sizeof(RoundOf<Search>)...}))) +
+             (48 * std::max({sizeof(BagOf<Search>)...}));
+    }(static_cast<Searches*>(nullptr));
   }
 
   [[nodiscard]] std::unique_ptr<WorkerBag> make_bag(const Phase& phase,
@@ -270,14 +245,15 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
               return service != nullptr ? service->run_set_up(phase, set_up) : set_up();
             });
           }
-          return std::make_unique<SearchBag<Search>>(search, this->template get_round<Search>(phase), service,
-                                                     !solution_path_.empty());
+          return std::make_unique<SearchBag<Search>>(search, this->template get_round<Search>(phase),
+                                                     get_result_pool(), service, !solution_path_.empty());
         },
         get_verified_searches());
   }
 
  private:
   using Searches = SearchesOf<Problem>;
+  using Result = typename std::variant_alternative_t<0, Searches>::Result;
 
   /// If true, the path of the solution file precedes the encoded problem.
   static constexpr bool emits_solutions = []<typename... Search>(std::variant<Search...>*) {
@@ -296,6 +272,22 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
           [&solution_path](std::string_view text) { solution_path = parse_solution_path(text); });
     }
     return arguments;
+  }
+
+  [[nodiscard]] PhaseOutcome finish_phase_from_parts(const Phase& phase, ResultParts parts) const {
+    return std::visit(
+        [&]<typename Search>(const Search& search) {
+          return SearchPhases<Search>::finish_phase(search, phase, parts);
+        },
+        get_searches());
+  }
+
+  std::shared_ptr<ResultPool<Result>> get_result_pool() const {
+    const std::scoped_lock lock(round_mutex_);
+    if (!result_pool_) {
+      result_pool_ = std::make_shared<ResultPool<Result>>();
+    }
+    return result_pool_;
   }
 
   /// The first caller, normally a worker, constructs the search.
@@ -351,6 +343,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   mutable std::mutex round_mutex_;
   mutable SharedBytes round_input_;
   mutable std::shared_ptr<const void> round_;
+  mutable std::shared_ptr<ResultPool<Result>> result_pool_;
 };
 
 /// Returns the type-erased program of `Problem`.

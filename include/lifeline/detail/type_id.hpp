@@ -26,7 +26,8 @@ constexpr std::uint64_t hash_name(std::string_view name) {
   return hash;
 }
 
-/// Hashes the structure of the encoding of T. `Ancestors` ends the descent into a recursive type.
+/// Hashes the structure of the encoding of T. `Ancestors` ends the descent into a recursive type. A class of
+/// the library that encodes itself like another type names that `LifelineEncoding`.
 /// `is_strict` gives the hash of version 1 with -std=c++20, where a 128-bit integer is an opaque class.
 template <typename T, typename... Ancestors>
 constexpr std::uint64_t hash_encoding(bool is_strict = false) {
@@ -39,6 +40,8 @@ constexpr std::uint64_t hash_encoding(bool is_strict = false) {
     // The signedness of `char` and `wchar_t` depends on the processor and on compiler options.
     constexpr bool is_signed = is_signed_number<T> || std::is_same_v<T, char> || std::is_same_v<T, wchar_t>;
     return mix_hash(hash, (sizeof(T) * 4) + (std::is_floating_point_v<T> ? 2 : 0) + (is_signed ? 1 : 0));
+  } else if constexpr (requires { typename T::LifelineEncoding; }) {
+    return hash_encoding<typename T::LifelineEncoding, Ancestors...>(is_strict);
   } else if constexpr ((std::is_same_v<T, Ancestors> || ...)) {
     return hash;
   } else {

@@ -1,49 +1,16 @@
 #pragma once
 
-#include <algorithm>
-#include <cstddef>
-#include <functional>
-#include <vector>
+#include <utility>
 
+#include "lifeline/dense_histogram.hpp"
 #include "lifeline/objects/reference.hpp"
+#include "lifeline/top_k.hpp"
 
 namespace lifeline {
 
 /// A value of any type that can be a search's Result (results.hpp), such as a number, a Histogram or a TopK.
 template <typename T>
 struct Accumulator;
-
-/// The first `Count` of all added items in the order `Compare`, with duplicates: by default the greatest.
-template <typename T, std::size_t Count, typename Compare = std::greater<>>
-struct TopK {
-  static_assert(Count > 0);
-  static_assert(std::is_class_v<Compare>, "lifeline: `Compare` must be a struct with `operator()`");
-  std::vector<T> items;  ///< Sorted.
-
-  /// Throws std::domain_error for a NaN.
-  void add(detail::ExactParameter<T> item) { add<const T&>(item); }
-
-  template <typename Item>
-    requires std::same_as<std::remove_cvref_t<Item>, T>
-  void add(Item&& item) {
-    constexpr const char* role = "the item of a TopK";
-    if (items.size() < Count) {
-      detail::check_comparable(item, role);
-    } else if (!detail::precedes_checked<Compare>(item, items.back(), role)) {
-      return;
-    }
-    const auto position = std::upper_bound(items.begin(), items.end(), item, Compare());
-    items.insert(position, std::forward<Item>(item));
-    items.resize(std::min(items.size(), Count));
-  }
-  void combine(const TopK& other) {
-    for (const T& item : other.items) {
-      add(item);
-    }
-  }
-  [[nodiscard]] const std::vector<T>& report() const { return items; }
-  friend bool operator==(const TopK&, const TopK&) = default;
-};
 
 template <typename T>
 inline constexpr detail::LayoutId detail::layout_id<Accumulator<T>> =

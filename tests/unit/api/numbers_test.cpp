@@ -87,7 +87,8 @@ TEST(Numbers, NanInsideAValueOrKeyIsRefused) {
   Counts counts{{1, 1}, {2, 1}};
   EXPECT_THAT([&] { combine(counts, Counts{{make_nan(), 1}}); }, throws_for_nan());
   Counts unordered{{make_nan(), 1}};
-  EXPECT_THAT([&] { FlatResult<Counts>().merge_moved_containers(unordered); }, throws_for_nan());
+  EXPECT_THAT([&] { FlatResult<Counts>().merge_moved_containers(tie_containers(unordered)); },
+              throws_for_nan());
   EXPECT_THAT([] { encode(std::multiset<double>{make_nan()}); }, throws_for_nan());
   EXPECT_THAT([] { encode(std::unordered_map<double, int>{{make_nan(), 1}}); }, throws_for_nan());
   EXPECT_THROW(parse_number<double>("nan"), InputError);

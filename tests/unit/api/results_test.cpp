@@ -68,7 +68,7 @@ TEST(Results, EquivalentKeysWithDifferentEncodingsAreCombined) {
   const Bytes bytes = accumulator.encode_result().substr(1);
   Decoder decoder(bytes);
   Result result;
-  decode_flat_result(decoder, result);
+  decode_flat_result({&decoder, 1}, result);
   EXPECT_EQ(result, (Result{{0.0, 3}, {2.0, 5}}));
 }
 
@@ -84,12 +84,13 @@ TEST(Results, ConcurrentInsertionsAreCountedOnce) {
   Summary expected;
   std::vector<std::jthread> threads;
   for (int index = 0; index < thread_count; ++index) {
-    threads.emplace_back([&table, copy = part]() mutable { table.merge_moved_containers(copy); });
+    threads.emplace_back(
+        [&table, copy = part]() mutable { table.merge_moved_containers(tie_containers(copy)); });
     combine(expected, std::as_const(part));
   }
   threads.clear();
   SearchAccumulator<Summary> accumulator;
-  const std::vector<Bytes> deltas = table.take_deltas();
+  const std::vector<Bytes> deltas = table.take_container_deltas();
   EXPECT_GT(deltas.size(), 1);
   for (const Bytes& delta : deltas) {
     accumulator.merge(delta);
@@ -97,7 +98,7 @@ TEST(Results, ConcurrentInsertionsAreCountedOnce) {
   const Bytes bytes = accumulator.encode_result().substr(1);
   Decoder decoder(bytes);
   Summary result;
-  decode_flat_result(decoder, result);
+  decode_flat_result({&decoder, 1}, result);
   EXPECT_TRUE(format_json(result) == format_json(expected));
 }
 
@@ -149,10 +150,10 @@ TYPED_TEST(LargeContainers, ParallelMergesAndDecodingAgreeWithCombine) {
   const Bytes bytes = accumulator.encode_result().substr(1);
   Decoder decoder(bytes);
   TypeParam result;
-  decode_flat_result(decoder, result);
+  decode_flat_result({&decoder, 1}, result);
   EXPECT_TRUE(result == expected);
   Decoder truncated_decoder(BytesView(bytes).substr(0, bytes.size() - 1));
-  EXPECT_THROW(decode_flat_result(truncated_decoder, result), DecodeError);
+  EXPECT_THROW(decode_flat_result({&truncated_decoder, 1}, result), DecodeError);
 }
 
 TEST(Results, EncodingOfBackgroundAccumulatorOmitsLaterMerges) {

@@ -1,0 +1,35 @@
+// The forms in which a partial result travels.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "lifeline/detail/bytes.hpp"
+
+namespace lifeline::detail {
+
+/// The first byte of an encoded partial result. Only the first two kinds take effect from a snapshot.
+enum class ResultKind : std::uint8_t {
+  search,      ///< A Result, whose maps and sets may repeat a key.
+  set_up,      ///< A PhaseOutcome.
+  containers,  ///< Only the maps and sets that a FlatResult keeps in tables.
+  compressed,  ///< The size of another kind's encoding; then pairs of a count of zero bytes and a byte
+               ///< string.
+};
+
+/// From this size on, workers pass a result on without encoding it, and the network thread leaves it to
+/// another thread.
+inline constexpr std::size_t min_large_result_size = std::size_t{256} << 10U;
+
+/// Omits the runs of zero bytes, if that halves the size of `result`. Most of a dense result is zero in a
+/// delta.
+Bytes compress_result(Bytes result);
+
+/// Returns the concatenation of `fragments`, with the runs of zero bytes restored. Throws DecodeError.
+SharedBytes expand_result(std::vector<SharedBytes> fragments);
+
+/// Returns the size that expand_result() gives a result of `size` bytes that begins with `prefix`.
+std::size_t get_expanded_size(BytesView prefix, std::size_t size);
+
+}  // namespace lifeline::detail
