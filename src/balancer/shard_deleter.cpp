@@ -29,7 +29,8 @@ void ShardDeleter::poll() {
 }
 
 std::optional<ShardDeleter::Summary> ShardDeleter::summarize_node(const Query& query) const {
-  const std::vector<Primary*>& primaries = replication_.get_primaries(ShardKind::tasks);
+  std::vector<Primary*> primaries = replication_.get_primaries(ShardKind::tasks);
+  std::ranges::copy(replication_.get_primaries(ShardKind::keys), std::back_inserter(primaries));
   if (!std::ranges::all_of(primaries, &Primary::is_serving)) {
     return std::nullopt;  // A backup may have a transfer that its new primary has not adopted yet.
   }
@@ -68,7 +69,7 @@ void ShardDeleter::on_wave_complete(const Query& /*query*/, const Summary& summa
   for (const auto& [id, totals] : summary.empty_shards) {
     coordinator_.request_deletion(id, totals);
   }
-  if (summary.shard_count != view.count_task_shards()) {
+  if (summary.shard_count != view.count_shards_with_tasks()) {
     needs_wave_ = false;  // A shard is unavailable until another view, and its outboxes are unknown.
     return;
   }

@@ -16,12 +16,15 @@ MachineFactory make_machine_factory(const NodeDependencies& dependencies, const 
     if (kind == ShardKind::objects) {
       return std::make_unique<ObjectMachine>(dependencies.environment->get_executor());
     }
+    if (kind == ShardKind::keys) {
+      return std::make_unique<KeyMachine>(dependencies.environment->get_executor());
+    }
     return std::make_unique<TaskMachine>(*dependencies.application, value_store);
   };
 }
 
 PauseCause find_pause_cause(const View& view, const SolutionService& solutions,
-                            const DeferredFlusher& flusher) {
+                            const DeferredFlusher& flusher, const KeyService& keys) {
   // What the workers did after a final capture would be repeated, and would enlarge the held captures.
   if (view.snapshot_origin.is_final) {
     return PauseCause::suspension;
@@ -29,7 +32,7 @@ PauseCause find_pause_cause(const View& view, const SolutionService& solutions,
   if (solutions.is_backlogged()) {
     return PauseCause::output_backlog;
   }
-  return flusher.is_backlogged() ? PauseCause::object_backlog : PauseCause::none;
+  return flusher.is_backlogged() || keys.is_backlogged() ? PauseCause::object_backlog : PauseCause::none;
 }
 
 }  // namespace
@@ -57,7 +60,8 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
                *dependencies.object_gateway,
                [this] { return snapshots_.get_marker().permits_client_reply(); }),
       flusher_(context_, replication_, objects_),
-      tasks_(context_, replication_, replicas, workers_, solutions_, objects_, phase_values_),
+      keys_(context_, messenger_, membership_.get_detector(), replication_, workers_),
+      tasks_(context_, replication_, replicas, workers_, solutions_, objects_, phase_values_, keys_),
       thief_(context_, messenger_, tasks_, workers_),
       victim_(context_, messenger_, tasks_, workers_),
       termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(),
@@ -81,6 +85,7 @@ Neighborhood MemberStack::on_view() {
   snapshots_.on_view(tree);
   loader_.on_view();
   objects_.on_view(tree);
+  keys_.on_view();
   tasks_.on_view();
   thief_.on_view();
   victim_.on_view();
@@ -178,9 +183,10 @@ void MemberStack::poll_layers(Report report) {
   received_transfer_count_ += std::ranges::count_if(sources, [](ShardId id) { return id != ShardId::none; });
   victim_.poll(thief_.get_steal_latency());
   thief_.poll(sources, victim_.find_unserved_hop_count());
+  keys_.poll(report);
   solutions_.poll(report);
   flusher_.poll();
-  workers_.set_pause_cause(find_pause_cause(context_.get_view(), solutions_, flusher_));
+  workers_.set_pause_cause(find_pause_cause(context_.get_view(), solutions_, flusher_, keys_));
   objects_.poll(report);
   replication_.poll();
   report.promotions = replication_.get_promotions();

@@ -4,6 +4,7 @@
 #include "balancer/termination.hpp"
 #include "balancer/thief.hpp"
 #include "balancer/victim.hpp"
+#include "keys/key_service.hpp"
 #include "membership/membership.hpp"
 #include "membership/straggler_detector.hpp"
 #include "node/node.hpp"
@@ -87,6 +88,7 @@ class MemberStack {
   SolutionService solutions_;
   ObjectService objects_;  ///< Outlives `tasks_`, which rolls the workers back before their calls fail.
   DeferredFlusher flusher_;
+  KeyService keys_;
   TaskService tasks_;
   Thief thief_;
   Victim victim_;

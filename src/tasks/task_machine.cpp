@@ -40,6 +40,11 @@ void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
     summary_.started_phase_count = checkpoint.phase_index + 1;
     receive_chunks(ShardId::none, {Chunk{.id = {.origin = 0, .sequence = checkpoint.phase_index}}});
   }
+  if (checkpoint.has_spawned_keys) {
+    // R44: this is a completed transfer, which a wave must notice even if it has already visited the
+    // partitions.
+    summary_.totals.counters.merge({.sent_count = 1, .received_count = 1});
+  }
   Progress& progress = checkpoint.progress;
   for (const ChunkId id : progress.removed_chunks) {
     remove_chunk(id);
@@ -99,11 +104,15 @@ void TaskMachine::send_transfer(const Transfer& transfer, ChannelWriter& channel
   for (const ChunkId id : transfer.chunks) {
     chunks.push_back(remove_chunk(id));
   }
-  TransferCounters& counters = summary_.totals.counters;
+  send_chunks(transfer.target, std::move(chunks), summary_.totals.counters, channels);
+}
+
+void send_chunks(ShardId target, std::vector<Chunk> chunks, TransferCounters& counters,
+                 ChannelWriter& channels) {
   counters.sent_hash += hash_chunks(chunks);
   while (!chunks.empty()) {
     ++counters.sent_count;
-    channels.send_payload(transfer.target, SharedBytes(encode(TaskPayload(take_piece(chunks)))));
+    channels.send_payload(target, SharedBytes(encode(TaskPayload(take_piece(chunks)))));
   }
 }
 

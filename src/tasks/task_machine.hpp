@@ -33,6 +33,7 @@ struct Staging {
 struct Checkpoint {
   std::uint64_t phase_index = 0;
   bool adds_root_chunk = false;
+  bool has_spawned_keys = false;  ///< The tasks of `progress` have key records, which are acknowledged.
   std::optional<Staging> staging;
   Progress progress;
   std::vector<Transfer> transfers;
@@ -101,6 +102,10 @@ class TaskMachine final : public ShardMachine {
   std::vector<ProgressPart> staged_parts_;
   std::optional<std::vector<Arrival>> arrivals_;
 };
+
+/// Sends `chunks` to the task shard `target`, and counts them in `counters`.
+void send_chunks(ShardId target, std::vector<Chunk> chunks, TransferCounters& counters,
+                 ChannelWriter& channels);
 
 class Primary;
 

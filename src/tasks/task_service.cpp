@@ -25,7 +25,7 @@ constexpr std::size_t staging_window_size = 8 * piece_bytes;
 
 TaskService::TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas,
                          Workers& workers, const SolutionService& solutions, const ObjectService& objects,
-                         PhaseValues& phase_values)
+                         PhaseValues& phase_values, SpawnTracker& spawns)
     : context_(context),
       replication_(replication),
       replicas_(replicas),
@@ -33,6 +33,7 @@ TaskService::TaskService(MemberContext& context, Replication& replication, Repli
       solutions_(solutions),
       objects_(objects),
       phase_values_(phase_values),
+      spawns_(spawns),
       drainer_(context, replication) {
   workers_.reset(context_.draw_number());
 }
@@ -220,9 +221,12 @@ void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urg
   own_statistics_.merge(checkpoint.progress.statistics);
   checkpoint.progress.statistics.merge(std::exchange(idle_statistics_, {}));
   check_invariant(!is_staging(), "checkpoints are appended one at a time");
+  const SpawnTracker::Ticket spawn_ticket = spawns_.collect_records();
+  checkpoint.has_spawned_keys = std::exchange(spawn_ticket_, spawn_ticket) != spawn_ticket;
   pending_checkpoint_ = {.checkpoint = std::move(checkpoint),
                          .urgency = urgency,
                          .collection_time = context_.get_time(),
+                         .spawn_ticket = spawn_ticket,
                          .pending_deltas = workers_.take_pending_deltas(),
                          .pending_updates = std::move(pending_updates)};
   append_pending_checkpoint();
@@ -266,11 +270,12 @@ bool TaskService::prepare_splitter(PendingCheckpoint& pending) {
 }
 
 void TaskService::append_pending_checkpoint() {
-  if (!pending_checkpoint_ || !context_.retry_unless_ready(prepare_splitter(*pending_checkpoint_))) {
+  if (!pending_checkpoint_ || !spawns_.is_acknowledged(pending_checkpoint_->spawn_ticket) ||
+      !context_.retry_unless_ready(prepare_splitter(*pending_checkpoint_))) {
     return;
   }
-  auto& [checkpoint, urgency, collection_time, pending_deltas, pending_updates, splitter, staged_part_count] =
-      *pending_checkpoint_;
+  auto& [checkpoint, urgency, collection_time, spawn_ticket, pending_deltas, pending_updates, splitter,
+         staged_part_count] = *pending_checkpoint_;
   const Replica& replica = active_->get_replica();
   while (splitter->has_next_part()) {
     if (replica.count_bytes_between(replica.get_commit_index(), replica.get_last_index()) >=
@@ -331,7 +336,7 @@ bool TaskService::is_shard_empty(const Primary& primary) const {
 std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results) {
   const std::vector<Primary*>& primaries = replication_.get_primaries(ShardKind::tasks);
   const auto is_idle = [this](const Primary* primary) { return is_shard_idle(*primary); };
-  if (objects_.blocks_completion() || !std::ranges::all_of(primaries, is_idle)) {
+  if (objects_.blocks_completion() || !std::ranges::all_of(primaries, is_idle) || !spawns_.is_idle()) {
     return std::nullopt;
   }
   if (active_ != nullptr) {
@@ -342,6 +347,7 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
     own_statistics_.merge(progress.statistics);
   }
   IdleSummary summary{.shard_count = primaries.size(),
+                      .counters = spawns_.sum_counters(),
                       .statistics = idle_statistics_,
                       .provisional_read = objects_.get_home().describe_provisional_read()};
   for (const Primary* primary : primaries) {

@@ -8,6 +8,7 @@
 #include "tasks/phase_values.hpp"
 #include "tasks/shard_drainer.hpp"
 #include "tasks/solution_service.hpp"
+#include "tasks/spawn_tracker.hpp"
 #include "tasks/task_machine.hpp"
 #include "tasks/workers.hpp"
 
@@ -28,7 +29,8 @@ struct IdleSummary {
 class TaskService {
  public:
   TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas, Workers& workers,
-              const SolutionService& solutions, const ObjectService& objects, PhaseValues& phase_values);
+              const SolutionService& solutions, const ObjectService& objects, PhaseValues& phase_values,
+              SpawnTracker& spawns);
   ~TaskService();
   TaskService(const TaskService&) = delete;
   TaskService& operator=(const TaskService&) = delete;
@@ -41,7 +43,7 @@ class TaskService {
   /// Whether the workers run and can exchange chunks with other nodes.
   [[nodiscard]] bool is_working() const { return is_phase_begun_ && !is_stopping_; }
 
-  /// Whether a large checkpoint is still being appended to the log.
+  /// Whether a checkpoint waits for its key records, or is large and still being appended to the log.
   [[nodiscard]] bool is_staging() const { return pending_checkpoint_.has_value(); }
 
   /// Returns the shards for which that checkpoint has transfers.
@@ -77,6 +79,7 @@ class TaskService {
     Checkpoint checkpoint;
     Urgency urgency = Urgency::immediate;
     Time collection_time{};
+    SpawnTracker::Ticket spawn_ticket = 0;
     PendingValue<std::vector<Bytes>> pending_deltas;
     PendingValue<std::vector<Bytes>> pending_updates;
     std::optional<ProgressSplitter> splitter;  ///< Set once the checkpoint has all its deltas.
@@ -105,6 +108,8 @@ class TaskService {
   const SolutionService& solutions_;
   const ObjectService& objects_;
   PhaseValues& phase_values_;
+  SpawnTracker& spawns_;
+  SpawnTracker::Ticket spawn_ticket_ = 0;  ///< Of the latest checkpoint.
   ShardDrainer drainer_;
   ShardId own_shard_ = ShardId::none;
   Primary* active_ = nullptr;  ///< The primary of `own_shard_`, once it serves on this node.

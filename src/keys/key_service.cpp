@@ -1,0 +1,153 @@
+#include "keys/key_service.hpp"
+
+#include "wire/invariant.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// All senders together can exceed any window, as with one hot key. A node then drops further batches.
+constexpr std::size_t max_open_bytes = std::size_t{64} << 20U;
+
+/// The workers have this many chunks in advance, which covers the commit of the next release. The other
+/// pending tasks stay in their partitions, where they need no memory beyond their keys.
+constexpr std::size_t base_chunk_count = 64;
+/// A release waits until the workers lack this many chunks, since an entry costs as much as a few chunks.
+constexpr std::size_t min_missing_chunk_count = 8;
+constexpr std::size_t chunks_per_worker = 4;
+constexpr std::size_t max_local_outbox_size = 48;
+
+}  // namespace
+
+KeyService::KeyService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+                       Replication& replication, Workers& workers)
+    : context_(context),
+      messenger_(messenger),
+      replication_(replication),
+      workers_(workers),
+      sender_(context, messenger, detector, workers) {
+  messenger.register_handler(this, &KeyService::on_key_data);
+}
+
+void KeyService::on_view() {
+  const View& view = context_.get_view();
+  sender_.on_view();
+  has_unavailable_partition_ = std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
+    return shard.kind == ShardKind::keys && shard.replicas.empty();
+  });
+  if (std::exchange(stream_id_, get_key_stream_id(view)) != stream_id_) {
+    streams_.clear();
+  }
+  std::erase_if(streams_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
+  std::erase_if(servers_, [&](const auto& entry) { return !entry.second.is_current(view); });
+  for (Primary* primary : replication_.get_primaries(ShardKind::keys)) {
+    servers_.try_emplace(primary->get_config().id, context_, *primary,
+                         [this](const BatchProgress& batch) { senders_with_commits_.insert(batch.sender); });
+  }
+}
+
+void KeyService::on_key_data(const Sender& sender, KeyData data) {
+  // R43: the waves may already have passed over the rollback of a member that has lost its task shard.
+  const Member* member = context_.get_view().find_member(sender.id);
+  if (data.stream != stream_id_ || member == nullptr || member->task_shard == ShardId::none) {
+    context_.trace_branch(data.stream != stream_id_ ? "outdated_key_batch_refused"
+                                                    : "rolled_back_key_batch_refused");
+    return;
+  }
+  std::size_t open_bytes = 0;
+  for (const auto& [id, server] : servers_) {
+    open_bytes += server.get_open_bytes();
+  }
+  if (open_bytes >= max_open_bytes) {
+    context_.trace_branch("key_batch_dropped");
+    return;  // The sender's next probe finds the gap.
+  }
+  Stream& stream = streams_[sender.id];
+  const std::uint64_t received_count = stream.committed_count + stream.open_batches.size();
+  StreamReceipt receipt = receive_items(data.position, data.batches, received_count, [&](KeyBatch batch) {
+    const auto progress = stream.open_batches.emplace_back(std::make_shared<BatchProgress>(
+        BatchProgress{.sender = sender.id, .open_block_count = batch.size()}));
+    for (PartitionBlock& part : batch) {
+      const auto server = servers_.find(part.partition);
+      check_invariant(server != servers_.end(), "equal stream ids imply equal primaries");
+      server->second.add_block(std::move(part.block), progress);
+    }
+  });
+  if (receipt.received == received_count) {
+    receipt.received = stream.committed_count;
+    messenger_.send(sender.id, KeyReceipt{.stream = stream_id_, .receipt = receipt});
+  }
+}
+
+void KeyService::poll(Report& report) {
+  sender_.poll(report);
+  if (servers_.empty()) {
+    return;
+  }
+  for (auto& [id, server] : servers_) {
+    server.poll();
+  }
+  send_receipts();
+  release_tasks();
+}
+
+void KeyService::send_receipts() {
+  for (const NodeId sender : std::exchange(senders_with_commits_, {})) {
+    const auto entry = streams_.find(sender);
+    if (entry == streams_.end()) {
+      continue;
+    }
+    auto& [committed_count, open_batches] = entry->second;
+    const std::uint64_t previous_count = committed_count;
+    for (; !open_batches.empty() && open_batches.front()->open_block_count == 0; open_batches.pop_front()) {
+      ++committed_count;
+    }
+    if (committed_count > previous_count) {
+      messenger_.send(sender, KeyReceipt{.stream = stream_id_, .receipt = {.received = committed_count}});
+    }
+  }
+}
+
+void KeyService::release_tasks() {
+  const View& view = context_.get_view();
+  const Member& self = *view.find_member(context_.get_self());
+  if (!self.is_working()) {
+    for (auto& [id, server] : servers_) {
+      if (!view.slots.empty() && server.can_release(1)) {
+        context_.trace_branch("keyed_tasks_sent_away");
+        server.release_tasks(view.find_member(view.slots[context_.draw_index(view.slots.size())])->task_shard,
+                             SIZE_MAX);
+      }
+    }
+    return;
+  }
+  const std::size_t target_count = base_chunk_count + (chunks_per_worker * self.process.worker_count);
+  std::size_t chunk_count = workers_.get_load().available_chunk_count;
+  for (const auto& [id, server] : servers_) {
+    chunk_count += server.get_uncommitted_chunk_count();
+  }
+  // The partitions take turns, which keeps the order close to breadth-first.
+  auto entry = servers_.upper_bound(last_released_partition_);
+  for (std::size_t turn = 0; turn < servers_.size() && chunk_count + min_missing_chunk_count <= target_count;
+       ++turn, ++entry) {
+    entry = entry == servers_.end() ? servers_.begin() : entry;
+    if (entry->second.can_release(max_local_outbox_size)) {
+      chunk_count += entry->second.release_tasks(self.task_shard, target_count - chunk_count);
+      last_released_partition_ = entry->first;
+    }
+  }
+}
+
+bool KeyService::is_idle() const {
+  return sender_.is_empty() && !has_unavailable_partition_ &&
+         std::ranges::all_of(std::views::values(servers_), &PartitionServer::is_idle);
+}
+
+TransferCounters KeyService::sum_counters() const {
+  TransferCounters counters;
+  for (const Primary* primary : replication_.get_primaries(ShardKind::keys)) {
+    counters.merge(get_key_machine(*primary).get_summary().counters);
+  }
+  return counters;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "keys/key_sender.hpp"
+#include "keys/partition_server.hpp"
+#include "replication/replication.hpp"
+
+namespace lifeline::detail {
+
+/// Sends this node's key records, and serves the partitions of which it is primary: it receives and
+/// acknowledges batches, and releases pending tasks as the workers need them.
+class KeyService final : public SpawnTracker {
+ public:
+  KeyService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
+             Replication& replication, Workers& workers);
+
+  void on_view();
+  void poll(Report& report);
+
+  Ticket collect_records() override { return sender_.collect_records(); }
+  [[nodiscard]] bool is_acknowledged(Ticket ticket) const override { return sender_.is_acknowledged(ticket); }
+  [[nodiscard]] bool is_idle() const override;
+  [[nodiscard]] TransferCounters sum_counters() const override;
+
+  [[nodiscard]] bool is_backlogged() const { return sender_.is_backlogged(); }
+
+ private:
+  /// The batches of one sender.
+  struct Stream {
+    std::uint64_t committed_count = 0;
+    std::deque<std::shared_ptr<BatchProgress>> open_batches;  ///< Those that follow the committed ones.
+  };
+
+  void on_key_data(const Sender& sender, KeyData data);
+  void send_receipts();
+  void release_tasks();
+
+  MemberContext& context_;
+  Messenger& messenger_;
+  Replication& replication_;
+  const Workers& workers_;
+  KeySender sender_;
+  KeyStreamId stream_id_;
+  std::map<ShardId, PartitionServer> servers_;
+  std::map<NodeId, Stream> streams_;
+  std::set<NodeId> senders_with_commits_;
+  bool has_unavailable_partition_ = false;
+  ShardId last_released_partition_ = ShardId::none;
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,163 @@
+#include "keys/partition_server.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// While this many insertions are not committed, blocks accumulate, and then share one insertion and one
+/// entry.
+constexpr std::size_t max_open_insertion_count = 2;
+constexpr std::size_t max_insertion_bytes = 4 * piece_bytes;
+/// Other strands get their turns in between.
+constexpr std::ptrdiff_t blocks_per_restoration = 32;
+
+}  // namespace
+
+PartitionServer::PartitionServer(MemberContext& context, Primary& primary, CommitHandler on_commit)
+    : context_(context),
+      primary_(primary),
+      on_commit_(std::move(on_commit)),
+      id_(primary.get_config().id),
+      term_(primary.get_config().term),
+      phase_index_(context.get_view().phase.index),
+      strand_(context.get_environment().get_executor()) {}
+
+PartitionServer::~PartitionServer() {
+  if (index_ && !(strand_.is_idle() && index_->is_small())) {
+    strand_.get_executor().dispose_value(std::move(index_));
+  }
+}
+
+bool PartitionServer::is_current(const View& view) const {
+  return view.get_shard(id_).term == term_ && view.phase.index == phase_index_;
+}
+
+void PartitionServer::add_block(RecordBlock block, std::shared_ptr<BatchProgress> batch) {
+  open_bytes_ += block.bytes.size();
+  queued_blocks_.emplace_back(std::move(block), std::move(batch));
+}
+
+void PartitionServer::poll() {
+  if (!primary_.is_serving()) {
+    return;
+  }
+  if (!index_) {
+    restore_index();
+  }
+  strand_.run_completions();
+  process_commits();
+  while (!queued_blocks_.empty() && open_insertion_count_ < max_open_insertion_count) {
+    start_insertion();
+    process_commits();
+  }
+}
+
+// R45: the primary has adopted the longest log, so the index has every key that any replica can commit.
+void PartitionServer::restore_index() {
+  index_ = std::make_shared<KeyIndex>();
+  const KeyMachine& machine = get_key_machine(primary_);
+  if (machine.get_content_bytes() == 0) {
+    return;
+  }
+  if (machine.get_summary().phase_index != phase_index_) {
+    return submit_command({});  // Frees the keys of the earlier phase.
+  }
+  context_.trace_branch("key_index_restored");
+  const RecordBlocks blocks = machine.list_blocks();
+  strand_.post_operation([index = index_, blocks] { index->reserve_blocks(blocks); });
+  for (auto first = blocks.begin(); first != blocks.end();) {
+    const auto last = first + std::min(blocks_per_restoration, blocks.end() - first);
+    strand_.post_operation(
+        [index = index_, part = RecordBlocks(first, last)] { index->insert_blocks(part); });
+    first = last;
+  }
+}
+
+void PartitionServer::start_insertion() {
+  const auto insertion = std::make_shared<Insertion>();
+  for (; !queued_blocks_.empty() && insertion->byte_count < max_insertion_bytes; queued_blocks_.pop_front()) {
+    auto& [block, batch] = queued_blocks_.front();
+    insertion->byte_count += block.bytes.size();
+    insertion->blocks.push_back(std::move(block));
+    insertion->batches.push_back(std::move(batch));
+  }
+  ++open_insertion_count_;
+  auto insert_blocks = [index = index_, insertion] {
+    insertion->blocks = index->insert_blocks(insertion->blocks);
+  };
+  if (posted_insertion_count_ == 0 && strand_.is_idle() &&
+      index_->is_quick_insertion(insertion->byte_count)) {
+    insert_blocks();
+    return append_winners(insertion);
+  }
+  ++posted_insertion_count_;
+  strand_.post_operation(std::move(insert_blocks), insertion->byte_count, [this, insertion] {
+    --posted_insertion_count_;
+    append_winners(insertion);
+  });
+}
+
+void PartitionServer::append_winners(std::shared_ptr<Insertion> insertion) {
+  if (!insertion->blocks.empty()) {
+    submit_command({.winners = std::exchange(insertion->blocks, {})});
+  } else if (!primary_.is_fully_committed()) {
+    context_.trace_branch("duplicate_key_awaits_commit");
+  }
+  open_entries_.push_back(
+      {.index = primary_.get_replica().get_last_index(), .insertion = std::move(insertion)});
+}
+
+void PartitionServer::process_commits() {
+  const LogIndex commit_index = primary_.get_replica().get_commit_index();
+  for (; !open_entries_.empty() && open_entries_.front().index <= commit_index; open_entries_.pop_front()) {
+    const OpenEntry& entry = open_entries_.front();
+    uncommitted_chunk_count_ -= entry.chunk_count;
+    if (entry.insertion) {
+      --open_insertion_count_;
+      open_bytes_ -= entry.insertion->byte_count;
+      for (const std::shared_ptr<BatchProgress>& batch : entry.insertion->batches) {
+        if (--batch->open_block_count == 0) {
+          on_commit_(*batch);
+        }
+      }
+    }
+  }
+}
+
+bool PartitionServer::can_release(std::size_t max_outbox_size) const {
+  if (!primary_.is_serving() || get_key_machine(primary_).get_pending_records().is_empty()) {
+    return false;
+  }
+  std::size_t outbox_size = 0;
+  for (const auto& [target, outbox] : primary_.get_replica().get_channels().outboxes) {
+    outbox_size += outbox.size();
+  }
+  return outbox_size < max_outbox_size;
+}
+
+std::size_t PartitionServer::release_tasks(ShardId target, std::size_t max_chunk_count) {
+  const std::deque<RecordBlock>& blocks = get_key_machine(primary_).get_pending_records().get_blocks();
+  std::size_t chunk_count = 0;
+  for (std::size_t size = 0; chunk_count < std::min(max_chunk_count, blocks.size()) && size < piece_bytes;) {
+    size += blocks[chunk_count++].bytes.size();
+  }
+  // The origins of the workers' chunks are random, and that of a root chunk is 0.
+  submit_command(
+      {.release = TaskRelease{
+           .target = target, .chunk_origin = std::uint64_t{to_number(id_)} + 1, .block_count = chunk_count}});
+  open_entries_.push_back({.index = primary_.get_replica().get_last_index(), .chunk_count = chunk_count});
+  uncommitted_chunk_count_ += chunk_count;
+  return chunk_count;
+}
+
+void PartitionServer::submit_command(KeyCommand command) {
+  command.phase_index = phase_index_;
+  primary_.submit_command(encode(command), Urgency::immediate);
+}
+
+bool PartitionServer::is_idle() const {
+  return open_bytes_ == 0 && primary_.is_fully_committed() &&
+         get_key_machine(primary_).get_pending_records().is_empty() &&
+         primary_.get_replica().get_channels().outboxes.empty();
+}
+
+}  // namespace lifeline::detail
