@@ -52,6 +52,7 @@ void update_snapshots(View& next, const View& view) {
               .deleted_totals = next.deleted_totals,
               .starting_shard = next.starting_shard,
               .phase = next.phase,
+              .member_memory = next.sum_memory_limits(true),
               .is_final = true,
               .follows_final_snapshot = view.has_final_snapshot(),
               .has_finishing_leaver = next.has_finishing_leaver()};
@@ -155,6 +156,17 @@ const Member* View::find_directory_holder() const {
     return std::pair(!other.process.has_shared_directory, other.is_leaving);
   });
   return member != members.end() && member->process.has_shared_directory ? &*member : nullptr;
+}
+
+MemoryLimits View::sum_memory_limits(bool includes_leavers) const {
+  MemoryLimits limits{.total_bytes = 0, .max_bytes = 0};
+  for (const Member& member : members) {
+    if (includes_leavers || !member.is_leaving) {
+      limits.total_bytes += member.process.memory_limit_bytes;
+      limits.max_bytes = std::max(limits.max_bytes, member.process.memory_limit_bytes);
+    }
+  }
+  return limits;
 }
 
 std::size_t View::count_unloaded_shards() const {

@@ -128,6 +128,12 @@ struct RunOutcome {
   bool may_continue = false;  ///< The nodes that are not leaving go on to a new run.
 };
 
+/// The memory limits of a set of members. The default stands for unknown ones.
+struct MemoryLimits {
+  std::uint64_t total_bytes = UINT64_MAX;
+  std::uint64_t max_bytes = UINT64_MAX;
+};
+
 /// The view in which the latest snapshot started.
 struct SnapshotOrigin {
   Epoch epoch = 0;
@@ -136,6 +142,7 @@ struct SnapshotOrigin {
   ShardTotals deleted_totals;
   ShardId starting_shard = root_shard;
   PhaseDescriptor phase;
+  MemoryLimits member_memory;
   /// R20: the run has been stopping since the snapshot started, and the snapshot has not failed, or
   /// `follows_final_snapshot`. Meanwhile no operation of a task or client is executed.
   bool is_final = false;
@@ -150,6 +157,7 @@ struct RestoredSnapshot {
   std::uint32_t run_number = 0;
   SnapshotId id = 0;  ///< 0 if the run starts from the root tasks.
   std::uint32_t shard_count = 0;
+  MemoryLimits member_memory;  ///< Of the members that held its shards.
 };
 
 /// The difference between two consecutive views: the value that one Paxos instance decides.
@@ -222,6 +230,8 @@ struct View {
 
   /// Returns the oldest member that has the job directory, staying ones first; null if there is none.
   [[nodiscard]] const Member* find_directory_holder() const;
+
+  [[nodiscard]] MemoryLimits sum_memory_limits(bool includes_leavers) const;
 
   [[nodiscard]] std::size_t count_unloaded_shards() const;
   [[nodiscard]] bool has_unloaded_shard() const { return count_unloaded_shards() > 0; }

@@ -58,8 +58,8 @@ void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState s
   View view = planner.make_first_view(run_id, options_.process,
                                       {.shards = std::move(state.shards),
                                        .next_shard_id = state.next_shard_id,
-                                       .deleted_totals = state.deleted_totals});
-  view.restored_snapshot = state.snapshot;
+                                       .deleted_totals = state.deleted_totals,
+                                       .snapshot = state.snapshot});
   view.starting_shard = state.starting_shard;
   view.phase = state.phase;
   view.recovery.crashed_processes = std::move(state.crashed_processes);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -18,6 +19,9 @@ class MemoryHistory {
     while (!samples_.empty() && samples_.back().resident_bytes >= sample.resident_bytes) {
       samples_.pop_back();
     }
+    // Replicas that have moved away stay resident, until the process shrinks.
+    sample.replica_bytes =
+        std::max(sample.replica_bytes, samples_.empty() ? 0 : samples_.back().replica_bytes);
     if (samples_.empty() || sample.resident_bytes >= samples_.back().resident_bytes / 32 * 33) {
       samples_.push_back(sample);
     }

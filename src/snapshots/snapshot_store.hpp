@@ -45,6 +45,7 @@ struct SnapshotManifest {
   ShardId starting_shard = root_shard;
   std::vector<SavedShard> shards;  ///< In order of id.
   SavedSearchFingerprint search_fingerprint;
+  MemoryLimits member_memory;
 };
 
 /// The state from which a run starts.

@@ -261,7 +261,8 @@ View Planner::make_first_view(RunId run_id, const ProcessInfo& founder,
   View empty_view{.run_id = run_id,
                   .shards = restored.shards,
                   .next_shard_id = restored.next_shard_id,
-                  .deleted_totals = restored.deleted_totals};
+                  .deleted_totals = restored.deleted_totals,
+                  .restored_snapshot = restored.snapshot};
   for (ShardConfig& shard : empty_view.shards) {
     shard.version = 1;
     shard.is_unloaded = true;

@@ -9,6 +9,7 @@ struct RestoredShards {
   std::vector<ShardConfig> shards;  ///< In order of id. Only `id`, `kind` and `memory_bytes` are set.
   ShardId next_shard_id = root_shard;
   ShardTotals deleted_totals;
+  RestoredSnapshot snapshot;
 };
 
 class Planner final : public ViewPlanner {

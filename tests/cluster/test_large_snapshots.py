@@ -182,6 +182,20 @@ def test_snapshot_that_no_node_can_hold_waits_for_enough_nodes(cluster):
     assert state.finish_job(nodes)["statistics"]["run_count"] == 2
 
 
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_job_near_its_memory_limit_resumes_on_the_same_nodes(cluster, node_count):
+    """Each node holds the whole table, which exceeds the three quarters that a restore otherwise allows."""
+    state = StateSearch(cluster, entry_count=20_000, value_size=10_000)
+    state.set_limits(memory_limit_bytes=265 * MEGABYTE)
+    nodes = cluster.start_nodes(node_count, *state.get_arguments(), worker_count=1)
+    state.wait_until_working()
+    cluster.signal_nodes(nodes[:1], signal.SIGINT)
+    for node in nodes:
+        node.assert_exit_code(75)
+    nodes = cluster.start_nodes(node_count, worker_count=1)
+    assert state.finish_job(nodes)["statistics"]["run_count"] == 2
+
+
 def test_loading_a_snapshot_sends_no_memory_alert(cluster):
     """With an alert, a kill of the node would count as a crash of a task."""
     state = StateSearch(cluster, entry_count=20_000, value_size=10_000)
