@@ -99,6 +99,7 @@ void CallRouter::broadcast_call(const CallPointer& call) {
 }
 
 void CallRouter::on_result(const CallPointer& call, OperationResult result) {
+  ++result_count_;
   if (result.status == CallStatus::reply_full) {
     push_call(call);
   } else if (result.status == CallStatus::has_home && call->key.address.home_index == 0) {
@@ -109,6 +110,10 @@ void CallRouter::on_result(const CallPointer& call, OperationResult result) {
     }
     call->key.address.home_index = home_index;
     push_call(call);
+  } else if (result.status == CallStatus::ok && result.bytes.size() >= piece_bytes && !call->on_done) {
+    executor_.post_job([call, bytes = SharedBytes::retain_range(result.bytes)] {
+      complete_call(*call, CallStatus::ok, bytes.get_view());
+    });
   } else {
     complete_call(*call, result.status, result.bytes);
   }

@@ -14,7 +14,9 @@ namespace lifeline::detail {
 /// name answers that the object has a chosen home, the sender remembers it and calls that home itself.
 class CallRouter {
  public:
-  CallRouter(StreamSettings settings, RequestSender& sender) : settings_(settings), sender_(sender) {}
+  /// `executor` copies large results into their calls.
+  CallRouter(StreamSettings settings, RequestSender& sender, Executor& executor = get_inline_executor())
+      : settings_(settings), sender_(sender), executor_(executor) {}
 
   void submit_call(CallPointer call);
   void set_routes(RoutingTable table);
@@ -40,6 +42,7 @@ class CallRouter {
   [[nodiscard]] bool needs_pool() const { return !unrouted_calls_.empty(); }
   [[nodiscard]] std::vector<NodeId> get_requested_homes() const;
   [[nodiscard]] bool is_idle() const;
+  [[nodiscard]] std::uint64_t get_result_count() const { return result_count_; }
 
  private:
   void push_call(CallPointer call);
@@ -51,6 +54,7 @@ class CallRouter {
 
   StreamSettings settings_;
   RequestSender& sender_;
+  Executor& executor_;
   RoutingTable table_;
   std::deque<RequestStream> streams_;
   std::vector<CallPointer> unrouted_calls_;  ///< They wait for the pool.
@@ -59,6 +63,7 @@ class CallRouter {
   /// name.
   std::unordered_map<ObjectAddress, std::vector<CallPointer>, AddressHash> bindings_;
   std::map<NodeId, std::vector<ObjectKey>> awaited_homes_;
+  std::uint64_t result_count_ = 0;
   bool may_have_calls_ = false;
 };
 

@@ -17,7 +17,7 @@ ObjectService::ObjectService(MemberContext& context, Messenger& messenger, Failu
       messenger_(messenger),
       detector_(detector),
       gateway_(gateway),
-      router_({.lease = context.get_settings().lease}, *this),
+      router_({.lease = context.get_settings().lease}, *this, context.get_environment().get_executor()),
       bounds_(context, messenger, gateway),
       constants_(context, messenger, router_, values),
       home_(context, messenger, replication, router_.get_routes(),
@@ -34,7 +34,7 @@ ObjectService::ObjectService(MemberContext& context, Messenger& messenger, Failu
 }
 
 ObjectService::~ObjectService() {
-  gateway_.begin_generation(0);
+  begin_generation(0);
   router_.fail_calls(CallStatus::cancelled);
   constants_.cancel_calls();
 }
@@ -42,7 +42,7 @@ ObjectService::~ObjectService() {
 void ObjectService::on_view(const TreePosition& tree) {
   const View& view = context_.get_view();
   if (std::exchange(phase_index_, view.phase.index) != view.phase.index) {
-    gateway_.begin_generation(view.phase.index);
+    begin_generation(view.phase.index);
     router_.begin_phase(view.phase.index);
   }
   router_.set_routes(make_routing_table(view, context_.get_settings().object_shard_count));
@@ -109,10 +109,34 @@ void ObjectService::on_request(const Sender& sender, ObjectRequest request) {
 }
 
 void ObjectService::on_reply(const Sender& /*sender*/, ObjectReply reply) {
-  try {
-    router_.on_reply(std::move(reply));
-  } catch (const DecodeError&) {
-    messenger_.count_rejection();
+  replies_.push_back(std::move(reply));
+}
+
+// Each of thousands of blocked threads may have thousands of pending calls, so a poll handles only some.
+void ObjectService::process_calls() {
+  constexpr std::size_t bytes_per_call = 512;
+  for (; !replies_.empty() && !reply_budget_.is_exhausted(context_); replies_.pop_front()) {
+    const std::uint64_t previous_count = router_.get_result_count();
+    reply_budget_.add_bytes(replies_.front().results.size());
+    try {
+      router_.on_reply(std::move(replies_.front()));
+    } catch (const DecodeError&) {
+      messenger_.count_rejection();
+    }
+    reply_budget_.add_bytes((router_.get_result_count() - previous_count) * bytes_per_call);
+  }
+  std::vector<CallPointer> calls = gateway_.take_calls();
+  std::ranges::move(calls, std::back_inserter(calls_));
+  for (; !calls_.empty() && !call_budget_.is_exhausted(context_); calls_.pop_front()) {
+    call_budget_.add_bytes(calls_.front()->argument.size() + bytes_per_call);
+    submit_call(std::move(calls_.front()));
+  }
+}
+
+void ObjectService::begin_generation(std::uint64_t phase_index) {
+  gateway_.begin_generation(phase_index);
+  for (const CallPointer& call : std::exchange(calls_, {})) {
+    complete_call(*call, CallStatus::cancelled);
   }
 }
 
@@ -171,9 +195,7 @@ const RoutingTable& ObjectService::request_routes() {
 }
 
 void ObjectService::poll(Report& report) {
-  for (CallPointer& call : gateway_.take_calls()) {
-    submit_call(std::move(call));
-  }
+  process_calls();
   constants_.poll();
   for (const NodeId node : router_.get_requested_homes()) {
     requested_homes_.insert(node);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <set>
 
@@ -51,6 +52,8 @@ class ObjectService final : private RequestSender {
   void on_reply(const Sender& sender, ObjectReply reply);
   void on_term_query(const Sender& sender, const TermQuery& query);
   void on_term_confirmation(const Sender& sender, const TermConfirmation& confirmation);
+  void process_calls();
+  void begin_generation(std::uint64_t phase_index);
   void submit_call(CallPointer call);
   void send_routes(const Address& client, const std::vector<NodeId>& requested_homes = {},
                    bool includes_table = true);
@@ -65,6 +68,10 @@ class ObjectService final : private RequestSender {
   ConstantCache constants_;
   HomeService home_;
   std::optional<std::uint64_t> phase_index_;
+  std::deque<CallPointer> calls_;    ///< Bounded by the workers' CallWindow.
+  std::deque<ObjectReply> replies_;  ///< Bounded by the batches that the router has sent.
+  PollBudget call_budget_;
+  PollBudget reply_budget_;
   std::set<Address> clients_;
   bool needs_pool_ = false;
   std::set<NodeId> requested_homes_;

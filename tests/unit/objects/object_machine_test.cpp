@@ -60,6 +60,80 @@ TEST(ObjectStore, MatchesAMapAndCapturesAreUnaffectedByLaterChanges) {
   }
 }
 
+TEST(ObjectStore, EntryWithAValueOf8BytesTakesUnder36) {
+  ObjectStore store;
+  for (std::uint64_t index = 1; index <= 100'000; ++index) {
+    store.execute_operation(make_test_operation(index, Opcode::get_or_insert, encode(index)));
+    ASSERT_LT(store.get_memory_bytes(), 2000 + (36 * index));
+  }
+}
+
+/// Counts the bytes that are encoded or decoded, and fails a `combine` half-way on request.
+struct CountedText {
+  static inline std::size_t serialized_byte_count = 0;
+  std::string text;
+
+  void encode(Encoder& encoder) const {
+    encoder.write(text);
+    serialized_byte_count += text.size();
+  }
+  void decode(Decoder& decoder) {
+    decoder.read_into(text);
+    serialized_byte_count += text.size();
+  }
+  void combine(const CountedText& other) {
+    text += other.text;
+    if (other.text == "throw") {
+      throw std::runtime_error("refused");
+    }
+  }
+};
+
+CallStatus add_text(ObjectStore& store, std::string text) {
+  require_operations<Accumulator<CountedText>, CountedText, CombineOperation<CountedText>>();
+  return store
+      .execute_operation({{.key = {.address = make_address("text")},
+                           .type = get_type_id<Accumulator<CountedText>>(),
+                           .opcode = Opcode::combine},
+                          encode(CountedText{std::move(text)})})
+      .status;
+}
+
+std::string read_text(ObjectStore& store) {
+  return decode<CountedText>(
+             store.execute_operation({{.key = {.address = make_address("text")}}, {}}, true).bytes)
+      .text;
+}
+
+TEST(LargeAccumulator, AddCostsItsOwnSize) {
+  constexpr std::size_t total_size = 2'000'000;
+  ObjectStore store;
+  CountedText::serialized_byte_count = 0;
+  for (std::size_t size = 0; size < total_size; size += 100) {
+    ASSERT_EQ(add_text(store, std::string(100, 'a')), CallStatus::ok);
+  }
+  EXPECT_LT(CountedText::serialized_byte_count, 10 * total_size);
+  EXPECT_EQ(read_text(store), std::string(total_size, 'a'));
+}
+
+TEST(LargeAccumulator, FailedAddChangesNothingAndCapturesHoldAllOthers) {
+  ObjectStore store;
+  const std::string start(10'000, 's');
+  add_text(store, start);
+  add_text(store, "a");
+  EXPECT_EQ(add_text(store, "throw"), CallStatus::operation_failed);
+  add_text(store, "b");
+  EXPECT_EQ(add_text(store, std::string(max_object_size - 100, 'x')), CallStatus::too_large);
+  add_text(store, "c");
+  ObjectStore copy;
+  restore_capture(*store.capture_state(), copy);
+  for (ObjectStore* replica : {&store, &copy}) {
+    add_text(*replica, "d");
+    EXPECT_EQ(read_text(*replica), start + "abcd");
+    EXPECT_EQ(replica->get_object_count(), 1U);
+  }
+}
+
 TEST(ObjectStore, SetUpStepThatDiffersFromItsRecordFails) {
   ObjectStore store;
   const auto create = [&](BytesView value, std::uint64_t phase_index) {
