@@ -1,7 +1,8 @@
 // Measures global references from inside tasks. The result lists the median, the 99th percentile and the
 // maximum of each measurement, in nanoseconds.
 //
-//   local    the cost of `add` and `get_cached_bound`, and the latency of remote operations
+//   local    the cost of `add`, `get_cached_bound`, caches and remembered entries, and the latency of remote
+//            operations
 //   bounds   the time from `propose` until each other task sees the bound (on one machine)
 #include <lifeline/lifeline.hpp>
 #include <set>
@@ -49,6 +50,7 @@ struct ReferenceBenchmark {
       context.spawn({task.first, task.count / 2});
     } else if (mode == "local") {
       measure_operations(context);
+      measure_caches(context);
     } else {
       measure_bounds(task, context);
     }
@@ -94,6 +96,37 @@ struct ReferenceBenchmark {
       key += 4096;
       sink = table.claim_all(context, std::views::iota(key - 4096, key), 0).back() ? 1 : 0;
     });
+  }
+
+  /// The 1,024 keys fit into the processor's cache, and the 2^23 do not.
+  static void measure_caches(Context& context) {
+    const lifeline::Cache<std::uint64_t, std::uint64_t> cache("cache");
+    const lifeline::Cache<std::uint64_t, std::uint64_t> large_cache("large_cache");
+    const lifeline::Cache<std::string, int> text_cache("text_cache");
+    const GlobalRef<lifeline::Table<std::uint64_t, std::uint64_t>> table("remembered");
+    const GlobalRef<lifeline::Table<std::string, std::string>> text_table("remembered_text");
+    std::vector<std::string> texts;
+    for (std::uint64_t key = 0; key < 1024; ++key) {
+      table.get_or_insert(context, key, key);
+      texts.push_back(std::to_string(key * 1'000'003));
+      text_table.get_or_insert(context, texts.back(), texts.back());
+    }
+    volatile std::uint64_t sink = 0;
+    std::uint64_t count = 0;
+    const auto measure = [&](const std::string& name, auto call) {
+      measure_calls(context, name, 50, 1 << 18,
+                    [&](std::uint64_t index) { sink = call(index * 617 % 1024); });
+    };
+    measure("cache_insert", [&](auto key) { return cache.insert(context, key, key), 0U; });
+    measure("cache_find", [&](auto key) { return cache.find(context, key).value_or(0); });
+    measure("cache_find_absent", [&](auto key) { return cache.find(context, ~key).value_or(0); });
+    measure("cache_update_min", [&](auto key) { return cache.update_min(context, ~key, ~++count); });
+    measure("cache_update_min_large",
+            [&](auto) { return large_cache.update_min(context, ++count % (1U << 23U), 0U); });
+    measure("cache_update_min_text", [&](auto key) { return text_cache.update_min(context, texts[key], 0); });
+    measure("table_find_again", [&](auto key) { return table.find(context, key).value_or(0); });
+    measure("table_find_again_text",
+            [&](auto key) { return text_table.find(context, texts[key]).has_value(); });
   }
 
   /// The value of each proposal is its time.

@@ -24,6 +24,7 @@
 #pragma once
 
 #include "lifeline/arguments.hpp"
+#include "lifeline/cache.hpp"
 #include "lifeline/context.hpp"
 #include "lifeline/detail/search_program.hpp"
 #include "lifeline/global_ref.hpp"

@@ -13,6 +13,7 @@ lifeline_add_layer(objects
     gateway.cpp
     home_service.cpp
     node_bound.cpp
+    node_caches.cpp
     object_access.cpp
     object_call.cpp
     object_machine.cpp
@@ -33,5 +34,6 @@ lifeline_add_layer(objects
     sequential_access.cpp
     type_registry.cpp
     update_combiner.cpp
+    word_store.cpp
     worker_access.cpp
   DEPENDS lifeline_values external_xxhash)

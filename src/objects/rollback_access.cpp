@@ -18,6 +18,8 @@ RollbackAccess::RollbackAccess(std::optional<std::string> kept_family)
 
 void RollbackAccess::begin_speculation() {
   is_speculating_ = true;
+  // A rollback that emptied the caches would make a search that relies on them exponential, or endless.
+  committed_cache_scope_ = exchange_cache_scope({speculative_caches_, proposer_.term + 1});
 }
 
 void RollbackAccess::on_call(const Call& call) {
@@ -47,6 +49,7 @@ bool RollbackAccess::roll_back(std::uint64_t phase_index) {
   ++proposer_.term;
   get_gateway().set_proposer(proposer_);
   restart_worker(phase_index);
+  exchange_cache_scope(std::move(committed_cache_scope_));
   return std::exchange(has_update_, false);
 }
 

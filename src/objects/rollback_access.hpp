@@ -41,6 +41,8 @@ class RollbackAccess final : public SequentialAccess {
 
   std::optional<std::string> kept_family_;
   Proposer proposer_{.run_number = 1};
+  std::shared_ptr<NodeCaches> speculative_caches_ = std::make_shared<NodeCaches>();
+  CacheScope committed_cache_scope_;  ///< Set during a speculation.
   bool is_speculating_ = false;
   bool has_update_ = false;
   std::vector<PreviousState> undo_log_;

@@ -51,7 +51,9 @@ class WorkerAccess::BlockingScope {
 };
 
 void WorkerAccess::begin_phase(const Phase& phase) {
-  clear_caches();
+  // R36: the entries of tasks that were rolled back, and those that they still insert, are invisible.
+  exchange_cache_scope({cache_scope_.caches,
+                        phase.execution_number != 0 ? phase.execution_number : cache_scope_.generation + 1});
   bounds_.clear();
   constants_.clear();
   confirmations_.clear();
@@ -59,6 +61,12 @@ void WorkerAccess::begin_phase(const Phase& phase) {
   generation_ = generation;
   proposer_ = proposer;
   set_up_step_count_ = wait_ns_ = 0;
+}
+
+WorkerAccess::CacheScope WorkerAccess::exchange_cache_scope(CacheScope scope) {
+  clear_caches();
+  open_caches_.clear();
+  return std::exchange(cache_scope_, std::move(scope));
 }
 
 Bytes WorkerAccess::take_deferred_updates() {
@@ -172,6 +180,19 @@ void WorkerAccess::propose_record(ObjectAddress address, TypeId type, BytesView 
   if (call) {
     limit_pending_calls(call, record.size());
   }
+}
+
+const CacheHandle* WorkerAccess::load_cache(ObjectAddress address, const void* type,
+                                            const CacheLayout& layout) {
+  if (address.id_high == 0) {
+    throw_object_error(CallStatus::null_reference);
+  }
+  auto& [store, handle] = open_caches_[{address, type}];
+  if (!store) {
+    store = cache_scope_.caches->open_store({address, type}, layout, cache_scope_.generation);
+    handle = {.store = store.get(), .generation = cache_scope_.generation};
+  }
+  return &handle;
 }
 
 const void* WorkerAccess::load_constant(ObjectAddress address, TypeId type, std::uint32_t chunk_count,

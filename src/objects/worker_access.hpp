@@ -7,6 +7,7 @@
 #include "objects/confirmation_log.hpp"
 #include "objects/constant_collector.hpp"
 #include "objects/gateway.hpp"
+#include "objects/node_caches.hpp"
 #include "objects/spin_waiter.hpp"
 
 namespace lifeline::detail {
@@ -14,7 +15,10 @@ namespace lifeline::detail {
 /// Connects one worker to its process's gateway.
 class WorkerAccess : public ObjectAccess {
  public:
-  explicit WorkerAccess(std::shared_ptr<ObjectGateway> gateway) : gateway_(std::move(gateway)) {}
+  /// Only the workers of a node may share `caches`, since only their phases have an `execution_number`.
+  explicit WorkerAccess(std::shared_ptr<ObjectGateway> gateway,
+                        std::shared_ptr<NodeCaches> caches = std::make_shared<NodeCaches>())
+      : gateway_(std::move(gateway)), cache_scope_{.caches = std::move(caches)} {}
 
   void begin_phase(const Phase& phase) override;
   PhaseOutcome run_set_up(const Phase& phase, const std::function<PhaseOutcome()>& set_up) override;
@@ -33,6 +37,7 @@ class WorkerAccess : public ObjectAccess {
   void propose_record(ObjectAddress address, TypeId type, BytesView record) override;
   const void* load_constant(ObjectAddress address, TypeId type, std::uint32_t chunk_count,
                             ConstantDecoder decode_constant) override;
+  const CacheHandle* load_cache(ObjectAddress address, const void* type, const CacheLayout& layout) override;
 
   /// Present while set-up code runs.
   std::optional<ConstantCollector>& get_constant_collector() { return constant_collector_; }
@@ -41,7 +46,15 @@ class WorkerAccess : public ObjectAccess {
   CallExecutor& get_executor() { return *this; }
 
  protected:
+  struct CacheScope {
+    std::shared_ptr<NodeCaches> caches;
+    std::uint64_t generation = 0;
+  };
+
   [[nodiscard]] ObjectGateway& get_gateway() const { return *gateway_; }
+
+  /// Returns the previous scope. The worker must have no deferred updates.
+  CacheScope exchange_cache_scope(CacheScope scope);
 
  private:
   class BlockingScope;
@@ -51,6 +64,8 @@ class WorkerAccess : public ObjectAccess {
   void limit_pending_calls(const CallPointer& call, std::size_t argument_bytes);
 
   std::shared_ptr<ObjectGateway> gateway_;
+  CacheScope cache_scope_;
+  std::map<NodeCaches::Name, std::pair<std::shared_ptr<CacheStore>, CacheHandle>> open_caches_;
   CallWindow window_;
   SpinWaiter spin_waiter_;
   WaitListener* wait_listener_ = nullptr;

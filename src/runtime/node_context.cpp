@@ -45,8 +45,9 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
                 .process_start_time = to_time_point(start_time),
                 .callbacks = make_worker_callbacks(),
                 .make_service =
-                    [this](std::uint32_t /*worker_index*/) {
-                      return std::make_unique<DelayedWorkerAccess>(object_gateway_);
+                    [this, caches = std::make_shared<NodeCaches>([] { return read_available_bytes(); })](
+                        std::uint32_t /*worker_index*/) {
+                      return std::make_unique<DelayedWorkerAccess>(object_gateway_, caches);
                     },
                 .get_release_time = get_release_time,
                 .prepare_thread = [count = settings_.worker_count] { prepare_worker_thread(count); },

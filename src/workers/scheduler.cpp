@@ -55,7 +55,7 @@ void Scheduler::reset(std::uint64_t chunk_origin) {
   chunk_pool_.reset(chunk_origin);
   requests_.set_pause_cause(PauseCause::none);
   requests_.collection_count_.store(chunk_pool_.get_collection_count(), relaxed);
-  phase_ = std::make_shared<const Phase>(*phase_);
+  begin_phase(*phase_);
   thief_worker_count_ = 0;
   started_worker_count_ = 0;
   has_begun_phase_ = false;
@@ -64,7 +64,8 @@ void Scheduler::reset(std::uint64_t chunk_origin) {
 }
 
 void Scheduler::begin_phase(const Phase& phase) {
-  phase_ = std::make_shared<const Phase>(phase);
+  phase_ = std::make_shared<const Phase>(
+      Phase{.index = phase.index, .input = phase.input, .execution_number = phase_->execution_number + 1});
   has_begun_phase_ = true;
 }
 

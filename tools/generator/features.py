@@ -112,6 +112,24 @@ def make_memo(inputs: Inputs) -> Feature:
     )
 
 
+def make_cache(inputs: Inputs) -> Feature:
+    """A task finds no earlier visit of itself, and under an equal key only that key's value."""
+    part = draw_type(inputs.generator, 2, COMPOUND_TYPES + UNORDERED_TYPES)
+    value_type, max_bytes = draw_type(inputs.generator), inputs.generator.choice([2000, 2**24])
+    return Feature(
+        result_type="Sum<>",
+        execute=f"""static const Cache<std::uint64_t, int> visits("NAME");
+          static const Cache<Fields<std::uint8_t, {part}>, {value_type}> memo("NAME", {max_bytes}U);
+          const auto index = static_cast<std::uint8_t>(bits % 200);
+          const Fields<std::uint8_t, {part}> key{{index, make_sample<{part}>(index, bits >> 20)}};
+          const auto value = make_sample<{value_type}>(index);
+          const bool is_equal = memo.find(context, key).value_or(value) == value;
+          memo.insert(context, key, value);
+          result.NAME.add(visits.update_min(context, task.node.id, 0) && is_equal ? 1U : 0U);""",
+        expected=len(inputs.values),
+    )
+
+
 def make_bound(inputs: Inputs, uses_register: bool = False) -> Feature:
     """A shared bound without a witness filters the solutions. The finder of the optimum crashes."""
     generator = inputs.generator
@@ -183,7 +201,7 @@ SAFE_FEATURES: list[FeatureFactory] = [
     make_claims,
     make_memo,
 ]
-SAFE_FEATURES += [make_bound, make_solutions]
+SAFE_FEATURES += [make_bound, make_solutions, make_cache]
 HAZARDOUS_FEATURES: dict[str, FeatureFactory] = {
     **{name: partial(make_payload, type_name=f"std::vector<{name}>") for name in HAZARDOUS_TYPES},
     **{name: partial(make_result_field, result_type=kind) for name, kind in HAZARDOUS_RESULT_TYPES.items()},

@@ -56,6 +56,7 @@ class Caller {
   Caller(Context& context)
       : executor_(get_object_access(context.get_service())),
         is_set_up_(is_set_up_context<Context>),
+        is_task_(is_task_context<Context>),
         can_report_objects_(detail::can_report_objects<std::remove_const_t<Context>>) {
     static_cast<void>(&set_up_call_registration<Context>);
   }
@@ -70,11 +71,16 @@ class Caller {
   }
 
   [[nodiscard]] CallExecutor& get_call_executor() const { return *executor_; }
+  /// Returns null unless the caller is a task.
+  [[nodiscard]] ObjectAccess* get_task_access() const {
+    return is_task_ ? static_cast<ObjectAccess*>(executor_) : nullptr;
+  }
   [[nodiscard]] bool can_report_objects() const { return can_report_objects_; }
 
  private:
   CallExecutor* executor_;
   bool is_set_up_ = false;
+  bool is_task_ = false;
   bool can_report_objects_ = false;
 };
 

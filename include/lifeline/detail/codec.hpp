@@ -188,12 +188,7 @@ class Encoder {
   template <typename T>
   void write_leaf(const T& value) {
     T copy = value;
-    if constexpr (is_float_leaf<T>) {
-      if (key_role_ != nullptr) {
-        normalize_leaf(copy, key_role_);
-      }
-    }
-    clear_padding(copy);
+    prepare_leaf(copy, key_role_);
     write_raw(&copy, ExtendedFloat<T> ? extended_float_size : sizeof(T));
   }
 

@@ -104,4 +104,15 @@ void normalize_leaf(T& value, const char* role) {
   }
 }
 
+/// Makes the bytes of `value` its encoding, or its key form unless `key_role` is null.
+template <typename T>
+void prepare_leaf(T& value, [[maybe_unused]] const char* key_role) {
+  if constexpr (is_float_leaf<T>) {
+    if (key_role != nullptr) {
+      normalize_leaf(value, key_role);
+    }
+  }
+  clear_padding(value);
+}
+
 }  // namespace lifeline::detail

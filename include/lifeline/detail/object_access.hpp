@@ -98,6 +98,15 @@ using ConstantDecoder = std::shared_ptr<const void> (*)(BytesView);
 template <typename Kind>
 inline std::uint16_t type_tag = 0;  // NOLINT(*-avoid-non-const-global-variables): linkers merge constants.
 
+/// What a node needs to create the store of a cache.
+struct CacheLayout {
+  bool has_fixed_size = false;  ///< It then gets a WordStore, and otherwise a ByteStore.
+  std::size_t key_word_count = 0;
+  std::size_t value_word_count = 0;
+  std::uint64_t max_bytes = 0;
+  std::uint64_t memory_divisor = 1;  ///< It gets at most the available memory divided by this.
+};
+
 class ObjectAccess : public WorkerService, public CallExecutor {
  public:
   template <typename Kind, typename State>
@@ -112,8 +121,8 @@ class ObjectAccess : public WorkerService, public CallExecutor {
     return static_cast<Buffer&>(*buffers_[index]).get_operand(address);
   }
 
-  /// Returns the BoundCell or the constant of `address`, which `load` supplies once per phase. `load` returns
-  /// an address that stays valid until the phase ends.
+  /// Returns the BoundCell, constant or CacheHandle of `address`, which `load` supplies once per phase.
+  /// `load` returns an address that stays valid until the phase ends.
   template <typename Kind, typename Loader>
   const void* get_local_copy(const ObjectAddress& address, Loader load) {
     // References of different types to one address must not share a copy.
@@ -131,6 +140,8 @@ class ObjectAccess : public WorkerService, public CallExecutor {
   virtual void propose_record(ObjectAddress address, TypeId type, BytesView record) = 0;
   virtual const void* load_constant(ObjectAddress address, TypeId type, std::uint32_t chunk_count,
                                     ConstantDecoder decode_constant) = 0;
+  virtual const CacheHandle* load_cache(ObjectAddress address, const void* type,
+                                        const CacheLayout& layout) = 0;
 
   Bytes take_deferred_updates() override;
   [[nodiscard]] bool may_have_deferred_updates() const override {

@@ -107,6 +107,14 @@ inline constexpr std::size_t max_object_size = std::size_t{16} << 20U;
 /// As a chosen home: the node that runs the caller.
 inline constexpr std::uint32_t own_node_id = UINT32_MAX;
 
+class CacheStore;
+
+/// One worker's access to the store of a cache. Valid until its phase ends.
+struct CacheHandle {
+  CacheStore* store = nullptr;
+  std::uint64_t generation = 0;
+};
+
 /// One invocation. From its start until `is_done`, the caller reads and writes no other field.
 struct Call {
   ObjectKey key;
@@ -117,6 +125,7 @@ struct Call {
   std::uint32_t home_node_id = 0;  ///< For `create`; 0 leaves the choice to the id.
   std::uint64_t set_up_step = 0;   ///< Numbers the calls of set-up code from 1; otherwise 0.
   Bytes argument;
+  CacheHandle entry_cache;  ///< Where a task remembers the entry of a Table that is the result.
 
   CallStatus status = CallStatus::ok;
   Bytes result;

@@ -3,12 +3,14 @@
 #include <optional>
 #include <vector>
 
+#include "lifeline/detail/typed_cache.hpp"
 #include "lifeline/objects/reference.hpp"
 
 namespace lifeline {
 
 /// A map whose entries are striped over the shards and never change. Two keys are equal if all their fields
-/// are. A key or an owner that contains a NaN throws std::domain_error.
+/// are. A key or an owner that contains a NaN throws std::domain_error. A node remembers the entries that its
+/// tasks have got, until the round ends.
 template <typename Key, typename Value>
 struct Table;
 
@@ -30,17 +32,19 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
   GlobalRef(std::string_view name, const FamilyKey& key)
       : NamedRef(detail::make_keyed_name<Table<Key, Value>>(name, key)) {}
 
-  [[nodiscard]] std::optional<Value> find(detail::Caller caller, KeyParameter key) const {
-    return find_async(caller, key).get_result();
+  [[nodiscard, gnu::always_inline]] std::optional<Value> find(detail::Caller caller, KeyParameter key) const {
+    const detail::ObjectKey entry_key = make_key(key);
+    if (detail::ObjectAccess* access = caller.get_task_access()) {
+      if (std::optional<Value> value = open_entry_cache(*access).find_value(get_entry_id(entry_key)))
+          [[likely]] {
+        return value;
+      }
+    }
+    return start_find(caller, entry_key).get_result();
   }
 
   Future<std::optional<Value>> find_async(detail::Caller caller, KeyParameter key) const {
-    return caller.start_call<std::optional<Value>>(
-        make_entry_call(key, detail::Opcode::read, {}), [](const detail::Call& call) {
-          return call.status == detail::CallStatus::not_found
-                     ? std::nullopt
-                     : std::optional<Value>(detail::decode_call_result<Value>(call));
-        });
+    return start_find(caller, make_key(key));
   }
 
   template <typename Range>
@@ -56,9 +60,9 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
   }
 
   Future<Value> get_or_insert_async(detail::Caller caller, KeyParameter key, ValueParameter value) const {
-    return caller.start_call(
-        make_entry_call(key, detail::Opcode::get_or_insert, detail::encode<Value>(value)),
-        &detail::decode_call_result<Value>);
+    return start_entry_call<Value>(
+        caller, make_key(key), detail::Opcode::get_or_insert, detail::encode<Value>(value),
+        [](const detail::Call& call) { return detail::decode<Value>(remember_entry(call)); });
   }
 
   /// Returns whether `owner` is the first to claim `key`, and so also when that owner claims it again. The
@@ -73,10 +77,10 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
                   })) {
       static_cast<void>(&detail::type_use_registration<Table<Key, Value>, detail::TypeUse::ambiguous_key>);
     }
-    return caller.start_call<bool>(
-        make_entry_call(key, detail::Opcode::get_or_insert,
-                        detail::encode_key<Value>(owner, "the owner of a claim")),
-        [](const detail::Call& call) { return detail::get_call_result(call) == call.argument; });
+    return start_entry_call<bool>(
+        caller, make_key(key), detail::Opcode::get_or_insert,
+        detail::encode_key<Value>(owner, "the owner of a claim"),
+        [](const detail::Call& call) { return remember_entry(call) == call.argument; });
   }
 
   template <typename Range>
@@ -87,20 +91,75 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
 
   /// Removes all entries.
   void destroy(detail::SetupCaller caller) const {
-    caller
-        .start_call(make_entry_call({}, detail::Opcode::destroy_group, {}), &detail::decode_call_result<void>)
+    start_entry_call(caller, make_key({}), detail::Opcode::destroy_group, {},
+                     &detail::decode_call_result<void>)
         .get_result();
   }
 
  private:
-  [[nodiscard]] detail::CallPointer make_entry_call(const Key& key, detail::Opcode opcode,
-                                                    detail::Bytes argument) const {
-    static_cast<void>(&detail::type_registration<Table<Key, Value>>);
+  /// A home identifies an entry by this hash of its table and its key too.
+  using EntryId = std::array<std::uint64_t, 2>;
+  using EntryCache = detail::TypedCache<EntryId, Value>;
+
+  static EntryId get_entry_id(const detail::ObjectKey& key) {
+    return {key.address.id_high, key.address.id_low};
+  }
+
+  /// All tables of one type share a cache, so that a family of any size has one limit.
+  static EntryCache open_entry_cache(detail::ObjectAccess& access) {
+    constexpr std::uint64_t max_bytes = std::uint64_t{256} << 20U;
+    constexpr std::uint64_t memory_divisor = 16;
+    constexpr detail::ObjectAddress address{.id_high = 1,
+                                            .id_low = detail::layout_id<Table<Key, Value>>.value >> 32U};
+    return EntryCache::template open_cache<Table<Key, Value>>(access, address, max_bytes, memory_divisor);
+  }
+
+  /// Returns the result of `call`, which is an entry. Throws ObjectError.
+  static detail::BytesView remember_entry(const detail::Call& call) {
+    const detail::BytesView entry = detail::get_call_result(call);
+    if (call.entry_cache.store != nullptr) {
+      EntryCache(call.entry_cache).insert_encoding(get_entry_id(call.key), entry);
+    }
+    return entry;
+  }
+
+  [[nodiscard]] detail::ObjectKey make_key(const Key& key) const {
     detail::register_key_type<Table<Key, Value>, Key>();
-    const detail::TypeId type = detail::get_type_id<Table<Key, Value>>();
-    return detail::make_call(
-        detail::make_entry_key(get_address(), detail::encode_object_key(key, "the key of a Table")), type,
-        opcode, std::move(argument));
+    if constexpr (detail::FixedSize<Key> && !detail::contains_float<Key>) {
+      return detail::make_entry_key(get_address(), detail::get_encoding_view<Key>(detail::encode_words(key)));
+    } else {
+      return detail::make_entry_key(get_address(), detail::encode_object_key(key, "the key of a Table"));
+    }
+  }
+
+  static Future<std::optional<Value>> start_find(detail::Caller caller, const detail::ObjectKey& key) {
+    return start_entry_call<std::optional<Value>>(
+        caller, key, detail::Opcode::read, {}, [](const detail::Call& call) {
+          return call.status == detail::CallStatus::not_found
+                     ? std::nullopt
+                     : std::optional<Value>(detail::decode<Value>(remember_entry(call)));
+        });
+  }
+
+  /// Every operation of a task returns the entry if it exists, so a remembered one completes it. Set-up code
+  /// remembers nothing, because it can destroy entries, and must repeat its steps exactly.
+  template <typename Result>
+  static Future<Result> start_entry_call(detail::Caller caller, const detail::ObjectKey& key,
+                                         detail::Opcode opcode, detail::Bytes argument,
+                                         Result (*convert)(const detail::Call&)) {
+    static_cast<void>(&detail::type_registration<Table<Key, Value>>);
+    detail::CallPointer call =
+        detail::make_call(key, detail::get_type_id<Table<Key, Value>>(), opcode, std::move(argument));
+    if (detail::ObjectAccess* access = caller.get_task_access()) {
+      const EntryCache cache = open_entry_cache(*access);
+      if (cache.find_encoding(get_entry_id(key),
+                              [&](detail::BytesView entry) { return (call->result = entry).size(); })) {
+        call->is_done.store(1, std::memory_order_relaxed);  // No other thread knows the call.
+        return {*access, std::move(call), convert};
+      }
+      call->entry_cache = cache.get_handle();
+    }
+    return caller.start_call(std::move(call), convert);
   }
 };
 

@@ -1,5 +1,5 @@
 lifeline_add_test(objects_test
-  SOURCES call_router_test.cpp global_ref_test.cpp history_checker_test.cpp object_machine_test.cpp
+  SOURCES cache_test.cpp call_router_test.cpp global_ref_test.cpp history_checker_test.cpp object_machine_test.cpp
           type_id_test.cpp
   DEPENDS lifeline_simulation)
 

@@ -111,6 +111,7 @@ TEST_F(GlobalRefs, TableEntriesStayUntilTheTableIsDestroyed) {
   EXPECT_THAT(table.find_all(task, keys), ElementsAre(1, std::nullopt));
   EXPECT_THAT(table.claim_all(task, keys, 2), ElementsAre(false, true));
   table.destroy(set_up);
+  end_round();
   EXPECT_FALSE(table.find(task, "a"));
   EXPECT_EQ(other.find(task, "a"), 3);
 }

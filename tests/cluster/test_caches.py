@@ -1,0 +1,54 @@
+"""No entry of a Cache, and no remembered entry of a Table, outlives its round or the rollback of its task."""
+
+import json
+import signal
+
+import pytest
+
+from processes import wait_until
+
+PROGRAM = "lifeline-cache-search"
+ROUND_COUNT = 3
+
+
+def make_result(task_count, round_count=ROUND_COUNT):
+    return {"task_count": task_count * round_count, "stale_entry_count": 0}
+
+
+@pytest.mark.sanitizer
+def test_fenced_node_sees_no_entry_of_its_abandoned_task(cluster):
+    cluster.program = PROGRAM
+    arguments = ["--control", cluster.directory, "--lease-ms", 1000]
+    working_node = cluster.start_node(*arguments)
+    other_nodes = cluster.start_nodes(2, *arguments, worker_count=0)
+    cluster.wait_for_stable_members([working_node, *other_nodes])
+    wait_until((cluster.directory / "first").exists, "the first execution of the root")
+    cluster.signal_nodes([working_node], signal.SIGSTOP)
+    cluster.wait_for_members(other_nodes)
+    cluster.signal_nodes([working_node], signal.SIGCONT)
+    cluster.assert_finished(make_result(1000))
+    assert (cluster.directory / "inserted").exists()
+
+
+def test_count_is_exact_through_a_crash_and_a_leave(cluster):
+    cluster.program = PROGRAM
+    nodes = cluster.start_nodes(5, "--task-count", 4000, "--sleep-us", 2000)
+    cluster.wait_for_stable_members(nodes)
+    cluster.wait_for_tasks(nodes)
+    cluster.kill_nodes(nodes[:1])
+    cluster.remove_nodes(nodes[1:2])
+    cluster.assert_finished(make_result(4000))
+
+
+def test_progress_sampler_has_a_private_cache(cluster):
+    cluster.program = PROGRAM
+    cluster.start_node("--task-count", 20000, "--round-count", 1, "--sleep-us", 200)
+    cluster.wait_for_status(lambda status: status["task_count"] > 0, "the first tasks")
+    cluster.run_tool("status", "--watch", "--json", "--interval-s", 0.1).assert_exit_code(0)
+    cluster.assert_finished(make_result(20000, 1))
+
+
+@pytest.mark.parametrize("scope", [[], ["--roll-back", "task"], ["--roll-back", "round"]])
+def test_sequential_search_is_exact(cluster, scope):
+    process = cluster.run_process(PROGRAM, "sequential", "--json", *scope)
+    assert json.loads(process.read_stdout())["result"] == make_result(1000)
