@@ -55,6 +55,7 @@ enum class MessageType : std::uint8_t {
   result_reply,
   deletion_wave_request,
   deletion_wave_reply,
+  speculative_transfer,
   // node
   timeline_request = 80,
   timeline_reply,

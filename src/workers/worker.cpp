@@ -14,6 +14,9 @@ constexpr std::size_t solution_block_size = std::size_t{32} << 10U;
 constexpr std::size_t max_private_entry_count = 8192;
 /// A worker publishes once its tasks have spawned this many bytes of key records.
 constexpr std::size_t max_private_record_size = std::size_t{256} << 10U;
+/// While there is demand for chunks, a batch lasts a microsecond, and a report can read a line of each
+/// thread.
+constexpr auto min_size_report_interval = std::chrono::microseconds(50);
 constexpr auto pause_poll_interval = std::chrono::milliseconds(1);
 
 Chunk make_chunk(EncodedBag bag) {
@@ -167,6 +170,7 @@ void Worker::run_bag() {
       return;
     }
     requests_->record_batch_start(index_, time_);
+    report_bag_size();
     serve_requests();
     if (const PauseCause cause = requests_->get_pause_cause(); cause != PauseCause::none) {
       std::this_thread::sleep_for(pause_poll_interval);
@@ -204,6 +208,15 @@ void Worker::fail_assignment(std::string message) {
   released_bags_.clear();
   requests_->release_shares(std::exchange(claimed_share_count_, 0));
   scheduler_->report_exception(index_, std::move(failure));
+}
+
+void Worker::report_bag_size() {
+  if (time_ >= next_size_report_time_) {
+    next_size_report_time_ = time_ + min_size_report_interval;
+    const std::uint64_t size = bag_->estimate_encoded_size();
+    requests_->record_bag_size(index_, size);
+    scheduler_->check_low_watermark(size);
+  }
 }
 
 void Worker::serve_requests() {

@@ -41,6 +41,7 @@ class Worker final : private WaitListener {
   void fail_assignment(std::string message);
 
   /// Serves the requests that are pending before a batch.
+  void report_bag_size();
   void serve_requests();
   [[nodiscard]] bool must_publish_records() const;
   void run_batch(std::uint32_t signal);
@@ -71,6 +72,7 @@ class Worker final : private WaitListener {
   bool is_isolated_ = false;
   WorkStatistics statistics_;  ///< Since the last publication.
   WorkerClock::time_point time_;
+  WorkerClock::time_point next_size_report_time_;
   WorkerPacing pacing_;
   ResultCompactor compactor_;
 };

@@ -128,6 +128,9 @@ class WorkerBag {
 
   [[nodiscard]] virtual bool is_empty() const = 0;
 
+  /// Extrapolates from the latest encoding or loaded chunk, in constant time.
+  [[nodiscard]] virtual std::uint64_t estimate_encoded_size() const { return 0; }
+
   /// Divides the bag into `share_count` + 1 similar parts, and keeps one of them. A small bag gives fewer
   /// parts, and an oversized one more.
   virtual void split_shares(std::uint32_t share_count, std::vector<EncodedBag>& output) = 0;

@@ -50,7 +50,9 @@ class SearchBag final : public WorkerBag {
       const auto format = decoder.read<RecordFormat>();
       return load_records(format, decoder.get_remainder());
     }
-    bag_.merge(decoder.read<Bag>());
+    auto bag = decoder.read<Bag>();
+    record_entry_size(bag, chunk.size() - decoder.get_remainder().size());
+    bag_.merge(std::move(bag));
     if (kind == ChunkKind::bag_and_result) {
       const auto result = std::make_unique<Result>();
       decoder.read_into(*result);
@@ -68,6 +70,7 @@ class SearchBag final : public WorkerBag {
   }
 
   [[nodiscard]] bool is_empty() const override { return bag_.size() == 0; }
+  [[nodiscard]] std::uint64_t estimate_encoded_size() const override { return bag_.size() * entry_size_; }
 
   void split_shares(std::uint32_t share_count, std::vector<EncodedBag>& output) override {
     const std::size_t old_count = output.size();
@@ -195,9 +198,13 @@ class SearchBag final : public WorkerBag {
     }
   }
 
+  void record_entry_size(const Bag& bag, std::size_t encoded_size) {
+    entry_size_ = std::max<std::size_t>(1, encoded_size / std::max<std::size_t>(1, bag.size()));
+  }
+
   EncodedBag encode_bag(const Bag& bag) {
     EncodedBag encoded = encode_chunk(bag);
-    entry_size_ = std::max<std::size_t>(1, encoded.bytes.size() / bag.size());
+    record_entry_size(bag, encoded.bytes.size());
     return encoded;
   }
 
@@ -317,7 +324,7 @@ class SearchBag final : public WorkerBag {
   Bag bag_{};
   WorkerResult<Result> result_;
   std::size_t released_task_count_ = 0;
-  std::size_t entry_size_ = 32;  ///< Encoded bytes per entry in the last encoded bag.
+  std::size_t entry_size_ = 32;  ///< Encoded bytes per entry in the last encoded or loaded bag.
 };
 
 }  // namespace lifeline::detail
