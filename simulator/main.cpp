@@ -143,6 +143,7 @@ void add_sweep_options(CLI::App& command, SweepArguments& arguments) {
   command.add_option("--threads", arguments.thread_count)->check(CLI::Range(1, 1024));
   command.add_flag("--large-results", arguments.options.has_large_results,
                    "Stage checkpoints and collect results in parts in every seed");
+  command.add_flag("--keys", arguments.options.has_keys, "Spawn tasks by key in every seed");
   add_trace_option(command, arguments.options.trace_level)->excludes(count);
 }
 

@@ -30,6 +30,9 @@ constexpr std::uint64_t max_solution_count = 500;
 constexpr std::uint64_t large_output_seed_period = 3;
 constexpr std::size_t large_output_size = piece_bytes + 40'000;
 
+/// In these seeds, half of the tasks belong to keys.
+constexpr std::uint64_t key_seed_period = 5;
+
 struct RandomPlan {
   ClusterSettings cluster;
   ProcessMix mix;
@@ -78,6 +81,17 @@ Workload draw_workload(Random& random, const RandomPlan& plan) {
     workload.long_task_duration = random.draw_log_uniform_duration(100ms, 10s);
   }
   return workload;
+}
+
+void draw_closure(Random& random, Workload& workload) {
+  std::uint64_t task_count = 0;
+  for (std::uint64_t& count : workload.phase_task_counts) {
+    count = (count + 1) / 2;
+    task_count += count;
+  }
+  workload.key_count = random.draw_element({1, 5, 20, 60});
+  workload.tasks_per_key = 1 + (task_count / workload.phase_task_counts.size() / workload.key_count);
+  workload.key_fanout = random.draw_element({1, 2, 5});
 }
 
 RandomPlan draw_plan(Random& random) {
@@ -199,6 +213,9 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   if (seed % large_problem_seed_period == 0) {
     workload.problem_padding = SharedBytes(Bytes(large_problem_size, '\0'));
   }
+  if (options.has_keys || (seed % key_seed_period == 0 && workload.padding_size == 0)) {
+    draw_closure(random, workload);
+  }
   const bool has_solutions = seed % solution_seed_period == 0;
   workload.solution_period =
       has_solutions ? 1 + (workload.get_all_tasks().get_size() / max_solution_count) : 0;
@@ -214,6 +231,7 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     workload.input_padding_size = workload.result_padding_size = large_output_size;
   }
   if (seed % (4 * large_output_seed_period) == 0) {
+    workload.key_count = 0;
     workload.shares_inputs = false;  // Only a phase of one task may have such an input.
     workload.phase_task_counts = {workload.phase_task_counts.front(), 1, 1, 1, 1};
   }

@@ -35,7 +35,7 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
 
 RunStatus Simulation::finish_run() {
   const Workload& workload = cluster_.get_settings().workload;
-  const Duration sequential_time = workload.get_duration(workload.get_all_tasks());
+  const Duration sequential_time = workload.get_duration({0, workload.count_tasks()});
   const Time deadline =
       std::max(cluster_.get_time(), faults_.get_budget().get_last_fault_end_time()) + sequential_time + 300s;
   while (!cluster_.run_until([this] { return cluster_.get_live_processes().empty(); }, 1s)) {

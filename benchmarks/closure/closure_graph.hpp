@@ -9,7 +9,7 @@ namespace closure {
 
 struct Graph {
   std::uint64_t state_count = 0;
-  /// If positive, the states form levels of this width, and every edge leads to the next level.
+  /// If positive, the states form levels of this width, and edges lead to the next level.
   std::uint64_t level_width = 0;
   /// Two of the four edges then lead to state k with a probability of about 1 / k.
   bool is_zipf = false;
@@ -29,12 +29,14 @@ struct Graph {
     const std::uint64_t bits = mix_bits(state + 1);
     const std::uint64_t width = level_width > 0 ? level_width : state_count;
     const std::uint64_t first_target = level_width > 0 ? state - (state % width) + width : 0;
-    // The first two edges form a binary tree in the first level, and then lead straight on.
+    // Two edges form a binary tree in the first level. In a graph with levels, the third leads straight on.
     const std::uint64_t child = (2 * state) + 1;
+    const std::uint64_t other_target = first_target + draw_target(std::rotl(bits, 32), width);
     for (const std::uint64_t target :
-         {child < width ? child : state + width, child + 1 < width ? child + 1 : state + width,
-          first_target + draw_target(bits, width), first_target + draw_target(std::rotl(bits, 32), width)}) {
-      visit(target < state_count ? target : scale_bits(mix_bits(target ^ bits), width));
+         {child < width ? child : first_target + scale_bits(bits << 16U, width),
+          child + 1 < width ? child + 1 : first_target + scale_bits(bits << 24U, width),
+          level_width > 0 ? state + width : other_target, first_target + draw_target(bits, width)}) {
+      visit(target < state_count ? target : 0);
     }
   }
 

@@ -64,7 +64,9 @@ void LivenessChecker::on_view(const View& view) {
   for (const ShardConfig& shard : view.shards) {
     has_size_changed |= std::exchange(shard_sizes_[shard.id], shard.memory_bytes) != shard.memory_bytes;
   }
-  if (members_ != view.members || (has_small_member && has_size_changed)) {
+  const bool creates_key_pool = std::ranges::count(view.shards, ShardKind::keys, &ShardConfig::kind) > 0 &&
+                                !std::exchange(has_key_pool_, true);
+  if (members_ != view.members || creates_key_pool || (has_small_member && has_size_changed)) {
     members_ = view.members;
     last_membership_change_time_ = cluster_->get_time();
   }

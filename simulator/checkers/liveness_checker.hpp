@@ -55,6 +55,7 @@ class LivenessChecker final : public Observer {
   std::map<ShardId, std::uint64_t> shard_sizes_;
   std::map<ShardId, Time> retirement_times_;  ///< Plus the time for which the deletion had to wait.
   /// The run loads a snapshot, or its leavers or workers wait for one.
+  bool has_key_pool_ = false;
   bool is_waiting_for_disk_ = false;
   Time disk_wait_end_time_{};
   Time end_time_ = never;  ///< Of the run.

@@ -111,7 +111,7 @@ void MembershipChecker::check_outcome(const View& view) const {
       const ValueHandle result{.inline_bytes = view.outcome.text, .id = view.outcome.result_id};
       check_property(result == ValueStore().add_value(SharedBytes(expected)).get_handle(), "exact result",
                      "the result is {}, expected {:.100}", result.id ? "a large value" : text, expected);
-      const std::uint64_t task_count = cluster_->get_settings().workload.get_all_tasks().get_size();
+      const std::uint64_t task_count = cluster_->get_settings().workload.count_tasks();
       check_property(view.outcome.statistics.task_count == task_count, "exact result",
                      "the statistics count {} tasks, expected {}", view.outcome.statistics.task_count,
                      task_count);

@@ -1,15 +1,25 @@
 #include "checkers/shard_state.hpp"
 
 #include "core/check.hpp"
+#include "keys/key_machine.hpp"
 #include "lifeline/detail/codec.hpp"
+#include "model/model_keys.hpp"
 #include "tasks/task_machine.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
 
+TaskSum sum_ranges(const std::vector<TaskRange>& ranges) {
+  TaskSum sum;
+  for (const TaskRange range : ranges) {
+    sum += compute_task_sum(range);
+  }
+  return sum;
+}
+
 TaskSum sum_chunk(const Chunk& chunk, const Workload& workload) {
   // The sequence number of a root chunk is the index of its phase.
-  return compute_task_sum(workload.decode_chunk(chunk.bytes.get_view(), chunk.id.sequence));
+  return sum_ranges(list_chunk_tasks(workload, chunk.bytes.get_view(), chunk.id.sequence));
 }
 
 std::uint64_t find_count(const ShardState::ChannelCounts& counts, ShardId peer) {
@@ -55,6 +65,29 @@ void add_undelivered_payloads(const ShardStates& shards, ShardId source, TaskSum
   }
 }
 
+void read_task_shard(const TaskMachine& machine, const Workload& workload, ShardState& state) {
+  state.started_phase_count = machine.get_summary().started_phase_count;
+  const PartialResult& result = machine.get_result();
+  state.result_phase_index = result.get_phase_index();
+  state.completed_tasks = decode_task_sum(result.encode_value(state.result_phase_index));
+  for (const auto& [source, fragment] : result.list_fragments()) {
+    if (fragment.index == 0) {
+      state.started_results[source] = decode_task_sum(fragment.bytes.get_view());
+    }
+  }
+  for (const auto& [id, chunk] : machine.get_chunks()) {
+    state.pending_tasks += sum_chunk(chunk, workload);
+  }
+}
+
+void read_key_partition(const KeyMachine& machine, const Workload& workload, ShardState& state) {
+  state.result_phase_index = machine.get_summary().phase_index;
+  state.keyed_tasks = sum_key_tasks(workload, machine.list_blocks());
+  for (const RecordBlock& block : machine.get_pending_records().get_blocks()) {
+    state.pending_tasks += sum_ranges(list_record_tasks(workload, block.format, block.bytes.get_view()));
+  }
+}
+
 }  // namespace
 
 std::vector<NodeId> list_holders(const ShardConfig& config) {
@@ -71,21 +104,12 @@ ShardState read_shard_state(const Replica& replica, const Workload& workload,
   ShardState state{.index = replica.get_last_index(),
                    .sent_counts = {channels.sent_counts.begin(), channels.sent_counts.end()},
                    .received_counts = {channels.received_counts.begin(), channels.received_counts.end()}};
-  const auto* machine = dynamic_cast<const TaskMachine*>(&replica.get_machine());
-  if (machine == nullptr) {
+  if (const auto* machine = dynamic_cast<const TaskMachine*>(&replica.get_machine())) {
+    read_task_shard(*machine, workload, state);
+  } else if (const auto* partition = dynamic_cast<const KeyMachine*>(&replica.get_machine())) {
+    read_key_partition(*partition, workload, state);
+  } else {
     return state;
-  }
-  state.started_phase_count = machine->get_summary().started_phase_count;
-  const PartialResult& result = machine->get_result();
-  state.result_phase_index = result.get_phase_index();
-  state.completed_tasks = decode_task_sum(result.encode_value(state.result_phase_index));
-  for (const auto& [source, fragment] : result.list_fragments()) {
-    if (fragment.index == 0) {
-      state.started_results[source] = decode_task_sum(fragment.bytes.get_view());
-    }
-  }
-  for (const auto& [id, chunk] : machine->get_chunks()) {
-    state.pending_tasks += sum_chunk(chunk, workload);
   }
   for (const auto& [target, items] : channels.outboxes) {
     if (!is_task_shard(target)) {
@@ -102,6 +126,7 @@ TaskSum check_conservation(const ShardStates& shards, const Workload& workload, 
                            ShardId starting_shard, std::string_view property) {
   TaskSum completed;
   TaskSum total;
+  TaskSum expected;
   for (const auto& [id, shard] : shards) {
     for (const auto& [source, received_count] : shard.received_counts) {
       const auto sender = shards.find(source);
@@ -112,12 +137,13 @@ TaskSum check_conservation(const ShardStates& shards, const Workload& workload, 
     }
     completed += shard.result_phase_index == phase_index ? shard.completed_tasks : TaskSum();
     total += shard.pending_tasks;
+    expected += shard.result_phase_index == phase_index ? shard.keyed_tasks : TaskSum();
     add_undelivered_payloads(shards, id, total, completed);
   }
   total += completed;
   const bool has_started =
       !shards.contains(starting_shard) || shards.at(starting_shard).started_phase_count > phase_index;
-  const TaskSum expected = has_started ? compute_task_sum(workload.get_phase_range(phase_index)) : TaskSum();
+  expected += has_started ? compute_task_sum(workload.get_phase_range(phase_index)) : TaskSum();
   check_property(total.count >= expected.count, property, "{} of the {} tasks of phase {} are lost",
                  expected.count - total.count, expected.count, phase_index);
   check_property(total == expected, property,
@@ -132,11 +158,13 @@ ShardStates read_snapshot_states(const StoredSnapshot& snapshot, const Workload&
   ShardStates states;
   const std::vector<ShardConfig>& shards = snapshot.state.shards;
   for (const ShardConfig& shard : shards) {
-    if (shard.kind != ShardKind::tasks) {
+    if (shard.kind == ShardKind::objects) {
       states[shard.id] = {};
       continue;
     }
-    Replica replica(std::make_unique<TaskMachine>(application));
+    Replica replica(shard.kind == ShardKind::keys
+                        ? std::unique_ptr<ShardMachine>(std::make_unique<KeyMachine>())
+                        : std::make_unique<TaskMachine>(application));
     for (const Bytes& piece : snapshot.pieces.at(shard.id)) {
       replica.restore_piece(piece);
     }

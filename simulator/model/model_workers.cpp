@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "core/check.hpp"
 #include "lifeline/detail/codec.hpp"
+#include "model/model_keys.hpp"
 
 namespace lifeline::detail::simulator {
 
@@ -95,6 +97,15 @@ Progress ModelWorkers::collect_progress() {
   return progress;
 }
 
+RecordBlocks ModelWorkers::take_key_records() {
+  RecordBlocks blocks = chunk_pool_.take_key_records();
+  notified_load_.has_key_records = false;
+  if (context_->intercept_key_records) {
+    context_->intercept_key_records(blocks);
+  }
+  return blocks;
+}
+
 void ModelWorkers::stop() {
   is_stopped_ = true;
   request_publication();
@@ -105,6 +116,7 @@ WorkerLoad ModelWorkers::get_load() const {
           .available_chunk_count = chunk_pool_.get_available_count(),
           .needs_work = needs_work_ && !is_stopped_,
           .has_published = unpublished_worker_count_ == 0,
+          .has_key_records = chunk_pool_.get_key_record_size() > 0,
           .is_ordered = chunk_pool_.is_ordered()};
 }
 
@@ -139,6 +151,7 @@ bool ModelWorkers::advance_tasks() {
   const WorkerLoad previous = std::exchange(notified_load_, load);
   return load.needs_work != previous.needs_work || load.is_idle() != previous.is_idle() ||
          (load.has_published && !previous.has_published) ||
+         (load.has_key_records && !previous.has_key_records) ||
          (thief_worker_count_ > 0 && chunk_pool_.get_available_count() > previous_available_count);
 }
 
@@ -208,10 +221,29 @@ void ModelWorkers::assign_chunks() {
   for (std::uint32_t index = 0;
        index < workers_.size() && !is_stopped_ && chunk_pool_.get_available_count() > 0; ++index) {
     if (!workers_[index].bag) {
-      const BytesView bytes = chunk_pool_.take_chunk(index).bytes.get_view();
-      start_bag(workers_[index], context_->workload->decode_chunk(bytes, phase_index_), get_time());
+      start_chunk(index);
     }
   }
+}
+
+/// A bag is one range, so a worker releases the other ranges of a chunk of key records at once.
+void ModelWorkers::start_chunk(std::uint32_t worker_index) {
+  const BytesView bytes = chunk_pool_.take_chunk(worker_index).bytes.get_view();
+  const std::vector<TaskRange> ranges = list_chunk_tasks(*context_->workload, bytes, phase_index_);
+  start_bag(workers_[worker_index], ranges.empty() ? TaskRange() : ranges.front(), get_time());
+  if (ranges.size() > 1) {
+    Publication publication{.held_chunk = make_chunk(ranges.front())};
+    for (const TaskRange range : ranges | std::views::drop(1)) {
+      publication.released_chunks.push_back(make_chunk(range));
+    }
+    chunk_pool_.publish(worker_index, std::move(publication));
+  }
+}
+
+Chunk ModelWorkers::make_chunk(TaskRange range) const {
+  const Workload& workload = *context_->workload;
+  return {.bytes = SharedBytes(workload.encode_chunk(range)),
+          .priority = workload.is_ordered ? range.begin + 1 : 0};
 }
 
 void ModelWorkers::publish_bag(Worker& worker) {
@@ -235,14 +267,11 @@ void ModelWorkers::publish_bag(Worker& worker) {
   worker = {};
 
   const Workload& workload = *context_->workload;
-  const auto make_chunk = [&](TaskRange range) {
-    return Chunk{.bytes = SharedBytes(workload.add_padding(encode(range))),
-                 .priority = workload.is_ordered ? range.begin + 1 : 0};
-  };
   Publication publication{.result_delta = workload.add_padding(encode(compute_task_sum(completed))),
                           .statistics = {.task_count = completed.get_size(),
                                          .busy_worker_ns = static_cast<std::uint64_t>(busy_time.count())}};
-  if (objects_ != nullptr) {
+  publication.key_records = spawn_key_records(workload, completed, phase_index_);
+  if (objects_ != nullptr && !workload.is_keyed(completed)) {
     publication.deferred_updates = objects_->run_tasks(completed, workload, *context_->random, get_time());
   }
   publication.solutions = workload.emit_solutions(completed);

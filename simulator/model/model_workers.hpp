@@ -37,6 +37,7 @@ class ModelWorkers final : public SimulatedWorkers {
     return chunk_pool_.get_latest_priority();
   }
   Progress collect_progress() override;
+  RecordBlocks take_key_records() override;
   void stop() override;
   [[nodiscard]] WorkerLoad get_load() const override;
 
@@ -64,6 +65,8 @@ class ModelWorkers final : public SimulatedWorkers {
   void set_request_flag(Worker& worker);
   void start_bag(Worker& worker, TaskRange bag, Time start_time);
   void assign_chunks();
+  void start_chunk(std::uint32_t worker_index);
+  [[nodiscard]] Chunk make_chunk(TaskRange range) const;
   void publish_bag(Worker& worker);
   void schedule_wakeup();
 

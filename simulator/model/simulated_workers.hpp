@@ -18,6 +18,8 @@ struct WorkContext {
   Random* random = nullptr;
   /// If set, may change each result of collect_progress(). For mutation tests.
   std::function<void(Progress&)> intercept_progress;
+  /// The same for take_key_records().
+  std::function<void(RecordBlocks&)> intercept_key_records;
 
   std::uint64_t executed_task_count = 0;  ///< Includes tasks whose result was lost.
   Time last_task_time{};                  ///< When the latest task ended.

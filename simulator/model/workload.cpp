@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "core/check.hpp"
-#include "lifeline/detail/codec.hpp"
+#include "lifeline/detail/key_record.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail::simulator {
@@ -64,7 +64,7 @@ TaskSum decode_task_sum(BytesView bytes) {
 
 Bytes Workload::emit_solutions(TaskRange range) const {
   Bytes lines;
-  if (solution_period > 0) {
+  if (solution_period > 0 && !is_keyed(range)) {
     const std::uint64_t first_task = (range.begin + solution_period - 1) / solution_period * solution_period;
     for (std::uint64_t task = first_task; task < range.end; task += solution_period) {
       lines += std::to_string(task) + '\n';
@@ -80,8 +80,8 @@ TaskRange Workload::get_phase_range(std::uint64_t phase_index) const {
   return {begin, begin + phase_task_counts.at(phase_index)};
 }
 
-TaskRange Workload::decode_chunk(BytesView bytes, std::uint64_t phase_index) const {
-  return bytes.empty() ? get_phase_range(phase_index) : Decoder(bytes).read<TaskRange>();
+Bytes Workload::encode_chunk(TaskRange range) const {
+  return add_padding(encode(ChunkKind::bag, range));
 }
 
 Duration Workload::get_duration(TaskRange range) const {
@@ -101,7 +101,11 @@ std::uint64_t Workload::find_running_task(TaskRange range, Duration elapsed) con
 
 std::string Workload::get_expected_result() const {
   const TaskRange range = shares_inputs ? get_all_tasks() : get_phase_range(phase_task_counts.size() - 1);
-  return format_result(compute_task_sum(range)) + std::string(result_padding_size, ' ');
+  TaskSum sum = compute_task_sum(range);
+  for (std::size_t index = 0; index < (shares_inputs ? phase_task_counts.size() : 1); ++index) {
+    sum += compute_task_sum(get_keyed_tasks());
+  }
+  return format_result(sum) + std::string(result_padding_size, ' ');
 }
 
 void ModelApplication::load_problem(BytesView problem) {

@@ -39,6 +39,8 @@ TaskSum compute_task_sum(TaskRange range);
 TaskSum decode_task_sum(BytesView bytes);
 
 struct Workload {
+  static constexpr std::uint64_t first_keyed_task = 1'000'000'000;
+
   std::vector<std::uint64_t> phase_task_counts{100'000};
   Duration task_duration = 276us;
   /// Every task whose index plus one is a multiple of this lasts `long_task_duration`. 0 means none.
@@ -59,6 +61,26 @@ struct Workload {
   /// Every task whose index is a multiple of this emits a line. 0 means none.
   std::uint64_t solution_period = 0;
 
+  /// Each phase also runs the tasks of this many keys. See model_keys.hpp.
+  std::uint64_t key_count = 0;
+  std::uint64_t tasks_per_key = 1;
+  std::uint64_t key_fanout = 2;  ///< With 1, the closure is long and thin.
+
+  [[nodiscard]] TaskRange get_key_range(std::uint64_t key) const {
+    return {first_keyed_task + (key * tasks_per_key), first_keyed_task + ((key + 1) * tasks_per_key)};
+  }
+  [[nodiscard]] TaskRange get_keyed_tasks() const {
+    return {first_keyed_task, get_key_range(key_count).begin};
+  }
+  [[nodiscard]] bool is_keyed(TaskRange range) const {
+    return key_count > 0 && range.begin >= first_keyed_task;
+  }
+
+  /// Of all phases, with their keys.
+  [[nodiscard]] std::uint64_t count_tasks() const {
+    return get_all_tasks().get_size() + (phase_task_counts.size() * get_keyed_tasks().get_size());
+  }
+
   [[nodiscard]] Bytes emit_solutions(TaskRange range) const;
 
   [[nodiscard]] Bytes add_padding(const Bytes& bytes) const { return bytes + Bytes(padding_size, '\0'); }
@@ -68,12 +90,12 @@ struct Workload {
   /// Phases have disjoint ranges, so a task that is counted in the wrong phase changes the checksum.
   [[nodiscard]] TaskRange get_phase_range(std::uint64_t phase_index) const;
 
+  /// Without those of keys.
   [[nodiscard]] TaskRange get_all_tasks() const {
     return {0, get_phase_range(phase_task_counts.size() - 1).end};
   }
 
-  /// Returns the range of a chunk, whose `bytes` are empty if it is the root of phase `phase_index`.
-  [[nodiscard]] TaskRange decode_chunk(BytesView bytes, std::uint64_t phase_index) const;
+  [[nodiscard]] Bytes encode_chunk(TaskRange range) const;
 
   /// Returns the time that one worker needs for `range`.
   [[nodiscard]] Duration get_duration(TaskRange range) const;

@@ -141,7 +141,7 @@ StudyResult run_study(const StudySettings& settings, std::ostream& output) {
   }
   const Workload& workload = settings.cluster.workload;
   const WorkContext& work = cluster.get_work_context();
-  const std::uint64_t task_count = workload.get_all_tasks().get_size();
+  const std::uint64_t task_count = workload.count_tasks();
   const double message_share = to_seconds(cluster.get_network().get_cpu_time()) /
                                (count_granted_seconds(cluster) * settings.cores_per_worker);
   // ModelWorkers are never preempted, so the share of the messages is applied afterwards.

@@ -17,7 +17,7 @@ TEST(ModelWorkers, UncollectedResultDeltasAreCombined) {
   application.load_problem(encode(workload));
   ModelWorkers workers(context, application, 1, nullptr);
   workers.reset(1);
-  workers.add_chunks({{.bytes = SharedBytes(encode(workload.get_all_tasks()))}});
+  workers.add_chunks({{.bytes = SharedBytes(workload.encode_chunk(workload.get_all_tasks()))}});
   for (int count = 0; count < 200; ++count) {
     workers.request_publication();
     events.run_next_event(events.get_time() + 2ms);

@@ -1,0 +1,174 @@
+// The named scenarios of rules R41 to R45: of all tasks that are spawned with one key, exactly one runs.
+#include <gmock/gmock.h>
+
+#include "core/check.hpp"
+#include "keys/key_routing.hpp"
+#include "replication/messages.hpp"
+#include "scenario.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+class KeyRules : public Scenario {
+ protected:
+  static constexpr std::uint64_t key_count = 300;
+
+  /// Each round has about `round_duration` of tasks for five nodes, nearly all of which belong to keys.
+  void start_closure(Duration round_duration = 4s, std::size_t round_count = 1) {
+    Workload& workload = get_settings().workload;
+    workload.phase_task_counts.assign(round_count, 100);
+    workload.key_count = key_count;
+    workload.tasks_per_key = 5 * ProcessSpec().worker_count * (round_duration / 1ms) / key_count;
+    start_nodes(5);
+  }
+
+  bool is_partition_append(const Packet& packet) {
+    const std::optional<Append> append = read_message<Append>(packet);
+    const ShardConfig* shard = append ? get_view().find_shard(append->target.shard) : nullptr;
+    return shard != nullptr && shard->kind == ShardKind::keys;
+  }
+
+  /// Returns a member that does not coordinate.
+  Process& get_other_node() { return get_cluster().get_process(get_view().voters.back()); }
+
+  /// Sends a copy of the next packet of `type` once the next round has begun.
+  void repeat_packet_in_next_round(MessageType type) {
+    const Packet packet = wait_for_packet([type](const Packet& next) { return next.get_type() == type; });
+    const std::uint64_t phase_index = get_view().phase.index;
+    wait_until([&] { return get_view().phase.index > phase_index; });
+    get_cluster().run_for(10ms);
+    get_cluster().get_network().send_packet(packet);
+  }
+
+  void expect_failure(const std::string& pattern) {
+    EXPECT_THAT([this] { finish_run(); },
+                testing::ThrowsMessage<CheckFailure>(testing::ContainsRegex(pattern)));
+  }
+};
+
+TEST_P(KeyRules, R41NoRecordIsAcknowledgedOrRunBeforeItsCommit) {
+  get_settings().job.checkpoint_interval = 100ms;
+  start_closure();
+  Process& primary = get_other_node();
+  block_packets([this, source = primary.get_endpoint()](
+                    const Packet& packet) { return packet.source == source && is_partition_append(packet); },
+                1s);
+  get_cluster().run_for(900ms);
+  EXPECT_GT(count_branch("duplicate_key_awaits_commit"), 0);
+  get_faults().crash_processes({&primary}, CloseMode::reset);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(KeyRules, R42ATaskWhoseRecordsAreLostIsRepeated) {
+  get_settings().job.checkpoint_interval = 100ms;
+  start_closure();
+  Process& sender = get_other_node();
+  block_packets(
+      [source = sender.get_endpoint()](const Packet& packet) {
+        return packet.source == source && packet.get_type() == MessageType::key_data;
+      },
+      1s);
+  get_cluster().run_for(900ms);
+  get_faults().crash_processes({&sender}, CloseMode::reset);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_GT(get_cluster().get_work_context().executed_task_count, get_settings().workload.count_tasks());
+}
+
+TEST_P(KeyRules, R42NoRoundEndsWhileRecordsAreInTransit) {
+  get_settings().workload.key_fanout = 1;
+  start_closure(2s);
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::key_data; }, 1500ms);
+  get_cluster().run_for(1400ms);
+  EXPECT_FALSE(get_view().has_ended());
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(KeyRules, R43ABatchOfAnEarlierRoundIsRefused) {
+  start_closure(1500ms, 2);
+  repeat_packet_in_next_round(MessageType::key_data);
+  wait_for_branch("outdated_key_batch_refused");
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(KeyRules, R43AReceiptOfAnEarlierRoundIsIgnored) {
+  start_closure(1500ms, 2);
+  repeat_packet_in_next_round(MessageType::key_receipt);
+  wait_for_branch("outdated_key_receipt_ignored");
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(KeyRules, R43ABatchOfAMemberWithoutATaskShardIsRefused) {
+  start_closure();
+  Process& sender = get_cluster().start_process({.worker_count = 0});
+  get_cluster().run_for(1s);
+  // No task spawns key 0 without a cost, so this record would win, and its tasks would run twice.
+  const RecordBlock block{RecordFormat::words, SharedBytes(encode(std::uint64_t{0}))};
+  const auto [primary, batch] = *KeyRouting(get_view()).route_blocks({block}).begin();
+  inject_message(sender, get_cluster().get_process(primary),
+                 KeyData{.stream = get_key_stream_id(get_view()), .batches = {batch}});
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(count_branch("rolled_back_key_batch_refused"), primary == sender.get_id() ? 0 : 1);
+}
+
+// The only wave of a later round visits most nodes before the root task has spawned its key.
+TEST_P(KeyRules, R44AWaveNoticesRecordsForPartitionsThatItHasVisited) {
+  Workload& workload = get_settings().workload;
+  workload.phase_task_counts.assign(20, 30);
+  workload.key_count = 1;
+  workload.tasks_per_key = 200;
+  start_nodes(5);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(KeyRules, R45ANewPrimaryKnowsAllKeys) {
+  start_closure(6s);
+  const std::uint64_t restored_count = count_branch("key_index_restored");
+  get_faults().crash_processes({&get_other_node()}, CloseMode::reset);
+  get_cluster().run_for(1s);
+  get_cluster().start_process();
+  get_faults().announce_leaves({&get_coordinator()});
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_GT(count_branch("key_index_restored"), restored_count);
+}
+
+// A partition captures before the records of a later view, which the sender's capture then does not rely on.
+TEST_P(KeyRules, R45ARestartFromASnapshotKnowsAllKeys) {
+  get_settings().job.snapshot_interval = 300ms;
+  start_closure();
+  get_cluster().run_for(1s);
+  get_faults().crash_processes(get_cluster().get_live_processes(), CloseMode::reset);
+  start_nodes(3);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_LT(get_cluster().get_work_context().executed_task_count, get_settings().workload.count_tasks());
+}
+
+TEST_P(KeyRules, AKeyThatRanTwiceIsCaught) {
+  start_closure();
+  // The record has no cost, unlike the others of key 4, so it wins too.
+  get_cluster().get_work_context().intercept_key_records = [](RecordBlocks& blocks) {
+    if (!blocks.empty()) {
+      blocks.push_back({RecordFormat::words, SharedBytes(encode(std::uint64_t{4}))});
+    }
+  };
+  expect_failure("^unique key: key 4 has won twice");
+}
+
+TEST_P(KeyRules, AKeyThatNeverRanIsCaught) {
+  start_closure(2s, 2);
+  get_cluster().get_work_context().intercept_key_records = [](RecordBlocks& blocks) {
+    for (RecordBlock& block : blocks) {
+      Bytes kept_records;
+      visit_records(block.format, block.bytes.get_view(), [&](const KeyRecord& record, BytesView encoding) {
+        kept_records += record.key == encode(key_count - 1) ? BytesView() : encoding;
+      });
+      block.bytes = SharedBytes(kept_records);
+    }
+    std::erase_if(blocks, [](const RecordBlock& block) { return block.bytes.empty(); });
+  };
+  expect_failure("^(early done|exact result)");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KeyRules, get_scenario_seeds());
+
+}  // namespace
+}  // namespace lifeline::detail::simulator
