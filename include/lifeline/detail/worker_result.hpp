@@ -16,12 +16,15 @@
 
 namespace lifeline::detail {
 
+template <typename T>
+concept HasCopyableMembers = requires { requires T::has_copyable_members; };
+
 /// Whether the assignment of a T compiles. A class with its own encoding may hide a container of move-only
 /// elements, for which std::is_copy_assignable is true nevertheless.
 template <typename T>
 inline constexpr bool is_known_copyable = !contains_type<T>([]<typename Part>() {
   return !std::is_copy_assignable_v<Part> ||
-         (is_user_encoding(get_encoding<Part>()) && !requires { requires Part::has_copyable_members; });
+         (is_user_encoding(get_encoding<Part>()) && !HasCopyableMembers<Part>);
 });
 
 /// Supplies a node with results in the identity state. It reuses their memory, since the page faults of a new
