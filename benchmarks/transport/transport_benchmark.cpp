@@ -13,7 +13,7 @@
 #include <list>
 #include <thread>
 
-#include "transport/tls.hpp"
+#include "transport/record_cipher.hpp"
 #include "transport/transport.hpp"
 
 namespace lifeline::detail {
@@ -22,25 +22,36 @@ namespace {
 using asio::ip::tcp;
 
 constexpr std::size_t small_size = 64;
+constexpr std::size_t bulk_thread_count = 4;
 constexpr int round_trip_count = 50'000;
 
 struct Timing {
   double wall_seconds = 0;
   double cpu_seconds = 0;
+  double thread_cpu_seconds = 0;  ///< Of the client's event loop.
 };
+
+double read_thread_cpu_seconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return to_seconds(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
+}
 
 template <typename Function>
 Timing measure_time(const Function& function) {
   const auto start_time = std::chrono::steady_clock::now();
   const std::clock_t start_clock = std::clock();
+  const double start_thread_seconds = read_thread_cpu_seconds();
   function();
   return {std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count(),
-          static_cast<double>(std::clock() - start_clock) / CLOCKS_PER_SEC};
+          static_cast<double>(std::clock() - start_clock) / CLOCKS_PER_SEC,
+          read_thread_cpu_seconds() - start_thread_seconds};
 }
 
 void print_cost(std::string_view name, Timing timing, double count) {
-  fmt::print("{:<52}{:>9.2f} us{:>9.2f} us CPU\n", name, timing.wall_seconds / count * 1e6,
-             timing.cpu_seconds / count * 1e6);
+  fmt::print("{:<52}{:>9.2f} us{:>9.2f} us CPU{:>9.2f} us CPU of the client thread\n", name,
+             timing.wall_seconds / count * 1e6, timing.cpu_seconds / count * 1e6,
+             timing.thread_cpu_seconds / count * 1e6);
 }
 
 /// A socket that waits in epoll, as any event loop must, or else in recv.
@@ -111,23 +122,25 @@ class EchoServer {
 
  private:
   asio::io_context io_context_{1};
-  Transport transport_{
-      io_context_, {.token = "benchmark"}, {.on_message = [this](const Address& source, BytesView) {
-        transport_.send(source, Bytes(small_size, 'x'), Lane::control);
-      }}};
+  Transport transport_{io_context_,
+                       {.token = "benchmark", .bulk_thread_count = bulk_thread_count},
+                       {.on_message = [this](const Address& source, BytesView) {
+                         transport_.send(source, Bytes(small_size, 'x'), Lane::control);
+                       }}};
   Address address_ = transport_.listen("127.0.0.1:0", "127.0.0.1");
   std::jthread thread_{[this] { io_context_.run(); }};
 };
 
 class Client {
  public:
-  /// Sends `count` messages of `size` bytes, with at most `window` unanswered.
-  Timing exchange_messages(const Address& address, std::size_t size, int window, int count) {
+  /// Sends `count` messages of `size` bytes, to each of `addresses` in turn, with at most `window`
+  /// unanswered.
+  Timing exchange_messages(const std::vector<Address>& addresses, std::size_t size, int window, int count) {
     int unsent_count = count;
     int unanswered_count = count;
     const auto send_next = [&] {
       if (unsent_count-- > 0) {
-        transport_.send(address, Bytes(size, 'x'), Lane::data);
+        transport_.send(addresses[unsent_count % addresses.size()], Bytes(size, 'x'), Lane::data);
       }
     };
     on_reply_ = [&] {
@@ -151,7 +164,7 @@ class Client {
   asio::io_context io_context_{1};
   std::function<void()> on_reply_;
   Transport transport_{io_context_,
-                       {.token = "benchmark", .redial_interval = {}},
+                       {.token = "benchmark", .redial_interval = {}, .bulk_thread_count = bulk_thread_count},
                        {.on_message = [this](const Address&, BytesView) { on_reply_(); }}};
 };
 
@@ -167,12 +180,12 @@ Timing measure_tls_records(std::size_t size, int count) {
     session->continue_handshake(input);
   }
   const Bytes message(size, 'x');
-  std::vector<char> plaintext(16384);
+  RecordCipher sender(client, TlsRole::client);
+  RecordCipher receiver(server, TlsRole::client);
   return measure_time([&] {
     for (int index = 0; index < count; ++index) {
-      client.write_record(message);
-      BytesView input = wire;
-      server.read_record(input, plaintext);
+      sender.encrypt_record(message, wire);
+      receiver.decrypt_record(wire);
       wire.clear();
     }
   });
@@ -198,6 +211,14 @@ void print_memory_per_connection() {
              (mallinfo2().uordblks - initial_size) / (2 * connection_count));
 }
 
+/// Sends 2 GiB.
+Timing measure_fan_out(Client& client) {
+  const std::array<EchoServer, 8> servers;
+  std::vector<Address> addresses;
+  std::ranges::transform(servers, std::back_inserter(addresses), &EchoServer::get_address);
+  return client.exchange_messages(addresses, std::size_t{32} << 10U, 512, 1 << 16U);
+}
+
 void run_round() {
   const EchoServer server;
   const Address& address = server.get_address();
@@ -206,7 +227,7 @@ void run_round() {
   print_cost("connect, handshake and first round trip", measure_time([&] {
                for (int index = 0; index < handshake_count; ++index) {
                  client.disconnect(address);
-                 client.exchange_messages(address, small_size, 1, 1);
+                 client.exchange_messages({address}, small_size, 1, 1);
                }
              }),
              handshake_count);
@@ -214,18 +235,19 @@ void run_round() {
              round_trip_count);
   print_cost("round trip, raw TCP, epoll", measure_raw(true, small_size, 1, round_trip_count),
              round_trip_count);
-  print_cost("round trip, transport", client.exchange_messages(address, small_size, 1, round_trip_count),
+  print_cost("round trip, transport", client.exchange_messages({address}, small_size, 1, round_trip_count),
              round_trip_count);
   print_cost("request and reply, transport, 1,000 pipelined",
-             client.exchange_messages(address, small_size, 1000, 2'000'000), 2'000'000);
+             client.exchange_messages({address}, small_size, 1000, 2'000'000), 2'000'000);
   print_cost("TLS alone, encrypt and decrypt 64 bytes", measure_tls_records(small_size, 200'000), 200'000);
   constexpr std::size_t mebibyte = std::size_t{1} << 20U;
   print_cost("1 MiB, TLS alone, encrypt and decrypt", measure_tls_records(16384, 64 * 256), 256);
   print_cost("1 MiB, raw TCP", measure_raw(true, mebibyte, 1024, 1), 1024);
-  print_cost("1 MiB, transport, messages of 1 MiB", client.exchange_messages(address, mebibyte, 8, 1024),
+  print_cost("1 MiB, transport, messages of 1 MiB", client.exchange_messages({address}, mebibyte, 8, 1024),
              1024);
+  print_cost("1 MiB, transport, messages of 32 KiB to 8 peers", measure_fan_out(client), 2048);
   print_cost("1 MiB, transport, one message of 1 GiB",
-             client.exchange_messages(address, std::size_t{1} << 30U, 1, 1), 1024);
+             client.exchange_messages({address}, std::size_t{1} << 30U, 1, 1), 1024);
   fmt::print("\n");
 }
 

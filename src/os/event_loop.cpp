@@ -25,8 +25,8 @@ void EventLoop::wait_for_next_notification() {
   notifications_.async_read_some(asio::buffer(&notification_count_, sizeof(notification_count_)),
                                  [this](std::error_code error, std::size_t /*size*/) {
                                    if (!error) {
-                                     schedule_poll();
                                      wait_for_next_notification();
+                                     poll_soon();
                                    }
                                  });
 }
@@ -35,20 +35,34 @@ void EventLoop::schedule_poll() {
   if (!std::exchange(is_poll_scheduled_, true)) {
     asio::post(io_context_, [this] {
       is_poll_scheduled_ = false;
-      set_timer(poll_());
-      measure_pause();
+      run_poll();
     });
   }
 }
 
 /// Reading the CPU clock is a system call, so polls in quick succession share one sample.
-void EventLoop::measure_pause() {
+void EventLoop::measure_pause(Time now) {
   constexpr Duration min_sample_interval = std::chrono::milliseconds(1);
-  if (const Time now = get_monotonic_time(); now - sample_time_ >= min_sample_interval) {
+  if (now - sample_time_ >= min_sample_interval) {
     sample_time_ = now;
     const Duration previous_cpu_time = std::exchange(sampled_cpu_time_, get_thread_cpu_time());
     longest_pause_ = std::max(longest_pause_, sampled_cpu_time_ - previous_cpu_time);
   }
+}
+
+void EventLoop::poll_soon() {
+  constexpr Duration min_idle_duration = std::chrono::microseconds(20);
+  if (!is_poll_scheduled_ && get_monotonic_time() - last_poll_end_time_ >= min_idle_duration) {
+    run_poll();
+  } else {
+    schedule_poll();
+  }
+}
+
+void EventLoop::run_poll() {
+  set_timer(poll_());
+  last_poll_end_time_ = get_monotonic_time();
+  measure_pause(last_poll_end_time_);
 }
 
 /// Never postpones the timer: an early poll is cheaper than a system call after every poll.
@@ -61,7 +75,7 @@ void EventLoop::set_timer(Time time) {
   timer_.async_wait([this](std::error_code error) {
     if (!error) {
       timer_time_ = never;
-      schedule_poll();
+      poll_soon();
     }
   });
 }

@@ -23,6 +23,10 @@ class EventLoop {
   /// Queues one poll behind the handlers that are ready now, however often it is called before then.
   void schedule_poll();
 
+  /// Polls at once if the loop was idle, which saves a system call and lets the poll's messages share packets
+  /// with the handler's. A busy loop only schedules the poll, so that it serves many events.
+  void poll_soon();
+
   /// Runs handlers until stop_running(), and propagates their exceptions. May be called again.
   void run_handlers();
   void stop_running() { io_context_.stop(); }
@@ -32,8 +36,9 @@ class EventLoop {
   [[nodiscard]] Duration get_longest_pause() const { return longest_pause_; }
 
  private:
-  void measure_pause();
+  void measure_pause(Time now);
   void wait_for_next_notification();
+  void run_poll();
   void set_timer(Time time);
 
   std::function<Time()> poll_;
@@ -45,6 +50,7 @@ class EventLoop {
   Time sample_time_{};
   Duration sampled_cpu_time_{};
   Duration longest_pause_{};
+  Time last_poll_end_time_{};
   bool is_poll_scheduled_ = false;
 };
 

@@ -20,8 +20,13 @@ namespace {
 constexpr Duration close_timeout = std::chrono::milliseconds(250);
 /// For the copies of a large result that tools have asked for: 10 MB/s.
 constexpr Duration close_timeout_per_result_byte = std::chrono::nanoseconds(100);
-/// Reading the transport's counters takes time in proportion to its peers, so not every poll does it.
-constexpr Duration connection_sample_interval = std::chrono::milliseconds(10);
+
+/// A bulk thread encrypts 1 to 2 GB/s, and one worker seldom sends and receives over a quarter of that.
+std::size_t choose_bulk_thread_count() {
+  constexpr std::size_t max_thread_count = 8;
+  const std::size_t cpu_count = get_allowed_cpus().size();
+  return cpu_count < 2 ? 0 : std::clamp<std::size_t>(cpu_count / 4, 2, max_thread_count);
+}
 
 SessionEnd::Reason get_end_reason(ExitReason reason) {
   switch (reason) {
@@ -49,7 +54,8 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
       loop_([this] { return poll(); }),
       transport_(loop_.get_io_context(),
                  {.token = options_.token,
-                  .stall_timeout = context.get_settings().job.get_connection_stall_timeout()},
+                  .stall_timeout = context.get_settings().job.get_connection_stall_timeout(),
+                  .bulk_thread_count = choose_bulk_thread_count()},
                  make_transport_callbacks()),
       address_(
           start_listening(transport_, context.get_settings(), options_.contacts, options_.previous_address)),
@@ -93,6 +99,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
 
 TransportCallbacks RunSession::make_transport_callbacks() {
   return {.on_message = [this](const Address& source, BytesView message) { on_message(source, message); },
+          .on_batch_end = [this] { loop_.poll_soon(); },
           .on_connection_lost =
               [this](const Address& address) {
                 if (is_client_address(address)) {
@@ -235,7 +242,6 @@ void RunSession::update_identity() {
 }
 
 void RunSession::on_message(const Address& source, BytesView message) {
-  loop_.schedule_poll();
   if (!is_tool_message(message)) {
     node_.on_message(source, message);
     return;
@@ -383,11 +389,7 @@ Time RunSession::poll() {
     next_time = std::min(next_time, snapshot_monitor_.poll(now));
   }
   transport_.flush();
-  if (now >= next_connection_sample_time_) {
-    next_connection_sample_time_ = now + connection_sample_interval;
-    peak_connection_count_ =
-        std::max(peak_connection_count_, transport_.get_counters().open_connection_count);
-  }
+  peak_connection_count_ = std::max(peak_connection_count_, transport_.get_counters().open_connection_count);
   if (directory_agent_ && !end_) {
     if (const std::optional<DirectoryObservation> observation = directory_agent_->take_observation()) {
       on_observation(*observation, now);

@@ -139,7 +139,6 @@ class RunSession final : private Environment {
   Epoch identity_epoch_ = 0;  ///< Of the latest publish_membership().
   Epoch published_epoch_ = 0;
   std::uint64_t peak_connection_count_ = 0;
-  Time next_connection_sample_time_{};
   bool has_started_node_ = false;  ///< Node::found or Node::join was called.
   bool has_requested_leave_ = false;
   bool has_requested_suspension_ = false;

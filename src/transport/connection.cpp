@@ -77,16 +77,17 @@ void Connection::on_connected() {
     return;
   }
   phase_ = Phase::handshaking;
-  tls_.emplace(context_.tls, TlsRole::client, output_);
+  tls_.emplace(context_.tls, TlsRole::client, writer_.get_output());
   process_input({});
   write();
-  wait_for(Socket::wait_read, &Connection::on_readable);
+  wait_for_input();
 }
 
 void Connection::complete_handshake() {
   phase_ = Phase::established;
   was_established_ = true;
   ++context_.counters.established_connection_count;
+  delay_acknowledgements(socket_);
   if (is_permanent(hello_)) {
     enable_keepalive(socket_, keepalive_interval);
   }
@@ -103,9 +104,14 @@ void Connection::wait_for(Socket::wait_type condition, void (Connection::*handle
   });
 }
 
+void Connection::attach_queue(std::shared_ptr<SendQueue> queue) {
+  queue_ = std::move(queue);
+  queue_->set_writer(&writer_);
+}
+
 void Connection::begin_close() {
   if (phase_ == Phase::established) {
-    write_last_frame();
+    append_last_frame();
     write();
   }
 }
@@ -121,7 +127,9 @@ void Connection::abort() {
     enable_reset_on_close(socket_);
   }
   phase_ = Phase::closed;
-  queue_ = nullptr;
+  if (queue_) {
+    std::exchange(queue_, nullptr)->set_writer(nullptr);
+  }
   std::error_code ignored_error;
   socket_.close(ignored_error);  // NOLINT(bugprone-unused-return-value): it repeats `ignored_error`.
   tls_.reset();
@@ -157,10 +165,13 @@ void Connection::close_after_error(const std::error_code& error) {
   }
 }
 
-void Connection::close_after_bad_input(const std::exception& error) {
-  transmit_output();  // The TLS alert tells a dialer that its token is wrong.
+void Connection::close_after_bad_input(const std::string& cause) {
+  if (phase_ <= Phase::handshaking) {
+    // The TLS alert tells a dialer that its token is wrong.
+    record_output(writer_.write_socket(socket_.native_handle(), nullptr, SIZE_MAX));
+  }
   context_.counters.protocol_error_count += phase_ >= Phase::awaiting_hello ? 1 : 0;
-  close(was_established_ ? CloseCause::lost : CloseCause::authentication_failed, error.what());
+  close(was_established_ ? CloseCause::lost : CloseCause::authentication_failed, cause);
 }
 
 void Connection::on_tick() {
@@ -172,6 +183,10 @@ void Connection::on_tick() {
   const Duration idle_duration = std::exchange(idle_duration_, idle_duration_ + context_.tick_period);
   const TransportOptions& options = context_.options;
 
+  // The second tick after the last traffic follows the kernel's timer for acknowledgements.
+  if (was_established_ && idle_duration <= context_.tick_period) {
+    delay_acknowledgements(socket_);
+  }
   if (phase_ == Phase::established && !is_awaiting_writable_ &&
       std::exchange(is_watching_writability_, false)) {
     stop_watching_writability(socket_);
@@ -190,7 +205,8 @@ void Connection::on_tick() {
       ++context_.counters.idle_close_count;
       begin_close();
     }
-  } else if (tls_ && idle_duration >= options.stall_timeout && !std::exchange(has_fast_keepalive_, true)) {
+  } else if (phase_ >= Phase::handshaking && idle_duration >= options.stall_timeout &&
+             !std::exchange(has_fast_keepalive_, true)) {
     // Messages wait for the peer's answer, and nothing is in flight that would reveal a broken path.
     enable_keepalive(socket_, std::chrono::seconds(1));
   }
@@ -209,7 +225,7 @@ Duration Connection::get_handshake_timeout() const {
 }
 
 bool Connection::check_stall() {
-  if (acknowledged_size_ == written_size_) {
+  if (acknowledged_size_ == written_size_ || is_writing_in_bulk_) {
     return false;
   }
   const SendState state = get_send_state(socket_);

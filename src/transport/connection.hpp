@@ -3,7 +3,8 @@
 #include <optional>
 
 #include "transport/context.hpp"
-#include "transport/send_queue.hpp"
+#include "transport/record_reader.hpp"
+#include "transport/record_writer.hpp"
 #include "transport/socket.hpp"
 
 namespace lifeline::detail {
@@ -21,7 +22,8 @@ class ConnectionObserver {
   virtual void on_closed(Connection& connection, CloseCause cause, const std::string& detail) = 0;
 };
 
-/// One TCP connection with its TLS session.
+/// One encrypted TCP connection. While a bulk thread reads or writes, it owns `reader_` or `writer_`, and
+/// uses no other member.
 ///
 /// Closing by agreement: each side sends a close frame, at the latest in reply to the other's, and shuts down
 /// its sending direction once it has received one. So the end of the stream proves that the peer has read
@@ -56,7 +58,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void set_observer(ConnectionObserver& observer) { observer_ = &observer; }
 
   /// Makes `queue` the source of this connection's messages.
-  void attach_queue(SendQueue& queue) { queue_ = &queue; }
+  void attach_queue(std::shared_ptr<SendQueue> queue);
 
   /// Writes as much as the socket takes, up to a limit per turn, and continues when it is writable.
   void write();
@@ -92,23 +94,32 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void post_failure(const std::error_code& error);
   void close(CloseCause cause, const std::string& detail);
   void close_after_error(const std::error_code& error);
-  void close_after_bad_input(const std::exception& error);
+  void close_after_bad_input(const std::string& cause);
 
+  /// Runs `operation` on a bulk thread, and then `handler` on this one. Returns false if it cannot.
+  template <typename Outcome>
+  bool start_bulk_operation(std::function<Outcome(int descriptor)> operation,
+                            void (Connection::*handler)(const Outcome&));
+
+  void wait_for_input();
   void on_readable();
-  void process_input(BytesView input);
+  bool start_bulk_read();
+  void on_bulk_read(const FrameBatch& batch);
+  void record_input(std::size_t size);
+  void finish_read(const std::error_code& error);
+  void close_if_input_ended();
+  void process_input(std::span<char> input);
   bool continue_handshake(BytesView& input);
   void collect_client_hello(BytesView input);
-  void validate_frame(const Frame& frame);
   void process_frame(const Frame& frame);
+  void process_hello(BytesView payload);
   void complete_handshake();
 
+  void wait_for_space();
   void on_writable();
-  void write_frame(FrameKind kind, BytesView payload = {});
-  void write_last_frame();
-  void encrypt_record();
-  void encrypt_queued_messages();
-  bool transmit_output();
-  [[nodiscard]] bool has_queued_messages() const { return queue_ != nullptr && !queue_->empty(); }
+  void on_bulk_write(const WriteOutcome& outcome);
+  void record_output(const WriteOutcome& outcome);
+  void append_last_frame();
 
   bool check_stall();
   [[nodiscard]] Duration get_handshake_timeout() const;
@@ -118,13 +129,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Socket socket_;
   Phase phase_ = Phase::connecting;
   Hello hello_;
-  SendQueue* queue_ = nullptr;
+  std::shared_ptr<SendQueue> queue_;
 
-  Bytes client_hello_;  ///< Collected before a TLS session is allocated.
-  Bytes output_;        ///< Ciphertext that the socket has not yet taken.
-  std::optional<TlsSession> tls_;
-  FrameDecoder decoder_;
-  std::error_code write_error_;  ///< Reported when the read side sees the end of the stream.
+  Bytes client_hello_;    ///< Collected before a TLS session is allocated.
+  Bytes pending_frames_;  ///< Of the connection itself. They precede the messages that are still queued.
+  RecordWriter writer_;
+  std::optional<TlsSession> tls_;       ///< During the handshake.
+  std::optional<RecordReader> reader_;  ///< After the handshake.
+  std::error_code read_error_;          ///< Reported when no write is running.
+  std::error_code write_error_;         ///< Reported when the read side sees the end of the stream.
 
   Duration age_{};
   Duration idle_duration_{};   ///< Since the last byte was read or written.
@@ -132,11 +145,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::uint64_t handshake_size_ = 0;
   std::uint64_t written_size_ = 0;
   std::uint64_t acknowledged_size_ = 0;
+  std::size_t last_read_size_ = 0;
 
   bool is_dialer_ = false;
   bool was_established_ = false;
   bool is_awaiting_writable_ = false;
   bool is_watching_writability_ = false;  ///< See stop_watching_writability().
+  bool is_writing_in_bulk_ = false;
   bool is_draining_ = false;
   bool has_received_close_ = false;
   bool has_received_exit_ = false;

@@ -12,58 +12,121 @@ namespace {
 /// Limit for all that a peer sends before its handshake is complete. A real one sends about 400 bytes.
 constexpr std::size_t max_handshake_size = 2048;
 
-/// Messages are encrypted for one send() until this size is reached. Encrypted data cannot be overtaken.
-constexpr std::size_t target_write_size = 64 * 1024;
-
-/// After this many writes, other connections and timers get their turn.
-constexpr int max_writes_per_turn = 4;
+/// After this many bytes, other connections and timers get their turn.
+constexpr std::size_t max_turn_size = 256 * 1024;
+constexpr std::size_t max_bulk_turn_size = 1024 * 1024;
 
 }  // namespace
 
+template <typename Outcome>
+bool Connection::start_bulk_operation(std::function<Outcome(int descriptor)> operation,
+                                      void (Connection::*handler)(const Outcome&)) {
+  // The handler takes over the reference, so no bulk thread destroys a connection.
+  const bool is_posted = context_.bulk_threads.post_operation(
+      socket_.native_handle(), [self = shared_from_this(), operation = std::move(operation), handler,
+                                executor = context_.io_context.get_executor()](int descriptor) mutable {
+        asio::post(executor, [outcome = operation(descriptor), self = std::move(self), handler] {
+          if (self->phase_ != Phase::closed) {
+            self->context_.run_event([&] { (*self.*handler)(outcome); });
+          }
+        });
+      });
+  context_.counters.bulk_operation_count += is_posted ? 1 : 0;
+  return is_posted;
+}
+
 void Connection::on_readable() {
-  std::vector<char>& buffer = context_.receive_buffer;
-  const ssize_t size = recv(socket_.native_handle(), buffer.data(), buffer.size(), 0);
-  if (size > 0) {
-    context_.counters.received_bytes += size;
-    idle_duration_ = {};
-    process_input({buffer.data(), static_cast<std::size_t>(size)});
-  } else if (size == 0) {
-    // The kernel also reports `broken_pipe` for a reset that follows the peer's FIN.
-    close_after_error(write_error_ ? write_error_ : std::make_error_code(std::errc::broken_pipe));
-  } else if (errno != EAGAIN && errno != EINTR) {
-    close_after_error(get_last_error());
+  if (start_bulk_read()) {
+    return;
   }
-  // Replies leave before the system call that renews the wait.
-  context_.end_batch();
-  if (!output_.empty()) {
-    write();
+  // Emptying the socket can make the kernel send an acknowledgement, which a reply would carry for free. So
+  // the bytes stay there until they are handled. Those of a handshake do not, since a close would then be a
+  // reset.
+  const bool keeps_bytes = was_established_;
+  const ReceivedBytes received = receive_bytes(socket_.native_handle(), keeps_bytes ? MSG_PEEK : 0);
+  record_input(received.bytes.size());
+  if (!received.bytes.empty()) {
+    process_input(received.bytes);
   }
-  if (phase_ != Phase::closed) {
+  finish_read(received.error);
+  if (keeps_bytes && phase_ != Phase::closed && !received.bytes.empty()) {
+    read_error_ = discard_input(socket_, received.bytes.size());
+    close_if_input_ended();
+  }
+  wait_for_input();
+}
+
+void Connection::wait_for_input() {
+  if (phase_ != Phase::closed && !read_error_) {
     wait_for(Socket::wait_read, &Connection::on_readable);
   }
 }
 
-void Connection::process_input(BytesView input) {
-  BytesView record;
+bool Connection::start_bulk_read() {
+  return was_established_ && context_.bulk_threads.is_worthwhile(last_read_size_) &&
+         start_bulk_operation<FrameBatch>(
+             [this](int descriptor) { return reader_.value().read_batch(descriptor, max_bulk_turn_size); },
+             &Connection::on_bulk_read);
+}
+
+void Connection::on_bulk_read(const FrameBatch& batch) {
+  record_input(batch.received_size);
+  // The next batch is read while this one is handled.
+  const bool is_reading = batch.may_have_more && !batch.malformed_cause && start_bulk_read();
+  for (const auto& [kind, payload] : batch.frames) {
+    if (phase_ != Phase::closed) {
+      process_frame({kind, payload.get_view()});
+    }
+  }
+  if (batch.malformed_cause && phase_ != Phase::closed) {
+    close_after_bad_input(*batch.malformed_cause);
+  }
+  finish_read(batch.error);
+  if (!is_reading) {
+    wait_for_input();
+  }
+}
+
+void Connection::record_input(std::size_t size) {
+  last_read_size_ = size;
+  context_.counters.received_bytes += size;
+  idle_duration_ = size > 0 ? Duration{} : idle_duration_;
+}
+
+void Connection::finish_read(const std::error_code& error) {
+  read_error_ = error;
+  close_if_input_ended();
+  context_.end_batch();
+  if (!was_established_ || !pending_frames_.empty()) {
+    write();
+  }
+}
+
+// R30: the kernel reports a reset to one call only. If that was a write, a read then finds the end of the
+// stream, as after a FIN. A write gets `broken_pipe` for a reset that follows the peer's FIN.
+void Connection::close_if_input_ended() {
+  if (read_error_ && !is_writing_in_bulk_ && phase_ != Phase::closed) {
+    close_after_error(read_error_ == std::errc::broken_pipe && write_error_ ? write_error_ : read_error_);
+  }
+}
+
+void Connection::process_input(std::span<char> input) {
   while (phase_ != Phase::closed) {
     std::optional<Frame> frame;
     // Observers run outside the try block, because their own DecodeErrors say nothing about this connection.
     try {
-      if (phase_ <= Phase::handshaking && !continue_handshake(input)) {
-        return;
+      if (phase_ <= Phase::handshaking) {
+        BytesView unread_input(input.data(), input.size());
+        if (!continue_handshake(unread_input)) {
+          return;
+        }
+        input = input.last(unread_input.size());
       }
-      while (!(frame = decoder_.read_frame(record)) && !input.empty()) {
-        record = tls_->read_record(input, context_.received_record);
-      }
-      if (frame) {
-        validate_frame(*frame);
-      }
+      frame = reader_.value().read_frame(input);
     } catch (const TlsError& error) {
-      close_after_bad_input(error);
-      return;
+      close_after_bad_input(error.what());
     } catch (const DecodeError& error) {
-      close_after_bad_input(error);
-      return;
+      close_after_bad_input(error.what());
     }
     if (!frame) {
       return;
@@ -84,8 +147,11 @@ bool Connection::continue_handshake(BytesView& input) {
     }
     return false;
   }
+  writer_.set_cipher(RecordCipher(*tls_, is_dialer_ ? TlsRole::client : TlsRole::server));
+  reader_.emplace(RecordCipher(*tls_, is_dialer_ ? TlsRole::server : TlsRole::client));
+  tls_.reset();
   if (is_dialer_) {
-    write_frame(FrameKind::hello, encode(hello_));
+    append_frame(pending_frames_, FrameKind::hello, encode(hello_));
     complete_handshake();
   } else {
     phase_ = Phase::awaiting_hello;
@@ -104,7 +170,7 @@ void Connection::collect_client_hello(BytesView input) {
   }
   const Bytes record = std::exchange(client_hello_, {});
   BytesView unread_input = record;
-  tls_.emplace(context_.tls, TlsRole::server, output_);
+  tls_.emplace(context_.tls, TlsRole::server, writer_.get_output());
   tls_->continue_handshake(unread_input);
   if (!tls_->has_accepted_key()) {
     throw TlsError("the first record does not prove the key");
@@ -113,20 +179,13 @@ void Connection::collect_client_hello(BytesView input) {
   observer_->on_verified(*this);
 }
 
-void Connection::validate_frame(const Frame& frame) {
-  if ((frame.kind == FrameKind::hello) != (phase_ == Phase::awaiting_hello) || has_received_close_) {
-    throw DecodeError("frame is out of order");
-  }
-  if (frame.kind == FrameKind::hello) {
-    hello_ = decode_hello(frame.payload);
-  }
-}
-
 void Connection::process_frame(const Frame& frame) {
-  if (frame.kind == FrameKind::message) {
+  if ((frame.kind == FrameKind::hello) != (phase_ == Phase::awaiting_hello) || has_received_close_) {
+    close_after_bad_input("frame is out of order");
+  } else if (frame.kind == FrameKind::message) {
     observer_->on_message(frame.payload);
   } else if (frame.kind == FrameKind::hello) {
-    complete_handshake();
+    process_hello(frame.payload);
   } else {
     has_received_close_ = true;
     has_received_exit_ = frame.kind == FrameKind::exit;
@@ -135,99 +194,90 @@ void Connection::process_frame(const Frame& frame) {
   }
 }
 
+void Connection::process_hello(BytesView payload) {
+  try {
+    hello_ = decode_hello(payload);
+  } catch (const DecodeError& error) {
+    close_after_bad_input(error.what());
+    return;
+  }
+  complete_handshake();
+}
+
 void Connection::send_no_op() {
-  if (phase_ == Phase::established) {
-    write_frame(FrameKind::no_op);
+  if (phase_ == Phase::established && pending_frames_.empty()) {
+    append_frame(pending_frames_, FrameKind::no_op);
     write();
   }
 }
 
-void Connection::write_frame(FrameKind kind, BytesView payload) {
-  context_.outgoing_record.clear();
-  append_frame(context_.outgoing_record, kind, payload);
-  encrypt_record();
-}
-
-void Connection::write_last_frame() {
+void Connection::append_last_frame() {
   phase_ = Phase::closing;
   idle_duration_ = {};
-  write_frame(context_.is_closing ? FrameKind::exit : FrameKind::close);
-}
-
-void Connection::encrypt_record() {
-  try {
-    tls_->write_record(context_.outgoing_record);
-  } catch (const TlsError&) {
-    write_error_ = std::make_error_code(std::errc::protocol_error);
-    post_failure(write_error_);
-  }
-}
-
-void Connection::encrypt_queued_messages() {
-  if (phase_ != Phase::established) {
-    return;
-  }
-  while (has_queued_messages() && output_.size() < target_write_size && !write_error_) {
-    context_.outgoing_record.clear();
-    context_.counters.sent_message_count += queue_->fill_record(context_.outgoing_record);
-    encrypt_record();
-  }
-  if (is_draining_ && !has_queued_messages()) {
-    write_last_frame();
-  }
+  append_frame(pending_frames_, context_.is_closing ? FrameKind::exit : FrameKind::close);
 }
 
 void Connection::write() {
-  if (is_awaiting_writable_ || write_error_ || !tls_) {
+  if (is_awaiting_writable_ || is_writing_in_bulk_ || write_error_ || phase_ < Phase::handshaking ||
+      phase_ == Phase::closed) {
     return;
   }
-  if (output_.empty()) {
-    output_.swap(context_.spare_output);
+  const std::size_t queued_size = phase_ == Phase::established && queue_ ? queue_->get_byte_count() : 0;
+  if (phase_ == Phase::established && is_draining_ && queued_size == 0) {
+    append_last_frame();
   }
-  bool has_more = true;
-  for (int write_count = 0; has_more && write_count < max_writes_per_turn; ++write_count) {
-    encrypt_queued_messages();
-    if (!transmit_output()) {
-      break;
-    }
-    has_more = phase_ == Phase::established && has_queued_messages();
+  if (!pending_frames_.empty()) {
+    writer_.append_record(std::exchange(pending_frames_, {}));
   }
-  if (output_.empty()) {
-    if (output_.capacity() > context_.spare_output.capacity()) {
-      output_.swap(context_.spare_output);
-    }
-    Bytes().swap(output_);
+  is_writing_in_bulk_ = context_.bulk_threads.is_worthwhile(queued_size) &&
+                        start_bulk_operation<WriteOutcome>(
+                            [this, queue = queue_](int descriptor) {
+                              return writer_.write_socket(descriptor, queue.get(), max_bulk_turn_size);
+                            },
+                            &Connection::on_bulk_write);
+  if (is_writing_in_bulk_) {
+    return;
   }
-  if (has_more && !write_error_) {
-    is_awaiting_writable_ = true;
-    wait_for(Socket::wait_write, &Connection::on_writable);
+  const WriteOutcome outcome =
+      writer_.write_socket(socket_.native_handle(), queued_size > 0 ? queue_.get() : nullptr, max_turn_size);
+  record_output(outcome);
+  if (outcome.end != WriteOutcome::End::complete || (is_draining_ && phase_ == Phase::established)) {
+    wait_for_space();
   } else if (has_received_close_ && !std::exchange(is_shut_down_, true)) {
     shutdown(socket_.native_handle(), SHUT_WR);
+  }
+}
+
+void Connection::on_bulk_write(const WriteOutcome& outcome) {
+  is_writing_in_bulk_ = false;
+  record_output(outcome);
+  close_if_input_ended();
+  if (outcome.end == WriteOutcome::End::socket_full) {
+    wait_for_space();
+  } else {
+    write();
+  }
+}
+
+void Connection::record_output(const WriteOutcome& outcome) {
+  // After an error the socket is readable too, and on_readable() first delivers what the peer has sent.
+  write_error_ = outcome.error;
+  context_.counters.sent_message_count += outcome.message_count;
+  context_.counters.sent_bytes += outcome.sent_size;
+  written_size_ += outcome.sent_size;
+  idle_duration_ = outcome.sent_size > 0 ? Duration{} : idle_duration_;
+}
+
+void Connection::wait_for_space() {
+  if (phase_ != Phase::closed && !write_error_) {
+    is_awaiting_writable_ = true;
+    wait_for(Socket::wait_write, &Connection::on_writable);
   }
 }
 
 void Connection::on_writable() {
   is_awaiting_writable_ = false;
   write();
-}
-
-bool Connection::transmit_output() {
-  if (output_.empty()) {
-    return true;
-  }
-  const ssize_t size = send(socket_.native_handle(), output_.data(), output_.size(), MSG_NOSIGNAL);
-  if (size < 0) {
-    // The socket is now readable too, and on_readable() first delivers what the peer sent before it failed.
-    if (errno != EAGAIN && errno != EINTR) {
-      write_error_ = get_last_error();
-    }
-    return false;
-  }
-  context_.counters.sent_bytes += size;
-  written_size_ += size;
-  idle_duration_ = {};
-  output_.erase(0, size);
-  return output_.empty();
 }
 
 }  // namespace lifeline::detail

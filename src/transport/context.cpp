@@ -8,7 +8,6 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr std::size_t receive_buffer_size = 128 * 1024;
 constexpr int ticks_per_timeout = 8;
 
 Duration choose_tick_period(const TransportOptions& options) {
@@ -36,8 +35,7 @@ TransportContext::TransportContext(asio::io_context& io, TransportOptions transp
       tick_period(choose_tick_period(options)),
       max_socket_count(get_max_socket_count()),
       resolver(io),
-      receive_buffer(receive_buffer_size),
-      received_record(max_record_size) {
+      bulk_threads(options, counters, tick_period) {
   if (options.token.empty()) {
     throw std::invalid_argument("the job's token is empty");
   }

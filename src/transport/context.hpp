@@ -5,6 +5,7 @@
 #include <unordered_set>
 #include <vector>
 
+#include "transport/bulk_threads.hpp"
 #include "transport/frame.hpp"
 #include "transport/host_resolver.hpp"
 #include "transport/tls.hpp"
@@ -95,11 +96,7 @@ struct TransportContext {
   std::unordered_set<std::shared_ptr<Connection>> connections;  ///< All that are not closed.
   std::function<void()> on_event_end;  ///< Runs after the flush that ends each event.
 
-  // Scratch space that connections borrow, so that an idle connection holds no buffer.
-  std::vector<char> receive_buffer;
-  std::vector<char> received_record;
-  Bytes outgoing_record;
-  Bytes spare_output;
+  BulkThreads bulk_threads;
 
  private:
   void end_event();

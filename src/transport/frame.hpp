@@ -1,15 +1,15 @@
-// The plaintext of a connection. Each TLS record holds whole frames. A frame is one byte of FrameKind, two
+// The plaintext of a connection. Each record holds whole frames. A frame is one byte of FrameKind, two
 // bytes of payload size, and the payload.
 #pragma once
 
 #include <array>
 #include <optional>
 
+#include "transport/record_cipher.hpp"
 #include "transport/transport.hpp"
 
 namespace lifeline::detail {
 
-inline constexpr std::size_t max_record_size = 16384;  ///< The limit of TLS.
 inline constexpr std::size_t frame_header_size = 3;
 inline constexpr std::size_t lane_count = 2;
 
@@ -65,6 +65,11 @@ class FrameDecoder {
   /// message, and returns that. Returns nothing once `record` is empty. The payload is valid until the next
   /// call. Throws DecodeError on malformed input.
   std::optional<Frame> read_frame(BytesView& record);
+
+  /// Returns the payload of `frame`, which read_frame() has just returned. Only a small one is copied.
+  [[nodiscard]] SharedBytes retain_payload(const Frame& frame) const {
+    return completed_message_.empty() ? SharedBytes(Bytes(frame.payload)) : completed_message_;
+  }
 
  private:
   struct PartialMessage {

@@ -20,11 +20,11 @@ Peer::Peer(TransportContext& context, Address address)
     : context_(context), address_(std::move(address)), redial_timer_(context.io_context) {}
 
 bool Peer::enqueue_message(Bytes message, Lane lane, const Splices& splices) {
-  if (queue_.get_byte_count(lane) >= context_.options.max_queued_bytes ||
+  if (queue_->get_byte_count(lane) >= context_.options.max_queued_bytes ||
       (connections_.empty() && is_client_address(address_))) {
     return false;
   }
-  queue_.push(std::move(message), lane, splices);
+  queue_->push(std::move(message), lane, splices);
   mark_dirty();
   return true;
 }
@@ -40,12 +40,11 @@ void Peer::flush() {
   if (sender_ == nullptr) {
     sender_ = find_connection(Phase::established);
     if (sender_ != nullptr) {
-      queue_.rewind_partial_messages();
       sender_->attach_queue(queue_);
     }
   }
   if (context_.is_closing) {
-    if (queue_.empty()) {
+    if (queue_->empty()) {
       cancel_dials();
     }
     for (const auto& connection : connections_) {
@@ -54,7 +53,7 @@ void Peer::flush() {
   }
   if (sender_ != nullptr) {
     sender_->write();
-  } else if (!queue_.empty() && connections_.empty()) {
+  } else if (!queue_->empty() && connections_.empty()) {
     dial_when_allowed();
   }
 }
@@ -146,7 +145,7 @@ void Peer::on_closed(Connection& connection, CloseCause cause, const std::string
 void Peer::on_tick() {
   const bool is_only_connecting = std::ranges::all_of(
       connections_, [](const auto& connection) { return connection->get_phase() == Phase::connecting; });
-  if (!queue_.empty() && !connections_.empty() && is_only_connecting &&
+  if (!queue_->empty() && !connections_.empty() && is_only_connecting &&
       connections_.size() <= dials_per_stall_timeout &&
       connections_.back()->get_age() >= context_.options.stall_timeout / dials_per_stall_timeout) {
     dial_peer();
@@ -154,7 +153,7 @@ void Peer::on_tick() {
 }
 
 void Peer::drop_queue() {
-  context_.counters.dropped_message_count += queue_.clear();
+  context_.counters.dropped_message_count += queue_->clear();
 }
 
 bool Peer::keep_connection_open() {
@@ -175,7 +174,7 @@ void Peer::reset() {
 }
 
 bool Peer::is_unused() const {
-  return connections_.empty() && queue_.empty() && !is_dirty_ && !is_redial_scheduled_ &&
+  return connections_.empty() && queue_->empty() && !is_dirty_ && !is_redial_scheduled_ &&
          Clock::now() >= next_dial_time_;
 }
 

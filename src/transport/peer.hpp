@@ -37,7 +37,7 @@ class Peer final : public ConnectionObserver {
 
   /// Whether destroying this object would lose nothing.
   [[nodiscard]] bool is_unused() const;
-  [[nodiscard]] const SendQueue& get_queue() const { return queue_; }
+  [[nodiscard]] const SendQueue& get_queue() const { return *queue_; }
   [[nodiscard]] Connection* find_connection(Connection::Phase phase) const;
 
   void on_established(Connection& connection) override;
@@ -55,7 +55,7 @@ class Peer final : public ConnectionObserver {
 
   TransportContext& context_;
   const Address address_;
-  SendQueue queue_;
+  const std::shared_ptr<SendQueue> queue_ = std::make_shared<SendQueue>();
   std::vector<std::shared_ptr<Connection>> connections_;  ///< In order of creation.
   Connection* sender_ = nullptr;                          ///< The one to which `queue_` is attached.
   asio::steady_timer redial_timer_;

@@ -26,6 +26,7 @@ BytesView SendQueue::Message::get_segment(std::size_t offset) const {
 }
 
 void SendQueue::push(Bytes message, Lane lane, const Splices& splices) {
+  const std::scoped_lock lock(mutex_);
   LaneQueue& queue = lanes_[to_number(lane)];
   const auto get_address = [](const Splice& splice) { return splice.bytes.get_view().data(); };
   const auto is_duplicate = [&](const Message& queued) {
@@ -40,21 +41,28 @@ void SendQueue::push(Bytes message, Lane lane, const Splices& splices) {
   queue.messages.push_back({.bytes = std::move(message), .splices = splices, .size = size});
 }
 
-std::size_t SendQueue::fill_record(Bytes& record) {
+SendQueue::Progress SendQueue::fill_record(const RecordWriter* writer, Bytes& record) {
+  Message large_message;  // Its memory is released after the lock.
+  const std::scoped_lock lock(mutex_);
+  if (writer != writer_) {
+    return {};
+  }
   std::size_t completed_count = 0;
   for (const Lane lane : {Lane::control, Lane::data}) {
     LaneQueue& queue = lanes_[to_number(lane)];
     while (!queue.messages.empty()) {
       if (!frame_first_message(lane, record)) {
-        return completed_count;
+        return {.completed_count = completed_count, .has_more = true};
       }
       queue.byte_count -= sizeof(Bytes) + queue.messages.front().size;
-      queue.framed_size = 0;
+      if (std::exchange(queue.framed_size, 0) > 0) {
+        large_message = std::move(queue.messages.front());
+      }
       queue.messages.pop_front();
       ++completed_count;
     }
   }
-  return completed_count;
+  return {.completed_count = completed_count};
 }
 
 bool SendQueue::frame_first_message(Lane lane, Bytes& record) {
@@ -82,13 +90,26 @@ bool SendQueue::frame_first_message(Lane lane, Bytes& record) {
   return queue.framed_size == message.size;
 }
 
-void SendQueue::rewind_partial_messages() {
+void SendQueue::set_writer(const RecordWriter* writer) {
+  const std::scoped_lock lock(mutex_);
+  writer_ = writer;
   for (LaneQueue& queue : lanes_) {
     queue.framed_size = 0;
   }
 }
 
+std::size_t SendQueue::get_byte_count(Lane lane) const {
+  const std::scoped_lock lock(mutex_);
+  return lanes_[to_number(lane)].byte_count;
+}
+
+std::size_t SendQueue::get_byte_count() const {
+  const std::scoped_lock lock(mutex_);
+  return lanes_[0].byte_count + lanes_[1].byte_count;
+}
+
 std::size_t SendQueue::clear() {
+  const std::scoped_lock lock(mutex_);
   std::size_t message_count = 0;
   for (LaneQueue& queue : lanes_) {
     message_count += queue.messages.size();

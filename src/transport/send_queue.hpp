@@ -2,31 +2,41 @@
 
 #include <array>
 #include <deque>
+#include <mutex>
 
 #include "transport/frame.hpp"
 
 namespace lifeline::detail {
 
-/// The unsent messages for one peer. A message stays until its last byte is framed.
+class RecordWriter;
+
+/// The unsent messages for one peer. A message stays until its last byte is framed. Thread-safe, so a control
+/// message overtakes the data that a bulk thread is writing.
 class SendQueue {
  public:
+  struct Progress {
+    std::size_t completed_count = 0;
+    bool has_more = false;
+  };
+
   /// Ignores a message with `splices` that is already queued: its sender may repeat it before it has arrived.
   void push(Bytes message, Lane lane, const Splices& splices = {});
 
-  /// Appends frames to `record`, up to max_record_size, control lane first. Returns the number of messages
-  /// that they complete.
-  std::size_t fill_record(Bytes& record);
+  /// Makes `writer`, which may be null, the only one that gets messages. Partly framed messages start again
+  /// from their first byte.
+  void set_writer(const RecordWriter* writer);
 
-  /// Makes partly framed messages start again from their first byte, for a new connection.
-  void rewind_partial_messages();
+  /// Appends frames to `record`, up to max_record_size, control lane first.
+  Progress fill_record(const RecordWriter* writer, Bytes& record);
 
   /// Discards all messages and returns their number.
   std::size_t clear();
 
-  [[nodiscard]] bool empty() const { return lanes_[0].messages.empty() && lanes_[1].messages.empty(); }
+  [[nodiscard]] bool empty() const { return get_byte_count() == 0; }
 
   /// The memory that `lane` holds, counting a string header for each message.
-  [[nodiscard]] std::size_t get_byte_count(Lane lane) const { return lanes_[to_number(lane)].byte_count; }
+  [[nodiscard]] std::size_t get_byte_count(Lane lane) const;
+  [[nodiscard]] std::size_t get_byte_count() const;
 
  private:
   struct Message {
@@ -47,6 +57,8 @@ class SendQueue {
   /// Frames as much of the first message of `lane` as fits. Returns whether that completed it.
   bool frame_first_message(Lane lane, Bytes& record);
 
+  mutable std::mutex mutex_;
+  const RecordWriter* writer_ = nullptr;
   std::array<LaneQueue, lane_count> lanes_;
 };
 

@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace lifeline::detail {
 namespace {
@@ -115,6 +116,7 @@ std::error_code start_connecting(Socket& socket, const Endpoint& endpoint) {
     return error;
   }
   set_icmp_reporting(socket, true);
+  delay_acknowledgements(socket);  // The first data then completes the TCP handshake.
   if (connect(socket.native_handle(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
     return get_last_error();
   }
@@ -151,6 +153,16 @@ void enable_keepalive(Socket& socket, std::chrono::seconds interval) {
 
 void enable_reset_on_close(Socket& socket) {
   set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+}
+
+void delay_acknowledgements(Socket& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
+}
+
+std::error_code discard_input(Socket& socket, std::size_t size) {
+  // Only a reset can have removed the bytes.
+  const bool is_complete = std::cmp_equal(recv(socket.native_handle(), nullptr, size, MSG_TRUNC), size);
+  return is_complete ? std::error_code() : std::make_error_code(std::errc::connection_reset);
 }
 
 SendState get_send_state(Socket& socket) {

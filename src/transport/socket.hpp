@@ -42,6 +42,13 @@ void enable_keepalive(Socket& socket, std::chrono::seconds interval);
 /// Makes closing `socket` discard its unsent data, which would otherwise arrive after later messages.
 void enable_reset_on_close(Socket& socket);
 
+/// Makes the kernel hold back acknowledgements, so that a reply can carry them. It stops doing so by itself,
+/// after one has waited for 40 ms in vain.
+void delay_acknowledgements(Socket& socket);
+
+/// Removes `size` bytes that were read with MSG_PEEK.
+std::error_code discard_input(Socket& socket, std::size_t size);
+
 struct SendState {
   std::uint64_t unacknowledged_size = 0;     ///< Written to the socket, whether transmitted or not.
   bool is_awaiting_acknowledgement = false;  ///< False while the peer only keeps its receive window closed.

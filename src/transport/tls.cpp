@@ -10,7 +10,7 @@ namespace lifeline::detail {
 namespace {
 
 /// Sent in clear as the key's identity. A new version of the frame format must change it.
-constexpr BytesView protocol_name = "lifeline/1";
+constexpr BytesView protocol_name = "lifeline/2";
 
 [[noreturn]] void throw_tls_error() {
   const char* const reason = ERR_reason_error_string(ERR_get_error());
@@ -94,6 +94,10 @@ void OpenSslDeleter::operator()(SSL* session) const {
   SSL_free(session);
 }
 
+void OpenSslDeleter::operator()(EVP_CIPHER_CTX* cipher) const {
+  EVP_CIPHER_CTX_free(cipher);
+}
+
 TlsContext::TlsContext(BytesView token) {
   // Every setting is fixed below, so that nodes agree whatever their openssl.cnf says.
   check_success(OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr) == 1);
@@ -136,35 +140,17 @@ bool TlsSession::continue_handshake(BytesView& input) {
   clear_stale_errors();
   const int result = SSL_do_handshake(handle_.get());
   if (result != 1) {
-    check_needs_input(result);
+    check_success(SSL_get_error(handle_.get(), result) == SSL_ERROR_WANT_READ);
+    return false;
   }
-  return result == 1;
+  constexpr BytesView label = "EXPORTER-lifeline-records";
+  check_success(SSL_export_keying_material(handle_.get(), secrets_.data(), secrets_.size(), label.data(),
+                                           label.size(), nullptr, 0, 0) == 1);
+  return true;
 }
 
 bool TlsSession::has_accepted_key() const {
   return SSL_session_reused(handle_.get()) == 1;
-}
-
-BytesView TlsSession::read_record(BytesView& input, std::span<char> plaintext) {
-  buffers_.input = &input;
-  std::size_t size = 0;
-  clear_stale_errors();
-  if (SSL_read_ex(handle_.get(), plaintext.data(), plaintext.size(), &size) != 1) {
-    check_needs_input(0);
-  }
-  return {plaintext.data(), size};
-}
-
-void TlsSession::write_record(BytesView plaintext) {
-  // OpenSSL reads here if the peer left a handshake message incomplete.
-  static thread_local BytesView no_input;
-  buffers_.input = &no_input;
-  std::size_t size = 0;
-  check_success(SSL_write_ex(handle_.get(), plaintext.data(), plaintext.size(), &size) == 1);
-}
-
-void TlsSession::check_needs_input(int result) const {
-  check_success(SSL_get_error(handle_.get(), result) == SSL_ERROR_WANT_READ);
 }
 
 std::size_t get_tls_record_size(BytesView input) {

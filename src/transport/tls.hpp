@@ -1,4 +1,4 @@
-// TLS 1.3 with a pre-shared key and no certificates, between memory buffers.
+// The handshake of TLS 1.3 with a pre-shared key and no certificates, between memory buffers.
 #pragma once
 
 #include <openssl/types.h>
@@ -21,6 +21,7 @@ class TlsError : public std::runtime_error {
 struct OpenSslDeleter {
   void operator()(SSL_CTX* context) const;
   void operator()(SSL* session) const;
+  void operator()(EVP_CIPHER_CTX* cipher) const;
 };
 
 /// The settings and the key that all sessions of one Transport share.
@@ -41,8 +42,7 @@ class TlsContext {
 
 enum class TlsRole : std::uint8_t { client, server };
 
-/// One end of a connection. Functions consume ciphertext from the start of `input`, append ciphertext to the
-/// constructor's `output`, and throw TlsError on failure, after appending an alert for the peer.
+/// One end of a handshake.
 class TlsSession {
  public:
   struct Buffers {
@@ -55,23 +55,23 @@ class TlsSession {
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
-  /// Returns whether the handshake is complete. If it is not, all of `input` was consumed.
+  /// Consumes the start of `input`, and appends to the constructor's `output`. Returns whether the handshake
+  /// is complete. If it is not, all of `input` was consumed. Throws TlsError, after appending an alert for
+  /// the peer.
   bool continue_handshake(BytesView& input);
 
   /// Whether this server has verified a ClientHello that was made with the key.
   [[nodiscard]] bool has_accepted_key() const;
 
-  /// Decrypts one record into `plaintext`, which must hold at least 16 KiB. Returns an empty view after
-  /// consuming all of `input` without completing a record.
-  BytesView read_record(BytesView& input, std::span<char> plaintext);
-
-  /// Encrypts `plaintext`, of 1 byte to 16 KiB, as one record.
-  void write_record(BytesView plaintext);
+  /// Returns secret bytes, the same at both ends, for the records that `sender` sends after the handshake.
+  [[nodiscard]] std::span<const unsigned char> get_record_secret(TlsRole sender) const {
+    return std::span(secrets_).subspan(to_number(sender) * secret_size, secret_size);
+  }
 
  private:
-  /// Throws unless `result`, of a failed OpenSSL call, only means that more input is needed.
-  void check_needs_input(int result) const;
+  static constexpr std::size_t secret_size = 32;
 
+  std::array<unsigned char, 2 * secret_size> secrets_{};
   Buffers buffers_;
   std::unique_ptr<SSL, OpenSslDeleter> handle_;
 };

@@ -92,14 +92,18 @@ class Router {
     context_.schedule_event_end();
   }
 
+  [[nodiscard]] std::size_t count_queued_bytes() const {
+    std::size_t byte_count = 0;
+    for (const auto& [address, peer] : peers_) {
+      byte_count += peer.get_queue().get_byte_count();
+    }
+    return byte_count;
+  }
+
   [[nodiscard]] TransportCounters get_counters() const {
     TransportCounters counters = context_.counters;
     counters.open_connection_count = context_.connections.size();
     counters.peer_count = peers_.size();
-    for (const auto& [address, peer] : peers_) {
-      counters.queued_bytes +=
-          peer.get_queue().get_byte_count(Lane::control) + peer.get_queue().get_byte_count(Lane::data);
-    }
     return counters;
   }
 
@@ -148,6 +152,7 @@ class Router {
     for (auto& [address, peer] : peers_) {
       peer.on_tick();
     }
+    context_.bulk_threads.on_tick();
     listener_.on_tick();
     sentinels_.on_tick(peers_);
   }
@@ -223,6 +228,10 @@ void Transport::probe_advertised_address(const Address& peer, Duration timeout,
 
 void Transport::close(Duration timeout, std::function<void()> on_closed) {
   router_->close(timeout, std::move(on_closed));
+}
+
+std::size_t Transport::count_queued_bytes() const {
+  return router_->count_queued_bytes();
 }
 
 TransportCounters Transport::get_counters() const {

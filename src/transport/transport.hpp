@@ -45,6 +45,11 @@ struct TransportOptions {
 
   /// How many connected nodes get a second, silent connection, so that a crash causes on_connection_closed.
   std::size_t sentinel_count = 2;
+
+  /// The threads that make the large reads and writes, with their encryption, while this process sends and
+  /// receives at least `min_bulk_bytes_per_second` in all. They start at their first use.
+  std::size_t bulk_thread_count = 0;
+  double min_bulk_bytes_per_second = 200e6;
 };
 
 /// Each callback is optional, runs on the thread of the io_context and never from inside send() or flush().
@@ -81,7 +86,6 @@ struct TransportCallbacks {
 struct TransportCounters {
   std::uint64_t open_connection_count = 0;  ///< Sockets now open, handshakes included.
   std::uint64_t peer_count = 0;             ///< Addresses for which any state is now held.
-  std::uint64_t queued_bytes = 0;           ///< Memory of the messages now waiting in all lanes.
   std::uint64_t dial_count = 0;
   std::uint64_t established_connection_count = 0;
   std::uint64_t refused_handshake_count = 0;  ///< Accepted connections that failed to authenticate.
@@ -93,6 +97,7 @@ struct TransportCounters {
   std::uint64_t dropped_message_count = 0;  ///< Dropped before they were written.
   std::uint64_t sent_bytes = 0;             ///< Written to sockets.
   std::uint64_t received_bytes = 0;         ///< Read from sockets.
+  std::uint64_t bulk_operation_count = 0;   ///< Reads and writes that a bulk thread made.
 };
 
 enum class ProbeResult : std::uint8_t {
@@ -145,6 +150,9 @@ class Transport {
   /// `on_closed` once that is complete or after `timeout`. No other callback runs after close(), later
   /// messages are dropped, and after `on_closed` the Transport leaves no work in the io_context.
   void close(Duration timeout, std::function<void()> on_closed);
+
+  /// Returns the memory of the messages that wait in all lanes.
+  [[nodiscard]] std::size_t count_queued_bytes() const;
 
   [[nodiscard]] TransportCounters get_counters() const;
 

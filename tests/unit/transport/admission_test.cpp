@@ -40,7 +40,7 @@ class Admission : public LoopbackTest {
       asio::write(socket, asio::buffer(std::exchange(output, {})));
       return is_complete;
     }));
-    session.write_record(record);
+    RecordCipher(session, TlsRole::client).encrypt_record(record, output);
     asio::write(socket, asio::buffer(output));
   }
 

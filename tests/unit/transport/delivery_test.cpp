@@ -101,9 +101,9 @@ TEST_F(Delivery, MessagesOfOneTurnShareARecord) {
     sender.transport->send(receiver.address, "x", Lane::control);
   }
   ASSERT_TRUE(run_until([&] { return receiver.messages.size() == 101; }));
-  constexpr std::size_t tls_record_overhead = 22;
+  constexpr std::size_t record_overhead = 18;
   EXPECT_EQ(sender.get_counters().sent_bytes - previous_bytes,
-            100 * (frame_header_size + 1) + tls_record_overhead);
+            100 * (frame_header_size + 1) + record_overhead);
 }
 
 TEST_F(Delivery, FullLaneDropsNewMessagesAndLeavesTheOtherOpen) {
@@ -167,9 +167,22 @@ TEST_F(Delivery, CloseEndsAtItsTimeoutWhenThePeerIsPaused) {
   EXPECT_TRUE(run_until([&] { return is_closed && sender.io_context.stopped(); }));
 }
 
+TEST_F(Delivery, BulkThreadsMoveLargeMessagesOnlyAboveTheMinimumRate) {
+  for (const double min_rate : {1e6, 1e12}) {
+    options_.min_bulk_bytes_per_second = min_rate;
+    TestProcess& sender = add_node();
+    TestProcess& receiver = add_node();
+    ASSERT_TRUE(deliver_message(sender, receiver, make_pattern(5'000'000)));
+    EXPECT_EQ(sender.get_counters().bulk_operation_count > 0, min_rate == 1e6);
+    EXPECT_EQ(receiver.get_counters().bulk_operation_count > 0, min_rate == 1e6);
+  }
+}
+
 /// Two nodes send numbered messages in both lanes while a seeded schedule decides which of them runs.
 class RandomSchedule : public LoopbackTest, public testing::WithParamInterface<unsigned> {
  protected:
+  RandomSchedule() { options_.bulk_thread_count = GetParam() % 3; }
+
   using Label = std::pair<Lane, std::uint32_t>;
 
   void send_burst() {

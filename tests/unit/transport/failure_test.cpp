@@ -163,7 +163,7 @@ TEST_F(Failure, PausedReceiverWithAFullWindowIsNotAStall) {
   receiver.is_paused = true;
   sender.transport->send(receiver.address, make_pattern(20'000'000), Lane::data);
   run_for(3 * options_.stall_timeout);
-  EXPECT_GT(sender.get_counters().queued_bytes, 0);
+  EXPECT_GT(sender.transport->count_queued_bytes(), 0);
   receiver.is_paused = false;
   EXPECT_TRUE(run_until([&] { return receiver.messages.size() == 2; }));
   EXPECT_THAT(sender.failures, IsEmpty());
@@ -178,7 +178,7 @@ TEST_F(Failure, PeerThatNeverReadsIsReleased) {
   receiver.is_paused = true;
   sender.transport->send(receiver.address, make_pattern(20'000'000), Lane::data);
   EXPECT_EQ(wait_for_failure(sender), "unreachable " + receiver.address);
-  EXPECT_EQ(sender.get_counters().queued_bytes, 0);
+  EXPECT_EQ(sender.transport->count_queued_bytes(), 0);
 }
 
 TEST_F(Failure, PartitionDropsTheConnectionAndBothDirectionsRecover) {

@@ -23,7 +23,7 @@ RC_GTEST_PROP(Frame, InterleavedLanesArriveCompleteAndInOrder,
   std::array<std::deque<Bytes>, lane_count> expected_messages;
   const auto transfer_record = [&] {
     Bytes record;
-    queue.fill_record(record);
+    queue.fill_record(nullptr, record);
     RC_ASSERT(record.size() <= max_record_size);
     for (BytesView input = record; const auto frame = decoder.read_frame(input);) {
       auto& expected = expected_messages.at(frame->payload.at(0));
@@ -39,7 +39,7 @@ RC_GTEST_PROP(Frame, InterleavedLanesArriveCompleteAndInOrder,
     queue.push(message, lane);
     transfer_record();
     if (*rc::gen::arbitrary<std::uint8_t>() % 16 == 1) {
-      queue.rewind_partial_messages();
+      queue.set_writer(nullptr);
       decoder = FrameDecoder();
     }
   }
@@ -65,7 +65,7 @@ TEST(Frame, LargeValuesAreQueuedOnceAndDecodedWithoutACopy) {
   std::vector<Message> received_messages;
   while (!queue.empty()) {
     Bytes record;
-    queue.fill_record(record);
+    queue.fill_record(nullptr, record);
     for (BytesView input = record; const auto frame = decoder.read_frame(input);) {
       const SharedBytes& value = std::get<3>(received_messages.emplace_back(decode<Message>(frame->payload)));
       EXPECT_TRUE(value.get_view().end() + sizeof(int) == frame->payload.end());

@@ -53,11 +53,14 @@ class LoopbackTest : public testing::Test {
   /// Opens a plain TCP connection to `node` and writes `bytes`.
   asio::ip::tcp::socket& connect_raw(const TestProcess& node, BytesView bytes = {});
 
-  /// Long timeouts, so that a loaded machine cannot trigger them. Tests shorten the one they are about.
+  /// Long timeouts, so that a loaded machine cannot trigger them. Tests shorten the one they are about. Every
+  /// large read and write goes to a bulk thread.
   TransportOptions options_{.token = "secret",
                             .handshake_timeout = std::chrono::seconds(60),
                             .stall_timeout = std::chrono::seconds(60),
-                            .idle_timeout = std::chrono::seconds(60)};
+                            .idle_timeout = std::chrono::seconds(60),
+                            .bulk_thread_count = 2,
+                            .min_bulk_bytes_per_second = 0};
   asio::io_context raw_io_context_;
 
  private:

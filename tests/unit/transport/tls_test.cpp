@@ -7,15 +7,17 @@
 
 #include <utility>
 
+#include "transport/record_reader.hpp"
+
 namespace lifeline::detail {
 namespace {
 
 class Tls : public testing::Test {
  protected:
   /// Exchanges the three flights of a handshake. Returns whether both ends completed it.
-  bool run_handshake(TlsSession& server) {
+  bool run_handshake(TlsSession& client, TlsSession& server) {
     bool is_complete = false;
-    for (TlsSession* const session : {&client_, &server, &client_, &server}) {
+    for (TlsSession* const session : {&client, &server, &client, &server}) {
       const Bytes flight = std::exchange(wire_, {});
       BytesView input = flight;
       is_complete = session->continue_handshake(input);
@@ -23,41 +25,83 @@ class Tls : public testing::Test {
     return is_complete;
   }
 
-  Bytes read_record(TlsSession& session, BytesView input) {
-    return Bytes(session.read_record(input, plaintext_));
+  /// Returns a record with one message.
+  static Bytes encrypt_message(RecordCipher& cipher, BytesView message) {
+    Bytes frames;
+    append_frame(frames, FrameKind::message, message);
+    Bytes record;
+    cipher.encrypt_record(frames, record);
+    return record;
+  }
+
+  /// Returns the concatenation of the messages that `input` completes.
+  static Bytes read_messages(RecordReader& reader, Bytes input) {
+    Bytes messages;
+    for (std::span<char> unread_input = input; const auto frame = reader.read_frame(unread_input);) {
+      messages += frame->payload;
+    }
+    return messages;
   }
 
   Bytes wire_;
-  Bytes plaintext_ = Bytes(16384, '\0');
   TlsContext context_{"secret"};
   TlsSession client_{context_, TlsRole::client, wire_};
   TlsSession server_{context_, TlsRole::server, wire_};
 };
 
-TEST_F(Tls, RecordIsEncryptedAndCannotBeReplayed) {
-  ASSERT_TRUE(run_handshake(server_));
-  client_.write_record("confidential");
-  const Bytes record = wire_;
+TEST_F(Tls, RecordIsEncryptedAndCannotBeReplayedOrReflected) {
+  ASSERT_TRUE(run_handshake(client_, server_));
+  RecordCipher sender(client_, TlsRole::client);
+  RecordReader server_reader({server_, TlsRole::client});
+  RecordReader client_reader({client_, TlsRole::server});
+  const Bytes record = encrypt_message(sender, "confidential");
   EXPECT_THAT(record, testing::Not(testing::HasSubstr("confidential")));
-  EXPECT_EQ(read_record(server_, record), "confidential");
-  EXPECT_THROW(read_record(server_, record), TlsError);
+  EXPECT_EQ(read_messages(server_reader, record), "confidential");
+  EXPECT_THROW(read_messages(server_reader, record), TlsError);
+  EXPECT_THROW(read_messages(client_reader, record), TlsError);
 }
 
-TEST_F(Tls, UnrelatedErrorOfTheThreadDoesNotFailAPartialRecord) {
-  ASSERT_TRUE(run_handshake(server_));
-  client_.write_record("message");
-  const Bytes record = wire_;
+TEST_F(Tls, EachSessionHasItsOwnKeys) {
+  ASSERT_TRUE(run_handshake(client_, server_));
+  TlsSession other_client(context_, TlsRole::client, wire_);
+  TlsSession other_server(context_, TlsRole::server, wire_);
+  ASSERT_TRUE(run_handshake(other_client, other_server));
+  RecordCipher sender(client_, TlsRole::client);
+  RecordReader reader({other_server, TlsRole::client});
+  EXPECT_THROW(read_messages(reader, encrypt_message(sender, "message")), TlsError);
+}
+
+TEST_F(Tls, UnrelatedErrorOfTheThreadDoesNotFailAHandshake) {
   ERR_raise(ERR_LIB_PEM, ERR_R_PEM_LIB);
-  EXPECT_EQ(read_record(server_, record.substr(0, 8)), "");
-  EXPECT_EQ(read_record(server_, record.substr(8)), "message");
+  EXPECT_TRUE(run_handshake(client_, server_));
+}
+
+TEST_F(Tls, RecordsMayArriveInPiecesOfAnySize) {
+  ASSERT_TRUE(run_handshake(client_, server_));
+  RecordCipher sender(client_, TlsRole::client);
+  RecordReader reader({server_, TlsRole::client});
+  for (std::size_t piece_size = 1; piece_size < 60; ++piece_size) {
+    Bytes records = encrypt_message(sender, "first");
+    records += encrypt_message(sender, "second");
+    Bytes messages;
+    for (std::size_t offset = 0; offset < records.size(); offset += piece_size) {
+      messages += read_messages(reader, records.substr(offset, piece_size));
+    }
+    ASSERT_EQ(messages, "firstsecond");
+  }
 }
 
 TEST_F(Tls, ModifiedRecordIsRejected) {
-  ASSERT_TRUE(run_handshake(server_));
-  client_.write_record("message");
-  Bytes record = wire_;
-  ++record[6];
-  EXPECT_THROW(read_record(server_, record), TlsError);
+  ASSERT_TRUE(run_handshake(client_, server_));
+  RecordCipher sender(client_, TlsRole::client);
+  const Bytes record = encrypt_message(sender, "message");
+  for (std::size_t index = 0; index < record.size(); ++index) {
+    RecordReader reader({server_, TlsRole::client});
+    Bytes input = record + Bytes(max_record_size, 'x');
+    ++input[index];
+    std::span<char> unread_input = input;
+    EXPECT_THROW(reader.read_frame(unread_input), TlsError) << index;
+  }
 }
 
 TEST_F(Tls, ServerThatOffersACertificateInsteadOfTheKeyIsRejected) {
@@ -74,7 +118,7 @@ TEST_F(Tls, ServerThatOffersACertificateInsteadOfTheKeyIsRejected) {
   ASSERT_EQ(SSL_CTX_use_cert_and_key(server_context.get_handle(), certificate.get(), key.get(), nullptr, 1),
             1);
   TlsSession server(server_context, TlsRole::server, wire_);
-  EXPECT_THAT([&] { run_handshake(server); },
+  EXPECT_THAT([&] { run_handshake(client_, server); },
               testing::ThrowsMessage<TlsError>(testing::HasSubstr("certificate verify failed")));
 }
 

@@ -1,0 +1,79 @@
+#include "transport/record_cipher.hpp"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+
+#include "lifeline/detail/codec.hpp"
+#include "wire/invariant.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::size_t key_size = 16;
+constexpr int tag_size = 16;
+
+/// Fetching the algorithm for each connection would search OpenSSL's providers each time.
+const EVP_CIPHER* get_algorithm() {
+  static const EVP_CIPHER* const algorithm = EVP_CIPHER_fetch(nullptr, "AES-128-GCM", nullptr);
+  return algorithm;
+}
+
+}  // namespace
+
+RecordCipher::RecordCipher(const TlsSession& session, TlsRole sender) : handle_(EVP_CIPHER_CTX_new()) {
+  const std::span<const unsigned char> secret = session.get_record_secret(sender);
+  std::ranges::copy(secret.subspan(key_size, base_nonce_.size()), base_nonce_.begin());
+  if (!handle_ || EVP_EncryptInit_ex2(handle_.get(), get_algorithm(), secret.data(), nullptr, nullptr) != 1) {
+    throw TlsError("AES-128-GCM is not available");
+  }
+}
+
+bool RecordCipher::process_record(bool is_encryption, BytesView input, char* output, char* tag) {
+  Nonce nonce = base_nonce_;
+  for (std::size_t index = 0; index < sizeof(record_count_); ++index) {
+    nonce[nonce.size() - 1 - index] ^= static_cast<unsigned char>(record_count_ >> (8 * index));
+  }
+  ++record_count_;
+  EVP_CIPHER_CTX* const handle = handle_.get();
+  auto* const destination = reinterpret_cast<unsigned char*>(output);
+  int size = 0;
+  // The tag covers the size of the ciphertext, so the header needs no protection of its own.
+  return EVP_CipherInit_ex2(handle, nullptr, nullptr, nonce.data(), is_encryption ? 1 : 0, nullptr) == 1 &&
+         EVP_CipherUpdate(handle, destination, &size, reinterpret_cast<const unsigned char*>(input.data()),
+                          static_cast<int>(input.size())) == 1 &&
+         (is_encryption || EVP_CIPHER_CTX_ctrl(handle, EVP_CTRL_AEAD_SET_TAG, tag_size, tag) == 1) &&
+         EVP_CipherFinal_ex(handle, destination, &size) == 1 &&
+         (!is_encryption || EVP_CIPHER_CTX_ctrl(handle, EVP_CTRL_AEAD_GET_TAG, tag_size, tag) == 1);
+}
+
+void RecordCipher::encrypt_record(BytesView plaintext, Bytes& output) {
+  check_invariant(plaintext.size() <= max_record_size, "a record is within its size limit");
+  Encoder(output).write(static_cast<std::uint16_t>(plaintext.size()));
+  const std::size_t offset = output.size();
+  output.resize(offset + plaintext.size() + tag_size);
+  check_invariant(process_record(true, plaintext, &output[offset], &output[offset + plaintext.size()]),
+                  "encryption with a valid key succeeds");
+}
+
+BytesView RecordCipher::decrypt_record(std::span<char> record) {
+  const std::span<char> text = record.subspan(header_size, record.size() - header_size - tag_size);
+  const BytesView view(text.data(), text.size());
+  if (!process_record(false, view, text.data(), record.last(tag_size).data())) {
+    throw TlsError("a record is not authentic");
+  }
+  return view;
+}
+
+std::size_t RecordCipher::get_record_size(BytesView prefix) {
+  if (prefix.size() < header_size) {
+    return header_size;
+  }
+  const std::size_t size = Decoder(prefix).read<std::uint16_t>();
+  if (size > max_record_size) {
+    throw TlsError("a record exceeds its size limit");
+  }
+  return header_size + size + tag_size;
+}
+
+}  // namespace lifeline::detail
