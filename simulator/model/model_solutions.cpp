@@ -7,12 +7,18 @@ namespace {
 
 constexpr Duration max_step_duration = 100ms;
 
+BytesView get_range(const ModelSolutionFiles::File& file, const SolutionRange& range) {
+  return BytesView(file.text).substr(std::min<std::size_t>(range.offset, file.text.size()), range.size);
+}
+
 }  // namespace
 
 ModelSolutionFiles::FilePointer ModelSolutionFiles::find_part(std::uint32_t run_number) {
   if (part_run_number_ > run_number) {
     fenced_runs_.insert(run_number);
   }
+  check_property(part_run_number_ >= run_number, "solution file", "run {} uses the file before its takeover",
+                 run_number);
   return part_run_number_ == run_number ? part_ : nullptr;
 }
 
@@ -20,21 +26,28 @@ ModelSolutionFiles::FilePointer ModelSolutionFiles::open_part(std::uint32_t run_
                                                               const WrittenSolutions& written) {
   if (part_run_number_ < run_number) {
     const bool is_in_use =
-        !part_ || part_ == published_file_ ||
-        (!ignores_intents_ && part_->intents.upper_bound(written.size) != part_->intents.end());
-    if (is_in_use) {
-      move_count_ += part_ && written.size > 0 ? 1 : 0;
-      part_ = std::make_shared<File>(File{.text = part_ ? part_->text : ""});
+        !part_ || part_ == published_file_ || written.ranges.empty() ||
+        (!ignores_intents_ && part_->intents.upper_bound(written.assigned_size) != part_->intents.end());
+    // A real takeover may or may not keep the ranges without a receipt.
+    Bytes text(written.assigned_size, '\0');
+    for (const SolutionRange& range : part_ ? written.ranges : std::vector<SolutionRange>()) {
+      get_range(*part_, range).copy(&text[range.offset], range.size);
     }
-    part_->text.resize(std::min<std::size_t>(part_->text.size(), written.size));
+    if (is_in_use) {
+      move_count_ += part_ && !written.ranges.empty() ? 1 : 0;
+      part_ = std::make_shared<File>();
+    }
+    part_->text = std::move(text);
     part_run_number_ = run_number;
   }
   FilePointer file = find_part(run_number);
   if (file) {
-    const SolutionDigest digest = compute_solution_digest(BytesView(file->text).substr(0, written.size));
-    check_property(digest == written.digest.value_or(SolutionDigest{}) && digest.size == written.size,
-                   "solution file", "run {} counts {} bytes as written that its file does not have",
-                   run_number, written.size);
+    SolutionDigest digest;
+    for (const SolutionRange& range : written.ranges) {
+      digest.merge(compute_solution_digest(get_range(*file, range)));
+    }
+    check_property(digest == written.digest.value_or(SolutionDigest{}), "solution file",
+                   "run {} counts lines as written that its file does not have", run_number);
   }
   return file;
 }
@@ -58,21 +71,30 @@ void ModelSolutionFiles::check_published_file(const Workload& workload, const So
   check_property(actual == digest, "solution file", "the outcome has another digest");
 }
 
+void ModelSolutionStore::start_opening(const JobDefinition& job, WrittenSolutions written) {
+  is_busy_ = true;
+  completion_ = {.digest = written.digest.value_or(SolutionDigest{})};
+  schedule_step([this, run_number = job.run_number, written = std::move(written)] {
+    is_busy_ = files_->open_part(run_number, written) == nullptr;
+  });
+}
+
 void ModelSolutionStore::start_write(const JobDefinition& job, SolutionWrite write) {
   is_busy_ = true;
   schedule_step([this, run_number = job.run_number, write = std::move(write)] {
-    write_ = {.file = files_->open_part(run_number, write.written),
-              .offset = write.written.size,
+    write_ = {.file = files_->find_part(run_number),
+              .offset = write.offset,
               .text = concatenate_bytes(write.blocks)};
     if (!write_.file) {
       return;
     }
-    digest_ = write.written.digest.value_or(SolutionDigest{});
-    digest_.merge(compute_solution_digest(write_.text));
-    write_.file->intents.insert(digest_.size);
-    schedule_step([this] {
+    check_property(write_.file->text.size() >= write.min_file_size, "solution file",
+                   "run {} expects {} bytes that its file does not have", run_number, write.min_file_size);
+    completion_ = {.digest = compute_solution_digest(write_.text)};
+    const auto intent = write_.file->intents.insert(write_.offset + write_.text.size());
+    schedule_step([this, intent] {
       store_text(write_.text.size());
-      write_.file->intents.extract(digest_.size);
+      write_.file->intents.erase(intent);
       write_ = {};
       is_busy_ = false;
     });
@@ -81,6 +103,7 @@ void ModelSolutionStore::start_write(const JobDefinition& job, SolutionWrite wri
 
 void ModelSolutionStore::start_publication(const JobDefinition& job, const SolutionDigest& digest) {
   is_busy_ = true;
+  completion_ = {.digest = digest};
   schedule_step(
       [this, run_number = job.run_number, digest] { is_busy_ = !files_->publish_part(run_number, digest); });
 }

@@ -29,6 +29,8 @@ class ModelSolutionFiles {
 
   /// Returns the file of `run_number`, after a takeover if that is needed; null if a later run has taken it.
   FilePointer open_part(std::uint32_t run_number, const WrittenSolutions& written);
+  /// The same without a takeover.
+  FilePointer find_part(std::uint32_t run_number);
   /// Returns false if a later run has taken the file.
   bool publish_part(std::uint32_t run_number, const SolutionDigest& digest);
 
@@ -40,11 +42,9 @@ class ModelSolutionFiles {
     return fenced_runs_.contains(run_number);
   }
   [[nodiscard]] std::uint64_t get_move_count() const { return move_count_; }
-  [[nodiscard]] bool has_write_in_progress() const { return part_ && !part_->intents.empty(); }
+  [[nodiscard]] std::size_t count_open_writes() const { return part_ ? part_->intents.size() : 0; }
 
  private:
-  FilePointer find_part(std::uint32_t run_number);
-
   FilePointer part_;
   std::uint32_t part_run_number_ = 0;
   FilePointer published_file_;
@@ -67,11 +67,11 @@ class ModelSolutionStore final : public SolutionStore {
       : files_(files), events_(&events), random_(&random), run_in_process_(std::move(run_in_process)) {}
 
   [[nodiscard]] bool is_enabled() const override { return files_ != nullptr; }
+  void start_opening(const JobDefinition& job, WrittenSolutions written) override;
   void start_write(const JobDefinition& job, SolutionWrite write) override;
   void start_publication(const JobDefinition& job, const SolutionDigest& digest) override;
   [[nodiscard]] bool is_busy() const override { return is_busy_; }
-  [[nodiscard]] std::optional<std::string> get_error() const override { return std::nullopt; }
-  [[nodiscard]] SolutionDigest get_digest() const override { return digest_; }
+  [[nodiscard]] const Completion& get_completion() const override { return completion_; }
 
   /// The process has ended.
   void shut_down();
@@ -91,7 +91,7 @@ class ModelSolutionStore final : public SolutionStore {
   Random* random_;
   std::function<void(Step)> run_in_process_;
   bool is_busy_ = false;
-  SolutionDigest digest_;
+  Completion completion_;
   OpenWrite write_;
 };
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -94,13 +95,27 @@ void FileDescriptor::read_range(std::uint64_t offset, std::string& buffer) const
 }
 
 void FileDescriptor::write_range(std::uint64_t offset, std::string_view bytes) const {
-  for (std::size_t index = 0; index < bytes.size();) {
+  write_parts(offset, {&bytes, 1});
+}
+
+void FileDescriptor::write_parts(std::uint64_t offset, std::span<const std::string_view> parts) const {
+  std::size_t written_size = 0;  // Of the first part.
+  while (!parts.empty()) {
+    std::vector<iovec> vectors;
+    for (std::string_view part : parts.first(std::min<std::size_t>(parts.size(), UIO_MAXIOV))) {
+      part.remove_prefix(vectors.empty() ? written_size : 0);
+      // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): pwritev only reads.
+      vectors.push_back({.iov_base = const_cast<char*>(part.data()), .iov_len = part.size()});
+    }
     const ssize_t size =
-        ::pwrite(number_, bytes.data() + index, bytes.size() - index, static_cast<off_t>(offset + index));
-    if (size >= 0) {
-      index += static_cast<std::size_t>(size);
-    } else if (errno != EINTR) {
+        ::pwritev(number_, vectors.data(), static_cast<int>(vectors.size()), static_cast<off_t>(offset));
+    if (size < 0 && errno != EINTR) {
       throw_file_error("write", path_);
+    }
+    offset += std::max<ssize_t>(size, 0);
+    written_size += std::max<ssize_t>(size, 0);
+    for (; !parts.empty() && written_size >= parts.front().size(); parts = parts.subspan(1)) {
+      written_size -= parts.front().size();
     }
   }
 }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <system_error>
@@ -28,6 +29,8 @@ class FileDescriptor {
   /// Fills `buffer` from `offset`, and shortens it if the file ends first.
   void read_range(std::uint64_t offset, std::string& buffer) const;
   void write_range(std::uint64_t offset, std::string_view bytes) const;
+  /// Writes the concatenation of `parts` in as few system calls as possible.
+  void write_parts(std::uint64_t offset, std::span<const std::string_view> parts) const;
   [[nodiscard]] std::uint64_t read_size() const;
   void set_size(std::uint64_t size) const;
   void sync_data() const;

@@ -56,7 +56,8 @@ std::optional<SolutionSummary> parse_solutions(const nlohmann::ordered_json& doc
   }
   const nlohmann::ordered_json& json = document.at("solutions");
   SolutionSummary summary{.path = json.at("path"),
-                          .digest = {.size = json.at("size"), .line_count = json.at("line_count")}};
+                          .digest = {.size = json.at("size"), .line_count = json.at("line_count")},
+                          .is_verified = json.value("is_verified", true)};
   const std::string checksum = json.at("checksum");
   std::from_chars(checksum.data(), checksum.data() + checksum.size(), summary.digest.checksum, 16);
   return summary;
@@ -74,7 +75,8 @@ nlohmann::ordered_json make_trailing_members(const View& view, const JobDefiniti
     json["solutions"] = {{"path", solutions->path},
                          {"size", solutions->digest.size},
                          {"line_count", solutions->digest.line_count},
-                         {"checksum", format_checksum(solutions->digest.checksum)}};
+                         {"checksum", format_checksum(solutions->digest.checksum)},
+                         {"is_verified", solutions->is_verified}};
   }
   json.update(make_fingerprints_json(job.fingerprints));
   if (view.outcome.state == RunState::finished) {
@@ -131,6 +133,18 @@ bool is_trailer_of(const View& view, const JobDefinition& job, std::string text)
   } catch (const nlohmann::json::exception&) {
     return false;
   }
+}
+
+std::optional<std::string> format_verified_document(const ResultDocument& document) {
+  // The result precedes this member, and no text in a later one has an unescaped quote.
+  constexpr std::string_view member = R"("is_verified":false)";
+  const std::size_t offset = document.solutions && !document.solutions->is_verified
+                                 ? document.text.rfind(member)
+                                 : std::string::npos;
+  if (offset == std::string::npos) {
+    return std::nullopt;
+  }
+  return std::string(document.text).replace(offset, member.size(), R"("is_verified":true)");
 }
 
 std::optional<ResultDocument> parse_result_document(std::string text, bool verifies_checksum) {

@@ -15,6 +15,7 @@ std::string_view get_state_name(RunState state);
 struct SolutionSummary {
   std::string path;
   SolutionDigest digest;
+  bool is_verified = true;  ///< The complete file has been read and has `digest`.
 };
 
 /// The contents of result.json.
@@ -48,6 +49,9 @@ bool is_trailer_of(const View& view, const JobDefinition& job, std::string text)
 
 /// Returns nothing if `text` is not an intact result document.
 std::optional<ResultDocument> parse_result_document(std::string text, bool verifies_checksum = true);
+
+/// Returns the text of `document` with its solution file marked as verified, or nothing if that is no change.
+std::optional<std::string> format_verified_document(const ResultDocument& document);
 
 /// Returns one "name: value" line for each field of the document's `result`, or one line if it is no object.
 std::string format_result_fields(std::string_view document_text);

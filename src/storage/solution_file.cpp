@@ -5,6 +5,7 @@
 
 #include "os/files.hpp"
 #include "os/signals.hpp"
+#include "os/system.hpp"
 #include "storage/solution_takeover.hpp"
 
 namespace lifeline::detail {
@@ -12,8 +13,8 @@ namespace {
 
 constexpr std::size_t sequential_write_size = std::size_t{8} << 20U;
 
-/// A larger file could not be read within the time that a job has after its last task.
-constexpr std::uint64_t max_size_read_at_publication = std::uint64_t{1} << 30U;
+/// The part of the 5 s after the last task that the publication may spend on reading the file.
+constexpr Duration publication_read_timeout = std::chrono::seconds(2);
 
 /// Opens `path`, which revalidates its size on NFS, and checks that it holds `min_size` to `max_size` bytes.
 void check_file_size(const std::filesystem::path& path, std::uint64_t min_size,
@@ -29,59 +30,74 @@ void check_file_size(const std::filesystem::path& path, std::uint64_t min_size,
 
 }  // namespace
 
+SolutionDigest SolutionFile::open_file(const WrittenSolutions& written) const {
+  if (written.run_number != parts_.get_run_number()) {
+    return take_over_solutions(parts_, written);
+  }
+  check_file_size(parts_.get_part_path(written.run_number),
+                  written.ranges.empty() ? 0 : written.ranges.back().get_end());
+  return written.digest.value_or(SolutionDigest{});
+}
+
 SolutionDigest SolutionFile::write_blocks(const SolutionWrite& write) const {
+  SolutionDigest digest;
+  std::vector<BytesView> parts;
+  for (const SharedBytes& block : write.blocks) {
+    digest.merge(compute_solution_digest(parts.emplace_back(block.get_view())));
+  }
   const std::filesystem::path path = parts_.get_part_path(parts_.get_run_number());
-  SolutionDigest digest = write.written.run_number == parts_.get_run_number()
-                              ? write.written.digest.value()
-                              : take_over_solutions(parts_, write.written);
-  std::uint64_t offset = digest.size;
-  for (const SharedBytes& block : write.blocks) {
-    digest.merge(compute_solution_digest(block.get_view()));
-  }
-  const WriteIntent intent(parts_, digest.size);
-  check_file_size(path, offset);
-  const FileDescriptor file(path, O_WRONLY);
-  for (const SharedBytes& block : write.blocks) {
-    file.write_range(std::exchange(offset, offset + block.size()), block.get_view());
-  }
-  file.sync_data();
+  const WriteIntent intent(parts_, write.offset + digest.size);
+  check_file_size(path, write.min_file_size);
+  FileDescriptor(path, range_write_flags).write_parts(write.offset, parts);
   return digest;
 }
 
 /// A link keeps the partial file, from which the job resumes if it crashes before its result is stored.
-void SolutionFile::publish_file(const SolutionDigest& digest) const {
+std::optional<SolutionDigest> SolutionFile::publish_file(const SolutionDigest& digest,
+                                                         Duration read_timeout) const {
   const std::filesystem::path part_path = parts_.get_part_path(parts_.get_run_number());
   check_file_size(part_path, digest.size, digest.size);
-  if (digest.size <= max_size_read_at_publication) {
-    if (const SolutionDigest actual = read_solution_digest(part_path); actual != digest) {
-      throw_changed_solutions(part_path, describe_solution_digest(digest), describe_solution_digest(actual));
-    }
+  // A read that is far too slow stops after a tenth of the timeout.
+  const auto is_too_slow = [&, start_time = get_monotonic_time()](std::uint64_t read_size) {
+    const double read_fraction = static_cast<double>(read_size) / static_cast<double>(digest.size);
+    return to_seconds(get_monotonic_time() - start_time) >=
+           to_seconds(read_timeout) * std::min(0.1 + (2 * read_fraction), 1.0);
+  };
+  const std::optional<SolutionDigest> actual =
+      read_solution_digest(FileDescriptor(part_path, O_RDONLY), {{.size = digest.size}}, is_too_slow);
+  if (actual && *actual != digest) {
+    throw_changed_solutions(part_path, describe_solution_digest(digest), describe_solution_digest(*actual));
   }
   if (!has_shared_file(part_path) || !replace_with_link(parts_.get_final_path(), part_path)) {
     throw_missing_solutions(part_path);
   }
   sync_path(part_path.parent_path());
+  return actual;
+}
+
+void DiskSolutionStore::start_opening(const JobDefinition& job, WrittenSolutions written) {
+  start_operation(
+      job, [written = std::move(written)](const SolutionFile& file) { return file.open_file(written); });
 }
 
 void DiskSolutionStore::start_write(const JobDefinition& job, SolutionWrite write) {
-  start_operation(job, [this, write = std::move(write)](const SolutionFile& file) {
-    digest_ = file.write_blocks(write);
-  });
+  start_operation(job,
+                  [write = std::move(write)](const SolutionFile& file) { return file.write_blocks(write); });
 }
 
 void DiskSolutionStore::start_publication(const JobDefinition& job, const SolutionDigest& digest) {
-  start_operation(job, [digest](const SolutionFile& file) { file.publish_file(digest); });
+  start_operation(job, [digest](const SolutionFile& file) {
+    return file.publish_file(digest, publication_read_timeout);
+  });
 }
 
-void DiskSolutionStore::start_operation(const JobDefinition& job,
-                                        std::function<void(const SolutionFile&)> operation) {
+void DiskSolutionStore::start_operation(const JobDefinition& job, Operation operation) {
   is_busy_ = true;
   disk_thread_.post_operation([this, file = SolutionFile(job), operation = std::move(operation)] {
     try {
-      operation(file);
-      error_.reset();
+      completion_ = {.digest = operation(file)};
     } catch (const std::exception& error) {
-      error_ = fmt::format("--solutions: {}", error.what());
+      completion_ = {.error = fmt::format("--solutions: {}", error.what())};
     }
     is_busy_ = false;
     send_notification();
@@ -94,18 +110,22 @@ SequentialOutcome run_sequential_with_solutions(const Program& program, const Jo
     return run_sequential(program);
   }
   const SolutionFile file(job);
-  SolutionWrite write;
+  digest = file.open_file({});
+  std::vector<SharedBytes> blocks;
   std::uint64_t unwritten_size = 0;
+  const auto write_blocks = [&] {
+    digest.merge(file.write_blocks(
+        {.offset = digest.size, .min_file_size = digest.size, .blocks = std::exchange(blocks, {})}));
+    unwritten_size = 0;
+  };
   SequentialOutcome outcome = run_sequential(program, nullptr, [&](Bytes lines) {
     unwritten_size += lines.size();
-    write.blocks.emplace_back(std::move(lines));
+    blocks.emplace_back(std::move(lines));
     if (unwritten_size >= sequential_write_size) {
-      digest = file.write_blocks(write);
-      write = {.written = {.size = digest.size, .digest = digest, .run_number = job.run_number}};
-      unwritten_size = 0;
+      write_blocks();
     }
   });
-  digest = file.write_blocks(write);
+  write_blocks();
   file.publish_file(digest);
   file.remove_parts();
   return outcome;

@@ -16,12 +16,14 @@ class SolutionFile {
  public:
   explicit SolutionFile(const JobDefinition& job) : parts_(job) {}
 
-  /// Returns the digest of all lines up to the last block, once those are durable. Can be repeated, also
-  /// concurrently by several machines.
-  SolutionDigest write_blocks(const SolutionWrite& write) const;
+  // These are the operations of SolutionStore, and return its Completion::digest. Each can be repeated, also
+  // concurrently by several machines.
 
-  /// Gives the run's file its final name, after checking it against `digest`.
-  void publish_file(const SolutionDigest& digest) const;
+  SolutionDigest open_file(const WrittenSolutions& written) const;
+  SolutionDigest write_blocks(const SolutionWrite& write) const;
+  /// Reads the file only if that takes about `read_timeout` at most.
+  std::optional<SolutionDigest> publish_file(const SolutionDigest& digest,
+                                             Duration read_timeout = Duration::max()) const;
 
   /// Removes the partial files of this run and the earlier ones. Ignores errors.
   void remove_parts() const { parts_.remove_files(parts_.get_run_number() + 1); }
@@ -36,19 +38,20 @@ class DiskSolutionStore final : public SolutionStore {
   explicit DiskSolutionStore(const Program& program) : program_(&program) {}
 
   [[nodiscard]] bool is_enabled() const override { return !program_->get_solution_path().empty(); }
+  void start_opening(const JobDefinition& job, WrittenSolutions written) override;
   void start_write(const JobDefinition& job, SolutionWrite write) override;
   void start_publication(const JobDefinition& job, const SolutionDigest& digest) override;
   [[nodiscard]] bool is_busy() const override { return is_busy_; }
-  [[nodiscard]] std::optional<std::string> get_error() const override { return error_; }
-  [[nodiscard]] SolutionDigest get_digest() const override { return digest_; }
+  [[nodiscard]] const Completion& get_completion() const override { return completion_; }
 
  private:
-  void start_operation(const JobDefinition& job, std::function<void(const SolutionFile&)> operation);
+  using Operation = std::function<std::optional<SolutionDigest>(const SolutionFile&)>;
+
+  void start_operation(const JobDefinition& job, Operation operation);
 
   const Program* program_;
-  std::atomic<bool> is_busy_ = false;  ///< Passes `error_` and `digest_` between the threads.
-  std::optional<std::string> error_;
-  SolutionDigest digest_;
+  std::atomic<bool> is_busy_ = false;  ///< Passes `completion_` between the threads.
+  Completion completion_;
   BackgroundThread disk_thread_;
 };
 

@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "lifeline/detail/codec.hpp"
+#include "os/console.hpp"
+#include "os/signals.hpp"
 #include "storage/solution_parts.hpp"
 
 namespace lifeline::detail {
@@ -71,6 +73,17 @@ bool shares_partial_files(const SolutionRecord& previous, const SolutionRecord& 
          (record.job_directory_inode != previous.job_directory_inode || has_original);
 }
 
+void record_verification(const JobDirectory& directory, const ResultDocument& result) {
+  try {
+    if (const std::optional<std::string> text = format_verified_document(result)) {
+      replace_file(directory.get_result_path(), *text, {.is_durable = true});
+    }
+  } catch (const std::system_error& error) {
+    print_diagnostic(
+        fmt::format("the solution file is intact, but the result document cannot say so: {}", error.what()));
+  }
+}
+
 }  // namespace
 
 std::string read_solution_path(const Program& program, BytesView problem) {
@@ -123,11 +136,20 @@ void verify_solution_file(const JobDirectory& directory, const ResultDocument& r
   std::optional<SolutionDigest> first_digest;
   for (const fs::path& path : paths) {
     if (has_shared_file(path)) {
-      const SolutionDigest digest = read_solution_digest(path);
-      if (digest == result.solutions->digest) {
+      const FileDescriptor file(path, O_RDONLY);
+      const std::optional<SolutionDigest> digest = read_solution_digest(
+          file, {{.size = file.read_size()}},
+          [](std::uint64_t /*read_size*/) { return is_leave_requested() || get_interrupt_count() > 0; });
+      if (!digest) {
+        print_diagnostic(fmt::format("the check of {} was stopped; run the finished job again to repeat it",
+                                     path.string()));
         return;
       }
-      first_digest = first_digest.value_or(digest);
+      if (*digest == result.solutions->digest) {
+        record_verification(directory, result);
+        return;
+      }
+      first_digest = first_digest.value_or(*digest);
     }
   }
   const std::string advice =

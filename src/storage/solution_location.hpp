@@ -24,6 +24,8 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
                                                const std::string& requested_path, std::uint32_t run_number);
 
 /// Reads the solution file of `result`, if it has one. Throws std::runtime_error unless the file is intact.
+/// Records a success in a document that has `is_verified` false. A notice or an interrupt stops the reading
+/// with a diagnostic.
 void verify_solution_file(const JobDirectory& directory, const ResultDocument& result,
                           const std::string& requested_path);
 

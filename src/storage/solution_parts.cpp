@@ -5,8 +5,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <charconv>
 
+#include "lifeline/detail/parallel_loop.hpp"
 #include "os/system.hpp"
 
 namespace lifeline::detail {
@@ -15,6 +17,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t read_size = std::size_t{256} << 10U;
+
+/// What one thread reads at a time.
+constexpr std::uint64_t segment_size = std::uint64_t{4} << 20U;
 
 std::string get_part_prefix(const fs::path& final_path) {
   return final_path.filename().string() + ".part-";
@@ -32,6 +37,31 @@ std::vector<fs::path> list_siblings(const fs::path& final_path, std::string_view
     }
   }
   return paths;
+}
+
+/// Returns the digest of the lines of `range` that start in the `segment_size` bytes from offset `begin`.
+SolutionDigest read_segment_digest(const FileDescriptor& file, SolutionRange range, std::uint64_t begin) {
+  const std::uint64_t last_offset = begin + segment_size - 1;
+  bool is_in_earlier_line = begin > range.offset;
+  const std::uint64_t start = is_in_earlier_line ? begin - 1 : begin;
+  SolutionHasher hasher;
+  read_file_range(file, {start, range.get_end() - start}, [&](std::uint64_t offset, BytesView text) {
+    // The line that holds the byte at `last_offset` is the last one.
+    const std::size_t last_index = last_offset - std::min(last_offset, offset);
+    std::size_t first_index = 0;
+    if (is_in_earlier_line) {
+      first_index = text.substr(0, last_index).find('\n');
+      if (first_index++ == BytesView::npos) {
+        return text.size() < last_index;
+      }
+      is_in_earlier_line = false;
+    }
+    const std::size_t end_index = text.find('\n', last_index);
+    hasher.add_text(
+        text.substr(0, end_index == BytesView::npos ? end_index : end_index + 1).substr(first_index));
+    return end_index == BytesView::npos;
+  });
+  return hasher.get_digest();
 }
 
 }  // namespace
@@ -100,24 +130,48 @@ bool has_partial_solutions(const fs::path& final_path) {
          !list_siblings(final_path, get_side_prefix(final_path)).empty();
 }
 
-void read_file_prefix(const fs::path& path, std::uint64_t max_size,
-                      const std::function<void(BytesView)>& consume) {
-  const FileDescriptor file(path, O_RDONLY);
+void read_file_range(const FileDescriptor& file, SolutionRange range,
+                     const std::function<bool(std::uint64_t, BytesView)>& consume) {
   Bytes buffer;
-  for (std::uint64_t offset = 0; offset < max_size; offset += buffer.size()) {
-    buffer.resize(std::min<std::uint64_t>(read_size, max_size - offset));
+  for (std::uint64_t offset = range.offset; offset < range.get_end(); offset += buffer.size()) {
+    buffer.resize(std::min<std::uint64_t>(read_size, range.get_end() - offset));
     file.read_range(offset, buffer);
-    if (buffer.empty()) {
+    if (buffer.empty() || !consume(offset, buffer)) {
       return;
     }
-    consume(buffer);
   }
 }
 
-SolutionDigest read_solution_digest(const fs::path& path, std::uint64_t max_size) {
-  SolutionHasher hasher;
-  read_file_prefix(path, max_size, [&hasher](BytesView text) { hasher.add_text(text); });
-  return hasher.get_digest();
+std::optional<SolutionDigest> read_solution_digest(const FileDescriptor& file,
+                                                   const std::vector<SolutionRange>& ranges,
+                                                   const std::function<bool(std::uint64_t)>& should_stop) {
+  std::vector<std::pair<SolutionRange, std::uint64_t>> segments;
+  for (const SolutionRange& range : ranges) {
+    for (std::uint64_t begin = range.offset; begin < range.get_end(); begin += segment_size) {
+      segments.emplace_back(range, begin);
+    }
+  }
+  std::vector<SolutionDigest> digests(segments.size());
+  std::atomic<std::uint64_t> total_size = 0;
+  std::atomic<bool> is_stopped = false;
+  run_parallel_loop(segments.size(), [&](std::size_t index) {
+    if (is_stopped || (should_stop && should_stop(total_size))) {
+      is_stopped = true;
+    } else {
+      digests[index] = read_segment_digest(file, segments[index].first, segments[index].second);
+      total_size += digests[index].size;
+    }
+  });
+  SolutionDigest total;
+  for (const SolutionDigest& digest : digests) {
+    total.merge(digest);
+  }
+  return is_stopped ? std::nullopt : std::optional(total);
+}
+
+SolutionDigest read_solution_digest(const fs::path& path) {
+  const FileDescriptor file(path, O_RDONLY);
+  return read_solution_digest(file, {{.size = file.read_size()}}).value_or(SolutionDigest{});
 }
 
 std::string describe_solution_digest(const SolutionDigest& digest) {

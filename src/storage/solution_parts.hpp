@@ -5,6 +5,8 @@
 //   .FILE.run-ID-N.NAME              an intermediate file of solution_takeover.hpp
 #pragma once
 
+#include <fcntl.h>
+
 #include <filesystem>
 #include <functional>
 #include <string>
@@ -12,9 +14,13 @@
 
 #include "membership/job_definition.hpp"
 #include "os/files.hpp"
-#include "wire/solution_digest.hpp"
+#include "tasks/solution_store.hpp"
 
 namespace lifeline::detail {
+
+/// For a file of which other machines write the neighboring bytes. Without O_DSYNC, the NFS client of Linux
+/// extends a write to its whole page, with stale or zero bytes.
+inline constexpr int range_write_flags = O_WRONLY | O_DSYNC;
 
 /// Every function but the getters may block, and throws std::system_error if it fails.
 class SolutionParts {
@@ -70,11 +76,17 @@ class WriteIntent {
 /// Returns whether any job has a partial or an intermediate file for `final_path`.
 bool has_partial_solutions(const std::filesystem::path& final_path);
 
-/// Passes the first `max_size` bytes of the file, or all if it has fewer, to `consume` in parts.
-void read_file_prefix(const std::filesystem::path& path, std::uint64_t max_size,
-                      const std::function<void(BytesView)>& consume);
+/// Passes the bytes of `range` that the file has to `consume` in parts, until that returns false.
+void read_file_range(const FileDescriptor& file, SolutionRange range,
+                     const std::function<bool(std::uint64_t offset, BytesView text)>& consume);
 
-SolutionDigest read_solution_digest(const std::filesystem::path& path, std::uint64_t max_size = UINT64_MAX);
+/// Reads `ranges` on several threads. Returns nothing once `should_stop`, which each of them calls with the
+/// bytes read so far, returns true.
+std::optional<SolutionDigest> read_solution_digest(
+    const FileDescriptor& file, const std::vector<SolutionRange>& ranges,
+    const std::function<bool(std::uint64_t read_size)>& should_stop = {});
+
+SolutionDigest read_solution_digest(const std::filesystem::path& path);
 
 /// Returns a text such as "3 lines in 24 bytes with checksum 00000000000000ff".
 std::string describe_solution_digest(const SolutionDigest& digest);

@@ -40,6 +40,17 @@ void require_file(const fs::path& path) {
   }
 }
 
+/// Whether `file` starts with `size` bytes of which none is zero. That is all that can be checked without a
+/// digest.
+bool is_text(const FileDescriptor& file, std::uint64_t size) {
+  std::uint64_t text_size = 0;
+  read_file_range(file, {.size = size}, [&](std::uint64_t /*offset*/, BytesView text) {
+    text_size += std::min(text.size(), text.find('\0'));
+    return true;
+  });
+  return text_size == size;
+}
+
 class Takeover {
  public:
   Takeover(const SolutionParts& parts, const WrittenSolutions& saved)
@@ -66,14 +77,14 @@ class Takeover {
     if (damaged_file_) {
       throw_changed_solutions(damaged_file_->first,
                               saved_.digest ? describe_solution_digest(*saved_.digest)
-                                            : fmt::format("{} bytes of text", saved_.size),
+                                            : fmt::format("{} bytes of text", saved_.assigned_size),
                               describe_solution_digest(damaged_file_->second), advice);
     }
     throw_missing_solutions(parts_.get_part_path(saved_.run_number), advice);
   }
 
  private:
-  /// Returns false if no file starts with the saved lines.
+  /// Returns false if no file has the saved lines.
   bool advance_takeover() {
     for (const SideFile& rest : parts_.list_side_files(rest_prefix)) {
       if (rest.number < std::exchange(min_rest_size_, std::min(min_rest_size_, rest.number))) {
@@ -105,19 +116,14 @@ class Takeover {
     return std::ranges::any_of(paths, [this](const fs::path& path) { return copy_foreign_file(path); });
   }
 
-  /// Returns whether `path` exists and starts with the saved lines. Reads no file twice in vain.
+  /// Returns whether `path` exists and has the saved lines. Reads no file twice in vain.
   bool check_file(const fs::path& path) {
     if (rejected_digests_.contains(path) || !has_shared_file(path)) {
       return false;
     }
-    SolutionHasher hasher;
-    bool is_text = true;
-    read_file_prefix(path, saved_.size, [&](BytesView text) {
-      hasher.add_text(text);
-      is_text = is_text && (saved_.digest || text.find('\0') == BytesView::npos);
-    });
-    digest_ = hasher.get_digest();
-    if (is_text && digest_.size == saved_.size && digest_ == saved_.digest.value_or(digest_)) {
+    const FileDescriptor file(path, O_RDONLY);
+    digest_ = read_solution_digest(file, saved_.ranges).value_or(SolutionDigest{});
+    if (saved_.digest ? digest_ == *saved_.digest : is_text(file, saved_.assigned_size)) {
       return true;
     }
     require_file(path);  // A file that has lost its name may have been moved meanwhile.
@@ -136,8 +142,9 @@ class Takeover {
   bool adopt_file(const fs::path& path, std::uint32_t source_run_number) {
     rename_file(path, staged_path_);
     if (!continue_in_staged_file()) {
-      const SideFile rest{
-          .path = get_rest_path(run_number_, saved_.size), .run_number = run_number_, .number = saved_.size};
+      const SideFile rest{.path = get_rest_path(run_number_, saved_.assigned_size),
+                          .run_number = run_number_,
+                          .number = saved_.assigned_size};
       rename_file(staged_path_, rest.path);
       complete_move(rest);
     }
@@ -154,7 +161,7 @@ class Takeover {
   [[nodiscard]] bool continue_in_staged_file() const {
     const WriteIntent own_intent(parts_, UINT64_MAX);
     if (std::ranges::any_of(parts_.list_side_files(WriteIntent::prefix), [&](const SideFile& intent) {
-          return intent.number > saved_.size && intent.path != own_intent.get_path();
+          return intent.number > saved_.assigned_size && intent.path != own_intent.get_path();
         })) {
       return false;
     }
@@ -163,9 +170,19 @@ class Takeover {
     if (fs::hard_link_count(staged_path_) > 1) {
       return false;
     }
-    file.set_size(saved_.size);
+    file.set_size(saved_.assigned_size);
     install_part(staged_path_, run_number_);
     return true;
+  }
+
+  /// R33: leaves out the other bytes of `text`, since a late write of them could follow that of their shard.
+  void write_saved_ranges(const FileDescriptor& target, std::uint64_t offset, BytesView text) const {
+    for (const SolutionRange& range : saved_.ranges) {
+      const std::uint64_t begin = std::max(range.offset, offset);
+      if (const std::uint64_t end = std::min(range.get_end(), offset + text.size()); begin < end) {
+        target.write_range(begin, text.substr(begin - offset, end - begin));
+      }
+    }
   }
 
   /// Moves the lines from the end to the start, so that truncation frees the space of each step.
@@ -179,12 +196,11 @@ class Takeover {
       buffer.resize(rest.number - offset);
       source.read_range(offset, buffer);
       require_file(rest.path);  // No other process had freed those bytes.
-      if (buffer.size() != rest.number - offset) {
-        throw_changed_solutions(rest.path, fmt::format("{} bytes", rest.number), "fewer", advice);
+      if (offset + buffer.size() < std::clamp(saved_.ranges.back().get_end(), offset, rest.number)) {
+        throw_changed_solutions(rest.path, fmt::format("{} bytes", saved_.ranges.back().get_end()), "fewer",
+                                advice);
       }
-      const FileDescriptor target(target_path, O_WRONLY | O_CREAT);
-      target.write_range(offset, buffer);
-      target.sync_data();
+      write_saved_ranges(FileDescriptor(target_path, range_write_flags | O_CREAT), offset, buffer);
       const fs::path next_path = get_rest_path(rest.run_number, offset);
       rename_file(std::exchange(rest.path, next_path), next_path);
       rest.number = offset;
@@ -213,10 +229,11 @@ class Takeover {
         parts_.get_side_path(run_number_, fmt::format("{}{:x}", copy_prefix, generate_random_number()));
     try {
       const FileDescriptor copy(copy_path, O_WRONLY | O_CREAT);
-      std::uint64_t offset = 0;
-      read_file_prefix(path, saved_.size, [&](BytesView text) {
-        copy.write_range(std::exchange(offset, offset + text.size()), text);
-      });
+      read_file_range(FileDescriptor(path, O_RDONLY), {.size = saved_.assigned_size},
+                      [&](std::uint64_t offset, BytesView text) {
+                        write_saved_ranges(copy, offset, text);
+                        return true;
+                      });
       copy.sync_data();
       if (check_file(copy_path)) {  // The owner of `path` may have changed it.
         install_part(copy_path, run_number_);
@@ -263,7 +280,7 @@ class Takeover {
 }  // namespace
 
 SolutionDigest take_over_solutions(const SolutionParts& parts, const WrittenSolutions& saved) {
-  if (saved.size > 0) {
+  if (!saved.ranges.empty()) {
     return Takeover(parts, saved).create_part();
   }
   parts.remove_files(parts.get_run_number());

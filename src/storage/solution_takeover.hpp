@@ -1,8 +1,8 @@
-// Makes the lines that a snapshot counts the start of a new run's partial file (journal/solution-stream.md).
+// Gives a new run's partial file the ranges that a snapshot counts as written (journal/solution-stream.md).
 //
 // R26: a run continues in an earlier run's file only after it has renamed the file, and has then found no
-// WriteIntent that reaches beyond those lines. Otherwise it moves the lines into a new file, which the late
-// write cannot reach. Neither way needs disk space for a second copy.
+// WriteIntent that reaches beyond the assigned ranges. Otherwise it moves the lines into a new file, which
+// the late write cannot reach. Neither way needs disk space for a second copy.
 //
 // Any number of processes may do this at once, and each may stop or pause between any two system calls. So
 // every step derives from the files that exist, and a file is shortened only under an intermediate name:
@@ -19,7 +19,7 @@
 namespace lifeline::detail {
 
 /// Creates the partial file of the current run unless it exists, and returns the digest of the saved lines.
-/// Throws std::runtime_error, and discards nothing, if no file starts with them.
+/// Throws std::runtime_error, and discards nothing, if no file has them.
 SolutionDigest take_over_solutions(const SolutionParts& parts, const WrittenSolutions& saved);
 
 }  // namespace lifeline::detail

@@ -52,27 +52,29 @@ struct Version1SolutionRecord {
   std::uint64_t in_transit_size = 0;
   std::uint64_t written_size = 0;
   std::uint32_t file_run_number = 0;
-  std::vector<SolutionLog::Block> blocks;
+  std::vector<std::pair<ShardId, SharedBytes>> blocks;
 };
 
 TaskPiece convert_record(BytesView record) {
   if (!is_solution_encoding(record)) {
     return decode<std::vector<Chunk>>(record);
   }
-  auto solutions = decode<Version1SolutionRecord>(record);
-  return SolutionLog::Piece{.counters = {.in_transit_size = solutions.in_transit_size,
-                                         .written_size = solutions.written_size,
-                                         .file_run_number = solutions.file_run_number},
-                            .blocks = std::move(solutions.blocks)};
+  // The root shard holds the unwritten lines of all shards, which become its own.
+  const auto solutions = decode<Version1SolutionRecord>(record);
+  const auto blocks = std::views::values(solutions.blocks);
+  const SolutionLayout layout{.run_number = solutions.file_run_number,
+                              .assigned_size = solutions.written_size,
+                              .min_file_size = solutions.written_size};
+  return SolutionLog::Piece{.header = SolutionLog::Header{.layout = layout},
+                            .blocks = {blocks.begin(), blocks.end()}};
 }
 
 Bytes convert_payload(BytesView payload) {
   if (!is_solution_encoding(payload)) {
     return encode(TaskPayload(decode<std::vector<Chunk>>(payload)));
   }
-  const auto solutions = decode<Version1SolutionPayload>(payload);
-  return encode(solutions.written_size == 0 ? TaskPayload(SolutionLines{solutions.lines})
-                                            : TaskPayload(SolutionReceipt{solutions.written_size}));
+  // A receipt has no lines, and so no effect.
+  return encode(TaskPayload(SolutionLines{decode<Version1SolutionPayload>(payload).lines}));
 }
 
 Bytes convert_channel_record(BytesView record, const std::vector<ShardKind>& shard_kinds,

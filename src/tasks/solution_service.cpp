@@ -5,12 +5,20 @@
 namespace lifeline::detail {
 namespace {
 
-/// The bytes in transit from all shards together, which bounds the root shard's memory. Each shard may send
-/// one block in any case.
-constexpr std::uint64_t total_window_size = std::uint64_t{8} << 20U;
+/// Workers pause while this many bytes wait for a range. A range is therefore about as large at most, and
+/// must hold what a node emits during one synchronous write.
+constexpr std::uint64_t max_waiting_size = std::uint64_t{8} << 20U;
+
+/// At low rates, the nodes together start one write in this time, which bounds the load on the file server
+/// and on the root shard.
+constexpr Duration job_write_interval = std::chrono::milliseconds(2);
 
 const SolutionLog& get_solutions(const Primary& primary) {
   return get_task_machine(primary).get_solutions();
+}
+
+ShardTerm get_shard_term(const Primary& primary) {
+  return {.shard = primary.get_config().id, .term = primary.get_config().term};
 }
 
 }  // namespace
@@ -19,99 +27,114 @@ void SolutionService::poll(Report& report) {
   if (store_ == nullptr) {
     return;
   }
-  if (publication_state_ == PublicationState::running && !store_->is_busy()) {
-    error_ = store_->get_error();
-    publication_state_ = PublicationState::done;
+  if (operation_ && !store_->is_busy()) {
+    complete_operation(*operation_, store_->get_completion());
+    operation_.reset();
   }
-  if (Primary* root = replication_.find_serving_primary(root_shard);
-      root != nullptr && !error_ && publication_state_ != PublicationState::running) {
-    poll_write(*root);
+  if (Primary* root = replication_.find_serving_primary(root_shard)) {
+    poll_root(*root);
   }
-  std::uint64_t unsent_size = 0;
+  std::uint64_t waiting_size = 0;
   for (Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
     if (primary->is_serving()) {
-      send_blocks(*primary);
+      poll_shard(*primary);
     }
-    unsent_size += get_solutions(*primary).get_unsent_size();
+    waiting_size += get_solutions(*primary).get_waiting_size();
   }
-  is_backlogged_ = unsent_size >= max_solution_backlog_size;
+  is_backlogged_ = waiting_size >= max_waiting_size;
   if (error_ && !report.end) {
     report.end = EndRequest{.state = RunState::failed, .cause = *error_};
   }
 }
 
 bool SolutionService::is_drained(const Primary& primary) const {
+  const SolutionLog& solutions = get_solutions(primary);
   const bool lacks_file = store_ != nullptr && primary.get_config().id == root_shard &&
-                          written_term_ != primary.get_config().term;
-  return get_solutions(primary).is_drained() && !lacks_file;
+                          (opened_file_.term != primary.get_config().term ||
+                           solutions.get_layout().run_number != context_.get_job().run_number);
+  return solutions.is_drained() && !lacks_file;
 }
 
 bool SolutionService::poll_publication(const SolutionDigest& digest) {
-  if (store_ == nullptr) {
-    return true;
-  }
-  // The store has one error, which poll_write must read first.
-  const bool is_writing = write_ && replication_.find_serving_primary(root_shard) != nullptr;
-  if (publication_state_ == PublicationState::not_started && !error_ && !is_writing && !store_->is_busy()) {
-    publication_state_ = PublicationState::running;
+  if (store_ != nullptr && !is_published_ && can_start_operation()) {
+    operation_ = {.kind = Operation::Kind::publication};
     store_->start_publication(context_.get_job(), digest);
   }
-  return publication_state_ == PublicationState::done && !error_;
+  return store_ == nullptr || is_published_;
 }
 
-void SolutionService::send_blocks(Primary& primary) {
-  const SolutionLog& solutions = get_solutions(primary);
-  const std::uint64_t window_size =
-      total_window_size / std::max<std::size_t>(context_.get_view().slots.size(), 1);
-  std::uint64_t size = solutions.get_counters().in_transit_size;
-  std::uint32_t block_count = 0;
-  for (; block_count < solutions.get_unsent_blocks().size() && size < window_size; ++block_count) {
-    size += solutions.get_unsent_blocks()[block_count].lines.size();
-  }
-  if (block_count > 0) {
-    submit_command(primary, {.sent_block_count = block_count});
-  }
-}
-
-void SolutionService::poll_write(Primary& root) {
-  const SolutionLog& solutions = get_solutions(root);
-  if (write_ && write_->term != root.get_config().term) {
-    write_.reset();
-  }
-  if (store_->is_busy()) {
+void SolutionService::complete_operation(const Operation& operation,
+                                         const SolutionStore::Completion& completion) {
+  if (operation.kind == Operation::Kind::publication) {
+    error_ = completion.error;
+    is_published_ = !error_;
+    is_file_verified_ = completion.digest.has_value();
     return;
   }
-  if (write_ && write_->is_started) {
-    error_ = store_->get_error();
-    if (error_) {
-      return;
-    }
-    submit_command(root, {.written_block_count = write_->block_count,
-                          .run_number = context_.get_job().run_number,
-                          .digest = store_->get_digest()});
-    written_term_ = write_->term;
-    write_.reset();
+  Primary* primary = replication_.find_serving_primary(operation.primary.shard);
+  if (primary == nullptr || primary->get_config().term != operation.primary.term) {
+    return;  // The next primary repeats the operation.
   }
-  const std::deque<SolutionLog::Block>& blocks = solutions.get_unwritten_blocks();
-  if (!write_ && (!blocks.empty() || written_term_ != root.get_config().term)) {
-    write_ = PendingWrite{.term = root.get_config().term,
-                          .block_count = static_cast<std::uint32_t>(blocks.size())};
-    root.release_entries();
-    root.call_after_commit([this] {
-      write_->is_committed = true;
-      context_.wake_at(context_.get_time());
-    });
-    context_.wake_at(context_.get_time());
-  } else if (write_ && write_->is_committed) {
-    SolutionWrite write{.written = {.size = solutions.get_counters().written_size,
-                                    .digest = solutions.get_counters().digest,
-                                    .run_number = solutions.get_counters().file_run_number}};
-    for (std::uint32_t index = 0; index < write_->block_count; ++index) {
-      write.blocks.push_back(blocks[index].lines);
-    }
-    write_->is_started = true;
-    store_->start_write(context_.get_job(), std::move(write));
+  error_ = completion.error;
+  if (!completion.digest) {
+    return;
   }
+  if (operation.kind == Operation::Kind::opening) {
+    opened_file_ = {.term = operation.primary.term, .digest = *completion.digest};
+  } else {
+    submit_request(*primary, {.receipt = SolutionReceipt{context_.get_job().run_number, *completion.digest},
+                              .size = choose_request_size(*primary)});
+  }
+}
+
+void SolutionService::poll_root(Primary& root) {
+  const SolutionLayout& layout = get_solutions(root).get_layout();
+  const std::uint32_t run_number = context_.get_job().run_number;
+  // A write beyond the ranges of a final snapshot would be taken back. If the exit of its process interrupted
+  // it, the next run would have to move the whole file (R26).
+  if (context_.get_view().snapshot_origin.is_final) {
+    return;
+  }
+  if (opened_file_.term == root.get_config().term) {
+    if (layout.run_number != run_number || !layout.requests.empty()) {
+      if (layout.run_number != run_number && !layout.open_ranges.empty()) {
+        context_.trace_branch("solution_range_renewed");
+      }
+      submit_command(
+          root, {.answer = SolutionAnswer{.run_number = run_number, .opened_digest = opened_file_.digest}});
+    }
+  } else if (can_start_operation()) {
+    operation_ = {.kind = Operation::Kind::opening, .primary = get_shard_term(root)};
+    store_->start_opening(context_.get_job(), layout.describe_file());
+  }
+}
+
+void SolutionService::poll_shard(Primary& primary) {
+  const SolutionLog& solutions = get_solutions(primary);
+  if (solutions.is_idle()) {
+    if (const std::uint64_t size = choose_request_size(primary); size > 0) {
+      submit_request(primary, {.size = size});
+    }
+  } else if (can_start_operation()) {
+    if (std::optional<SolutionWrite> write = solutions.find_write(context_.get_job().run_number)) {
+      operation_ = {.kind = Operation::Kind::write, .primary = get_shard_term(primary)};
+      store_->start_write(context_.get_job(), std::move(*write));
+    }
+  }
+}
+
+std::uint64_t SolutionService::choose_request_size(const Primary& primary) {
+  const std::uint64_t size = get_solutions(primary).get_waiting_size();
+  const bool may_wait =
+      size > 0 && size < max_waiting_size / 2 && !get_task_machine(primary).get_chunks().empty();
+  return may_wait && !context_.is_due(next_request_time_) ? 0 : size;
+}
+
+void SolutionService::submit_request(Primary& primary, const SolutionRequest& request) {
+  if (request.size > 0) {
+    next_request_time_ = context_.get_time() + job_write_interval * context_.get_view().slots.size();
+  }
+  submit_command(primary, {.request = request});
 }
 
 void SolutionService::submit_command(Primary& primary, const SolutionCommand& command) {

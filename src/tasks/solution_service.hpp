@@ -8,7 +8,8 @@
 
 namespace lifeline::detail {
 
-/// Moves the solutions of the task shards of which this node is primary towards the file.
+/// Writes the solutions of the task shards of which this node is primary. For the root shard it also opens
+/// the file and assigns the ranges (solution_messages.hpp).
 class SolutionService {
  public:
   /// Does nothing if `store` is null or disabled.
@@ -17,7 +18,7 @@ class SolutionService {
         replication_(replication),
         store_(store != nullptr && store->is_enabled() ? store : nullptr) {}
 
-  /// Asks in `report` for the failure of the job if a write has failed.
+  /// Asks in `report` for the failure of the job if an operation on the file has failed.
   void poll(Report& report);
 
   /// Whether so many solutions wait that the workers must pause.
@@ -32,28 +33,41 @@ class SolutionService {
   /// whether that is done. The job finishes only afterwards, so every member learns of a lost file.
   bool poll_publication(const SolutionDigest& digest);
 
- private:
-  enum class PublicationState : std::uint8_t { not_started, running, done };
+  /// Whether the publication has read the whole file.
+  [[nodiscard]] bool is_file_verified() const { return is_file_verified_; }
 
-  struct PendingWrite {
-    Epoch term = 0;
-    std::uint32_t block_count = 0;
-    bool is_committed = false;
-    bool is_started = false;
+ private:
+  struct Operation {
+    enum class Kind : std::uint8_t { opening, write, publication };
+
+    Kind kind;
+    ShardTerm primary;  ///< Unless this is a publication.
   };
 
-  void send_blocks(Primary& primary);
-  void poll_write(Primary& root);
+  struct OpenedFile {
+    Epoch term = 0;  ///< Of the root shard.
+    SolutionDigest digest;
+  };
+
+  [[nodiscard]] bool can_start_operation() const { return !operation_ && !error_ && !store_->is_busy(); }
+  void complete_operation(const Operation& operation, const SolutionStore::Completion& completion);
+  void poll_root(Primary& root);
+  void poll_shard(Primary& primary);
+  /// Returns the size of the range that `primary` should request now; 0 if its lines may wait for more.
+  std::uint64_t choose_request_size(const Primary& primary);
+  void submit_request(Primary& primary, const SolutionRequest& request);
   void submit_command(Primary& primary, const SolutionCommand& command);
 
   MemberContext& context_;
   Replication& replication_;
   SolutionStore* store_;
-  std::optional<PendingWrite> write_;
-  /// Of the latest write. A new primary writes even if no block waits, which checks that it sees the file.
-  std::optional<Epoch> written_term_;
-  PublicationState publication_state_ = PublicationState::not_started;
+  std::optional<Operation> operation_;
+  /// Each primary of the root shard opens the file, so that one that was lost is noticed without a write.
+  OpenedFile opened_file_;
+  Time next_request_time_{};
   std::optional<std::string> error_;
+  bool is_published_ = false;
+  bool is_file_verified_ = false;
   bool is_backlogged_ = false;
 };
 

@@ -10,38 +10,58 @@
 
 namespace lifeline::detail {
 
-/// The lines at the start of a partial file that are durable.
-struct WrittenSolutions {
+/// Bytes of the solution file that hold whole lines.
+struct SolutionRange {
+  std::uint64_t offset = 0;
   std::uint64_t size = 0;
-  std::optional<SolutionDigest> digest;  ///< Absent before the first write, and in format version 1.
-  std::uint32_t run_number = 0;          ///< The run that wrote last, or 0 if none has.
+
+  [[nodiscard]] std::uint64_t get_end() const { return offset + size; }
+  friend bool operator==(const SolutionRange&, const SolutionRange&) = default;
 };
 
-/// The first write of a run verifies the written lines, and takes them over from the earlier run. From then
-/// on, no write of an earlier run reaches them or the lines after them (R26).
+/// What the root shard knows of a partial file.
+struct WrittenSolutions {
+  /// Each byte below this offset is durable, or belongs to lines that a shard holds for that very position.
+  std::uint64_t assigned_size = 0;
+  std::vector<SolutionRange> ranges;  ///< The durable ones, in order of offset. None is empty.
+  std::optional<SolutionDigest>
+      digest;                    ///< Of `ranges`. Absent before the first run, and in format version 1.
+  std::uint32_t run_number = 0;  ///< The run whose file it is, or 0 if there is none.
+};
+
 struct SolutionWrite {
-  WrittenSolutions written;
-  std::vector<SharedBytes> blocks;  ///< They follow the written lines.
+  std::uint64_t offset = 0;
+  std::uint64_t min_file_size = 0;  ///< A shorter file has lost lines.
+  std::vector<SharedBytes> blocks;
 };
 
-/// The solution file. No function waits for the disk.
+/// The solution file. No function waits for the disk. An operation may start only while `!is_busy()`, and the
+/// implementation causes a call of Node::poll when it has ended.
 class SolutionStore {
  public:
+  struct Completion {
+    std::optional<std::string> error;
+    /// Of the written ranges after an opening, and of the blocks after a write. After a publication, absent
+    /// if there was no time to read the file.
+    std::optional<SolutionDigest> digest;
+  };
+
   virtual ~SolutionStore() = default;
 
   /// Whether the job has a solution file.
   [[nodiscard]] virtual bool is_enabled() const = 0;
 
-  /// Requires `!is_busy()`. The implementation causes a call of Node::poll when the write has ended.
+  /// Checks that the run's file exists. If `written` is of an earlier run, verifies its ranges and takes them
+  /// over. From then on, no write of an earlier run reaches the bytes from `written.assigned_size` on (R26).
+  virtual void start_opening(const JobDefinition& job, WrittenSolutions written) = 0;
+  /// Requires that some node has opened the run's file. The blocks are durable at the completion.
   virtual void start_write(const JobDefinition& job, SolutionWrite write) = 0;
-  /// Like start_write. Gives the run's file its final name if it has `digest`.
+  /// Gives the run's file its final name, unless it is found to differ from `digest`.
   virtual void start_publication(const JobDefinition& job, const SolutionDigest& digest) = 0;
-  [[nodiscard]] virtual bool is_busy() const = 0;
 
-  /// Requires `!is_busy()`. Returns nothing if the latest operation is durable.
-  [[nodiscard]] virtual std::optional<std::string> get_error() const = 0;
-  /// Requires that the latest operation is a durable write. Returns the digest of all lines up to its end.
-  [[nodiscard]] virtual SolutionDigest get_digest() const = 0;
+  [[nodiscard]] virtual bool is_busy() const = 0;
+  /// Of the latest operation. Requires `!is_busy()`.
+  [[nodiscard]] virtual const Completion& get_completion() const = 0;
 };
 
 }  // namespace lifeline::detail

@@ -139,8 +139,9 @@ void TaskMachine::apply_delivery(ShardId source, BytesView payload, ChannelWrite
                   }
                   result_.receive_fragment(source, std::move(fragment));
                 },
-                [&](SolutionLines block) { solutions_.receive_lines(source, std::move(block)); },
-                [&](SolutionReceipt receipt) { solutions_.receive_receipt(receipt); }},
+                [&](SolutionLines block) { solutions_.add_blocks({std::move(block.lines)}); },
+                [&](const SolutionRequest& request) { solutions_.receive_request(source, request); },
+                [&](const SolutionGrant& grant) { solutions_.receive_grant(grant); }},
       decode<TaskPayload>(payload));
 }
 

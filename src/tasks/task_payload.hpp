@@ -14,7 +14,8 @@
 namespace lifeline::detail {
 
 /// What one task shard sends to another.
-using TaskPayload = std::variant<std::vector<Chunk>, ResultFragment, SolutionLines, SolutionReceipt>;
+using TaskPayload =
+    std::variant<std::vector<Chunk>, ResultFragment, SolutionLines, SolutionRequest, SolutionGrant>;
 
 /// The part of a task shard's state whose size is constant.
 struct TaskSummary {

@@ -354,7 +354,7 @@ std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results)
     TaskMachine& machine = get_task_machine(*primary);
     summary.counters.merge(machine.get_summary().totals.counters);
     summary.statistics.merge(machine.get_summary().totals.statistics);
-    summary.solutions.merge(machine.get_solutions().get_counters().digest.value_or(SolutionDigest{}));
+    summary.solutions.merge(machine.get_solutions().get_layout().digest.value_or(SolutionDigest{}));
     if (includes_results) {
       std::optional<SharedBytes> result =
           context_.retry_unless_ready(machine.poll_encoded_result(phase_index_));

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "core/check.hpp"
+#include "replication/messages.hpp"
 #include "scenario.hpp"
-#include "superseded_run.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -15,24 +15,29 @@ class SolutionRules : public Scenario {
   void SetUp() override {
     get_settings().workload.solution_period = 100;
     get_settings().solution_files = files_;
-    get_settings().job.snapshot_interval = 500ms;
     get_settings().job.checkpoint_interval = 100ms;
   }
 
   ModelSolutionFiles& get_files() { return *files_; }
 
-  Process& get_writer() { return get_cluster().get_process(get_config(root_shard).get_primary()); }
-
-  /// Returns once a write of lines that no snapshot counts has opened the file.
+  /// Returns once a write has opened the file.
   void wait_for_open_write() {
-    wait_until([&] { return get_directory().get_latest_snapshot_id() > 0; });
-    wait_until([&] { return !files_->has_write_in_progress(); });
-    wait_until([&] { return files_->has_write_in_progress(); });
+    wait_until([&] { return files_->count_open_writes() == 0; });
+    wait_until([&] { return files_->count_open_writes() > 0; });
   }
 
-  /// Supersedes the run in the middle of a write, which ends only after the next run has finished.
+  void take_snapshot() {
+    const SnapshotId snapshot = get_view().recovery.started_snapshot + 1;
+    get_coordinator().apply_input([](Node& node) { node.request_snapshot(); });
+    wait_until([&] { return get_view().recovery.saved_snapshot == snapshot; });
+  }
+
+  /// Supersedes the run in the middle of a write that is far beyond its snapshot, and ends only after the
+  /// next run has finished.
   void finish_beside_a_late_write() {
-    start_run(4, 4s);
+    start_run(4, 6s);
+    take_snapshot();
+    get_cluster().run_for(2s);
     wait_for_open_write();
     JobDirectory directory = get_directory();
     ClusterSettings settings = get_settings();
@@ -42,7 +47,7 @@ class SolutionRules : public Scenario {
       successor.get_cluster().start_process();
     }
     ASSERT_EQ(successor.finish_run(), RunStatus::finished);
-    SupersededRun(get_simulation()).finish_run();
+    get_cluster().run_for(200ms);
     successor.check_solution_file();
   }
 
@@ -59,12 +64,38 @@ class SolutionRules : public Scenario {
   std::shared_ptr<ModelSolutionFiles> files_ = std::make_shared<ModelSolutionFiles>();
 };
 
-TEST_P(SolutionRules, DeposedWriterRepeatsTheBytesOfItsSuccessor) {
-  start_run(5, 8s);
-  wait_for_open_write();
-  Process& writer = get_writer();
-  get_faults().pause_processes({&writer}, 4s);
-  wait_until([&] { return !get_config(root_shard).replicas.empty() && &get_writer() != &writer; });
+TEST_P(SolutionRules, NodesWriteAtTheSameTime) {
+  start_run(4, 4s);
+  wait_until([&] { return get_files().count_open_writes() >= 3; });
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(SolutionRules, DeposedWritersRepeatTheBytesOfTheirSuccessors) {
+  start_run(5, 25s);
+  for (Process* writer : ProcessList(get_cluster().get_live_processes())) {
+    wait_until([&] { return get_files().count_open_writes() >= 3; });
+    const NodeId id = writer->get_id();
+    get_faults().pause_processes({writer}, 3s);
+    wait_until([&] { return get_view().find_member(id) == nullptr; });
+    get_cluster().run_for(2s);
+  }
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+// The receipts are in the snapshot, and the root shard has not counted them.
+TEST_P(SolutionRules, R33NewRunWritesTheRangesWithoutAnAnsweredReceiptAgain) {
+  start_run(4, 6s);
+  wait_until([&] { return get_files().count_open_writes() >= 3; });
+  get_cluster().get_network().add_block({.matches = [](const Packet& packet) {
+    const std::optional<ChannelData> data = read_message<ChannelData>(packet);
+    return data && data->target == root_shard;
+  }});
+  get_cluster().run_for(200ms);
+  take_snapshot();
+  get_faults().crash_processes(get_cluster().get_live_processes(), CloseMode::silent);
+  EXPECT_EQ(finish_run(), RunStatus::abandoned);
+  start_nodes(3);
+  EXPECT_GT(count_branch("solution_range_renewed"), 0U);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 

@@ -136,18 +136,35 @@ TEST(TaskMachine, StagedPartsOfAnEarlierPrimaryHaveNoEffect) {
   EXPECT_EQ(learner.get_result(), "complete");
 }
 
-TEST(TaskMachine, ShardHasSolutionsUntilTheRootHasWrittenThem) {
+TEST(TaskMachine, R33ShardKeepsSolutionsUntilTheCurrentRunHasCountedThem) {
   TestShard source;
   TestShard root;
-  source.apply_checkpoint(
-      {.progress = {.solutions = {SharedBytes("1 2\n")}}, .solution_command = {.sent_block_count = 1}});
+  const SolutionLog& solutions = source.get_machine().get_solutions();
+  const auto send_receipt = [&](std::uint32_t run_number, TestShard& target) {
+    const SolutionReceipt receipt{run_number, compute_solution_digest("1 2\n")};
+    source.apply_checkpoint({.solution_command = {.request = SolutionRequest{.receipt = receipt}}});
+    source.deliver_payloads(target);
+  };
+  const auto send_answer = [&](std::uint32_t run_number, TestShard& sender) {
+    sender.apply_checkpoint({.solution_command = {.answer = SolutionAnswer{.run_number = run_number}}});
+    sender.deliver_payloads(source);
+  };
+  source.apply_checkpoint({.progress = {.solutions = {SharedBytes("1 2\n")}},
+                           .solution_command = {.request = SolutionRequest{.size = 4}}});
   source.deliver_payloads(root);
-  EXPECT_FALSE(source.get_machine().get_solutions().is_drained());
+  send_answer(1, root);
+  EXPECT_TRUE(solutions.find_write(1) && !solutions.find_write(2));
+  send_receipt(1, root);
   TestShard next_root;
   next_root.restore_copy(root);
-  next_root.apply_checkpoint({.solution_command = {.written_block_count = 1}});
-  next_root.deliver_payloads(source);
-  EXPECT_TRUE(source.get_machine().get_solutions().is_drained());
+  const SolutionLayout& layout = next_root.get_machine().get_solutions().get_layout();
+  send_answer(2, next_root);
+  EXPECT_TRUE(solutions.find_write(2) && layout.describe_file().ranges.empty());
+  send_receipt(2, next_root);
+  EXPECT_FALSE(solutions.is_drained());
+  send_answer(2, next_root);
+  EXPECT_TRUE(solutions.is_drained());
+  EXPECT_EQ(layout.describe_file().ranges, (std::vector<SolutionRange>{{.size = 4}}));
   EXPECT_EQ(next_root.get_counters(), TransferCounters{});
 }
 
@@ -183,9 +200,7 @@ TEST(TaskMachine, RestoresEveryKindOfRecordAndPayloadOfFormatVersion1) {
   EXPECT_EQ(shard.get_result(), result);
   EXPECT_EQ(machine.get_summary().totals.statistics.task_count, 42U);
   EXPECT_EQ(machine.get_chunks().size(), 2U);
-  EXPECT_EQ(machine.get_solutions().get_unsent_size(), 2U);
-  EXPECT_EQ(machine.get_solutions().get_unwritten_blocks().size(), 1U);
-  EXPECT_EQ(machine.get_solutions().get_counters().in_transit_size, 2U);
+  EXPECT_EQ(machine.get_solutions().get_waiting_size(), 4U);
 }
 
 }  // namespace

@@ -4,6 +4,6 @@ lifeline_add_test(storage_test
   DEPENDS lifeline_storage)
 
 lifeline_add_test(solution_file_test SOURCES call_scheduler.cpp solution_file_test.cpp DEPENDS lifeline_storage)
-foreach(function open link rename unlink ftruncate pwrite fsync fdatasync)
+foreach(function open link rename unlink ftruncate pwritev fsync fdatasync)
   target_link_options(solution_file_test PRIVATE "LINKER:--wrap=${function}")
 endforeach()

@@ -1,6 +1,9 @@
 #include "call_scheduler.hpp"
 
 #include <fcntl.h>
+#include <sys/uio.h>
+
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <cerrno>
@@ -114,12 +117,12 @@ int __real_link(const char* source, const char* target);
 int __real_rename(const char* source, const char* target);
 int __real_unlink(const char* path);
 int __real_ftruncate(int descriptor, off_t size);
-ssize_t __real_pwrite(int descriptor, const void* bytes, size_t size, off_t offset);
+ssize_t __real_pwritev(int descriptor, const iovec* parts, int count, off_t offset);
 
 int __wrap_open(const char* path, int flags, mode_t mode) {
   const bool is_hidden = thread_scheduler != nullptr && thread_scheduler->hides_write_intents() &&
                          std::string_view(path).find(".writer-") != std::string_view::npos;
-  return schedule_call([&] { return __real_open(is_hidden ? "/dev/null" : path, flags, mode); });
+  return schedule_call([&] { return __real_open(is_hidden ? "/dev/null" : path, flags & ~O_DSYNC, mode); });
 }
 
 int __wrap_link(const char* source, const char* target) {
@@ -138,11 +141,11 @@ int __wrap_ftruncate(int descriptor, off_t size) {
   return schedule_call([&] { return __real_ftruncate(descriptor, size); });
 }
 
-ssize_t __wrap_pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
-  return schedule_call([&] { return __real_pwrite(descriptor, bytes, size, offset); });
+ssize_t __wrap_pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
+  return schedule_call([&] { return __real_pwritev(descriptor, parts, count, offset); });
 }
 
-// No test loses power, so a sync would only take time.
+// No test loses power, so a sync would only take time. The same holds for O_DSYNC.
 int __wrap_fsync(int /*descriptor*/) {
   return schedule_call([] { return 0; });
 }

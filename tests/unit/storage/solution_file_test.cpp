@@ -24,11 +24,19 @@ Bytes make_lines(std::string_view label, std::size_t line_count) {
   return lines;
 }
 
-/// Run 1 has written `saved_lines`, which a snapshot counts, and then some more.
+/// Run 1 has written `saved_lines`, which a snapshot counts, and then some more. The snapshot has no receipt
+/// for the range of one line among them, and the file does not have that line.
 class SavedJob {
  public:
   explicit SavedJob(std::size_t line_count = 100) : saved_lines_(make_lines("saved", line_count)) {
-    get_file(1).write_blocks({.blocks = {SharedBytes(saved_lines_), SharedBytes(make_lines("lost", 3))}});
+    const std::size_t line_size = saved_lines_.size() / line_count;
+    open_range_ = {.offset = line_size, .size = line_size};
+    const SolutionFile file = get_file(1);
+    file.open_file({});
+    file.write_blocks({.blocks = {SharedBytes(saved_lines_.substr(0, open_range_.offset))}});
+    file.write_blocks({.offset = open_range_.get_end(),
+                       .blocks = {SharedBytes(saved_lines_.substr(open_range_.get_end())),
+                                  SharedBytes(make_lines("lost", 3))}});
   }
 
   [[nodiscard]] const Bytes& get_saved_lines() const { return saved_lines_; }
@@ -48,11 +56,23 @@ class SavedJob {
     return SolutionParts(make_job(run_number)).get_part_path(run_number);
   }
 
-  [[nodiscard]] SolutionWrite make_write(const Bytes& lines) const {
-    return {.written = {.size = saved_lines_.size(),
-                        .digest = compute_solution_digest(saved_lines_),
-                        .run_number = 1},
-            .blocks = {SharedBytes(lines)}};
+  [[nodiscard]] WrittenSolutions describe_file() const {
+    return {
+        .assigned_size = saved_lines_.size(),
+        .ranges = {{0, open_range_.offset},
+                   {open_range_.get_end(), saved_lines_.size() - open_range_.get_end()}},
+        .digest = compute_solution_digest(Bytes(saved_lines_).erase(open_range_.offset, open_range_.size)),
+        .run_number = 1};
+  }
+
+  /// Resumes from the snapshot, fills the open range, appends `lines`, and returns the digest of the file.
+  SolutionDigest continue_run(const SolutionFile& file, const Bytes& lines) const {
+    SolutionDigest digest = file.open_file(describe_file());
+    digest.merge(file.write_blocks(
+        {.offset = open_range_.offset,
+         .blocks = {SharedBytes(saved_lines_.substr(open_range_.offset, open_range_.size))}}));
+    digest.merge(file.write_blocks({.offset = digest.size, .blocks = {SharedBytes(lines)}}));
+    return digest;
   }
 
   /// Resumes from the snapshot, adds two blocks, and returns the text that it has published.
@@ -60,9 +80,10 @@ class SavedJob {
     const SolutionFile file(job);
     const Bytes first_lines = make_lines(fmt::format("first of {}", job.run_number), 2);
     const Bytes second_lines = make_lines(fmt::format("second of {}", job.run_number), 2);
-    const SolutionDigest digest = file.write_blocks(make_write(first_lines));
-    file.publish_file(file.write_blocks(
-        {.written = {digest.size, digest, job.run_number}, .blocks = {SharedBytes(second_lines)}}));
+    SolutionDigest digest = continue_run(file, first_lines);
+    digest.merge(file.write_blocks(
+        {.offset = digest.size, .min_file_size = digest.size, .blocks = {SharedBytes(second_lines)}}));
+    file.publish_file(digest);
     return saved_lines_ + first_lines + second_lines;
   }
 
@@ -86,6 +107,7 @@ class SavedJob {
  private:
   TemporaryDirectory directory_{"lifeline-test-"};
   Bytes saved_lines_;
+  SolutionRange open_range_;
 };
 
 void overwrite_bytes(const fs::path& path, std::streamoff offset, const Bytes& bytes) {
@@ -111,7 +133,7 @@ TEST(SolutionFile, ResumedRunContinuesInTheSameFile) {
   struct stat before{};
   struct stat after{};
   ::stat(job.get_part_path(1).c_str(), &before);
-  job.get_file(2).write_blocks(job.make_write(make_lines("lost too", 9)));
+  job.continue_run(job.get_file(2), make_lines("lost too", 9));
   const Bytes expected = job.finish_run(job.make_job(3));
   job.get_file(3).remove_parts();
   ::stat(job.get_path().c_str(), &after);
@@ -120,14 +142,33 @@ TEST(SolutionFile, ResumedRunContinuesInTheSameFile) {
   EXPECT_THAT(job.list_names(), testing::ElementsAre("out.jsonl"));
 }
 
+TEST(SolutionDigest, ParallelReadCountsEachLineOnce) {
+  constexpr std::size_t segment_size = 4U << 20U;
+  const TemporaryDirectory directory("lifeline-test-");
+  const fs::path path = directory.get_path() / "lines";
+  // Lines end around the boundary of a segment, one spans several segments, and the last has no line feed.
+  for (const std::size_t first_line_size :
+       {segment_size - 2, segment_size - 1, segment_size, segment_size + 1}) {
+    const Bytes text = Bytes(first_line_size - 1, 'a') + "\n\nb\n" + Bytes(2 * segment_size, 'c') + "\nd";
+    replace_file(path, text);
+    EXPECT_EQ(read_solution_digest(path), compute_solution_digest(text)) << first_line_size;
+  }
+}
+
+/// A snapshot of format version 1 has one range and no digest.
+WrittenSolutions describe_version_1_file(const SavedJob& job) {
+  const Bytes& lines = job.get_saved_lines();
+  overwrite_bytes(job.get_part_path(1), 0, lines);
+  return {.assigned_size = lines.size(), .ranges = {{.size = lines.size()}}, .run_number = 1};
+}
+
 TEST(SolutionFile, DamagedFileIsNamedAndStaysAsItIs) {
   for (const bool has_digest : {true, false}) {
     const SavedJob job;
+    const WrittenSolutions written = has_digest ? job.describe_file() : describe_version_1_file(job);
     overwrite_bytes(job.get_part_path(1), 4096, Bytes(4096, '\0'));
     const Bytes contents = read_file(job.get_part_path(1));
-    SolutionWrite write = job.make_write("");
-    write.written.digest = has_digest ? write.written.digest : std::nullopt;
-    EXPECT_THAT([&] { job.get_file(2).write_blocks(write); },
+    EXPECT_THAT([&] { job.get_file(2).open_file(written); },
                 ThrowsMessage<std::runtime_error>(HasSubstr(job.get_part_path(1).string() + " was changed")));
     EXPECT_EQ(read_file(job.get_part_path(1)), contents);
   }
@@ -135,14 +176,29 @@ TEST(SolutionFile, DamagedFileIsNamedAndStaysAsItIs) {
 
 TEST(SolutionFile, SnapshotWithoutADigestGetsOne) {
   const SavedJob job;
-  SolutionWrite write = job.make_write("1\n");
-  write.written.digest.reset();
-  EXPECT_EQ(job.get_file(2).write_blocks(write), compute_solution_digest(job.get_saved_lines() + "1\n"));
+  EXPECT_EQ(job.get_file(2).open_file(describe_version_1_file(job)),
+            compute_solution_digest(job.get_saved_lines()));
+}
+
+TEST(SolutionFile, PublicationSaysWhetherItHadTimeToReadTheFile) {
+  const SavedJob job;
+  const SolutionDigest digest = job.continue_run(job.get_file(2), "");
+  EXPECT_EQ(job.get_file(2).publish_file(digest, Duration{}), std::nullopt);
+  EXPECT_TRUE(fs::exists(job.get_path()));
+  EXPECT_EQ(job.get_file(2).publish_file(digest), digest);
+}
+
+TEST(SolutionFile, WriteOfMoreBlocksThanOneSystemCallTakes) {
+  const SavedJob job;
+  const SolutionFile file = job.get_file(2);
+  SolutionDigest digest = job.continue_run(file, "");
+  digest.merge(file.write_blocks({.offset = digest.size, .blocks = std::vector(3000, SharedBytes("1\n"))}));
+  EXPECT_EQ(file.publish_file(digest), digest);
 }
 
 TEST(SolutionFile, DamageDuringTheRunPreventsThePublication) {
   const SavedJob job;
-  const SolutionDigest digest = job.get_file(2).write_blocks(job.make_write(""));
+  const SolutionDigest digest = job.continue_run(job.get_file(2), "");
   overwrite_bytes(job.get_part_path(2), 50, "7");
   EXPECT_THAT([&] { job.get_file(2).publish_file(digest); },
               ThrowsMessage<std::runtime_error>(HasSubstr("was changed")));
@@ -192,7 +248,7 @@ std::string run_overlapping_writers(const ScheduleOptions& options) {
   const auto make_deposed_writer = [&job](std::uint32_t run_number, const Bytes& lines) {
     const auto write_lines = [&job, run_number, lines] {
       try {
-        job.get_file(run_number).write_blocks(job.make_write(lines));
+        job.continue_run(job.get_file(run_number), lines);
       } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): its error ends nothing.
       }
     };
