@@ -9,14 +9,9 @@
 #include <unordered_map>
 
 #include "cpu_time.hpp"
+#include "mix_bits.hpp"
 
 namespace {
-
-std::uint64_t mix_bits(std::uint64_t value) {
-  value = (value ^ (value >> 30U)) * 0xBF58476D1CE4E5B9U;
-  value = (value ^ (value >> 27U)) * 0x94D049BB133111EBU;
-  return value ^ (value >> 31U);
-}
 
 struct SyntheticSearch {
   std::uint64_t task_count = 1'000'000;
@@ -25,6 +20,7 @@ struct SyntheticSearch {
   std::uint64_t long_task_ns = 0;
   std::uint64_t child_count = 2;
   bool is_deep = false;
+  bool is_chain = false;
   bool sleeps = false;
   std::uint64_t key_count = 0;
   bool has_zipf_keys = false;
@@ -63,6 +59,8 @@ struct SyntheticSearch {
     arguments.add("--long-task-ns", "Duration of a long task", long_task_ns);
     arguments.add("--child-count", "Maximum number of children of a task", child_count, 1);
     arguments.add_flag("--deep", "Draw subtree sizes as in a critical binomial tree", is_deep);
+    arguments.add_flag("--chain", "Each inner task takes no time, and spawns the next and one leaf",
+                       is_chain);
     arguments.add_flag("--sleep", "Short tasks sleep, so that one host can run many nodes", sleeps);
     arguments.add("--key-count", "Keys of the map in the result; 0 for none", key_count);
     arguments.add_flag("--zipf-keys", "Draw key k with a probability proportional to 1/k", has_zipf_keys);
@@ -84,7 +82,7 @@ struct SyntheticSearch {
       uts::spin_for(std::chrono::nanoseconds(long_task_ns));
     } else if (sleeps) {
       std::this_thread::sleep_for(std::chrono::nanoseconds(task_ns));
-    } else if (task_ns > 0) {
+    } else if (task_ns > 0 && (!is_chain || task.size == 1)) {
       uts::spin_for(std::chrono::nanoseconds(task_ns));
     }
     context.get_result().index_sum.add(task.first_index);
@@ -120,6 +118,9 @@ struct SyntheticSearch {
 
   [[nodiscard]] std::uint64_t draw_subtree_size(std::uint64_t total_size, std::uint64_t subtree_count,
                                                 std::uint64_t hash) const {
+    if (is_chain && subtree_count > 1) {
+      return std::max<std::uint64_t>(total_size - 1, 1);
+    }
     if (!is_deep || subtree_count == 1) {
       return (total_size + subtree_count - 1) / subtree_count;
     }

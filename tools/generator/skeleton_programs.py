@@ -12,9 +12,7 @@ UNORDERED_CHILDREN = "children in the order of an unordered_set"
 NARROWED_VALUE = "a value that is narrowed to Value"
 NAN_VALUE = "a NaN objective"
 
-TEMPLATE = """
-struct Space {{
-  using Payload = {payload_type};
+CHILD_TREE = """
   struct State {{
     Node node;
     std::vector<int> path;
@@ -23,8 +21,6 @@ struct Space {{
     {index_container}<unsigned> child_indices;
     unsigned child_count = 0;
   }};
-
-  Pacing pacing;
 
   State make_state(Node node, std::vector<int> path, int cost) const {{
     pacing.sleep_in_task();
@@ -49,7 +45,66 @@ struct Space {{
     child.path.push_back(static_cast<int>(index));
     return true;
   }}
+"""
 
+MOVE_TREE = """
+  struct State {{
+    Node node;
+    std::vector<int> path;
+    int cost = 0;
+  }};
+  struct Move {{
+    unsigned index = 0;
+    Payload payload;
+  }};
+  struct Cursor {{
+    {index_container}<unsigned> child_indices;
+    unsigned child_count = 0;
+    Payload payload;
+  }};
+
+  static State make_root() {{ return {{{{{root_id}U, 0}}, {{}}, 0}}; }}
+
+  Cursor make_cursor(const State& state) const {{
+    pacing.sleep_in_task();
+    Cursor cursor{{{{}}, 0, make_sample<Payload>(state.node.id)}};
+    for (unsigned index = 0; index < state.node.get_child_count(); ++index) {{
+      cursor.child_indices.insert(index);
+    }}
+    return cursor;
+  }}
+
+  static bool make_next_move(const State& state, Cursor& cursor, Move& move) {{
+    // A damaged payload drops or changes the subtree, which the oracle notices.
+    if (cursor.child_count == cursor.child_indices.size() ||
+        !(cursor.payload == make_sample<Payload>(state.node.id, 1))) {{
+      return false;
+    }}
+    move = {{*std::next(cursor.child_indices.begin(), cursor.child_count++), cursor.payload}};
+    return true;
+  }}
+
+  static Node apply_move(State& state, const Move& move) {{
+    const Node parent = state.node;
+    state.node = parent.get_child(move.payload == make_sample<Payload>(parent.id, 1) ? move.index : 99);
+    state.cost += static_cast<int>(state.node.get_bits(1) % 100);
+    state.path.push_back(static_cast<int>(move.index));
+    return parent;
+  }}
+
+  static void undo_move(State& state, const Move&, Node parent) {{
+    state.path.pop_back();
+    state.cost -= static_cast<int>(state.node.get_bits(1) % 100);
+    state.node = parent;
+  }}
+"""
+
+TEMPLATE = """
+struct Space {{
+  using Payload = {payload_type};
+
+  Pacing pacing;
+{tree}
   {members}
 }};
 
@@ -78,8 +133,9 @@ WITNESSES: list[tuple[str, Callable[[Node], Any]]] = [
 def format_source(generator: random.Random, root: Node, members: str, search: str, **overrides: str) -> str:
     fields = {"index_container": "std::set", "options": "", "declare_options": "", **overrides}
     payload_type = draw_type(generator, 3, COMPOUND_TYPES + UNORDERED_TYPES)
+    tree = generator.choice([CHILD_TREE, MOVE_TREE]).format(root_id=root.id, **fields)
     return PREAMBLE + TEMPLATE.format(
-        payload_type=payload_type, root_id=root.id, members=members, search=search, **fields
+        payload_type=payload_type, tree=tree, members=members, search=search, **fields
     )
 
 

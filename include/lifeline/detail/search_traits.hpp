@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "lifeline/detail/requirements.hpp"
 #include "lifeline/detail/task_stack.hpp"
 
 namespace lifeline::detail {
@@ -52,20 +53,6 @@ auto make_root_bag(const Search& search, const RoundOf<Search>& round) {
 
 template <typename Search>
 using BagOf = decltype(make_root_bag(std::declval<const Search&>(), std::declval<const RoundOf<Search>&>()));
-
-// Each check returns false after its first failed assertion, so that no further template is instantiated and
-// the compiler prints one error.
-#define LIFELINE_REQUIRE(message, ...)                  \
-  if constexpr (!(__VA_ARGS__)) {                       \
-    static_assert((__VA_ARGS__), "lifeline: " message); \
-    return false;                                       \
-  } else
-
-#define LIFELINE_REQUIRE_SERIALIZABLE(name, Type) \
-  if constexpr (!Serializable<Type>) {            \
-    LIFELINE_ASSERT_SERIALIZABLE(name, Type);     \
-    return false;                                 \
-  } else
 
 // clang-format off
 // NOLINTBEGIN(readability-function-cognitive-complexity, readability-else-after-return): flat lists of checks.
@@ -159,8 +146,5 @@ consteval bool check_problem() {
 }
 // NOLINTEND(readability-function-cognitive-complexity, readability-else-after-return)
 // clang-format on
-
-#undef LIFELINE_REQUIRE_SERIALIZABLE
-#undef LIFELINE_REQUIRE
 
 }  // namespace lifeline::detail

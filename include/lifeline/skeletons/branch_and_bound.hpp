@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "lifeline/global_ref.hpp"
-#include "lifeline/skeletons/frame_stack.hpp"
+#include "lifeline/skeletons/move_stack.hpp"
 #include "lifeline/skeletons/options.hpp"
 #include "lifeline/skeletons/solutions.hpp"
 
@@ -16,19 +16,21 @@ namespace lifeline {
 /// - `make_next_child(parent, child)` is as in EnumerationSpace. It may take a third parameter, `Value
 ///   threshold`, and skip the children that hold no solution at least as good as that.
 /// - `get_bound(state)` is at least as good as every solution among the descendants that `state` has not
-///   produced yet. It is called before each `make_next_child`.
+///   produced yet. It is called before each `make_next_child`. In a space with moves it is called once per
+///   state, and `make_next_move` may take the threshold.
 /// - `get_value(state)` is the objective value if the state is a solution, and `get_witness(state)` describes
 ///   that solution. Both are called before the state's first child is made.
 /// - `find_initial_solution()` is optional, and returns a Solution or a std::optional of one.
 /// - `get_display_value(value)` is optional, and converts a value for the result and for progress reports.
 template <typename Space>
 concept OptimizationSpace =
-    Serializable<typename Space::State> && detail::Number<typename Space::Value> &&
+    detail::Number<typename Space::Value> &&
     requires(const Space& space, typename Space::State& state, typename Space::Value threshold) {
       { Space::goal } -> std::convertible_to<Goal>;
       { space.make_root() } -> std::same_as<typename Space::State>;
-      requires requires { space.make_next_child(state, state); } ||
-                   requires { space.make_next_child(state, state, threshold); };
+      requires requires { space.make_next_child(state, state); } || requires {
+        space.make_next_child(state, state, threshold);
+      } || detail::AppliesMoves<Space>;
       { space.get_bound(std::as_const(state)) } -> std::same_as<typename Space::Value>;
       { space.get_value(std::as_const(state)) } -> std::convertible_to<std::optional<typename Space::Value>>;
       space.get_witness(std::as_const(state)) < space.get_witness(std::as_const(state));
@@ -41,6 +43,10 @@ template <typename Space, typename State = typename Space::State, typename Value
 concept NarrowsValue =
     (requires(const Space& space, State& state) { space.make_next_child(state, state, {}); } &&
      !requires(const Space& space, State& state, Value value) { space.make_next_child(state, state, {value}); }) ||
+    (requires(const Space& space, State& state, CursorOf<Space>& cursor, typename Space::Move& move) {
+      space.make_next_move(state, cursor, move, {});
+      requires !requires(Value value) { space.make_next_move(state, cursor, move, {value}); };
+    }) ||
     (requires(const Space& space) { space.get_display_value({}); } &&
      !requires(const Space& space, Value value) { space.get_display_value({value}); });
 
@@ -58,10 +64,10 @@ auto get_display_value(const Space& space, typename Space::Value value) {
 /// The search for an optimal solution of `Space`.
 template <typename Space>
 class BranchAndBound {
-  LIFELINE_ASSERT_SERIALIZABLE("State", typename Space::State);
-  static_assert(OptimizationSpace<Space>);
+  static_assert(!detail::check_tree<Space>() || OptimizationSpace<Space>);
   static_assert(!detail::NarrowsValue<Space>,
-                "lifeline: the threshold of `make_next_child` and the parameter of `get_display_value` must "
+                "lifeline: the threshold of `make_next_child` or `make_next_move` and the parameter of "
+                "`get_display_value` must "
                 "have the type `Value`");
 
  public:
@@ -82,7 +88,7 @@ class BranchAndBound {
   using BestValue = Extremum<Value, typename Objective::IsBetter>;
 
  public:
-  using Bag = detail::FrameStack<State, true, BestValue>;
+  using Bag = detail::SkeletonBag<Space, Value, true, BestValue>;
 
   explicit BranchAndBound(Space space, Options options = {}) : space_(std::move(space)), options_(options) {
     options_.check_values();
@@ -93,7 +99,7 @@ class BranchAndBound {
   /// For the fingerprint of the search.
   [[nodiscard]] std::tuple<const Space&, const Options&> tie_parts() const { return {space_, options_}; }
 
-  [[nodiscard]] Bag make_root_bag() const { return Bag(space_.make_root()); }
+  [[nodiscard]] Bag make_root_bag() const { return Bag::make_root(space_); }
 
   [[nodiscard]] Report report(const Result& result) const {
     std::optional<Output> value;
@@ -149,23 +155,55 @@ class BranchAndBound {
           context_(context),
           best_value_(best_value),
           threshold_(search.get_threshold(best_value.value)),
+          value_to_beat_(best_value.value.value_or(Objective::get_worst_value())),
           cached_bound_(search.incumbent_.watch_bound(context)) {}
 
-    void visit(const State& state, bool is_root) {
-      if (is_root) [[unlikely]] {
-        add_initial_solution();
+    static constexpr bool is_ordered = true;
+
+    void begin_search() {
+      if constexpr (requires { space_.find_initial_solution(); }) {
+        std::optional<Solution<Value, Witness>> solution = space_.find_initial_solution();
+        if (solution && is_relevant(solution->value)) {
+          propose_solution(std::move(*solution));
+        }
       }
+    }
+
+    void visit(const State& state) {
       const auto value = detail::convert_exactly<std::optional<Value>>(space_.get_value(state));
       if (value && is_relevant(*value)) [[unlikely]] {
         propose_solution({*value, space_.get_witness(state)});
       }
     }
 
-    bool make_next_child(State& parent, State& child) {
+    [[nodiscard]] Value get_bound(const State& state) const { return space_.get_bound(state); }
+
+    /// A NaN prunes nothing as a bound, and fails in propose_solution() as a value.
+    [[nodiscard]] bool is_relevant(Value value) const {
+      return threshold_ && (detail::is_nan(value) || !Objective::is_better(*threshold_, value));
+    }
+
+    /// Adopts a better incumbent of another worker, and returns whether there was one.
+    bool update_threshold() {
       if (is_improvement(cached_bound_.get_value())) [[unlikely]] {
         adopt_incumbent();
+        return true;
       }
-      if (!is_relevant(space_.get_bound(std::as_const(parent)))) {
+      return false;
+    }
+
+    /// Requires that is_relevant() has just returned true.
+    bool make_next_move(const State& state, auto& cursor, auto& move) {
+      if constexpr (requires { space_.make_next_move(state, cursor, move, *threshold_); }) {
+        return space_.make_next_move(state, cursor, move, *threshold_);
+      } else {
+        return space_.make_next_move(state, cursor, move);
+      }
+    }
+
+    bool make_next_child(State& parent, State& child) {
+      update_threshold();
+      if (!is_relevant(get_bound(parent))) {
         return false;
       }
       if constexpr (requires { space_.make_next_child(parent, child, *threshold_); }) {
@@ -176,22 +214,8 @@ class BranchAndBound {
     }
 
    private:
-    /// A NaN prunes nothing as a bound, and fails in propose_solution() as a value.
-    [[nodiscard]] bool is_relevant(Value value) const {
-      return threshold_ && (detail::is_nan(value) || !Objective::is_better(*threshold_, value));
-    }
-
     [[nodiscard]] bool is_improvement(Value value) const {
-      return Objective::is_better(value, best_value_.value.value_or(Objective::get_worst_value()));
-    }
-
-    void add_initial_solution() {
-      if constexpr (requires { space_.find_initial_solution(); }) {
-        std::optional<Solution<Value, Witness>> solution = space_.find_initial_solution();
-        if (solution && is_relevant(solution->value)) {
-          propose_solution(std::move(*solution));
-        }
-      }
+      return Objective::is_better(value, value_to_beat_);
     }
 
     [[gnu::noinline]] void propose_solution(Solution<Value, Witness> solution) {
@@ -213,6 +237,7 @@ class BranchAndBound {
 
     void add_solution(Solution<Value, Witness> solution) {
       best_value_.add(solution.value);
+      value_to_beat_ = best_value_.value.value();
       threshold_ = search_.get_threshold(best_value_.value);
       // One solution more than is listed shows whether the list is truncated.
       Result addition{{}, search_.options_.window ? search_.options_.max_solution_count + 1ULL : 1};
@@ -225,6 +250,7 @@ class BranchAndBound {
     Context& context_;
     BestValue& best_value_;
     std::optional<Value> threshold_;
+    Value value_to_beat_;  ///< A copy of `best_value_`, or the worst value.
     CachedBound<Value> cached_bound_;
   };
 

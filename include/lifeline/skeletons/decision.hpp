@@ -5,31 +5,55 @@
 
 namespace lifeline {
 
-/// `make_next_child` is as in EnumerationSpace, and `get_witness` as in OptimizationSpace.
+/// The tree is as in EnumerationSpace, and `get_witness` as in OptimizationSpace.
 template <typename Space>
-concept DecisionSpace = requires(const Space& space, typename Space::State& state) {
-  { space.make_root() } -> std::same_as<typename Space::State>;
-  { space.make_next_child(state, state) } -> std::same_as<bool>;
-  { space.is_solution(std::as_const(state)) } -> std::same_as<bool>;
-  space.get_witness(std::as_const(state));
-};
+concept DecisionSpace =
+    detail::UnboundedTree<Space> && requires(const Space& space, typename Space::State& state) {
+      { space.is_solution(std::as_const(state)) } -> std::same_as<bool>;
+      space.get_witness(std::as_const(state));
+    };
 
 namespace detail {
 
+/// Forwards the members of `Space` that describe its tree.
+template <typename Space>
+struct ForwardedTree {
+  using State = typename Space::State;
+
+  Space space;
+
+  bool make_next_child(State& parent, State& child) const { return space.make_next_child(parent, child); }
+};
+
+template <AppliesMoves Space>
+struct ForwardedTree<Space> {
+  using State = typename Space::State;
+  using Move = typename Space::Move;
+
+  Space space;
+
+  [[nodiscard]] auto make_cursor(const State& state) const { return space.make_cursor(state); }
+  bool make_next_move(const State& state, CursorOf<Space>& cursor, Move& move) const {
+    return space.make_next_move(state, cursor, move);
+  }
+  auto apply_move(State& state, const Move& move) const { return detail::apply_move(space, state, move); }
+  void undo_move(State& state, const Move& move, UndoRecordOf<Space> record) const {
+    detail::undo_move(space, state, move, record);
+  }
+};
+
 /// The optimization in which every solution has the value 1.
 template <typename Space>
-struct DecisionAdapter {
-  static_assert(DecisionSpace<Space>);
+struct DecisionAdapter : ForwardedTree<Space> {
+  static_assert(!check_tree<Space>() || DecisionSpace<Space>);
 
+  using ForwardedTree<Space>::space;
   using State = typename Space::State;
   using Value = std::int64_t;
   static constexpr Goal goal = Goal::maximize;
 
-  Space space;
-
   [[nodiscard]] const Space& tie_parts() const { return space; }
   [[nodiscard]] State make_root() const { return space.make_root(); }
-  bool make_next_child(State& parent, State& child) const { return space.make_next_child(parent, child); }
   [[nodiscard]] static Value get_bound(const State& /*state*/) { return 1; }
   [[nodiscard]] std::optional<Value> get_value(const State& state) const {
     return space.is_solution(state) ? std::optional<Value>(1) : std::nullopt;
@@ -51,7 +75,7 @@ class Decision : public BranchAndBound<detail::DecisionAdapter<Space>> {
   using Base = BranchAndBound<detail::DecisionAdapter<Space>>;
 
  public:
-  explicit Decision(Space space) : Base({std::move(space)}, {.target = 1}) {}
+  explicit Decision(Space space) : Base({{std::move(space)}}, {.target = 1}) {}
 
   [[nodiscard]] DecisionReport<typename Base::Witness> report(const typename Base::Result& result) const {
     if (result.solutions.empty()) {

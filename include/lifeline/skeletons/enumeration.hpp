@@ -4,7 +4,7 @@
 #include <concepts>
 #include <optional>
 
-#include "lifeline/skeletons/frame_stack.hpp"
+#include "lifeline/skeletons/move_stack.hpp"
 #include "lifeline/task_bag.hpp"
 
 namespace lifeline {
@@ -13,27 +13,25 @@ namespace lifeline {
 ///
 /// `make_next_child(parent, child)` overwrites `child`, which holds an arbitrary earlier state, and records
 /// its progress in `parent`. It returns false when no child remains, and is then not called on `parent`
-/// again. `visit(state, result)` adds a state to a partial result, before the state's first child is made.
+/// again. A space may instead change one state in place, with `make_cursor`, `make_next_move`, `apply_move`
+/// and `undo_move`.
+///
+/// `visit(state, result)` adds a state to a partial result, before the state's first child is made.
 /// An optional `get_solution(state)` returns a std::optional, whose value goes to the file of `--solutions`.
 template <typename Space>
 concept EnumerationSpace =
-    Serializable<typename Space::State> &&
-    requires(const Space& space, typename Space::State& state, typename Space::Result& result) {
-      { space.make_root() } -> std::same_as<typename Space::State>;
-      { space.make_next_child(state, state) } -> std::same_as<bool>;
-      space.visit(std::as_const(state), result);
-    };
+    detail::UnboundedTree<Space> && requires(const Space& space, const typename Space::State& state,
+                                             typename Space::Result& result) { space.visit(state, result); };
 
 /// The search that counts every state of `Space` in the result exactly once.
 template <typename Space>
 class Enumeration {
-  LIFELINE_ASSERT_SERIALIZABLE("State", typename Space::State);
-  static_assert(EnumerationSpace<Space>);
+  static_assert(!detail::check_tree<Space>() || EnumerationSpace<Space>);
 
  public:
   using State = typename Space::State;
   using Result = typename Space::Result;
-  using Bag = detail::FrameStack<State, false>;
+  using Bag = detail::SkeletonBag<Space, std::monostate, false>;
 
   static constexpr bool emits_solutions =
       requires(const Space& space, const State& state) { space.get_solution(state); };
@@ -43,7 +41,7 @@ class Enumeration {
   /// For the fingerprint of the search.
   [[nodiscard]] const Space& tie_parts() const { return space_; }
 
-  [[nodiscard]] Bag make_root_bag() const { return Bag(space_.make_root()); }
+  [[nodiscard]] Bag make_root_bag() const { return Bag::make_root(space_); }
 
  private:
   friend Bag;
@@ -53,7 +51,11 @@ class Enumeration {
     Result& result;
     const BagContext<Enumeration>& context;
 
-    void visit(const State& state, bool /*is_root*/) {
+    static constexpr bool is_ordered = false;
+
+    static void begin_search() {}
+
+    void visit(const State& state) {
       space.visit(state, result);
       if constexpr (emits_solutions) {
         if (const auto solution = context.has_solution_file() ? space.get_solution(state) : std::nullopt) {
@@ -63,6 +65,13 @@ class Enumeration {
     }
 
     bool make_next_child(State& parent, State& child) { return space.make_next_child(parent, child); }
+
+    static bool update_threshold() { return false; }
+    static std::monostate get_bound(const State& /*state*/) { return {}; }
+    static bool is_relevant(std::monostate /*bound*/) { return true; }
+    bool make_next_move(const State& state, auto& cursor, auto& move) {
+      return space.make_next_move(state, cursor, move);
+    }
   };
 
   Visitor make_visitor(auto& context, detail::NoSummary& /*summary*/) const {

@@ -42,20 +42,31 @@ struct NoSummary {
 template <typename State, bool IsOrdered, typename Summary = NoSummary>
 class FrameStack {
  public:
+  struct Frame {
+    State state{};
+    OrderKey key{};
+    std::uint32_t child_count = 0;
+    /// The number of children to produce at once. It grows while the frame passes from thief to thief, so
+    /// that a state with many small subtrees does not cost one steal for each.
+    std::uint16_t batch_size = 1;
+    bool is_visited = false;
+  };
+
   FrameStack() = default;
   explicit FrameStack(State root) { push_frame({.state = std::move(root)}); }
+
+  static FrameStack make_root(const auto& space) { return FrameStack(space.make_root()); }
 
   [[nodiscard]] std::size_t size() const { return size_; }
 
   [[nodiscard]] std::uint64_t get_priority() const
     requires IsOrdered
   {
-    const Frame& top = frames_[size_ - 1];
-    return top.key.get_child_key(top.child_count).bits;
+    return get_top().key.get_child_key(get_top().child_count).bits;
   }
 
-  /// Calls `visitor.visit(state, is_root)` once for each state, and `visitor.make_next_child(parent, child)`
-  /// until it returns false. A task is one visit.
+  /// Calls `visitor.visit(state)` once for each state, and `visitor.make_next_child(parent, child)` until it
+  /// returns false. If `IsOrdered`, `visitor.begin_search()` precedes the root's visit. A task is one visit.
   template <typename Search>
   std::uint64_t process(const Search& search, BagContext<Search>& context) {
     running_state_ = nullptr;
@@ -73,7 +84,10 @@ class FrameStack {
         if (!top.is_visited) {
           top.is_visited = true;
           ++task_count;
-          visitor.visit(std::as_const(top.state), IsOrdered && top.key.length == 0);
+          if (IsOrdered && top.key.length == 0) [[unlikely]] {
+            visitor.begin_search();
+          }
+          visitor.visit(std::as_const(top.state));
         } else if (top.batch_size > 1) [[unlikely]] {
           needs_batch = true;
           break;
@@ -91,6 +105,10 @@ class FrameStack {
         push_children(visitor);
       }
     } while (size_ > 0 && !context.should_yield(task_count));
+    // A single frame cannot be split, so a state whose children are all leaves would stay with one worker.
+    if (size_ == 1 && get_top().is_visited) {
+      expand_top(visitor);
+    }
     return task_count;
   }
 
@@ -151,19 +169,35 @@ class FrameStack {
     }
   }
 
+  // The remaining functions serve a traversal other than process().
+
+  [[nodiscard]] Summary& get_summary() { return summary_; }
+  [[nodiscard]] Frame& get_top() { return frames_[size_ - 1]; }
+  [[nodiscard]] const Frame& get_top() const { return frames_[size_ - 1]; }
+  void pop_frame() { --size_; }
+
+  void push_frame(Frame frame) {
+    if (size_ == frames_.size()) {
+      add_slot();
+    }
+    frames_[size_++] = std::move(frame);
+  }
+
+  /// Pushes the next child or batch of the visited top frame, or pops that frame.
+  template <typename Visitor>
+  void expand_top(Visitor& visitor) {
+    Frame* const top = get_top_with_free_slot();
+    running_state_ = &top->state;
+    if (top->batch_size > 1) [[unlikely]] {
+      push_children(visitor);
+    } else {
+      size_ = make_child(visitor, *top, top[1]) ? size_ + 1 : size_ - 1;
+    }
+  }
+
  private:
   static constexpr std::uint16_t max_batch_size = 1024;
   static constexpr std::chrono::microseconds max_batch_duration{200};
-
-  struct Frame {
-    State state{};
-    OrderKey key{};
-    std::uint32_t child_count = 0;
-    /// The number of children to produce at once. It grows while the frame passes from thief to thief, so
-    /// that a state with many small subtrees does not cost one steal for each.
-    std::uint16_t batch_size = 1;
-    bool is_visited = false;
-  };
 
   Frame* get_top_with_free_slot() {
     if (size_ == frames_.size()) [[unlikely]] {
@@ -173,13 +207,6 @@ class FrameStack {
   }
 
   [[gnu::noinline]] void add_slot() { frames_.emplace_back(); }
-
-  void push_frame(Frame frame) {
-    if (size_ == frames_.size()) {
-      add_slot();
-    }
-    frames_[size_++] = std::move(frame);
-  }
 
   template <typename Visitor>
   static bool make_child(Visitor& visitor, Frame& parent, Frame& child) {

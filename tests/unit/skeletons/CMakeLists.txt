@@ -1,4 +1,5 @@
-lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cpp DEPENDS lifeline_program)
+lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cpp moves_test.cpp
+                  DEPENDS lifeline_program)
 
 # The link option makes the processor flush subnormal numbers to zero.
 lifeline_add_test(fast_math_test SOURCES exact_search_test.cpp ../api/numbers_test.cpp DEPENDS lifeline_program
@@ -7,3 +8,4 @@ target_compile_options(fast_math_test PRIVATE -O3 -ffast-math)
 target_link_options(fast_math_test PRIVATE -ffast-math)
 
 lifeline_add_program(leaf_search NO_INSTALL SOURCES leaf_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(lifeline-move-search NO_INSTALL SOURCES move_search.cpp DEPENDS lifeline::lifeline)

@@ -42,6 +42,16 @@ SearchOutcome<Search> run_in_order(const Search& search) {
   return outcome;
 }
 
+template <typename Bag>
+Bag split_randomly(Bag& bag, std::mt19937& random) {
+  if constexpr (requires { bag.split_top(1); }) {
+    if (bag.size() > 1 && random() % 4 == 0) {
+      return bag.split_top(1 + random() % (bag.size() - 1));
+    }
+  }
+  return bag.split();
+}
+
 /// Runs the search as up to 8 bags that are processed, split, merged and encoded in a random order.
 template <typename Search>
 SearchOutcome<Search> run_with_steals(const Search& search, typename Search::Bag root,
@@ -60,8 +70,7 @@ SearchOutcome<Search> run_with_steals(const Search& search, typename Search::Bag
         bags.front().merge(std::move(bag));
       }
       bags.pop_back();
-    } else if (bag.size() > 1) {
-      const Bag share = random() % 4 == 0 ? bag.split_top(1 + random() % (bag.size() - 1)) : bag.split();
+    } else if (const Bag share = split_randomly(bag, random); share.size() > 0) {
       bags.push_back(detail::decode<Bag>(detail::encode(share)));
     }
   }

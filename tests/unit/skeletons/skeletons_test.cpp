@@ -30,16 +30,47 @@ struct UniformTree {
   [[nodiscard]] static std::uint64_t get_witness(const State& state) { return state.number; }
 };
 
+/// The same tree, in one state. Its `undo_move` needs the record of `apply_move`.
+struct UniformMoves {
+  struct State {
+    std::uint64_t number = 0;
+    unsigned depth = 0;
+  };
+  using Move = unsigned;
+  using Result = UniformTree::Result;
+
+  unsigned degree = 0;
+  unsigned height = 0;
+
+  [[nodiscard]] static State make_root() { return {}; }
+  [[nodiscard]] static unsigned make_cursor(const State& /*state*/) { return 0; }
+  bool make_next_move(const State& state, unsigned& move_count, Move& move) const {
+    EXPECT_LE(move_count, degree) << "make_next_move was called after it returned false";
+    move = ++move_count;
+    return state.depth < height && move_count <= degree;
+  }
+  std::unique_ptr<State> apply_move(State& state, Move move) const {
+    return std::make_unique<State>(std::exchange(state, {(state.number * degree) + move, state.depth + 1}));
+  }
+  void undo_move(State& state, Move move, std::unique_ptr<State> previous_state) const {
+    EXPECT_EQ(state.number, (previous_state->number * degree) + move) << "the moves were undone out of order";
+    state = *previous_state;
+  }
+  static void visit(const State& state, Result& result) { result.insert(state.number); }
+  [[nodiscard]] static std::uint64_t get_witness(const State& state) { return state.number; }
+};
+
 /// Every leaf is a solution with a pseudo-random value in [0, 500), and there is no useful bound.
-template <typename ValueType, Goal SearchGoal>
-struct LeafValues : UniformTree {
+template <typename ValueType, Goal SearchGoal, typename Tree = UniformTree>
+struct LeafValues : Tree {
+  using State = typename Tree::State;
   using Value = ValueType;
   static constexpr Goal goal = SearchGoal;
 
   static Value compute_value(std::uint64_t number) { return static_cast<Value>(number * 7919 % 500); }
   [[nodiscard]] static Value get_bound(const State& /*state*/) { return goal == Goal::maximize ? 499 : 0; }
   [[nodiscard]] std::optional<Value> get_value(const State& state) const {
-    return state.depth == height ? std::optional(compute_value(state.number)) : std::nullopt;
+    return state.depth == this->height ? std::optional(compute_value(state.number)) : std::nullopt;
   }
 };
 
@@ -48,9 +79,25 @@ constexpr std::uint64_t first_leaf = 341;
 constexpr std::uint64_t tree_size = 1365;
 using Maximization = LeafValues<std::int64_t, Goal::maximize>;
 
-TEST(Enumeration, VisitsEveryStateOnceUnderSteals) {
+template <typename Tree>
+class TreeTest : public ::testing::Test {
+ protected:
+  static constexpr Tree typed_tree{tree.degree, tree.height};
+  using Leaves = LeafValues<std::int64_t, Goal::maximize, Tree>;
+
+  struct NumberSearch : Tree {
+    std::uint64_t number = 0;
+
+    [[nodiscard]] bool is_solution(const typename Tree::State& state) const { return state.number == number; }
+  };
+};
+
+using Trees = ::testing::Types<UniformTree, UniformMoves>;
+TYPED_TEST_SUITE(TreeTest, Trees);
+
+TYPED_TEST(TreeTest, EnumerationVisitsEveryStateOnceUnderSteals) {
   for (const auto& [space, size] :
-       {std::pair(tree, tree_size), {{3000, 1}, 3001}, {{1, 3000}, 3001}, {{2, 0}, 1}}) {
+       {std::pair(this->typed_tree, tree_size), {{3000, 1}, 3001}, {{1, 3000}, 3001}, {{2, 0}, 1}}) {
     UniformTree::Result expected;
     for (std::uint64_t number = 0; number < size; ++number) {
       expected.insert(number);
@@ -60,6 +107,17 @@ TEST(Enumeration, VisitsEveryStateOnceUnderSteals) {
       EXPECT_EQ(outcome.result, expected);
       EXPECT_EQ(outcome.task_count, size);
     }
+  }
+}
+
+TYPED_TEST(TreeTest, StateWithOnlyLeavesCanBeSplitAfterEveryTask) {
+  const Enumeration search(TypeParam{.degree = 10, .height = 1});
+  SearchOutcome<Enumeration<TypeParam>> outcome;
+  auto bag = search.make_root_bag();
+  while (outcome.task_count < 10) {
+    process_bag(search, bag, 1, outcome);
+    auto copy = detail::decode<decltype(bag)>(detail::encode(bag));
+    EXPECT_GT(copy.split().size(), 0) << "after " << outcome.task_count << " tasks";
   }
 }
 
@@ -90,9 +148,9 @@ TEST(OrderKey, FollowsTheDepthFirstOrder) {
   EXPECT_GT(detail::OrderKey().get_child_key(~0U).bits, previous_bits);
 }
 
-TEST(BranchAndBound, RanksTheStolenBagAfterTheRunningOne) {
-  const BranchAndBound search(Maximization{tree});
-  SearchOutcome<BranchAndBound<Maximization>> outcome;
+TYPED_TEST(TreeTest, StolenBagRanksAfterTheRunningOne) {
+  const BranchAndBound search(typename TestFixture::Leaves{this->typed_tree});
+  SearchOutcome<std::remove_const_t<decltype(search)>> outcome;
   auto bag = search.make_root_bag();
   process_bag(search, bag, 3, outcome);
   const auto share = bag.split();
@@ -120,13 +178,14 @@ class BranchAndBoundTest : public ::testing::Test {
 
   template <std::size_t ReportIndex>
   static auto compute_report(BranchAndBoundOptions<Value> options, unsigned seed) {
-    const BranchAndBound search(Space{tree}, options);
+    const BranchAndBound search(Space{{tree.degree, tree.height}}, options);
     return std::get<ReportIndex>(search.report(run_with_steals(search, seed).result));
   }
 };
 
-using Spaces = ::testing::Types<Maximization, LeafValues<unsigned, Goal::minimize>,
-                                LeafValues<double, Goal::maximize>, LeafValues<double, Goal::minimize>>;
+using Spaces =
+    ::testing::Types<Maximization, LeafValues<unsigned, Goal::minimize>, LeafValues<double, Goal::maximize>,
+                     LeafValues<double, Goal::minimize>, LeafValues<int, Goal::minimize, UniformMoves>>;
 TYPED_TEST_SUITE(BranchAndBoundTest, Spaces);
 
 TYPED_TEST(BranchAndBoundTest, FindsAnOptimumWithItsWitness) {
@@ -159,23 +218,24 @@ TYPED_TEST(BranchAndBoundTest, ListsTheWindowUpToTheLimit) {
   }
 }
 
-TEST(BranchAndBound, PrunesOnceTheBoundIsReached) {
-  EXPECT_LT(run_in_order(BranchAndBound(Maximization{tree})).task_count, tree_size / 2);
+TYPED_TEST(TreeTest, BranchAndBoundPrunesOnceTheBoundIsReached) {
+  EXPECT_LT(run_in_order(BranchAndBound(typename TestFixture::Leaves{this->typed_tree})).task_count,
+            tree_size / 2);
 }
 
-TEST(BranchAndBound, RepeatedTasksKeepTheWitnessOfTheirOwnBound) {
-  const BranchAndBound search(Maximization{tree});
+TYPED_TEST(TreeTest, RepeatedTasksKeepTheWitnessOfTheirOwnBound) {
+  const BranchAndBound search(typename TestFixture::Leaves{this->typed_tree});
   const auto lost_outcome = run_in_order(search);
-  SearchOutcome<BranchAndBound<Maximization>> outcome{.service = lost_outcome.service};
+  SearchOutcome<std::remove_const_t<decltype(search)>> outcome{.service = lost_outcome.service};
   auto bag = search.make_root_bag();
   process_bag(search, bag, tree_size, outcome);
   EXPECT_EQ(outcome.task_count, 1U) << "the surviving bound should prune the root (R11)";
   EXPECT_EQ(outcome.result.solutions, lost_outcome.result.solutions);
 }
 
-TEST(BranchAndBound, ReportsWhetherTheTargetIsReachable) {
+TYPED_TEST(TreeTest, BranchAndBoundReportsWhetherTheTargetIsReachable) {
   const auto format_report = [](std::int64_t target) {
-    const BranchAndBound search(Maximization{tree}, {.target = target});
+    const BranchAndBound search(typename TestFixture::Leaves{TestFixture::typed_tree}, {.target = target});
     return format_json(search.report(run_in_order(search).result));
   };
   EXPECT_EQ(format_report(0), R"({"is_found":true,"value":379,"witness":341})");
@@ -201,21 +261,15 @@ TEST(Objective, SaturatesAtTheEndsOfTheValueRange) {
   EXPECT_EQ(Minimum::get_window_end(200, 100), 255);
 }
 
-struct NumberSearch : UniformTree {
-  std::uint64_t number = 0;
-
-  [[nodiscard]] bool is_solution(const State& state) const { return state.number == number; }
-};
-
-TEST(Decision, StopsAtTheFirstSolution) {
-  const Decision search(NumberSearch{tree, first_leaf});
+TYPED_TEST(TreeTest, DecisionStopsAtTheFirstSolution) {
+  const Decision search(typename TestFixture::NumberSearch{this->typed_tree, first_leaf});
   const auto outcome = run_in_order(search);
   EXPECT_EQ(format_json(search.report(outcome.result)), R"({"is_found":true,"witness":341})");
   EXPECT_EQ(outcome.task_count, tree.height + 1);
 }
 
-TEST(Decision, VisitsEveryStateWithoutASolution) {
-  const Decision search(NumberSearch{tree, tree_size});
+TYPED_TEST(TreeTest, DecisionVisitsEveryStateWithoutASolution) {
+  const Decision search(typename TestFixture::NumberSearch{this->typed_tree, tree_size});
   const auto outcome = run_with_steals(search, 1);
   EXPECT_EQ(format_json(search.report(outcome.result)), R"({"is_found":false,"witness":null})");
   EXPECT_EQ(outcome.task_count, tree_size);
