@@ -109,6 +109,12 @@ void Connection::attach_queue(std::shared_ptr<SendQueue> queue) {
   queue_->set_writer(&writer_);
 }
 
+void Connection::detach_queue() {
+  if (queue_) {
+    std::exchange(queue_, nullptr)->set_writer(nullptr);
+  }
+}
+
 void Connection::begin_close() {
   if (phase_ == Phase::established) {
     append_last_frame();
@@ -127,9 +133,7 @@ void Connection::abort() {
     enable_reset_on_close(socket_);
   }
   phase_ = Phase::closed;
-  if (queue_) {
-    std::exchange(queue_, nullptr)->set_writer(nullptr);
-  }
+  detach_queue();
   std::error_code ignored_error;
   socket_.close(ignored_error);  // NOLINT(bugprone-unused-return-value): it repeats `ignored_error`.
   tls_.reset();
@@ -201,7 +205,7 @@ void Connection::on_tick() {
     enable_reset_on_close(socket_);
     close(CloseCause::unreachable, "the peer's host stopped acknowledging data");
   } else if (phase_ == Phase::established) {
-    if (idle_duration >= options.idle_timeout && !is_permanent(hello_)) {
+    if (idle_duration >= options.idle_timeout && !is_writing_in_bulk_ && !is_permanent(hello_)) {
       ++context_.counters.idle_close_count;
       begin_close();
     }

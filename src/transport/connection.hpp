@@ -87,6 +87,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] const Hello& get_hello() const { return hello_; }
 
  private:
+  void detach_queue();
   void resolve();
   void connect(const Endpoint& endpoint);
   void on_connected();

@@ -213,6 +213,7 @@ void Connection::send_no_op() {
 
 void Connection::append_last_frame() {
   phase_ = Phase::closing;
+  detach_queue();
   idle_duration_ = {};
   append_frame(pending_frames_, context_.is_closing ? FrameKind::exit : FrameKind::close);
 }
@@ -222,7 +223,7 @@ void Connection::write() {
       phase_ == Phase::closed) {
     return;
   }
-  const std::size_t queued_size = phase_ == Phase::established && queue_ ? queue_->get_byte_count() : 0;
+  const std::size_t queued_size = queue_ ? queue_->get_byte_count() : 0;
   if (phase_ == Phase::established && is_draining_ && queued_size == 0) {
     append_last_frame();
   }
