@@ -320,14 +320,17 @@ Duration Node::Lifecycle::choose_rejoin_delay(MemberStack& member) {
     return {};
   }
   // A node that is fenced again and again behind a broken link returns less and less often.
-  const Duration lease = member.get_context().get_settings().lease;
-  const bool is_repeated = last_fence_time_ != never && get_time() - last_fence_time_ < lease * 30;
-  rejoin_delay_ = is_repeated ? std::clamp(rejoin_delay_ * 2, lease / 2, lease * 4) : Duration{};
+  const JobSettings& settings = member.get_context().get_settings();
+  const bool is_repeated =
+      last_fence_time_ != never && get_time() - last_fence_time_ < settings.get_link_history_duration();
+  rejoin_delay_ = is_repeated ? std::clamp(rejoin_delay_ * 2, settings.get_min_rejoin_delay(),
+                                           settings.get_max_rejoin_delay())
+                              : Duration{};
   // A node that cannot reach a peer stalls the job again when it returns, so the job first gets time to
   // finish.
   if (std::ranges::any_of(member.get_membership().get_detector().get_suspicions(),
                           &Suspicion::is_accusation)) {
-    rejoin_delay_ = std::max(rejoin_delay_, lease / 2);
+    rejoin_delay_ = std::max(rejoin_delay_, settings.get_min_rejoin_delay());
   }
   last_fence_time_ = get_time();
   return rejoin_delay_;
