@@ -26,6 +26,7 @@ class Feature:
     set_up: str = ""  # Has `round` and `context`.
     make_task: str = ""  # Has `task`, whose `node` is set.
     execute: str = ""  # Has `task`, `context`, `result`, and the feature's own random `bits`.
+    execute_keyed: str = ""  # The same for a task from KEYED_TASK(value), without `bits`. Has `value`.
     result_type: str = ""  # Of the field NAME of the result.
     object_type: str = ""  # Of the global reference NAME.
     reported_type: str = ""  # Of the object's value, if the report has that in place of a result field.
@@ -37,6 +38,7 @@ class Feature:
 class Inputs:
     generator: random.Random
     values: list[int]  # The feature's `bits` in every task of every round.
+    round_indices: list[int]  # Of each of `values`.
 
 
 def make_result_field(inputs: Inputs, result_type: ResultType | None = None) -> Feature:
@@ -95,6 +97,31 @@ def make_claims(inputs: Inputs) -> Feature:
             result.NAME.add(NAME.claim(context, {{index, part}}, task.node.id) ? 1U : 0U);
           }}""",
         expected=len({bits // 4 % 60 for bits in inputs.values if bits % 4 == 0}),
+    )
+
+
+def make_keyed_spawns(inputs: Inputs) -> Feature:
+    """Of the tasks with one key, which their parents build in different ways, one that is cheapest counts."""
+    part = draw_type(inputs.generator, 2, COMPOUND_TYPES + 4 * UNORDERED_TYPES)
+    cost_type = inputs.generator.choice(["", "int", "std::uint64_t", "double"])
+    spawn = "spawn_unique(key, KEYED_TASK(index + 1U))"
+    if cost_type:
+        cost = f"static_cast<{cost_type}>(bits / 1024 % 3)"
+        spawn = f"spawn_if_better(key, {cost}, KEYED_TASK(bits / 1024 % 3 == 0 ? index + 1U : 0U))"
+    round_keys = {
+        (round_index, bits // 4 % 60)
+        for round_index, bits in zip(inputs.round_indices, inputs.values)
+        if bits % 4 == 0 and (not cost_type or bits // 1024 % 3 == 0)
+    }
+    return Feature(
+        result_type="Sum<>",
+        execute=f"""if (bits % 4 == 0) {{
+            const auto index = static_cast<std::uint8_t>(bits / 4 % 60);
+            const Fields<std::uint8_t, {part}> key{{index, make_sample<{part}>(index, bits >> 20)}};
+            context.{spawn};
+          }}""",
+        execute_keyed="result.NAME.add(value * value);",
+        expected=sum((index + 1) ** 2 for _, index in round_keys),
     )
 
 
@@ -201,7 +228,7 @@ SAFE_FEATURES: list[FeatureFactory] = [
     make_claims,
     make_memo,
 ]
-SAFE_FEATURES += [make_bound, make_solutions, make_cache]
+SAFE_FEATURES += [make_bound, make_solutions, make_cache, make_keyed_spawns]
 HAZARDOUS_FEATURES: dict[str, FeatureFactory] = {
     **{name: partial(make_payload, type_name=f"std::vector<{name}>") for name in HAZARDOUS_TYPES},
     **{name: partial(make_result_field, result_type=kind) for name, kind in HAZARDOUS_RESULT_TYPES.items()},

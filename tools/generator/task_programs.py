@@ -18,7 +18,7 @@ struct Problem {{
   static constexpr bool preserves_spawn_order = {preserves_spawn_order};
   {objects}
 
-  struct Task {{ Node node; {task_fields} }};
+  struct Task {{ Node node; int keyed_feature = 0; {task_fields} }};
   struct Result {{ Sum<> task_count; {result_fields} }};
   struct Round {{ std::uint64_t index = 0; Result earlier; {round_fields} }};
   struct Report {{ Sum<> task_count; {report_fields} }};
@@ -43,11 +43,23 @@ struct Problem {{
     return task;
   }}
 
+  static Task make_keyed_task(int feature, std::uint64_t value) {{
+    Task task = make_task({{value, 0}});
+    task.keyed_feature = feature;
+    return task;
+  }}
+
   Task make_root(const Round& round) const {{ return make_task({{{root_id}U + (round.index << 32U), 0}}); }}
 
   void execute(const Task& task, Context<Problem>& context) const {{
     pacing.sleep_in_task();
     Result result{{}};
+    if (task.keyed_feature != 0) {{
+      [[maybe_unused]] const std::uint64_t value = task.node.id;
+      {execute_keyed}
+      context.add(std::move(result));
+      return;
+    }}
     result.task_count.add(1);
     {execute}
     context.add(std::move(result));
@@ -83,8 +95,11 @@ def format_fragments(features: dict[str, Feature]) -> dict[str, str]:
             "set_up": feature.set_up,
             "make_task": feature.make_task,
             "execute": f"{{ const auto bits = task.node.get_bits({salt}); {feature.execute} }}",
+            "execute_keyed": feature.execute_keyed
+            and f"if (task.keyed_feature == {salt}) {{ {feature.execute_keyed} }}",
         }
         for key, text in parts.items():
+            text = text.replace("KEYED_TASK(", f"make_keyed_task({salt}, ")
             text = text.replace("EMIT(", 'EMIT_FOR("NAME", ').replace("NAME", name)
             fragments[key] = fragments.get(key, "") + (text and text + "\n    ")
     return fragments
@@ -96,9 +111,13 @@ def generate_task_program(generator: random.Random, hazard: str | None) -> Progr
     generator.shuffle(factories)
     factories = [HAZARDOUS_FEATURES[hazard], *factories[:1]] if hazard else factories
     root_id, round_count = generator.getrandbits(32), generator.choice([1, 1, 2, 3])
-    nodes = [node for index in range(round_count) for node in Node(root_id + (index << 32)).iterate_subtree()]
+    trees = [list(Node(root_id + (index << 32)).iterate_subtree()) for index in range(round_count)]
+    nodes = [node for tree in trees for node in tree]
+    round_indices = [index for index, tree in enumerate(trees) for _ in tree]
     features = {
-        f"feature_{salt}": make_feature(Inputs(generator, [node.get_bits(salt) for node in nodes]))
+        f"feature_{salt}": make_feature(
+            Inputs(generator, [node.get_bits(salt) for node in nodes], round_indices)
+        )
         for salt, make_feature in enumerate(factories, 2)
     }
 

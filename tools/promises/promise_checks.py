@@ -18,6 +18,7 @@ from run_record import Operation, RunRecord
 
 ACCUMULATOR_COUNT = 64
 CLAIM_STRIDE = 256
+TASKS_PER_SPAWNED_KEY = 48
 MIN_SOLUTION_STRIDE = 2048
 MAX_SOLUTION_COUNT = 1024
 COST_MULTIPLIER = 2_654_435_761
@@ -53,13 +54,21 @@ def compute_index_sums(task_count: int, modulus: int) -> list[int]:
     return [len(part) * (part[0] + part[-1]) // 2 for part in residues]
 
 
+def compute_square_sum(last: int) -> int:
+    """Return the sum of the squares up to that of `last`, modulo 2^64."""
+    return last * (last + 1) * (2 * last + 1) // 6 % 2**64
+
+
 def compute_expected_values(task_count: int, key_count: int, map_size: int) -> dict[str, object]:
     """Return the exact result of promise_search.cpp."""
     claim_count = min(key_count, -(-task_count // CLAIM_STRIDE))
+    spawned_key_count = -(-task_count // TASKS_PER_SPAWNED_KEY)
     accumulators = compute_index_sums(task_count, ACCUMULATOR_COUNT)
     return {
         "task_count": task_count,
-        "square_sum": (task_count - 1) * task_count * (2 * task_count - 1) // 6 % 2**64,
+        "square_sum": compute_square_sum(task_count - 1),
+        "unique_square_sum": compute_square_sum(spawned_key_count),
+        "cheapest_square_sum": compute_square_sum(spawned_key_count),
         "claim_count": claim_count,
         "claimed_key_sum": claim_count * (claim_count - 1) // 2,
         "solution_count": -(-task_count // max(MIN_SOLUTION_STRIDE, task_count // MAX_SOLUTION_COUNT)),

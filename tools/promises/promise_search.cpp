@@ -1,9 +1,10 @@
 // The workload of the promise check. promise_checks.py computes its result in closed form.
 //
 // Round 0 has one task for each index below task_count. A task sleeps, adds its index to an accumulator, and
-// proposes a solution if it beats the cached bound. Every 256th task claims a key and reads it back. A few
-// long tasks are each the only solution of a record of their own, so a rollback must not hide any. Round 1
-// has a single task, and carries the result and the values of the shared objects to the report.
+// proposes a solution if it beats the cached bound. Every 256th task claims a key and reads it back. Every
+// 16th spawns two keyed tasks, and three distant tasks share each such key. A few long tasks are each the
+// only solution of a record of their own, so a rollback must not hide any. Round 1 has a single task, and
+// carries the result and the values of the shared objects to the report.
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
@@ -18,6 +19,8 @@ namespace {
 
 constexpr std::uint64_t accumulator_count = 64;
 constexpr std::uint64_t claim_stride = 256;
+constexpr std::uint64_t keyed_stride = 16;
+constexpr std::uint64_t spawns_per_key = 3;
 constexpr std::uint64_t min_solution_stride = 2048;
 constexpr std::uint64_t max_solution_count = 1024;
 constexpr int solution_sleep_factor = 200;
@@ -29,10 +32,13 @@ std::int64_t get_unix_time_ns() {
 }
 
 struct PromiseSearch {
-  /// Visits index `begin`, and spawns the rest of the interval.
+  enum class TaskKind : std::uint8_t { interval, unique, cheapest, dominated };
+
+  /// Visits index `begin`, and spawns the rest of the interval. In a keyed task, `begin` is the key.
   struct Task {
     std::uint64_t begin = 0;
     std::uint64_t end = 0;
+    TaskKind kind = TaskKind::interval;
   };
 
   struct Result {
@@ -40,6 +46,8 @@ struct PromiseSearch {
     lifeline::WrappingSum<> square_sum;
     lifeline::Sum<> claim_count;
     lifeline::Sum<> claimed_key_sum;
+    lifeline::WrappingSum<> unique_square_sum;    ///< Of key + 1, over the tasks of spawn_unique.
+    lifeline::WrappingSum<> cheapest_square_sum;  ///< The same for the cheapest tasks of spawn_if_better.
     lifeline::Sum<> solution_count;
     lifeline::Sum<> stale_read_count;          ///< Reads that contradict the update before them.
     lifeline::Sum<std::int64_t> task_time_ns;  ///< Without pauses and waits for shared objects.
@@ -82,7 +90,11 @@ struct PromiseSearch {
   [[nodiscard]] Task make_root() const { return {0, task_count}; }
 
   void execute(const Task& task, lifeline::Context<PromiseSearch>& context) const {
-    if (context.get_round().search_end_unix_time_ns == 0) {
+    if (task.kind != TaskKind::interval) {
+      const std::uint64_t square = (task.begin + 1) * (task.begin + 1);
+      context.get_result().unique_square_sum.add(task.kind == TaskKind::unique ? square : 0);
+      context.get_result().cheapest_square_sum.add(task.kind == TaskKind::cheapest ? square : 0);
+    } else if (context.get_round().search_end_unix_time_ns == 0) {
       visit_index(task.begin, context);
       const std::uint64_t middle = task.begin + 1 + (task.end - task.begin - 1) / 2;
       for (const Task child : {Task{task.begin + 1, middle}, Task{middle, task.end}}) {
@@ -119,10 +131,21 @@ struct PromiseSearch {
     if (index % claim_stride == 0) {
       claim_key(index / claim_stride % key_count, index, context);
     }
+    if (index % keyed_stride == 0) {
+      spawn_keyed_tasks(index / keyed_stride, context);
+    }
     const std::uint64_t solution_stride = std::max(min_solution_stride, task_count / max_solution_count);
     if (index % solution_stride == 0) {
       visit_solution(index / solution_stride, context);
     }
+  }
+
+  void spawn_keyed_tasks(std::uint64_t spawn_index, lifeline::Context<PromiseSearch>& context) const {
+    const std::uint64_t key = spawn_index % (((task_count - 1) / keyed_stride / spawns_per_key) + 1);
+    context.spawn_unique(key, {.begin = key, .kind = TaskKind::unique});
+    context.spawn_if_better(
+        key, spawn_index,
+        {.begin = key, .kind = spawn_index == key ? TaskKind::cheapest : TaskKind::dominated});
   }
 
   /// The record has no witness. The task stays uncommitted long enough for faults to roll it back.

@@ -13,6 +13,7 @@ from run_record import Disruption, NodeProcess, Operation, RunRecord
 from processes import BIN_DIRECTORY, REPOSITORY_DIRECTORY
 
 TOOL_DIRECTORY = REPOSITORY_DIRECTORY / "tools/promises"
+KEYED_SUM_NAMES = "unique_square_sum", "cheapest_square_sum"
 TASK_COUNT = 10_000
 END_TIME = 100
 
@@ -40,7 +41,7 @@ def make_correct_record():
     processes[0].node_events.append(make_event("evicted", 12.5, node_id=1, epoch=5, detail="node 2 at x"))
     values = checks.compute_expected_values(TASK_COUNT, 16, 0)
     names = "task_count", "square_sum", "claim_count", "claimed_key_sum", "stale_read_count", "index_sums"
-    search = {name: values.pop(name) for name in (*names, "solution_count")}
+    search = {name: values.pop(name) for name in (*names, "solution_count", *KEYED_SUM_NAMES)}
     search |= {"task_time_ns": 180e9, "last_task_unix_time_ns": END_TIME * 1e9}
     values |= {"search": search, "search_end_unix_time_ns": (END_TIME + 0.1) * 1e9}
     report = {"expected_task_count": TASK_COUNT, "key_count": 16, "map_size": 0, "values": values}
@@ -63,6 +64,10 @@ def make_correct_record():
 
 def get_values(record):
     return record.results[0]["result"]["values"]
+
+
+def add_executions(record, name, key, count):
+    get_values(record)["search"][name] += count * (key + 1) ** 2
 
 
 def add_other_result(record):
@@ -95,6 +100,8 @@ DEFECTS = {
         "different results": add_other_result,
         "task_count is": lambda record: get_values(record)["search"].update(task_count=TASK_COUNT + 1),
         "claim_count is": lambda record: get_values(record)["search"].update(claim_count=17),
+        "unique_square_sum is": lambda record: add_executions(record, "unique_square_sum", 0, 1),
+        "cheapest_square_sum is": lambda record: add_executions(record, "cheapest_square_sum", 5, -1),
         "accumulators is": lambda record: get_values(record)["accumulators"].reverse(),
         "index_sums is": lambda record: get_values(record)["search"]["index_sums"].update({"0": 1}),
         "stale_read_count is": lambda record: get_values(record)["search"].update(stale_read_count=1),
