@@ -110,7 +110,8 @@ std::string Workload::get_expected_result() const {
 
 void ModelApplication::load_problem(BytesView problem) {
   const auto workload = decode<Workload>(problem);
-  phase_count_ = workload.phase_task_counts.size();
+  phase_task_counts_ = workload.phase_task_counts;
+  has_keys_ = workload.key_count > 0;
   padding_size_ = workload.padding_size;
   input_padding_size_ = workload.input_padding_size;
   result_padding_size_ = workload.result_padding_size;
@@ -118,14 +119,15 @@ void ModelApplication::load_problem(BytesView problem) {
 }
 
 std::unique_ptr<ResultAccumulator> ModelApplication::make_accumulator() const {
-  check_property(phase_count_ > 0, "application interface", "make_accumulator precedes load_problem");
+  check_property(!phase_task_counts_.empty(), "application interface",
+                 "make_accumulator precedes load_problem");
   return std::make_unique<SumAccumulator>(padding_size_);
 }
 
 PhaseOutcome ModelApplication::finish_phase(const Phase& phase, BytesView result) const {
   TaskSum total = decode_task_sum(phase.input.get_view());
   total += decode_task_sum(result);
-  const bool is_final = phase.index + 1 == phase_count_;
+  const bool is_final = phase.index + 1 == phase_task_counts_.size();
   return {is_final, SharedBytes(is_final ? format_result(total) + std::string(result_padding_size_, ' ')
                                          : encode(total) + Bytes(input_padding_size_, '\0'))};
 }

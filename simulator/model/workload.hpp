@@ -113,12 +113,16 @@ class ModelApplication final : public Application {
   void load_problem(BytesView problem) override;
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override;
   [[nodiscard]] bool is_input_shared(std::uint64_t /*phase_index*/) const override { return shares_inputs_; }
+  [[nodiscard]] bool has_single_task(std::uint64_t phase_index) const override {
+    return phase_task_counts_.at(phase_index) == 1 && !has_keys_;
+  }
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override;
   [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_phase(const Phase& phase,
                                                                  const SharedBytes& result) const override;
 
  private:
-  std::size_t phase_count_ = 0;
+  std::vector<std::uint64_t> phase_task_counts_;
+  bool has_keys_ = false;
   std::size_t padding_size_ = 0;
   std::size_t input_padding_size_ = 0;
   std::size_t result_padding_size_ = 0;

@@ -84,6 +84,12 @@ class Application {
   /// runs the task then receives the input.
   [[nodiscard]] virtual bool is_input_shared(std::uint64_t /*phase_index*/) const { return true; }
 
+  /// True if the phase consists of one task whose result is not the identity. That result then shows that the
+  /// phase is complete.
+  [[nodiscard]] virtual bool has_single_task(std::uint64_t phase_index) const {
+    return !is_input_shared(phase_index);
+  }
+
   /// A pure function of a completed phase and its combined result.
   [[nodiscard]] virtual PhaseOutcome finish_phase(const Phase& phase, BytesView result) const = 0;
 
