@@ -20,7 +20,7 @@ class ReplicaReader final : public CallExecutor {
         table_(make_routing_table(view, cluster.get_settings().job.object_shard_count)) {}
 
   void start_call(const CallPointer& call, bool /*is_set_up*/) override {
-    const ShardId shard = table_.routes.at(get_shard_index(call->key.address, table_.pool_size)).shard;
+    const ShardId shard = table_.routes.at(table_.find_shard_index(call->key.address).value()).shard;
     for (const NodeId node : view_->find_shard(shard)->replicas) {
       if (Process& process = cluster_->get_process(node); process.is_alive() && process.get_id() == node) {
         process.get_executor().run_jobs();

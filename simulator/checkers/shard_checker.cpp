@@ -121,6 +121,9 @@ void ShardChecker::record_state(const Process& process, ShardId shard, const Rep
     history.states.pop_front();
   }
   const ShardState& state = history.states.back();
+  if (state.index == 0 && committed_states_.at(shard).split.range.first < state.split.range.first) {
+    committed_states_.at(shard) = state;  // The child of a split does not start empty.
+  }
 
   const ShardConfig* config = cluster_->get_latest_view().find_shard(shard);
   if (config == nullptr || !config->has_replica(process.get_id())) {

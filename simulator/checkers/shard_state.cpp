@@ -103,7 +103,8 @@ ShardState read_shard_state(const Replica& replica, const Workload& workload,
   const ChannelState& channels = replica.get_channels();
   ShardState state{.index = replica.get_last_index(),
                    .sent_counts = {channels.sent_counts.begin(), channels.sent_counts.end()},
-                   .received_counts = {channels.received_counts.begin(), channels.received_counts.end()}};
+                   .received_counts = {channels.received_counts.begin(), channels.received_counts.end()},
+                   .split = replica.get_split_state()};
   if (const auto* machine = dynamic_cast<const TaskMachine*>(&replica.get_machine())) {
     read_task_shard(*machine, workload, state);
   } else if (const auto* partition = dynamic_cast<const KeyMachine*>(&replica.get_machine())) {
@@ -130,7 +131,11 @@ TaskSum check_conservation(const ShardStates& shards, const Workload& workload, 
   for (const auto& [id, shard] : shards) {
     for (const auto& [source, received_count] : shard.received_counts) {
       const auto sender = shards.find(source);
-      check_property(sender == shards.end() || received_count <= find_count(sender->second.sent_counts, id),
+      // The child of a split starts with the counts of its parent, and the sender follows with its fork.
+      const bool is_unforked = sender != shards.end() && shard.split.range.first != 0 &&
+                               id >= sender->second.split.next_forked_shard;
+      check_property(sender == shards.end() || is_unforked ||
+                         received_count <= find_count(sender->second.sent_counts, id),
                      property,
                      "shard {} holds payload {} from shard {}, which has not recorded that it sent it",
                      to_number(id), received_count, to_number(source));

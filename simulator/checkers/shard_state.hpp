@@ -28,6 +28,7 @@ struct ShardState {
   ChannelCounts sent_counts;
   ChannelCounts received_counts;
   std::vector<OutboxEntry> outbox;
+  SplitState split;
 
   // These stay zero in an object shard.
   std::uint64_t started_phase_count = 0;

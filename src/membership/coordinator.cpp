@@ -57,6 +57,9 @@ void Coordinator::on_view() {
     const ShardConfig* shard = view.find_shard(promotion.shard);
     return shard == nullptr || shard->version != promotion.version;
   });
+  std::erase_if(requests_.sealed_shards, [&](const SealedShard& sealed) {
+    return view.get_shard(sealed.shard).range.depth != sealed.depth;
+  });
   std::erase_if(requests_.loaded_shards, [&](const LoadedShard& loaded) {
     const ShardConfig* shard = view.find_shard(loaded.shard);
     return shard == nullptr || shard->loader != loaded.loader;
@@ -118,8 +121,11 @@ void Coordinator::on_report(Report report) {
   for (const LoadedShard& loaded : report.loaded_shards) {
     needs_plan_ |= requests_.loaded_shards.insert(loaded).second;
   }
-  for (const auto& [shard, size] : report.shard_sizes) {
-    requests_.shard_sizes[shard] = size;
+  for (const SealedShard& sealed : report.sealed_shards) {
+    needs_plan_ |= requests_.sealed_shards.insert(sealed).second;
+  }
+  for (const auto& [shard, usage] : report.shard_usages) {
+    requests_.shard_usages[shard] = usage;
   }
   needs_plan_ |= report.needs_object_pool && !std::exchange(requests_.needs_object_pool, true);
   needs_plan_ |= report.needs_key_pool && !std::exchange(requests_.needs_key_pool, true);
@@ -221,7 +227,7 @@ void Coordinator::poll() {
   needs_plan_ |= context_.is_due(retention_end_time_);
   // Sizes change all the time, so they mostly wait for a view with another cause.
   needs_plan_ |=
-      !requests_.shard_sizes.empty() && context_.is_due(last_view_time_ + context_.get_settings().lease / 4);
+      !requests_.shard_usages.empty() && context_.is_due(last_view_time_ + context_.get_settings().lease / 4);
   const Time batch_end_time = last_view_time_ + batch_time_per_member * context_.get_view().members.size();
   if (outcome_ || completes_phase_ || next_phase_ ||
       ((!requests_.evictions.empty() || (needs_plan_ && context_.is_due(deferral_end_time_))) &&
@@ -341,7 +347,7 @@ void Coordinator::propose_next_view() {
     requests_.voters = select_voters();
     update_retained_leavers();
     delta = planner_.plan_delta(view, requests_);
-    requests_.shard_sizes.clear();
+    requests_.shard_usages.clear();
     delta.new_stragglers = eviction_policy_.get_new_stragglers();
     delta.completes_phase = completes_phase_;
     delta.phase = next_phase_;

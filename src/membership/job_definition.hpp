@@ -22,6 +22,8 @@ struct JobSettings {
   Duration checkpoint_interval = std::chrono::milliseconds(800);
   std::uint32_t random_steal_count = 2;
   std::uint32_t object_shard_count = default_object_shard_count;  ///< The same in all runs of a job.
+  /// An object shard is split only if it has this size, or this many bytes of requests each second.
+  std::uint64_t min_split_bytes = std::uint64_t{2} << 20U;
   LifelineGraph lifeline_graph = LifelineGraph::hypercube;
   /// With more members, reports travel up the tree instead of directly to the coordinator.
   std::uint32_t max_direct_reporter_count = 32;

@@ -132,6 +132,22 @@ struct EndRequest {
   friend bool operator==(const EndRequest&, const EndRequest&) = default;
 };
 
+/// New values of the fields of a ShardConfig.
+struct ShardUsage {
+  std::uint64_t memory_bytes = 0;
+  std::uint64_t request_bytes_per_second = 0;
+
+  friend bool operator==(const ShardUsage&, const ShardUsage&) = default;
+};
+
+/// R48: every replica of `shard` has sealed it, while its range had this depth.
+struct SealedShard {
+  ShardId shard = ShardId::none;
+  std::uint32_t depth = 0;
+
+  friend auto operator<=>(const SealedShard&, const SealedShard&) = default;
+};
+
 /// What members need from the coordinator. Each repeats its part until a view satisfies it.
 struct Report {
   static constexpr MessageType type = MessageType::report;
@@ -143,7 +159,8 @@ struct Report {
   std::vector<Suspicion> suspicions;
   std::vector<Promotion> promotions;
   std::vector<LoadedShard> loaded_shards;
-  std::map<ShardId, std::uint64_t> shard_sizes;  ///< New values of ShardConfig::memory_bytes.
+  std::vector<SealedShard> sealed_shards;
+  std::map<ShardId, ShardUsage> shard_usages;
   bool needs_object_pool = false;
   bool needs_key_pool = false;
   std::vector<NodeId> object_homes;  ///< Members that a creator of objects has chosen.

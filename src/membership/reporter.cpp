@@ -54,7 +54,8 @@ void Reporter::relay_report(Report report) {
   append_elements(batch_.promotions, report.promotions);
   append_elements(batch_.loaded_shards, report.loaded_shards);
   append_elements(batch_.object_homes, report.object_homes);
-  batch_.shard_sizes.merge(report.shard_sizes);
+  append_elements(batch_.sealed_shards, report.sealed_shards);
+  batch_.shard_usages.merge(report.shard_usages);
   batch_.needs_object_pool |= report.needs_object_pool;
   batch_.needs_key_pool |= report.needs_key_pool;
   batch_.undecided_epoch = std::max(batch_.undecided_epoch, report.undecided_epoch);

@@ -10,6 +10,7 @@
 #include "membership/recovery_state.hpp"
 #include "membership/shard_totals.hpp"
 #include "membership/work_statistics.hpp"
+#include "wire/hash_range.hpp"
 #include "wire/solution_digest.hpp"
 #include "wire/types.hpp"
 #include "wire/value_handle.hpp"
@@ -85,8 +86,18 @@ struct ShardConfig {
   std::vector<ProcessNonce> frozen_holders;
   /// R22: the shard exists only in View::restored_snapshot. It has no replicas, which would start empty.
   bool is_unloaded = false;
-  NodeId loader = NodeId::none;    ///< The member that reads the unloaded shard, if any.
-  std::uint64_t memory_bytes = 0;  ///< An estimate for one replica.
+  NodeId loader = NodeId::none;                ///< The member that reads the unloaded shard, if any.
+  std::uint64_t memory_bytes = 0;              ///< An estimate for one replica.
+  std::uint64_t request_bytes_per_second = 0;  ///< An estimate of the work of a pool shard's primary.
+  ShardId parent = ShardId::none;              ///< The shard of a pool whose split made this one.
+  HashRange range;                             ///< See PoolDirectory.
+
+  /// Leaves this shard the lower half of its range, and gives `child` the upper one.
+  void split_range(ShardConfig& child) {
+    child.parent = id;
+    child.range = range.get_upper_half();
+    range = range.get_lower_half();
+  }
 
   [[nodiscard]] NodeId get_primary() const { return replicas.empty() ? NodeId::none : replicas.front(); }
   /// Whether the shard passes its contents on, and is deleted once it is empty.

@@ -32,7 +32,8 @@ struct ViewRequests {
   /// Suspects that do not answer the coordinator either. Empty unless a recent joiner may be waiting for
   /// them. They can be healthy, so no replica set may shrink because of them.
   std::set<NodeId> silent_nodes;
-  std::map<ShardId, std::uint64_t> shard_sizes;
+  std::set<SealedShard> sealed_shards;
+  std::map<ShardId, ShardUsage> shard_usages;
   bool needs_object_pool = false;
   bool needs_key_pool = false;
   std::set<NodeId> object_homes;

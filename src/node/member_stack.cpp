@@ -82,6 +82,7 @@ Neighborhood MemberStack::on_view() {
   result_handover_.on_view(tree.parent, watched_nodes);
   replication_.on_view();
   size_reporter_.on_view();
+  splitter_.on_view();
   snapshots_.on_view(tree);
   loader_.on_view();
   objects_.on_view(tree);
@@ -188,7 +189,9 @@ void MemberStack::poll_layers(Report report) {
   flusher_.poll();
   workers_.set_pause_cause(find_pause_cause(context_.get_view(), solutions_, flusher_, keys_));
   objects_.poll(report);
+  splitter_.poll();
   replication_.poll();
+  report.sealed_shards = replication_.get_sealed_shards();
   report.promotions = replication_.get_promotions();
   size_reporter_.poll(report);
   loader_.poll(report);

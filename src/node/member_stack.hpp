@@ -8,6 +8,7 @@
 #include "membership/membership.hpp"
 #include "membership/straggler_detector.hpp"
 #include "node/node.hpp"
+#include "node/pool_splitter.hpp"
 #include "node/result_handover.hpp"
 #include "node/size_reporter.hpp"
 #include "node/timeline_sampler.hpp"
@@ -83,6 +84,7 @@ class MemberStack {
   PhaseValues phase_values_;
   ResultHandover result_handover_;
   SizeReporter size_reporter_;
+  PoolSplitter splitter_{context_, replication_};
   SnapshotService snapshots_;
   ShardLoader loader_;
   SolutionService solutions_;

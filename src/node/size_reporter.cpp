@@ -14,7 +14,31 @@ bool is_size_outdated(const ShardConfig& shard, std::uint64_t actual_bytes, std:
          2 * actual_bytes + ignored_bytes < shard.memory_bytes;
 }
 
+/// Rates fluctuate, and a change can move primaries.
+bool is_rate_outdated(const ShardConfig& shard, std::uint64_t actual_rate) {
+  const std::uint64_t ignored_rate = (std::uint64_t{512} << 10U) >> shard.range.depth;
+  const auto [lower, higher] = std::minmax(actual_rate, shard.request_bytes_per_second);
+  return higher > lower + (lower / 2) + ignored_rate;
+}
+
 }  // namespace
+
+std::uint64_t SizeReporter::measure_request_rate(const Primary& primary, const ShardConfig& config) {
+  // Long enough to span the flushes of deferred updates.
+  const Duration interval = 12 * context_.get_settings().checkpoint_interval;
+  RateMeter& meter = meters_[config.id];
+  const Duration elapsed_time = context_.get_time() - meter.start_time;
+  if (meter.version != config.version || elapsed_time >= interval) {
+    const auto byte_count = static_cast<double>(primary.get_request_bytes() - meter.start_bytes);
+    meter = {.version = config.version,
+             .start_time = context_.get_time(),
+             .start_bytes = primary.get_request_bytes(),
+             .bytes_per_second = meter.version != config.version
+                                     ? config.request_bytes_per_second
+                                     : static_cast<std::uint64_t>(byte_count / to_seconds(elapsed_time))};
+  }
+  return meter.bytes_per_second;
+}
 
 void SizeReporter::on_view() {
   min_limit_bytes_ = unlimited_memory_bytes;
@@ -22,24 +46,31 @@ void SizeReporter::on_view() {
     min_limit_bytes_ = std::min(min_limit_bytes_, make_memory_usage(member.process).limit_bytes);
   }
   sample_time_ = {};
+  std::erase_if(meters_, [this](const auto& entry) {
+    return context_.get_view().get_shard(entry.first).version != entry.second.version;
+  });
 }
 
 // Heartbeats and the changes of the shards cause enough polls.
 void SizeReporter::poll(Report& report) {
   if (context_.get_time() >= sample_time_) {
     sample_time_ = context_.get_time() + context_.get_settings().get_retry_interval();
-    outdated_sizes_.clear();
+    outdated_usages_.clear();
     for (const ShardKind kind : all_shard_kinds) {
       for (const Primary* primary : replication_.get_primaries(kind)) {
         const ShardConfig& config = context_.get_view().get_shard(primary->get_config().id);
-        if (const std::uint64_t size = primary->get_replica().get_state_bytes();
-            is_size_outdated(config, size, min_limit_bytes_)) {
-          outdated_sizes_[config.id] = size;
+        const std::uint64_t size = primary->get_replica().get_state_bytes();
+        const std::uint64_t rate = kind == ShardKind::tasks ? 0 : measure_request_rate(*primary, config);
+        if (const bool has_new_rate = is_rate_outdated(config, rate);
+            has_new_rate || is_size_outdated(config, size, min_limit_bytes_)) {
+          outdated_usages_[config.id] = {
+              .memory_bytes = size,
+              .request_bytes_per_second = has_new_rate ? rate : config.request_bytes_per_second};
         }
       }
     }
   }
-  report.shard_sizes = outdated_sizes_;
+  report.shard_usages = outdated_usages_;
 }
 
 }  // namespace lifeline::detail

@@ -4,7 +4,7 @@
 
 namespace lifeline::detail {
 
-/// Keeps ShardConfig::memory_bytes current for the shards of which this node is primary.
+/// Keeps the fields of ShardUsage current for the shards of which this node is primary.
 class SizeReporter {
  public:
   SizeReporter(MemberContext& context, Replication& replication)
@@ -14,12 +14,23 @@ class SizeReporter {
   void poll(Report& report);
 
  private:
+  /// The requests to one version of a shard since `start_time`.
+  struct RateMeter {
+    Epoch version = 0;
+    Time start_time{};
+    std::uint64_t start_bytes = 0;
+    std::uint64_t bytes_per_second = 0;  ///< Of the previous interval.
+  };
+
+  std::uint64_t measure_request_rate(const Primary& primary, const ShardConfig& config);
+
   MemberContext& context_;
   Replication& replication_;
   std::uint64_t min_limit_bytes_ = 0;  ///< Of all members.
   Time sample_time_{};
-  std::map<ShardId, std::uint64_t>
-      outdated_sizes_;  ///< Constant between samples, as a changed report is sent at once.
+  std::map<ShardId, RateMeter> meters_;
+  /// Constant between samples, as a changed report is sent at once.
+  std::map<ShardId, ShardUsage> outdated_usages_;
 };
 
 }  // namespace lifeline::detail

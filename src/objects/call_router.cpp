@@ -4,15 +4,22 @@
 #include <utility>
 
 namespace lifeline::detail {
+namespace {
+
+bool is_broadcast(const Call& call) {
+  return call.opcode == Opcode::destroy_group || call.opcode == Opcode::find_references;
+}
+
+}  // namespace
 
 void CallRouter::submit_call(CallPointer call) {
   if (settings_.is_monitor && !call->is_read_only) {
     return complete_call(*call, CallStatus::read_only);
   }
-  if (table_.routes.empty()) {
+  if (table_.routes.empty() || (is_broadcast(*call) && !split_stream_indices_.empty())) {
     return unrouted_calls_.push_back(std::move(call));
   }
-  if (call->opcode == Opcode::destroy_group || call->opcode == Opcode::find_references) {
+  if (is_broadcast(*call)) {
     return broadcast_call(call);
   }
   const ObjectKey key = call->key;
@@ -37,12 +44,17 @@ void CallRouter::submit_call(CallPointer call) {
 }
 
 void CallRouter::push_call(CallPointer call) {
-  const std::size_t index = get_shard_index(call->key.address, table_.pool_size);
-  if (index >= table_.routes.size()) {
+  const ObjectAddress& address = call->key.address;
+  const std::optional<std::uint32_t> index = table_.find_shard_index(address);
+  if (!index) {
     // A client can learn a home index from a reply before it has the routes of that view.
     return unrouted_calls_.push_back(std::move(call));
   }
-  streams_[index].push_call(std::move(call));
+  const auto split_index = std::ranges::find_if(split_stream_indices_, [&](std::uint32_t other) {
+    return table_.routes[other].root_index == table_.routes[*index].root_index &&
+           streams_[other].get_range().contains(address.id_high);
+  });
+  streams_[split_index != split_stream_indices_.end() ? *split_index : *index].push_call(std::move(call));
   may_have_calls_ = true;
 }
 
@@ -77,25 +89,35 @@ void CallRouter::finish_binding(const ObjectKey& key, CallStatus status, BytesVi
   }
 }
 
-/// Sends a copy of `call` to each shard, and concatenates the results. Only the pool holds groups.
+/// Sends a copy of `call` to each shard, and concatenates the results. Only the pool holds groups. If a shard
+/// has split before its copy, the call starts again, which is harmless for these operations.
 void CallRouter::broadcast_call(const CallPointer& call) {
-  const auto shard_count =
-      static_cast<std::uint32_t>(call->key.group != 0 ? table_.pool_size : table_.routes.size());
-  const auto remaining_count = std::make_shared<std::uint32_t>(shard_count);
-  for (std::uint32_t index = 0; index < shard_count; ++index) {
+  struct Progress {
+    std::size_t remaining_count = 0;
+    bool must_repeat = false;
+  };
+  const auto progress = std::make_shared<Progress>();
+  for (std::size_t index = 0; index < table_.routes.size(); ++index) {
+    if (call->key.group != 0 && !table_.routes[index].root_index) {
+      continue;
+    }
     CallPointer copy = make_call(call->key, call->type, call->opcode, call->argument);
-    copy->key.address.id_low = index;
-    copy->key.address.home_index = index < table_.pool_size ? 0 : index - table_.pool_size + 1;
     copy->set_up_step = call->set_up_step;
-    copy->on_done = [call, remaining_count](const Call& completed) {
-      call->status = std::max(call->status, completed.status);
+    copy->on_done = [this, call, progress](const Call& completed) {
+      const bool is_refused = completed.status == CallStatus::reply_full;
+      progress->must_repeat |= is_refused;
+      call->status = std::max(call->status, is_refused ? CallStatus::ok : completed.status);
       call->result += completed.result;
-      if (--*remaining_count == 0) {
-        complete_call(*call, call->status, std::exchange(call->result, {}));
+      if (--progress->remaining_count == 0) {
+        const Bytes result = std::exchange(call->result, {});
+        progress->must_repeat && call->status == CallStatus::ok ? submit_call(call)
+                                                                : complete_call(*call, call->status, result);
       }
     };
-    push_call(std::move(copy));
+    ++progress->remaining_count;
+    streams_[index].push_call(std::move(copy));
   }
+  may_have_calls_ = true;
 }
 
 void CallRouter::on_result(const CallPointer& call, OperationResult result) {
@@ -119,14 +141,35 @@ void CallRouter::on_result(const CallPointer& call, OperationResult result) {
   }
 }
 
-void CallRouter::set_routes(RoutingTable table) {
-  table_ = std::move(table);
-  while (streams_.size() < table_.routes.size()) {
-    streams_.emplace_back(static_cast<std::uint32_t>(streams_.size()));
+void CallRouter::reroute_calls() {
+  std::vector<CallPointer> calls;
+  std::erase_if(split_stream_indices_, [&](std::uint32_t index) {
+    if (streams_[index].has_batch()) {
+      return false;
+    }
+    std::ranges::copy(streams_[index].change_range(table_.routes[index].range), std::back_inserter(calls));
+    return true;
+  });
+  for (CallPointer& call : calls) {
+    is_broadcast(*call) ? complete_call(*call, CallStatus::reply_full) : push_call(std::move(call));
   }
   for (CallPointer& call : std::exchange(unrouted_calls_, {})) {
     submit_call(std::move(call));
   }
+}
+
+void CallRouter::set_routes(RoutingTable table) {
+  table_ = std::move(table);
+  while (streams_.size() < table_.routes.size()) {
+    streams_.emplace_back(static_cast<std::uint32_t>(streams_.size()), table_.routes[streams_.size()].range);
+  }
+  split_stream_indices_.clear();
+  for (std::uint32_t index = 0; index < table_.routes.size(); ++index) {
+    if (streams_[index].get_range() != table_.routes[index].range) {
+      split_stream_indices_.push_back(index);
+    }
+  }
+  reroute_calls();
   for (const NodeId node : get_requested_homes()) {
     if (const std::optional<std::uint32_t> home_index = table_.find_home_index(node)) {
       const auto entry = awaited_homes_.extract(node);
@@ -163,6 +206,9 @@ void CallRouter::on_confirmation(NodeId backup, const TermConfirmation& confirma
 
 Time CallRouter::poll(Time now) {
   Time wake_time = never;
+  if (!split_stream_indices_.empty()) {
+    reroute_calls();
+  }
   if (std::exchange(may_have_calls_, false)) {
     for (std::size_t index = 0; index < table_.routes.size(); ++index) {
       if (!streams_[index].is_idle()) {

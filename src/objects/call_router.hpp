@@ -49,6 +49,7 @@ class CallRouter {
   void start_binding(const ObjectKey& key, std::uint32_t home_index);
   void finish_binding(const ObjectKey& key, CallStatus status, BytesView result);
   void broadcast_call(const CallPointer& call);
+  void reroute_calls();
   void on_result(const CallPointer& call, OperationResult result);
   void complete_all_calls(CallStatus status, BytesView detail, bool ends_sessions);
 
@@ -57,7 +58,10 @@ class CallRouter {
   Executor& executor_;
   RoutingTable table_;
   std::deque<RequestStream> streams_;
-  std::vector<CallPointer> unrouted_calls_;  ///< They wait for the pool.
+  /// The streams whose shard has split, in order. Each takes all calls for its previous range until its
+  /// batches are answered, so that no call overtakes another.
+  std::vector<std::uint32_t> split_stream_indices_;
+  std::vector<CallPointer> unrouted_calls_;  ///< They wait for the pool, or for the end of those splits.
   boost::unordered_flat_map<ObjectAddress, std::uint32_t, AddressHash> home_indices_;
   /// While a `bind` is on its way, later calls wait here, so that they overtake none to the shard of the
   /// name.

@@ -91,6 +91,7 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
         ObjectReply{.shard_index = request.shard_index, .request_id = request.request_id, .is_probe = true});
   } else if (request.kind == ObjectRequest::Kind::read_only) {
     result = machine.execute_request(request);
+    primary.count_request(request.operations.size());
     // A learner may have been promoted in a view that neither node knows, and the sender has not queried it.
     const ShardConfig& config = primary.get_config();
     needs_confirmations =

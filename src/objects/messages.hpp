@@ -25,6 +25,7 @@ struct ObjectRequest {
 
   Kind kind = Kind::read_only;
   std::uint32_t shard_index = 0;  ///< In the RoutingTable.
+  std::uint32_t range_depth = 0;  ///< Of the sender's route. After a split, the batch has no effect.
   std::uint64_t request_id = 0;
   SessionId session = 0;
   std::uint64_t sequence = 0;            ///< From 1. A session's batches apply once, in this order.
@@ -50,7 +51,7 @@ struct ObjectReply {
   bool is_probe = false;
   bool is_session_unknown = false;
   bool needs_confirmations = false;  ///< The results are valid only once every queried backup has confirmed.
-  SharedBytes results;               ///< One OperationResult per operation, or the new SessionId.
+  SharedBytes results;  ///< An OperationResult per operation, none after a split, or the new SessionId.
 };
 
 /// Replaces the primary's barrier, so that a read takes one round trip. The first primary to serve in a later

@@ -38,6 +38,9 @@ class PendingCapture final : public StateCapture {
 };
 
 constexpr auto is_always_brief = [](const ObjectState& /*state*/) { return true; };
+constexpr auto has_few_objects = [](const ObjectState& state) {
+  return state.get_store().is_capture_brief();
+};
 constexpr auto is_never_brief = [](const ObjectState& /*state*/) { return false; };
 
 }  // namespace
@@ -103,12 +106,27 @@ void ObjectMachine::apply_delivery(ShardId /*source*/, BytesView payload, Channe
 
 std::unique_ptr<StateCapture> ObjectMachine::capture_state() const {
   const auto source = std::make_shared<PendingCapture::Source>();
-  run_operation([](const ObjectState& state) { return state.get_store().is_capture_brief(); }, 0,
-                [source](Shared& shared) {
-                  source->capture = shared.state.capture_state();
-                  source->is_ready = true;
-                });
+  run_operation(has_few_objects, 0, [source](Shared& shared) {
+    source->capture = shared.state.capture_state();
+    source->is_ready = true;
+  });
   return std::make_unique<PendingCapture>(source);
+}
+
+std::unique_ptr<ShardMachine> ObjectMachine::clone_range(HashRange range) {
+  auto child = std::make_unique<ObjectMachine>(strand_.get_executor());
+  run_operation(is_never_brief, 0, [target = child->shared_, range](Shared& shared) {
+    target->state.get_store().clone_objects(shared.state.get_store());
+    target->state.get_store().narrow_range(range);
+    target->publish_status();
+  });
+  child->strand_ = strand_.fork_strand();
+  return child;
+}
+
+void ObjectMachine::narrow_range(HashRange range) {
+  run_operation(has_few_objects, 0,
+                [range](Shared& shared) { shared.state.get_store().narrow_range(range); });
 }
 
 // A piece has a bounded count of objects, and their states stay encoded.

@@ -27,6 +27,9 @@ class ObjectMachine final : public ShardMachine {
   [[nodiscard]] std::uint64_t get_content_bytes() const override { return shared_->content_bytes; }
   void restore_piece(BytesView piece) override;
   [[nodiscard]] Strand* find_strand() override { return &strand_; }
+  [[nodiscard]] bool can_split() const override { return true; }
+  [[nodiscard]] std::unique_ptr<ShardMachine> clone_range(HashRange range) override;
+  void narrow_range(HashRange range) override;
 
   /// Returns the result of ObjectState::execute_request for the last command.
   Result<std::optional<ObjectReply>> take_reply() { return std::move(reply_); }

@@ -122,6 +122,9 @@ std::optional<ObjectReply> ObjectState::apply_session_batch(const ObjectRequest&
 }
 
 SharedBytes ObjectState::execute_batch(const ObjectRequest& request) {
+  if (request.range_depth != store_.get_range().depth) {
+    return {};
+  }
   Bytes results;
   Encoder encoder(results);
   const bool is_read_only = request.kind == ObjectRequest::Kind::read_only;

@@ -123,7 +123,7 @@ std::optional<StoredObject> ObjectStore::find_object(const ObjectKey& key) const
 
 template <typename Function>
 void ObjectStore::modify_table(std::uint64_t group, const Function& modify) {
-  const auto [entry, is_new] = groups_.try_emplace(group);
+  const auto [entry, is_new] = groups_.try_emplace(group, group == set_up_group ? HashRange{} : range_);
   ObjectTable& table = entry->second;
   const TableSize previous_size = is_new ? TableSize{} : table.get_size();
   modify(table);
@@ -406,6 +406,9 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
 void ObjectStore::apply_deferred_updates(BytesView batch) {
   prefetch_objects(batch);
   visit_operations(batch, [this](const Operation& operation) {
+    if (!range_.contains(operation.key.address.id_high)) {
+      return;
+    }
     if (operation.type == operation_batch_type) {
       return apply_deferred_updates(operation.argument);
     }
@@ -469,6 +472,40 @@ std::unique_ptr<StateCapture> ObjectStore::capture_state() {
     groups.push_back({.group = group, .pages = table.share_pages()});
   }
   return std::make_unique<StoreCapture>(encode(summary_), std::move(groups), dispose_);
+}
+
+void ObjectStore::clone_objects(ObjectStore& source) {
+  source.encode_accumulators();
+  summary_ = source.summary_;
+  range_ = source.range_;
+  changed_records_ = source.changed_records_;
+  for (auto& [group, table] : source.groups_) {
+    groups_.emplace(group, table.clone_table());
+  }
+}
+
+void ObjectStore::narrow_range(HashRange range) {
+  range_ = range;
+  size_ = {};
+  hidden_object_count_ = 0;
+  has_display_change_ = !groups_.empty();
+  for (auto& [group, table] : groups_) {
+    if (group != set_up_group) {
+      table.narrow_range(range);
+    }
+    size_.replace_part({}, table.get_size());
+    hidden_object_count_ += is_hidden_group(group) ? table.get_size().object_count : 0;
+  }
+  std::erase_if(accumulators_, [this](const auto& entry) {
+    const bool is_outside = !range_.contains(entry.first.id_high);
+    decoded_bytes_ -= is_outside ? entry.second.memory_bytes : 0;
+    return is_outside;
+  });
+  if (std::exchange(summary_.home_record_count, 0) > 0) {
+    groups_.at(0).visit_objects([this](const StoredObject& object) {
+      summary_.home_record_count += object.type == home_record_type ? 1 : 0;
+    });
+  }
 }
 
 void ObjectStore::restore_piece(BytesView piece) {

@@ -66,6 +66,13 @@ class ObjectStore {
   [[nodiscard]] bool is_capture_brief() const;
   void restore_piece(BytesView piece);
 
+  /// The ids of the objects lie in this range. Deferred updates for other ids are ignored.
+  [[nodiscard]] const HashRange& get_range() const { return range_; }
+  /// Removes the objects outside `range`. The results of all set-up steps stay.
+  void narrow_range(HashRange range);
+  /// Makes this new store share the objects of `source`.
+  void clone_objects(ObjectStore& source);
+
  private:
   // The hidden groups are even, and the group of a table is odd.
   static constexpr std::uint64_t set_up_group = 2;  ///< The results of set-up steps.
@@ -130,6 +137,7 @@ class ObjectStore {
 
   Disposer dispose_;
   Summary summary_;
+  HashRange range_;
   std::map<std::uint64_t, ObjectTable> groups_;
   TableSize size_;  ///< Of all groups.
   std::uint64_t hidden_object_count_ = 0;

@@ -47,6 +47,7 @@ void RequestStream::form_batch(const StreamSettings& settings) {
   }
   batch.request = {.kind = needs_session ? Kind::in_session : Kind::read_only,
                    .shard_index = shard_index_,
+                   .range_depth = range_.depth,
                    .phase_index = settings.phase_index,
                    .operations = SharedBytes(std::move(operations))};
 }
@@ -81,7 +82,8 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
     progress_time_ = now;
     probe_time_ = now + retry_interval;
   }
-  while (!queue_.empty() && batches_.size() < max_batch_count) {
+  while (!queue_.empty() && batches_.size() < max_batch_count && refused_calls_.empty() &&
+         route.range == range_) {
     form_batch(settings);
   }
   if (route.primary == NodeId::none) {
@@ -190,6 +192,10 @@ void RequestStream::complete_batches(const ResultHandler& on_result) {
     Decoder decoder(answered.results->get_view());
     OperationResult result;
     for (const Entry& entry : answered.entries) {
+      if (answered.results->empty()) {
+        refused_calls_.push_back(entry.call);
+        continue;
+      }
       result = entry.is_combined ? result : decoder.read<OperationResult>();
       on_result(entry.call, result);
     }
@@ -212,10 +218,19 @@ void RequestStream::on_unknown_session(const StreamSettings& settings, const Res
   }
 }
 
+std::vector<CallPointer> RequestStream::change_range(HashRange range) {
+  range_ = range;
+  std::vector<CallPointer> calls;
+  take_calls(calls, false);
+  return calls;
+}
+
 void RequestStream::take_calls(std::vector<CallPointer>& calls, bool ends_session) {
   if (ends_session || !batches_.empty()) {
     session_ = opening_request_id_ = term_ = 0;
   }
+  std::ranges::move(refused_calls_, std::back_inserter(calls));
+  refused_calls_.clear();
   for (Batch& batch : std::exchange(batches_, {})) {
     for (Entry& entry : batch.entries) {
       calls.push_back(std::move(entry.call));

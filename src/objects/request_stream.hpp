@@ -38,10 +38,17 @@ class RequestStream {
   /// Receives each answered call.
   using ResultHandler = std::function<void(const CallPointer&, OperationResult)>;
 
-  explicit RequestStream(std::uint32_t shard_index) : shard_index_(shard_index) {}
+  RequestStream(std::uint32_t shard_index, HashRange range) : shard_index_(shard_index), range_(range) {}
 
   void push_call(CallPointer call) { queue_.push_back(std::move(call)); }
-  [[nodiscard]] bool is_idle() const { return queue_.empty() && batches_.empty(); }
+  [[nodiscard]] bool is_idle() const { return queue_.empty() && batches_.empty() && refused_calls_.empty(); }
+
+  /// The range for which the calls were routed. While the route has another, no new batch is sent.
+  [[nodiscard]] const HashRange& get_range() const { return range_; }
+  [[nodiscard]] bool has_batch() const { return !batches_.empty(); }
+
+  /// Removes the calls, none of which has taken effect, in order. Requires that there is no batch.
+  std::vector<CallPointer> change_range(HashRange range);
 
   /// Sends what is due, and returns the time of the next call.
   Time poll(Time now, const Route& route, const StreamSettings& settings, RequestSender& sender);
@@ -77,6 +84,8 @@ class RequestStream {
   void on_unknown_session(const StreamSettings& settings, const ResultHandler& on_result);
 
   std::uint32_t shard_index_;
+  HashRange range_;
+  std::vector<CallPointer> refused_calls_;  ///< The shard had split. They precede those of `batches_`.
   std::deque<CallPointer> queue_;
   std::deque<Batch> batches_;
   std::uint64_t last_request_id_ = 0;

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "lifeline/detail/object_call.hpp"
-#include "membership/view.hpp"
+#include "topology/pool_directory.hpp"
 
 namespace lifeline::detail {
 
@@ -16,23 +16,24 @@ struct Route {
   Address address;
   Epoch version = 0;
   std::vector<NodeId> backups;
+  HashRange range;                          ///< Of `id_high`.
+  std::optional<std::uint32_t> root_index;  ///< Absent for the shard of a chosen home.
 };
 
-/// The object shards of one view: first the pool, then those that serve chosen homes. They are never
+/// The object shards of one view: those of the pool, and those that serve chosen homes. They are never
 /// deleted or reordered, not even by a restart, so a reference stays valid.
 struct RoutingTable {
-  std::uint32_t pool_size = 1;
   std::vector<Route> routes;  ///< Empty until the pool exists.
+  PoolDirectory pool;
+  std::vector<std::uint32_t> home_shard_indices;  ///< In order of home index, which counts from 1.
+
+  /// Returns an index in `routes`, or nothing if this table is older than the home of `address`.
+  [[nodiscard]] std::optional<std::uint32_t> find_shard_index(const ObjectAddress& address) const;
 
   /// Returns the home index of the shard that serves `node` as a chosen home, once `node` is its primary.
   [[nodiscard]] std::optional<std::uint32_t> find_home_index(NodeId node) const;
 };
 
-RoutingTable make_routing_table(const View& view, std::uint32_t pool_size);
-
-inline std::size_t get_shard_index(const ObjectAddress& address, std::uint32_t pool_size) {
-  return address.home_index == 0 ? address.id_low % pool_size
-                                 : std::size_t{pool_size} + address.home_index - 1;
-}
+RoutingTable make_routing_table(const View& view, std::uint32_t root_count);
 
 }  // namespace lifeline::detail

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "lifeline/detail/codec.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -10,8 +12,12 @@ constexpr std::uint64_t window_item_count = 64;
 
 }  // namespace
 
+bool ChannelEndpoint::accepts_data() const {
+  return primary_.is_serving() && !primary_.get_replica().get_split_state().is_sealed;
+}
+
 void ChannelEndpoint::on_data(NodeId sender, ChannelData data) {
-  if (!primary_.is_serving()) {
+  if (!accepts_data()) {
     if (early_data_.size() < max_early_message_count) {
       early_data_.emplace_back(sender, std::move(data));
     }
@@ -42,7 +48,7 @@ void ChannelEndpoint::on_data(NodeId sender, ChannelData data) {
 }
 
 void ChannelEndpoint::deliver_early_data() {
-  if (!early_data_.empty() && primary_.is_serving()) {
+  if (!early_data_.empty() && accepts_data()) {
     for (auto& [sender, data] : std::exchange(early_data_, {})) {
       on_data(sender, std::move(data));
     }
@@ -54,6 +60,7 @@ void ChannelEndpoint::on_reply(const ChannelReply& reply) {
   if (route == routes_.end()) {
     return;
   }
+  fork_channels();
   SendWindow& window = route->second.window;
   const std::uint64_t previous = window.get_acknowledged();
   window.record_receipt(context_, reply.receipt);
@@ -68,8 +75,34 @@ void ChannelEndpoint::on_reply(const ChannelReply& reply) {
   }
 }
 
+// R49: a parent acknowledges a payload that its child lacks only in a view that has the child.
+void ChannelEndpoint::fork_channels() {
+  const View& view = context_.get_view();
+  if (primary_.get_config().kind != ShardKind::tasks || !primary_.is_serving() ||
+      checked_shard_id_ == view.next_shard_id) {
+    return;
+  }
+  checked_shard_id_ = view.next_shard_id;
+  ChannelFork fork{.next_forked_shard = view.next_shard_id};
+  const Replica& replica = primary_.get_replica();
+  for (auto shard = std::ranges::lower_bound(view.shards, replica.get_split_state().next_forked_shard, {},
+                                             &ShardConfig::id);
+       shard != view.shards.end(); ++shard) {
+    if (shard->parent != ShardId::none) {
+      fork.parents_and_children.emplace_back(shard->parent, shard->id);
+      if (replica.get_channels().outboxes.contains(shard->parent)) {
+        context_.trace_branch("outbox_forked");
+      }
+    }
+  }
+  if (!fork.parents_and_children.empty()) {
+    primary_.append_entry({.kind = LogEntry::Kind::fork, .bytes = SharedBytes(encode(fork))},
+                          Urgency::immediate);
+  }
+}
+
 void ChannelEndpoint::poll() {
-  if (!primary_.is_serving()) {
+  if (!accepts_data()) {
     return;
   }
   close_channels();

@@ -18,8 +18,11 @@ class ChannelEndpoint {
   void on_data(NodeId sender, ChannelData data);
   void on_reply(const ChannelReply& reply);
 
-  /// Handles the data that arrived before the primary was serving.
+  /// Handles the data that arrived before the primary was serving, or while the shard was sealed.
   void deliver_early_data();
+
+  /// Must precede each payload that a view with a new child of a split has routed.
+  void fork_channels();
   void poll();
 
  private:
@@ -28,6 +31,7 @@ class ChannelEndpoint {
     SendWindow window;
   };
 
+  [[nodiscard]] bool accepts_data() const;
   void close_channels();
   void poll_outbox(const ShardConfig& target, const std::deque<OutboxItem>& outbox);
   void send_payloads(const ShardConfig& target, SendWindow& window, std::vector<SharedBytes> payloads);
@@ -39,6 +43,8 @@ class ChannelEndpoint {
   std::map<ShardId, Route> routes_;  ///< For the targets whose outbox is not empty.
   std::vector<std::pair<NodeId, ChannelData>> early_data_;
   std::size_t deleted_shard_count_ = 0;  ///< Of the view for which close_channels() last ran.
+  ShardId checked_shard_id_ =
+      root_shard;  ///< `next_shard_id` of the view for which fork_channels() last ran.
 };
 
 }  // namespace lifeline::detail

@@ -1,5 +1,7 @@
 #include "replication/follower.hpp"
 
+#include "wire/invariant.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -23,6 +25,18 @@ FollowerService::FollowerService(MemberContext& context, Messenger& messenger, F
 void FollowerService::on_view() {
   const View& view = context_.get_view();
   const NodeId self = context_.get_self();
+  // R48: a node installs the view with a child before it accepts the parent's `narrowing`, or deletes the
+  // parent.
+  for (const ShardConfig& config : view.shards) {
+    if (config.parent != ShardId::none && config.has_replica(self) && !replicas_.contains(config.id)) {
+      context_.trace_branch("shard_split");
+      const auto parent = replicas_.find(config.parent);
+      check_invariant(parent != replicas_.end() &&
+                          parent->second->get_split_state().range.get_upper_half() == config.range,
+                      "a first replica of a child holds the state of its parent at the split");
+      replicas_[config.id] = parent->second->make_child();
+    }
+  }
   std::erase_if(copies_, [&](const auto& entry) {
     const ShardConfig* config = view.find_shard(entry.first);
     const Learner* learner = config == nullptr ? nullptr : config->find_learner(self);

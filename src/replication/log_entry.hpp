@@ -16,6 +16,9 @@ struct LogEntry {
     closure,          ///< `peer` is deleted. That acknowledges all payloads for it, and ends both channels.
     capture,          ///< Each replica captures its state for snapshot number `sequence`.
     capture_receipt,  ///< That capture is stored, and `bytes` says where.
+    seal,       ///< The state stays as it is until the next `narrowing`, so that a child can be made from it.
+    narrowing,  ///< A view has the child, so the shard keeps the lower half of its range.
+    fork,       ///< Repeats the channels to split shards for their children. `bytes` is a ChannelFork.
   };
 
   Kind kind = Kind::barrier;

@@ -58,6 +58,7 @@ void Primary::update_serving() {
 
 void Primary::append_entry(LogEntry entry, Urgency urgency) {
   check_invariant(is_serving_, "a primary appends only after it has adopted the longest log");
+  count_request(entry.bytes.size());
   replica_.append_entry(std::move(entry));
   schedule_release(urgency);
 }
@@ -104,7 +105,7 @@ void Primary::call_after_commit(std::function<void()> callback) {
 
 bool Primary::is_congested() const {
   // has_finished() makes the end of the operations cause a poll.
-  return callbacks_.size() >= max_callback_count ||
+  return replica_.get_split_state().is_sealed || callbacks_.size() >= max_callback_count ||
          (strand_ != nullptr && strand_->get_pending_bytes() >= max_pending_operation_bytes &&
           !has_finished(get_last_ticket()));
 }

@@ -41,8 +41,8 @@ class Primary {
   /// its operations so far. Drops it if the term ends first.
   void call_after_commit(std::function<void()> callback);
 
-  /// Whether so many callbacks or operations are pending that requests of other shards and nodes must be put
-  /// off.
+  /// Whether requests of other shards and nodes must be put off, because the shard is sealed, or too many
+  /// callbacks or operations are pending.
   [[nodiscard]] bool is_congested() const;
 
   /// Whether the machine has applied the entries that this replica received as a follower.
@@ -63,10 +63,17 @@ class Primary {
   /// Sends what is due. Each copy keeps up to `copy_window_piece_count` pieces in transit.
   void poll(std::size_t copy_window_piece_count, PollBudget& copy_budget);
 
+  /// Counts toward ShardConfig::request_bytes_per_second, as each appended entry does.
+  void count_request(std::size_t byte_count) { request_bytes_ += byte_count + bytes_per_request; }
+  [[nodiscard]] std::uint64_t get_request_bytes() const { return request_bytes_; }
+
   void add_promotions(std::vector<Promotion>& promotions) const;
 
  private:
   static constexpr std::size_t max_callback_count = 16384;
+
+  /// The fixed cost of a request equals that of about this many bytes.
+  static constexpr std::size_t bytes_per_request = 512;
 
   struct Follower {
     Epoch learner_since = 0;  ///< 0 for a backup.
@@ -112,6 +119,7 @@ class Primary {
   ShardConfig config_;
   std::map<NodeId, Follower> followers_;
   std::deque<CommitCallback> callbacks_;
+  std::uint64_t request_bytes_ = 0;
   bool is_serving_ = false;
   Time sync_time_{};
   LogIndex released_index_ = 0;  ///< Entries up to here are sent as soon as a follower's window allows.

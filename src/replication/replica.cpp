@@ -14,6 +14,7 @@ struct ChannelHeader {
   std::map<ShardId, std::uint64_t> sent_counts;
   std::map<ShardId, std::uint64_t> received_counts;
   std::uint64_t item_count = 0;
+  SplitState split;
 };
 
 using AddressedItem = std::pair<ShardId, OutboxItem>;
@@ -21,7 +22,7 @@ using AddressedItem = std::pair<ShardId, OutboxItem>;
 /// The header, then pieces with the items of the outboxes.
 class ChannelCapture {
  public:
-  ChannelCapture(LogIndex last_index, const ChannelState& channels) {
+  ChannelCapture(LogIndex last_index, const ChannelState& channels, const SplitState& split = {}) {
     for (const auto& [target, outbox] : channels.outboxes) {
       for (const OutboxItem& item : outbox) {
         items_.emplace_back(target, item);
@@ -30,7 +31,8 @@ class ChannelCapture {
     header_ = encode(ChannelHeader{.last_index = last_index,
                                    .sent_counts = channels.sent_counts,
                                    .received_counts = channels.received_counts,
-                                   .item_count = items_.size()});
+                                   .item_count = items_.size(),
+                                   .split = split});
   }
 
   std::optional<Bytes> read_piece() {
@@ -76,6 +78,9 @@ std::uint64_t ChannelState::get_received_count(ShardId source) const {
 void Replica::append_entry(LogEntry entry) {
   const std::uint64_t end_offset = get_end_offset(get_last_index()) + entry.get_size();
   const LogEntry& appended = log_.emplace_back(RetainedEntry{std::move(entry), end_offset}).entry;
+  check_invariant(!split_.is_sealed ||
+                      (appended.kind != LogEntry::Kind::delivery && appended.kind != LogEntry::Kind::closure),
+                  "the channels of a sealed shard do not change");
   switch (appended.kind) {
     case LogEntry::Kind::command:
       machine_->apply_command(appended.bytes.get_view(), *this);
@@ -102,6 +107,39 @@ void Replica::append_entry(LogEntry entry) {
     case LogEntry::Kind::capture_receipt:
       apply_capture_receipt(appended.sequence, appended.bytes);
       break;
+    case LogEntry::Kind::seal:
+      split_.is_sealed = true;
+      break;
+    case LogEntry::Kind::narrowing:
+      split_.is_sealed = false;
+      split_.range = split_.range.get_lower_half();
+      machine_->narrow_range(split_.range);
+      break;
+    case LogEntry::Kind::fork:
+      apply_fork(decode<ChannelFork>(appended.bytes.get_view()));
+      break;
+  }
+}
+
+std::unique_ptr<Replica> Replica::make_child() {
+  check_invariant(split_.is_sealed, "a child is made from a sealed replica");
+  auto child = std::make_unique<Replica>(machine_->clone_range(split_.range.get_upper_half()));
+  child->split_.range = split_.range.get_upper_half();
+  child->channels_.received_counts = channels_.received_counts;
+  return child;
+}
+
+void Replica::apply_fork(const ChannelFork& fork) {
+  split_.next_forked_shard = fork.next_forked_shard;
+  for (const auto& [parent, child] : fork.parents_and_children) {
+    if (channels_.sent_counts.contains(parent)) {
+      channels_.sent_counts[child] = channels_.sent_counts[parent];
+    }
+    if (channels_.outboxes.contains(parent)) {
+      for (OutboxItem& item : channels_.outboxes[child] = channels_.outboxes[parent]) {
+        item.log_index = get_last_index();
+      }
+    }
   }
 }
 
@@ -173,7 +211,7 @@ std::uint64_t Replica::count_bytes_between(LogIndex first_index, LogIndex last_i
 }
 
 std::unique_ptr<StateCapture> Replica::capture_state() const {
-  return std::make_unique<ReplicaCapture>(ChannelCapture(get_last_index(), channels_),
+  return std::make_unique<ReplicaCapture>(ChannelCapture(get_last_index(), channels_, split_),
                                           machine_->capture_state());
 }
 
@@ -184,6 +222,8 @@ void Replica::restore_piece(BytesView piece) {
     channels_.sent_counts = std::move(header.sent_counts);
     channels_.received_counts = std::move(header.received_counts);
     unrestored_item_count_ = header.item_count;
+    split_ = header.split;
+    machine_->narrow_range(split_.range);
   } else if (*unrestored_item_count_ > 0) {
     for (Decoder decoder(piece); !decoder.get_remainder().empty(); --*unrestored_item_count_) {
       auto [target, item] = decoder.read<AddressedItem>();

@@ -26,6 +26,21 @@ struct ChannelState {
   [[nodiscard]] std::uint64_t get_received_count(ShardId source) const;
 };
 
+/// What the splits of pool shards have changed in a replica.
+struct SplitState {
+  HashRange range;
+  bool is_sealed = false;
+  ShardId next_forked_shard = root_shard;  ///< The channels are forked for each child with a lower id.
+
+  friend bool operator==(const SplitState&, const SplitState&) = default;
+};
+
+/// R49: a child has received what its parent had at the split. So it needs the rest of the same channel.
+struct ChannelFork {
+  ShardId next_forked_shard = root_shard;
+  std::vector<std::pair<ShardId, ShardId>> parents_and_children;  ///< In order of the children's ids.
+};
+
 /// One copy of a shard: its state after the last entry, and the entries that another replica may still lack.
 ///
 /// The logs of a shard's in-sync replicas are always prefixes of one another, because a new primary adopts
@@ -60,8 +75,12 @@ class Replica final : private ChannelWriter {
   }
 
   [[nodiscard]] const ChannelState& get_channels() const { return channels_; }
+  [[nodiscard]] const SplitState& get_split_state() const { return split_; }
   [[nodiscard]] ShardMachine& get_machine() { return *machine_; }
   [[nodiscard]] const ShardMachine& get_machine() const { return *machine_; }
+
+  /// Returns the first state of the child of this sealed replica.
+  [[nodiscard]] std::unique_ptr<Replica> make_child();
 
   /// Captures the last index, the channels and the machine. There is at least one piece.
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const;
@@ -83,12 +102,14 @@ class Replica final : private ChannelWriter {
 
   void send_payload(ShardId target, SharedBytes payload) override;
   void apply_acknowledgement(ShardId target, std::uint64_t sequence);
+  void apply_fork(const ChannelFork& fork);
   void apply_capture(SnapshotId snapshot);
   void apply_capture_receipt(SnapshotId snapshot, SharedBytes receipt);
   [[nodiscard]] std::uint64_t get_end_offset(LogIndex index) const;
 
   std::unique_ptr<ShardMachine> machine_;
   ChannelState channels_;
+  SplitState split_;
   std::deque<RetainedEntry> log_;
   LogIndex discarded_index_ = 0;
   std::uint64_t discarded_offset_ = 0;

@@ -49,9 +49,24 @@ void Replication::on_view() {
 }
 
 void Replication::process_commits() {
+  sealed_shards_.clear();
   for (auto& [id, shard] : hosted_shards_) {
+    shard.channels.fork_channels();
     shard.channels.deliver_early_data();
     shard.primary.update_commit_index();
+    if (shard.primary.get_replica().get_split_state().is_sealed && shard.primary.is_serving()) {
+      continue_split(shard.primary);
+    }
+  }
+}
+
+void Replication::continue_split(Primary& primary) {
+  const std::uint32_t depth = primary.get_replica().get_split_state().range.depth;
+  if (primary.get_config().range.depth > depth) {
+    primary.append_entry({.kind = LogEntry::Kind::narrowing}, Urgency::immediate);
+    context_.wake_at(context_.get_time());
+  } else if (primary.is_fully_committed()) {
+    sealed_shards_.push_back({.shard = primary.get_config().id, .depth = depth});
   }
 }
 

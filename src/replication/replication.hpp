@@ -28,6 +28,8 @@ class Replication {
   void poll();
 
   [[nodiscard]] std::vector<Promotion> get_promotions() const;
+  /// The shards that wait for the view with their child.
+  [[nodiscard]] const std::vector<SealedShard>& get_sealed_shards() const { return sealed_shards_; }
   [[nodiscard]] std::uint64_t count_copy_bytes() const { return followers_.count_copy_bytes(); }
 
   /// Returns null unless this node is the primary of `shard` and is serving. Valid until the next view.
@@ -47,6 +49,7 @@ class Replication {
     std::size_t staying_replica_count = 0;
   };
 
+  void continue_split(Primary& primary);
   Primary* find_primary(ShardTerm target);
   void on_sync_reply(const Sender& sender, SyncReply reply);
   void on_append_reply(const Sender& sender, const AppendReply& reply);
@@ -61,6 +64,7 @@ class Replication {
   MachineFactory make_machine_;
   FollowerService followers_;
   PollBudget copy_budget_;
+  std::vector<SealedShard> sealed_shards_;
   std::function<void(Primary&)> on_serving_;
   std::map<ShardId, HostedShard> hosted_shards_;
   std::array<std::vector<Primary*>, all_shard_kinds.size()> primaries_by_kind_;

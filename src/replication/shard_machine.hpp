@@ -91,6 +91,18 @@ class ShardMachine {
   /// completions, holds back commit callbacks until the earlier operations have finished, and applies back
   /// pressure while too many are pending.
   [[nodiscard]] virtual Strand* find_strand() { return nullptr; }
+
+  // The machine of a pool shard overrides these, which must be as quick as capture_state(). It may get
+  // payloads for the whole range that it had before a split, and must ignore what lies outside its own.
+
+  /// The primary seals the shard only while this is true.
+  [[nodiscard]] virtual bool can_split() const { return false; }
+
+  /// Returns a machine with the part of the state that lies in `range`.
+  [[nodiscard]] virtual std::unique_ptr<ShardMachine> clone_range(HashRange /*range*/) { return nullptr; }
+
+  /// Removes the state outside `range`. A new machine gets its range this way, before the first piece.
+  virtual void narrow_range(HashRange /*range*/) {}
 };
 
 /// Returns the initial state of a shard.

@@ -56,14 +56,15 @@ void ShardLoader::begin_next_load() {
   }
 }
 
-// One call decodes a bounded amount, so that the node keeps answering.
+// One poll decodes a bounded amount, so that the node keeps answering.
 void ShardLoader::continue_load() {
-  for (std::size_t size = 0; size < piece_bytes && partial_replica_;) {
-    const std::optional<LoadEvent> event = store_->take_load_event();
+  while (partial_replica_) {
+    const std::optional<LoadEvent> event =
+        budget_.is_exhausted(context_) ? std::nullopt : store_->take_load_event();
     if (!event) {
       return;
     }
-    size += event->bytes.size();
+    budget_.add_bytes(event->bytes.size());
     switch (event->kind) {
       case LoadEvent::Kind::piece:
         partial_replica_->restore_piece(event->bytes);

@@ -5,6 +5,7 @@
 
 #include "membership/member_context.hpp"
 #include "membership/messages.hpp"
+#include "replication/poll_budget.hpp"
 #include "replication/replica.hpp"
 #include "snapshots/snapshot_store.hpp"
 
@@ -42,6 +43,7 @@ class ShardLoader {
   std::vector<ShardId> assigned_shards_;  ///< Task shards first.
   ShardId loading_shard_ = ShardId::none;
   std::unique_ptr<Replica> partial_replica_;  ///< Of `loading_shard_`. Null between loads.
+  PollBudget budget_;
   std::optional<EndRequest> end_request_;
 };
 

@@ -97,10 +97,10 @@ bool ShardSaver::begin_write(const Primary& primary) {
   return true;
 }
 
-// One call encodes a bounded amount, because a fast store is never congested.
+// One poll encodes a bounded amount, because a fast store is never congested.
 void ShardSaver::continue_write(Write& write) {
-  for (std::size_t size = 0; size < piece_bytes;) {
-    if (store_->is_congested()) {
+  while (true) {
+    if (store_->is_congested() || budget_.is_exhausted(context_)) {
       return;
     }
     std::optional<Bytes> piece = write.capture->read_piece();
@@ -110,7 +110,7 @@ void ShardSaver::continue_write(Write& write) {
       write_.reset();
       break;
     }
-    size += piece->size();
+    budget_.add_bytes(piece->size());
     store_->append_piece(std::move(*piece));
   }
   context_.wake_at(context_.get_time());
@@ -140,7 +140,8 @@ std::optional<std::vector<SavedShard>> ShardSaver::list_shards_if_saved() const 
     shards.push_back({.id = primary->get_config().id,
                       .kind = primary->get_config().kind,
                       .section = decode<FileSection>(record.receipt.get_view()),
-                      .size = record.size});
+                      .size = record.size,
+                      .parent = primary->get_config().parent});
   }
   return shards;
 }

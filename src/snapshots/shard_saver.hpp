@@ -48,6 +48,7 @@ class ShardSaver {
   SnapshotId snapshot_ = 0;          ///< The running one, or 0.
   std::vector<Primary*> primaries_;  ///< Those of this node that belong to `snapshot_`.
   std::optional<Write> write_;
+  PollBudget budget_;
   std::set<ShardId> syncing_shards_;
   bool needs_sync_ = false;
 };

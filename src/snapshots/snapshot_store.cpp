@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lifeline/detail/codec.hpp"
+
 namespace lifeline::detail {
 
 RestoredState make_restored_state(std::uint32_t run_number, const SnapshotManifest& manifest) {
@@ -17,6 +19,13 @@ RestoredState make_restored_state(std::uint32_t run_number, const SnapshotManife
   for (const SavedShard& shard : manifest.shards) {
     state.shards.push_back(
         {.id = shard.id, .kind = shard.kind, .memory_bytes = shard.section.size + shard.size.overhead_bytes});
+    if (shard.parent != ShardId::none) {
+      const auto parent = std::ranges::lower_bound(state.shards, shard.parent, {}, &ShardConfig::id);
+      if (parent == state.shards.end() || parent->id != shard.parent) {
+        throw DecodeError("the manifest lacks the parent of a shard");
+      }
+      parent->split_range(state.shards.back());
+    }
   }
   return state;
 }

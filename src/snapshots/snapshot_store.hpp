@@ -27,6 +27,7 @@ struct SavedShard {
   ShardKind kind = ShardKind::tasks;
   FileSection section;
   ShardSize size;
+  ShardId parent = ShardId::none;
 };
 
 /// RecoveryState::search_fingerprint, and the build that computed it.

@@ -25,8 +25,7 @@ constexpr Duration flush_burst_duration = 16 * min_idle_flush_interval;
 struct FlushInput {
   std::vector<SharedBytes> batches;
   std::size_t byte_count = 0;
-  std::uint32_t pool_size = 0;
-  std::vector<ShardId> object_shards;
+  std::shared_ptr<const RoutingTable> table;
   bool may_retain = false;
 };
 
@@ -47,9 +46,9 @@ DeferredFlush compute_flush(const FlushInput& input) {
     flush.retained_batches.clear();
   }
   for (PackedBatch& batch : divide_updates(updates, [&](const ObjectAddress& address) {
-         return get_shard_index(address, input.pool_size);
+         return input.table->find_shard_index(address).value();
        })) {
-    flush.payloads.emplace_back(input.object_shards.at(batch.target_index), std::move(batch.bytes));
+    flush.payloads.emplace_back(input.table->routes[batch.target_index].shard, std::move(batch.bytes));
   }
   return flush;
 }
@@ -103,10 +102,16 @@ bool DeferredFlusher::has_full_outbox(const Primary& primary) const {
   return byte_count >= max_outbox_byte_count;
 }
 
+// R49: a payload that follows the fork of a channel must not hold updates for the child.
+bool DeferredFlusher::has_current_routes(const RoutingTable& table) const {
+  return table.routes.size() == objects_.request_routes().routes.size();
+}
+
 void DeferredFlusher::start_flush(Primary& primary, bool may_retain) {
-  const RoutingTable& table = objects_.request_routes();
-  FlushInput input{.pool_size = table.pool_size, .may_retain = may_retain};
-  std::ranges::transform(table.routes, std::back_inserter(input.object_shards), &Route::shard);
+  if (!has_current_routes(*table_)) {
+    table_ = std::make_shared<RoutingTable>(objects_.request_routes());
+  }
+  FlushInput input{.table = table_, .may_retain = may_retain};
   const std::deque<SharedBytes>& batches = get_task_machine(primary).get_deferred_updates().get_batches();
   for (auto batch = batches.begin(); batch != batches.end() && input.byte_count < max_deferred_byte_count;
        ++batch) {
@@ -118,15 +123,16 @@ void DeferredFlusher::start_flush(Primary& primary, bool may_retain) {
   const ShardConfig& config = primary.get_config();
   flushing_shards_.insert(config.id);
   const auto flush = std::make_shared<DeferredFlush>();
-  strand_.post_operation([flush, input = std::move(input)] { *flush = compute_flush(input); }, 0,
-                         [this, flush, shard = config.id, term = config.term, batch_count = batches.size()] {
-                           flushing_shards_.erase(shard);
-                           // Within a term, the oldest batches change only by this node's flushes.
-                           if (Primary* current = replication_.find_serving_primary(shard);
-                               current != nullptr && current->get_config().term == term) {
-                             submit_flush(*current, std::move(*flush), batch_count);
-                           }
-                         });
+  strand_.post_operation(
+      [flush, input = std::move(input)] { *flush = compute_flush(input); }, 0,
+      [this, flush, table = table_, shard = config.id, term = config.term, batch_count = batches.size()] {
+        flushing_shards_.erase(shard);
+        // Within a term, the oldest batches change only by this node's flushes.
+        if (Primary* current = replication_.find_serving_primary(shard);
+            current != nullptr && current->get_config().term == term && has_current_routes(*table)) {
+          submit_flush(*current, std::move(*flush), batch_count);
+        }
+      });
 }
 
 /// The shard had `batch_count` batches when the flush began. It stays due until all of those are sent.

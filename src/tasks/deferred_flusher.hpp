@@ -22,6 +22,7 @@ class DeferredFlusher {
 
  private:
   [[nodiscard]] bool has_full_outbox(const Primary& primary) const;
+  [[nodiscard]] bool has_current_routes(const RoutingTable& table) const;
   /// With `may_retain`, updates that combine to a small size stay in the shard.
   void start_flush(Primary& primary, bool may_retain);
   void submit_flush(Primary& primary, DeferredFlush flush, std::size_t batch_count);
@@ -29,6 +30,7 @@ class DeferredFlusher {
   MemberContext& context_;
   Replication& replication_;
   ObjectService& objects_;
+  std::shared_ptr<const RoutingTable> table_ = std::make_shared<RoutingTable>();
   Strand strand_{context_.get_environment().get_executor()};
   std::set<ShardId> flushing_shards_;  ///< The strand computes their flush.
   Time busy_flush_time_ = never;       ///< Of this node's own shard.

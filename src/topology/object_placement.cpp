@@ -9,17 +9,23 @@
 namespace lifeline::detail {
 namespace {
 
+/// The work of the primary. While that is small, the shard's share of the hashes predicts it.
+std::uint64_t get_primary_weight(const ShardConfig& shard) {
+  constexpr std::uint64_t root_bytes_per_second = std::uint64_t{1} << 20U;
+  return shard.request_bytes_per_second + (root_bytes_per_second >> shard.range.depth);
+}
+
 struct OwnerLoad {
-  std::size_t shard_count = 0;
+  std::uint64_t weight = 0;
   MemoryUsage memory;
 
   void add_shard(const ShardConfig& shard) {
-    ++shard_count;
+    weight += get_primary_weight(shard);
     memory.used_bytes += shard.memory_bytes;
   }
 };
 
-void balance_owners(View& view, std::span<const ShardId> pool) {
+void balance_owners(View& view, std::vector<ShardId> pool) {
   std::map<NodeId, OwnerLoad> loads;
   for (const Member& member : view.members) {
     if (!member.is_leaving) {
@@ -29,13 +35,23 @@ void balance_owners(View& view, std::span<const ShardId> pool) {
   if (loads.empty()) {
     return;
   }
+  const auto get_weight = [&](ShardId id) { return get_primary_weight(view.get_shard(id)); };
+  std::uint64_t total_weight = 0;
+  for (const ShardId id : pool) {
+    total_weight += get_weight(id);
+  }
   // The slack lets a backup take over from a leaver for good, and keeps a small change from moving shards.
-  const std::size_t max_load = ((pool.size() + loads.size() - 1) / loads.size()) + 1;
+  const auto has_share = [&](const OwnerLoad& load, const ShardConfig& shard) {
+    return load.weight * loads.size() < total_weight ||
+           (load.weight + get_primary_weight(shard)) * loads.size() <= total_weight + (total_weight / 8);
+  };
+  // A shard can displace only lighter ones, so the moves end.
+  std::ranges::stable_sort(pool, std::greater(), get_weight);
   std::vector<ShardConfig*> unowned_shards;
   for (const ShardId id : pool) {
     ShardConfig& shard = view.get_shard(id);
     if (const auto owner = loads.find(shard.owner);
-        owner != loads.end() && owner->second.shard_count < max_load &&
+        owner != loads.end() && has_share(owner->second, shard) &&
         owner->second.memory.get_pressure(shard.memory_bytes) == 0) {
       owner->second.add_shard(shard);
     } else {
@@ -46,7 +62,7 @@ void balance_owners(View& view, std::span<const ShardId> pool) {
     const auto best = std::ranges::min_element(loads, {}, [&](const auto& entry) {
       const auto& [node, load] = entry;
       return std::tuple(load.memory.get_pressure(shard->memory_bytes),
-                        load.shard_count >= max_load || !shard->has_replica(node), load.shard_count,
+                        !has_share(load, *shard) || !shard->has_replica(node), load.weight,
                         hash_pair(to_number(node), to_number(shard->id)));
     });
     shard->owner = best->first;
@@ -62,9 +78,10 @@ void assign_object_shards(View& view, const ViewRequests& requests, std::uint32_
     ids.push_back(view.add_shard(ShardKind::objects).id);
     return &view.shards.back();
   };
+  std::vector<ShardId> pool;
   for (const ShardConfig& shard : view.shards) {
     if (shard.kind == ShardKind::objects) {
-      ids.push_back(shard.id);
+      (shard.parent == ShardId::none ? ids : pool).push_back(shard.id);
     }
   }
   if (ids.empty() &&
@@ -74,7 +91,8 @@ void assign_object_shards(View& view, const ViewRequests& requests, std::uint32_
   while (ids.size() < pool_size) {
     add_shard();
   }
-  balance_owners(view, std::span(ids).first(pool_size));
+  pool.insert(pool.begin(), ids.begin(), ids.begin() + pool_size);
+  balance_owners(view, std::move(pool));
   for (const NodeId node : requests.object_homes) {
     const Member* member = view.find_member(node);
     if (member == nullptr || member->is_leaving) {

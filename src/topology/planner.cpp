@@ -52,11 +52,28 @@ void apply_promotions(View& next, const ViewRequests& requests, std::size_t repl
   }
 }
 
-void apply_sizes(View& next, const std::map<ShardId, std::uint64_t>& sizes) {
-  for (const auto& [id, size] : sizes) {
+void apply_usages(View& next, const std::map<ShardId, ShardUsage>& usages) {
+  for (const auto& [id, usage] : usages) {
     if (next.find_shard(id) != nullptr) {
-      next.get_shard(id).memory_bytes = size;
+      next.get_shard(id).memory_bytes = usage.memory_bytes;
+      next.get_shard(id).request_bytes_per_second = usage.request_bytes_per_second;
     }
+  }
+}
+
+/// R48: the child starts on the replicas of its parent, each of which has the sealed state.
+void apply_splits(View& next, const std::set<SealedShard>& sealed_shards) {
+  for (const auto& [id, depth] : sealed_shards) {
+    if (const ShardConfig& shard = next.get_shard(id); shard.range.depth != depth || shard.replicas.empty()) {
+      continue;
+    }
+    ShardConfig& child = next.add_shard(next.get_shard(id).kind);
+    ShardConfig& parent = next.get_shard(id);
+    parent.split_range(child);
+    child.owner = parent.owner;
+    child.replicas = parent.replicas;
+    child.memory_bytes = parent.memory_bytes /= 2;
+    child.request_bytes_per_second = parent.request_bytes_per_second /= 2;
   }
 }
 
@@ -164,6 +181,11 @@ void remove_finished_leavers(View& next, const View& view) {
   });
 }
 
+ShardConfig remove_usage(ShardConfig shard) {
+  shard.memory_bytes = shard.request_bytes_per_second = 0;
+  return shard;
+}
+
 ViewDelta compute_delta(const View& view, const View& next) {
   ViewDelta delta{.epoch = next.epoch, .voters = next.voters};
   for (const Member& member : view.members) {
@@ -187,9 +209,8 @@ ViewDelta compute_delta(const View& view, const View& next) {
     if (previous == nullptr || *previous != shard) {
       ShardConfig& changed = delta.changed_shards.emplace_back(shard);
       // A new version would void the shard's pending promotions and reads.
-      changed.memory_bytes = previous != nullptr ? previous->memory_bytes : 0;
-      changed.version = previous != nullptr && *previous == changed ? shard.version : next.epoch;
-      changed.memory_bytes = shard.memory_bytes;
+      changed.version =
+          previous != nullptr && remove_usage(*previous) == remove_usage(shard) ? shard.version : next.epoch;
       if (previous == nullptr || previous->get_primary() != shard.get_primary()) {
         changed.term = next.epoch;
         changed.is_first_term = previous == nullptr;
@@ -239,10 +260,11 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   const std::optional<ShardTotals> deleted_totals = apply_deletions(next, requests.deletions);
   apply_promotions(next, requests, replica_count_);
   apply_loads(next, requests);
-  apply_sizes(next, requests.shard_sizes);
+  apply_usages(next, requests.shard_usages);
   apply_evictions(next, requests.evictions);
   apply_leaves(next, requests);
   apply_joins(next, view, requests.joins);
+  apply_splits(next, requests.sealed_shards);
   assign_task_shards(next);
   assign_object_shards(next, requests, object_shard_count_);
   assign_key_partitions(next, requests);

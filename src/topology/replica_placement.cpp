@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <ranges>
 #include <set>
 #include <tuple>
 #include <unordered_map>
 
 #include "topology/failure_domains.hpp"
+#include "topology/load_ranking.hpp"
 #include "topology/memory_usage.hpp"
 
 namespace lifeline::detail {
@@ -34,17 +36,17 @@ class TargetSelector {
   TargetSelector(const View& view, const FailureDomains& domains, std::uint32_t replica_count)
       : view_(view),
         domains_(domains),
-        set_size_(std::min<std::size_t>(replica_count, domains.get_candidates().size())),
-        load_limit_(2 * set_size_ * view.shards.size() / domains.get_candidates().size() + 3),
-        loads_(domains.get_candidates().size()) {
+        set_size_(std::min<std::size_t>(replica_count, domains.get_candidates().size())) {
     for (const Candidate& candidate : domains.get_candidates()) {
-      by_load_.insert(make_key(&candidate));
       usages_.push_back(make_memory_usage(candidate.member->process));
     }
     for (const ShardConfig& shard : view.shards) {
+      kinds_.try_emplace(shard.kind, domains).first->second.total_load +=
+          set_size_ * LoadRanking::get_weight(shard);
+      change_holder_loads(shard, 1);
       for (const NodeId replica : shard.replicas) {
         Holdings& holdings = holdings_[replica];
-        ++holdings.count;
+        holdings.task_shard_count += shard.kind == ShardKind::tasks ? 1 : 0;
         holdings.memory.used_bytes += shard.memory_bytes;
       }
       if (!shard.learners.empty() || shard.replicas.size() > set_size_) {
@@ -71,11 +73,15 @@ class TargetSelector {
     if (shard.replicas.size() + shard.learners.size() > set_size_) {
       // The most loaded replica is the surplus one. Dropping the one just promoted would undo shed_load
       // forever.
-      std::ranges::stable_sort(first_replica, holders.end(), {}, [this](NodeId id) {
+      std::ranges::stable_sort(first_replica, holders.end(), {}, [&](NodeId id) {
         const Holdings& holdings = holdings_.at(id);
-        return std::pair(holdings.memory.get_pressure(), holdings.count);
+        const Candidate* candidate = domains_.find_candidate(id);
+        return std::pair(holdings.memory.get_pressure(),
+                         shard.kind == ShardKind::tasks || candidate == nullptr ? holdings.task_shard_count
+                                                                                : get_load(shard, candidate));
       });
     }
+    change_holder_loads(shard, -1);
     Selection target;
     const auto fits_target = [&](NodeId id) {
       const Candidate* candidate = domains_.find_candidate(id);
@@ -96,7 +102,7 @@ class TargetSelector {
   void shed_load(const ShardConfig& shard, Selection& target) {
     for (const Candidate* holder : target) {
       const MemoryUsage& usage = get_usage(holder);
-      const bool has_too_many = get_load(holder) > load_limit_;
+      const bool has_too_many = is_overloaded(shard, holder);
       const bool is_too_full =
           usage.get_pressure() > 0 && usage.get_share(shard.memory_bytes) * 8 >= min_pressure_gain;
       if (!(has_too_many || is_too_full) || holder->id == shard.owner || !shard.learners.empty()) {
@@ -112,7 +118,7 @@ class TargetSelector {
       const auto is_moving = [this](NodeId id) { return moving_nodes_.contains(id); };
       const bool may_move =
           pressure == 0 || !(is_moving(replacement->id) || std::ranges::any_of(shard.replicas, is_moving));
-      if ((has_too_many && pressure == 0 && get_load(replacement) * 2 <= get_load(holder)) ||
+      if ((has_too_many && pressure == 0 && is_improvement(shard, holder, replacement)) ||
           (is_too_full && may_move && pressure + min_pressure_gain <= usage.get_pressure())) {
         mark_moving(shard);
         moving_nodes_.insert(replacement->id);
@@ -175,26 +181,69 @@ class TargetSelector {
         return candidate.id <= last_established_id && !silent_nodes.contains(candidate.id) &&
                can_add(shard, candidate, target);
       };
-      if (const Candidate* candidate = find_least_loaded(is_eligible)) {
+      if (const Candidate* candidate = find_least_loaded(shard, is_eligible)) {
         add_candidate(shard, target, candidate);
       }
     }
   }
 
  private:
-  using Key = std::tuple<std::size_t, std::uint64_t, const Candidate*>;
+  /// Each kind of shard is balanced by itself.
+  struct Kind {
+    explicit Kind(const FailureDomains& domains) : ranking(domains) {}
+
+    LoadRanking ranking;  ///< Of the target sets, and of the holders of pool shards that have none yet.
+    std::uint64_t total_load = 0;  ///< Once all target sets are complete.
+  };
 
   struct Holdings {
-    std::size_t count = 0;
+    std::size_t task_shard_count = 0;
     MemoryUsage memory;
   };
 
   [[nodiscard]] std::size_t get_index(const Candidate* candidate) const {
     return static_cast<std::size_t>(candidate - domains_.get_candidates().data());
   }
-  [[nodiscard]] std::size_t get_load(const Candidate* candidate) const {
-    return loads_[get_index(candidate)];
+  [[nodiscard]] std::uint64_t get_load(const ShardConfig& shard, const Candidate* candidate) const {
+    return kinds_.at(shard.kind).ranking.get_load(candidate);
   }
+
+  /// A move of a task shard gains little, so their limit is wide. That of a pool leaves room for the errors
+  /// of the sizes, and keeps a member's bytes within 1.25 times the mean.
+  [[nodiscard]] std::uint64_t get_load_limit(const ShardConfig& shard) const {
+    const std::uint64_t total_load = kinds_.at(shard.kind).total_load;
+    const std::size_t candidate_count = domains_.get_candidates().size();
+    return shard.kind == ShardKind::tasks ? (2 * total_load / candidate_count) + 3
+                                          : (total_load + (total_load / 8)) / candidate_count;
+  }
+  [[nodiscard]] bool is_overloaded(const ShardConfig& shard, const Candidate* candidate) const {
+    return get_load(shard, candidate) > get_load_limit(shard);
+  }
+  [[nodiscard]] bool has_share(const ShardConfig& shard, const Candidate* candidate) const {
+    return get_load(shard, candidate) + LoadRanking::get_weight(shard) <= get_load_limit(shard);
+  }
+
+  /// Whether a move of `shard` gains enough that no later one undoes it.
+  [[nodiscard]] bool is_improvement(const ShardConfig& shard, const Candidate* source,
+                                    const Candidate* target) const {
+    const std::uint64_t weight = LoadRanking::get_weight(shard);
+    return shard.kind == ShardKind::tasks
+               ? 2 * get_load(shard, target) <= get_load(shard, source)
+               : get_load(shard, target) + weight + (weight / 2) <= get_load(shard, source);
+  }
+
+  void change_holder_loads(const ShardConfig& shard, int difference) {
+    const auto change_node_load = [&](NodeId id) {
+      if (const Candidate* candidate = domains_.find_candidate(id)) {
+        kinds_.at(shard.kind).ranking.change_load(candidate, shard, difference);
+      }
+    };
+    if (shard.kind != ShardKind::tasks) {
+      std::ranges::for_each(shard.replicas, change_node_load);
+      std::ranges::for_each(shard.learners, change_node_load, &Learner::node);
+    }
+  }
+
   [[nodiscard]] const MemoryUsage& get_usage(const Candidate* candidate) const {
     return usages_[get_index(candidate)];
   }
@@ -205,18 +254,11 @@ class TargetSelector {
     }
   }
 
-  [[nodiscard]] Key make_key(const Candidate* candidate) const {
-    return {get_load(candidate), candidate->tie_breaker, candidate};
-  }
-
   void change_load(const Candidate* candidate, const ShardConfig& shard, int difference) {
     if (candidate->id != shard.owner) {
       usages_[get_index(candidate)].used_bytes += static_cast<std::uint64_t>(difference) * shard.memory_bytes;
     }
-    auto entry = by_load_.extract(make_key(candidate));
-    loads_[get_index(candidate)] += static_cast<std::size_t>(difference);
-    entry.value() = make_key(candidate);
-    by_load_.insert(std::move(entry));
+    kinds_.at(shard.kind).ranking.change_load(candidate, shard, difference);
   }
 
   void add_candidate(const ShardConfig& shard, Selection& target, const Candidate* candidate) {
@@ -239,7 +281,7 @@ class TargetSelector {
                                                 const Selection& target) const {
     for (const NodeId id : nodes) {
       const Candidate* candidate = domains_.find_candidate(id);
-      if (candidate != nullptr && get_load(candidate) < load_limit_ &&
+      if (candidate != nullptr && has_share(shard, candidate) &&
           get_usage(candidate).get_pressure(shard.memory_bytes) == 0 && can_add(shard, *candidate, target)) {
         return candidate;
       }
@@ -247,8 +289,8 @@ class TargetSelector {
     return nullptr;
   }
 
-  [[nodiscard]] const Candidate* find_least_loaded(const auto& is_eligible) const {
-    for (const auto& [load, tie_breaker, candidate] : by_load_) {
+  [[nodiscard]] const Candidate* find_least_loaded(const ShardConfig& shard, const auto& is_eligible) const {
+    for (const auto& [load, tie_breaker, candidate] : kinds_.at(shard.kind).ranking.get_keys()) {
       if (is_eligible(*candidate)) {
         return candidate;
       }
@@ -260,7 +302,8 @@ class TargetSelector {
   [[nodiscard]] const Candidate* find_next_member(const ShardConfig& shard, const Selection& target) const {
     const Candidate* best = nullptr;
     double best_pressure = std::numeric_limits<double>::infinity();
-    for (auto key = by_load_.begin(); key != by_load_.end() && best_pressure > 0; ++key) {
+    const std::set<LoadRanking::Key>& keys = kinds_.at(shard.kind).ranking.get_keys();
+    for (auto key = keys.begin(); key != keys.end() && best_pressure > 0; ++key) {
       const Candidate* candidate = std::get<const Candidate*>(*key);
       const double pressure = get_usage(candidate).get_pressure(shard.memory_bytes);
       if (pressure < best_pressure && can_add(shard, *candidate, target)) {
@@ -272,9 +315,10 @@ class TargetSelector {
   }
 
   [[nodiscard]] const Candidate* find_holder_first(const ShardConfig& shard, const auto& is_eligible) const {
-    const Candidate* holder = find_least_loaded(
-        [&](const Candidate& candidate) { return is_holder(shard, candidate.id) && is_eligible(candidate); });
-    return holder != nullptr ? holder : find_least_loaded(is_eligible);
+    const Candidate* holder = find_least_loaded(shard, [&](const Candidate& candidate) {
+      return is_holder(shard, candidate.id) && is_eligible(candidate);
+    });
+    return holder != nullptr ? holder : find_least_loaded(shard, is_eligible);
   }
 
   /// For a shard that no member of a further domain has room for. Returns null if it must do with `target`.
@@ -289,7 +333,7 @@ class TargetSelector {
     const auto get_limit = [](const Candidate* candidate) {
       return candidate->member->process.memory_limit_bytes;
     };
-    const Candidate* replica = find_least_loaded([&](const Candidate& other) {
+    const Candidate* replica = find_least_loaded(shard, [&](const Candidate& other) {
       return shard.has_replica(other.id) && !contains(target, &other) &&
              std::ranges::none_of(target, [&](const Candidate* chosen) {
                return shard.has_replica(chosen->id) && get_limit(chosen) >= 2 * get_limit(&other);
@@ -307,10 +351,8 @@ class TargetSelector {
   const View& view_;
   const FailureDomains& domains_;
   std::size_t set_size_;
-  std::size_t load_limit_;
-  std::vector<std::size_t> loads_;
+  std::map<ShardKind, Kind> kinds_;
   std::vector<MemoryUsage> usages_;
-  std::set<Key> by_load_;
   /// The holders of the shards that are moving. Which replica a move drops depends on the bytes of each
   /// holder at its end, so concurrent moves between members under memory pressure could undo each other for
   /// ever.
@@ -403,7 +445,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
   for (std::size_t index = 0; index < view.shards.size(); ++index) {
     ShardConfig& shard = view.shards[index];
     Selection& target = targets[index];
-    if (shard.id >= first_new_shard) {
+    if (shard.id >= first_new_shard && shard.parent == ShardId::none) {
       selector.add_established_member(shard, target, requests.last_established_id, requests.silent_nodes);
       selector.complete_target(shard, target);
       avoid_silent_nodes(shard, target);

@@ -58,6 +58,14 @@ void check_planned_view(const View& view, const View& next) {
       check_successor(*previous, shard);
     } else {
       check_invariant(shard.id >= view.next_shard_id, "a shard id is never reused");
+      check_invariant(shard.parent == ShardId::none ||
+                          std::ranges::all_of(shard.replicas,
+                                              [&](NodeId id) {
+                                                const ShardConfig& parent = view.get_shard(shard.parent);
+                                                return parent.replicas.empty() || parent.has_replica(id) ||
+                                                       parent.find_learner(id) != nullptr;
+                                              }),
+                      "the child of a split starts on holders of its parent");
     }
   }
   for (const ShardConfig& shard : view.shards) {

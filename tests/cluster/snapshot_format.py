@@ -10,8 +10,6 @@ TOTALS_SIZE = 15 * 8
 CHUNK_PAYLOAD_TAG = 0
 DEFERRED_UPDATES_TAG = 2
 CHUNKS_TAG = 4
-SET_UP_GROUP = 2
-MARK_GROUP = 4
 
 
 class Reader:
@@ -129,7 +127,7 @@ def read_object_shard(records: list[Reader], contents: SnapshotContents) -> None
             record.read_raw(13)
             type_id = record.read_integer()
             record.read_bytes()
-            if group not in (SET_UP_GROUP, MARK_GROUP):
+            if group == 0 or group % 2 == 1:
                 contents.object_types.add(type_id)
 
 
@@ -151,7 +149,7 @@ def read_shards(directory: Path, manifest: Reader, contents: SnapshotContents) -
         kinds[shard] = manifest.read_integer(1)
         path = directory / f"node-{manifest.read_integer(4)}"
         header, *records = read_records(path, offset=manifest.read_integer())
-        manifest.read_raw(24)
+        manifest.read_raw(28)
         assert Reader(header.data[16:]).read_integer(4) == shard
         outbox_items += read_outboxes(records)
         (read_task_shard if kinds[shard] == TASK_SHARD_KIND else read_object_shard)(records, contents)

@@ -7,6 +7,11 @@
 namespace lifeline::detail {
 namespace {
 
+RoutingTable make_one_shard_table() {
+  return make_routing_table(
+      {.shards = {{.id = ShardId{1}, .kind = ShardKind::objects, .term = 1, .replicas = {NodeId{1}}}}}, 1);
+}
+
 class DepartedHome : public testing::Test, public RequestSender {
  public:
   void send_request(const Route& /*route*/, const ObjectRequest& /*request*/) override { ++request_count_; }
@@ -15,7 +20,7 @@ class DepartedHome : public testing::Test, public RequestSender {
  protected:
   /// Returns a `create` call whose chosen home has left before it could serve.
   CallPointer create_object(std::uint64_t set_up_step) {
-    router_.set_routes({.routes = {{.shard = ShardId{1}, .term = 1, .primary = NodeId{1}}}});
+    router_.set_routes(make_one_shard_table());
     CallPointer call = make_call({.address = make_address("object")}, 2, Opcode::create);
     call->home_node_id = 7;
     call->set_up_step = set_up_step;
@@ -48,7 +53,7 @@ class UnansweredRequest : public testing::Test, public RequestSender {
 
  protected:
   UnansweredRequest() {
-    router_.set_routes({.routes = {{.shard = ShardId{1}, .term = 1, .primary = NodeId{1}}}});
+    router_.set_routes(make_one_shard_table());
     submit_read();
   }
 

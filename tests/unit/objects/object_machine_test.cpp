@@ -134,6 +134,29 @@ TEST(LargeAccumulator, FailedAddChangesNothingAndCapturesHoldAllOthers) {
   }
 }
 
+TEST(ObjectStore, HalvesOfASplitHoldEachObjectOnceAndAreIndependent) {
+  for (const std::uint64_t object_count : {0U, 3U, 5000U}) {
+    ObjectStore lower;
+    for (std::uint64_t index = 0; index < object_count; ++index) {
+      lower.execute_operation(make_test_operation(index, Opcode::create, encode(index)));
+    }
+    ObjectStore upper;
+    upper.clone_objects(lower);
+    upper.narrow_range(HashRange().get_upper_half());
+    for (std::uint64_t index = 0; index < object_count; ++index) {
+      lower.execute_operation(make_test_operation(index, Opcode::write, encode(~index)));
+    }
+    lower.narrow_range(HashRange().get_lower_half());
+    EXPECT_EQ(lower.get_object_count() + upper.get_object_count(), object_count);
+    for (std::uint64_t index = 0; index < 2 * object_count; ++index) {
+      const Operation insertion = make_test_operation(index, Opcode::get_or_insert, "new");
+      const bool is_upper = upper.get_range().contains(insertion.key.address.id_high);
+      ASSERT_EQ((is_upper ? upper : lower).execute_operation(insertion).bytes,
+                index >= object_count ? "new" : encode(is_upper ? index : ~index));
+    }
+  }
+}
+
 TEST(ObjectStore, SetUpStepThatDiffersFromItsRecordFails) {
   ObjectStore store;
   const auto create = [&](BytesView value, std::uint64_t phase_index) {

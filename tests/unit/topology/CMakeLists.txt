@@ -1,1 +1,2 @@
-lifeline_add_test(topology_test SOURCES memory_placement_test.cpp planner_test.cpp topology_test.cpp DEPENDS lifeline_topology)
+lifeline_add_test(topology_test SOURCES memory_placement_test.cpp planner_test.cpp pool_placement_test.cpp topology_test.cpp
+  DEPENDS lifeline_topology)

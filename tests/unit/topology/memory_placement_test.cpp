@@ -23,7 +23,8 @@ class MemoryPlacement : public testing::Test {
   void resize_object_shards(std::uint64_t size_mib) {
     ViewRequests requests;
     for (const ShardConfig& shard : cluster_.get_view().shards) {
-      requests.shard_sizes[shard.id] = shard.kind == ShardKind::objects ? size_mib * mebibyte : 0;
+      requests.shard_usages[shard.id].memory_bytes =
+          shard.kind == ShardKind::objects ? size_mib * mebibyte : 0;
     }
     apply_requests(requests);
   }

@@ -1,0 +1,59 @@
+#include "node/pool_splitter.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace lifeline::detail {
+namespace {
+
+/// With fewer, one shard more or less changes the load of a member by over a quarter.
+constexpr std::size_t shards_per_member = 4;
+
+/// Every task shard may flush to every object shard, so a small and quiet one is better left whole.
+bool is_worth_splitting(const ShardConfig& shard, const JobSettings& settings) {
+  return shard.kind != ShardKind::objects || shard.memory_bytes >= settings.min_split_bytes ||
+         shard.request_bytes_per_second >= settings.min_split_bytes;
+}
+
+}  // namespace
+
+void PoolSplitter::on_view() {
+  const View& view = context_.get_view();
+  const JobSettings& settings = context_.get_settings();
+  due_shards_.clear();
+  if (view.recovery.suspension || view.has_unloaded_shard()) {
+    return;
+  }
+  std::map<ShardKind, std::size_t> root_counts;
+  for (const ShardConfig& shard : view.shards) {
+    // The object shards after the roots serve chosen homes.
+    const bool is_root =
+        shard.kind != ShardKind::tasks && shard.parent == ShardId::none &&
+        (shard.kind != ShardKind::objects || root_counts[shard.kind] < settings.object_shard_count);
+    root_counts[shard.kind] += is_root ? 1 : 0;
+    if ((is_root || shard.parent != ShardId::none) && shard.get_primary() == context_.get_self()) {
+      due_shards_.push_back(shard.id);
+    }
+  }
+  const auto staying_count =
+      static_cast<std::size_t>(std::ranges::count(view.members, false, &Member::is_leaving));
+  std::erase_if(due_shards_, [&](ShardId id) {
+    const ShardConfig& shard = view.get_shard(id);
+    return root_counts[shard.kind] << shard.range.depth >= shards_per_member * staying_count ||
+           shard.range.depth == HashRange::max_depth || !is_worth_splitting(shard, settings);
+  });
+}
+
+void PoolSplitter::poll() {
+  std::erase_if(due_shards_, [this](ShardId id) {
+    Primary* primary = replication_.find_serving_primary(id);
+    if (primary == nullptr || primary->is_congested() || !primary->get_replica().get_machine().can_split()) {
+      return false;
+    }
+    context_.trace_branch("shard_sealed");
+    primary->append_entry({.kind = LogEntry::Kind::seal}, Urgency::immediate);
+    return true;
+  });
+}
+
+}  // namespace lifeline::detail

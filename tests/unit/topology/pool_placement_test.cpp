@@ -1,0 +1,132 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "planned_cluster.hpp"
+#include "topology/pool_directory.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+constexpr std::uint64_t mebibyte = 1U << 20U;
+
+class PoolPlacement : public testing::Test {
+ protected:
+  PoolPlacement() { apply_requests({.needs_object_pool = true}); }
+
+  void apply_requests(const ViewRequests& requests) {
+    cluster_.apply_requests(requests);
+    settle_view();
+  }
+
+  /// Copies end in any order.
+  void settle_view() {
+    int view_count = 0;
+    while (cluster_.complete_moves([&] { return random_() % 2 == 0; })) {
+      ASSERT_LT(++view_count, 200);
+    }
+  }
+
+  auto get_pool() const {
+    return cluster_.get_view().shards |
+           std::views::filter([](const ShardConfig& shard) { return shard.kind == ShardKind::objects; });
+  }
+
+  void set_usages(const std::function<ShardUsage(int index)>& get_usage) {
+    ViewRequests requests;
+    for (int index = 0; const ShardConfig& shard : get_pool()) {
+      requests.shard_usages[shard.id] = get_usage(index++);
+    }
+    apply_requests(requests);
+  }
+
+  /// Joins nodes, or lets random ones leave, and splits the shards as their primaries would.
+  void resize_cluster(std::size_t node_count) {
+    cluster_.join_nodes(node_count - std::min(node_count, cluster_.get_view().members.size()));
+    ViewRequests requests;
+    while (cluster_.get_view().members.size() - requests.leaves.size() > node_count) {
+      requests.leaves.insert(cluster_.get_view().members[random_() % cluster_.get_view().members.size()].id);
+    }
+    cluster_.apply_requests(requests);
+    while (std::cmp_less(std::ranges::distance(get_pool()), 4 * node_count)) {
+      ViewRequests splits;
+      for (const ShardConfig& shard : get_pool()) {
+        splits.sealed_shards.insert({.shard = shard.id, .depth = shard.range.depth});
+      }
+      cluster_.apply_requests(splits);
+    }
+    settle_view();
+  }
+
+  /// Returns the highest sum of `field` on a member against the mean, over the first `replica_count`
+  /// replicas.
+  [[nodiscard]] double get_imbalance(std::uint64_t ShardConfig::* field, std::ptrdiff_t replica_count) const {
+    std::map<NodeId, std::uint64_t> sums;
+    std::uint64_t total = 0;
+    for (const ShardConfig& shard : get_pool()) {
+      for (const NodeId node : shard.replicas | std::views::take(replica_count)) {
+        sums[node] += shard.*field;
+        total += shard.*field;
+      }
+    }
+    return static_cast<double>(std::ranges::max(std::views::values(sums)) *
+                               cluster_.get_view().members.size()) /
+           static_cast<double>(total);
+  }
+
+  std::mt19937_64 random_{1};  // NOLINT(cert-msc51-cpp, cert-msc32-c)
+  PlannedCluster cluster_;
+};
+
+TEST_F(PoolPlacement, BytesAndPrimariesStayEvenThroughGrowthAndChurn) {
+  set_usages([&](int /*index*/) { return ShardUsage{(90 + (random_() % 21)) * mebibyte, 10 * mebibyte}; });
+  for (const std::size_t node_count :
+       {4U, 8U, 9U, 12U, 7U, 16U, 40U, 30U, 33U, 100U, 400U, 300U, 340U, 20U}) {
+    resize_cluster(node_count);
+    EXPECT_LE(get_imbalance(&ShardConfig::memory_bytes, 3), 1.2) << node_count << " nodes";
+    EXPECT_LE(get_imbalance(&ShardConfig::request_bytes_per_second, 1), 1.25) << node_count << " nodes";
+  }
+}
+
+TEST_F(PoolPlacement, ZipfSizesAndRatesAreEvenedOut) {
+  resize_cluster(4);
+  set_usages(
+      [](int index) { return ShardUsage{1000 * mebibyte / (index + 1), 1000 * mebibyte / (64 - index)}; });
+  EXPECT_LE(get_imbalance(&ShardConfig::request_bytes_per_second, 1), 1.2);
+  resize_cluster(12);
+  EXPECT_LE(get_imbalance(&ShardConfig::memory_bytes, 3), 1.25);
+}
+
+TEST_F(PoolPlacement, OneJoinerMovesFewReplicas) {
+  set_usages([](int /*index*/) { return ShardUsage{100 * mebibyte}; });
+  resize_cluster(100);
+  const View previous = cluster_.get_view();
+  resize_cluster(101);
+  EXPECT_LE(std::ranges::count_if(
+                get_pool(), [&](const ShardConfig& shard) { return shard != previous.get_shard(shard.id); }),
+            16);
+}
+
+TEST_F(PoolPlacement, DirectoryFindsTheOneShardOfAHashAfterUnevenSplits) {
+  for (int count = 0; count < 300; ++count) {
+    auto pool = get_pool();
+    const ShardConfig& shard = *std::ranges::next(pool.begin(), count % 2 == 0 ? count % 7 : count / 2);
+    const SealedShard sealed{.shard = shard.id, .depth = std::min(shard.range.depth, HashRange::max_depth)};
+    cluster_.apply_requests({.sealed_shards = {sealed}});
+  }
+  const PoolDirectory directory =
+      make_pool_directory(cluster_.get_view(), ShardKind::objects, default_object_shard_count);
+  for (int count = 0; count < 10'000; ++count) {
+    const std::uint64_t root_hash = random_();
+    const std::uint64_t hash = random_() >> (random_() % 20);
+    const auto is_match = [&](const PoolDirectory::Entry& entry) {
+      return entry.root_index == root_hash % default_object_shard_count && entry.range.contains(hash);
+    };
+    ASSERT_EQ(std::ranges::count_if(directory.entries, is_match), 1);
+    ASSERT_EQ(directory.find_shard_index(root_hash, hash),
+              std::ranges::find_if(directory.entries, is_match)->shard_index);
+  }
+}
+
+}  // namespace
+}  // namespace lifeline::detail
