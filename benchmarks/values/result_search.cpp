@@ -126,6 +126,10 @@ struct ResultSearch {
     std::array<char, padding_size<Items>> padding{};
   };
 
+  struct Report {
+    Integer checksum = 0;
+  };
+
   Integer item_count = Integer{1} << 26U;
   Integer items_per_task = 1024;
   Integer task_us = 0;
@@ -137,6 +141,8 @@ struct ResultSearch {
     arguments.add("--task-us", "The time for which such a task waits first", task_us);
     arguments.add_flag("--sleep", "It sleeps instead of spinning", sleeps);
   }
+
+  static Report report(const Result& result) { return {result.report()}; }
 
   [[nodiscard]] Task make_root() const { return {.end = item_count}; }
 

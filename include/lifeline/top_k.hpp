@@ -43,8 +43,11 @@ struct TopK {
     }
   }
   void combine(const TopK& other) {
-    for (const T& item : other.items) {
-      add(item);
+    const auto add_item = [this](const T& item) { add(item); };
+    if constexpr (is_vector) {
+      std::ranges::for_each(other.items, add_item);
+    } else {
+      other.items.visit_candidates(add_item);
     }
   }
   [[nodiscard]] const std::vector<T>& report() const { return items; }

@@ -1,6 +1,7 @@
 #include "os/memory.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -95,6 +96,11 @@ std::int64_t read_available_bytes(const fs::path& root) {
     }
   }
   return std::max<std::int64_t>(available_bytes, 0);
+}
+
+void set_min_mapped_block_size(std::size_t size) {
+  ::mallopt(M_MMAP_THRESHOLD, static_cast<int>(size));      // NOLINT(concurrency-mt-unsafe)
+  ::mallopt(M_TRIM_THRESHOLD, static_cast<int>(2 * size));  // NOLINT(concurrency-mt-unsafe)
 }
 
 void populate_pages(void* address, std::size_t size) {

@@ -14,4 +14,8 @@ std::int64_t read_available_bytes(const std::filesystem::path& root = "/");
 /// Makes the pages of a writable range resident without changing them. Does nothing before Linux 5.14.
 void populate_pages(void* address, std::size_t size);
 
+/// From now on, `malloc` returns blocks of `size` bytes or more to the kernel when they are freed. By default
+/// it may keep blocks of up to 32 MiB, in the arena of each thread.
+void set_min_mapped_block_size(std::size_t size);
+
 }  // namespace lifeline::detail

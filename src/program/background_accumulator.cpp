@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <future>
 #include <mutex>
 #include <utility>
@@ -10,7 +11,7 @@
 namespace lifeline::detail {
 namespace {
 
-constexpr std::size_t max_backlog_size = std::size_t{32} << 20U;
+constexpr std::size_t max_backlog_size = std::size_t{16} << 20U;
 
 /// After this many bytes, even a small merge may reallocate a large container.
 constexpr std::size_t max_inline_total_size = std::size_t{64} << 20U;
@@ -42,6 +43,28 @@ class MergeBatch {
   bool is_taken_ = false;
 };
 
+std::size_t count_expanded_bytes(const std::vector<SharedBytes>& fragments) {
+  std::size_t size = 0;
+  for (const SharedBytes& fragment : fragments) {
+    size += fragment.size();
+  }
+  return fragments.empty() ? 0 : get_expanded_size(fragments.front().get_view(), size);
+}
+
+/// The replicas of a process merge huge results one at a time, since each merge needs two temporary copies.
+std::unique_lock<std::mutex> lock_if_exclusive(const std::vector<std::vector<SharedBytes>>& merges) {
+  const auto is_exclusive = [](const std::vector<SharedBytes>& fragments) {
+    return count_expanded_bytes(fragments) >= min_huge_result_size &&
+           !fragments.front().get_view().starts_with(static_cast<char>(ResultKind::containers));
+  };
+  if (std::ranges::none_of(merges, is_exclusive)) {
+    return {};
+  }
+  record_result_size(min_huge_result_size);
+  static auto* const mutex = new std::mutex();  // Never destroyed, since the pool's threads outlive `main`.
+  return std::unique_lock(*mutex);
+}
+
 class BackgroundAccumulator final : public ResultAccumulator {
  public:
   explicit BackgroundAccumulator(std::unique_ptr<ResultAccumulator> accumulator)
@@ -70,11 +93,7 @@ class BackgroundAccumulator final : public ResultAccumulator {
   }
 
   void merge_fragments(std::vector<SharedBytes> fragments) override {
-    std::size_t size = 0;
-    for (const SharedBytes& fragment : fragments) {
-      size += fragment.size();
-    }
-    size = fragments.empty() ? 0 : get_expanded_size(fragments.front().get_view(), size);
+    const std::size_t size = count_expanded_bytes(fragments);
     merged_size_ += size;
     largest_size_ = std::max(largest_size_, size);
     if (can_run_inline(size)) {
@@ -89,6 +108,7 @@ class BackgroundAccumulator final : public ResultAccumulator {
         [state = state_, batch = open_batch_] {
           try {
             auto merges = batch->take_merges();
+            const std::unique_lock lock = lock_if_exclusive(merges);
             state->get_accumulator().merge_batch(std::move(merges));
           } catch (...) {
             state->error = std::current_exception();

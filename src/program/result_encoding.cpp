@@ -1,10 +1,12 @@
 #include "lifeline/detail/result_encoding.hpp"
 
 #include <cstring>
+#include <mutex>
 #include <utility>
 
 #include "lifeline/detail/application.hpp"
 #include "lifeline/detail/codec.hpp"
+#include "os/memory.hpp"
 #include "wire/value_handle.hpp"
 
 namespace lifeline::detail {
@@ -28,7 +30,15 @@ std::size_t find_run_end(BytesView bytes, std::size_t offset, bool is_zero) {
 
 }  // namespace
 
+void record_result_size(std::size_t size) {
+  static std::once_flag flag;
+  if (size >= min_huge_result_size) {
+    std::call_once(flag, set_min_mapped_block_size, min_huge_result_size);
+  }
+}
+
 Bytes compress_result(Bytes result) {
+  record_result_size(result.size());
   const std::size_t max_size = result.size() / 2;
   Bytes output = encode(ResultKind::compressed);
   output.reserve(max_size);

@@ -328,18 +328,17 @@ void Worker::publish_bag(NextStep next_step) {
     origin_ = {.phase = origin_.phase, .chunk = std::move(held_chunk->bytes)};
   }
   is_isolated_ = next_step == NextStep::run_isolated_task;
-  WorkerClock::duration cost = park_cost.value_or(advance_time());
+  const WorkerClock::duration cost = park_cost.value_or(advance_time());
   statistics_.publishing_worker_ns = count_nanoseconds(cost);
+  WorkerClock::duration insertion_cost{};
   if (receipt && receipt->result_buffer) {
     receipt->result_buffer->insert_entries(*bag_, result.detached_entry_count);
-    if (!is_idle_step(next_step)) {  // Otherwise the pool counts this time as waiting.
-      const WorkerClock::duration insertion_cost = advance_time();
-      statistics_.publishing_worker_ns += count_nanoseconds(insertion_cost);
-      // An entry is inserted once in any case, but every publication passes over all of a large result.
-      cost += result.is_large ? insertion_cost : WorkerClock::duration();
-    }
+    insertion_cost = advance_time();
+    // After an idle step, the pool counts this time as waiting.
+    statistics_.publishing_worker_ns += is_idle_step(next_step) ? 0 : count_nanoseconds(insertion_cost);
   }
-  pacing_.record_publication(time_, cost);
+  // An entry is inserted once in any case, but every publication passes over all of a large result.
+  pacing_.record_publication(time_, cost, result.is_large ? insertion_cost : WorkerClock::duration());
 }
 
 WorkerClock::duration Worker::advance_time() {

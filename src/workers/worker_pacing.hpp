@@ -62,14 +62,17 @@ class WorkerPacing {
 
   [[nodiscard]] Time get_next_result_time() const { return next_result_time_; }
 
-  void record_publication(Time now, Duration cost) {
+  /// `large_result_cost` is the further time for passing on a large result. The worker then runs at least as
+  /// long before it shares again.
+  void record_publication(Time now, Duration cost, Duration large_result_cost = {}) {
+    cost += large_result_cost;
     if (should_isolate()) {
       isolation_credit_ -= cost;
     }
     // The lower of two costs ignores a preemption or a wake-up that happened to fall into one publication.
     typical_cost_ = std::min(cost, previous_cost_);
     previous_cost_ = cost;
-    next_share_time_ = now + std::min(4 * typical_cost_, max_share_interval);
+    next_share_time_ = now + std::max(std::min(4 * typical_cost_, max_share_interval), large_result_cost);
     next_publication_time_ = now + std::max<Duration>(min_publication_interval, 500 * typical_cost_);
     poll_interval_ = min_poll_interval;
   }

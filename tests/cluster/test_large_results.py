@@ -79,3 +79,48 @@ def test_long_vector_reaches_a_node_and_a_tool_without_the_directory(cluster):
     tool.assert_exit_code(0)
     for text in (tool.read_stdout(), (cluster.directory / "private" / "result.json").read_text()):
         assert json.loads(text)["result"] == expected_result
+
+
+def select_result_kind(cluster, kind, *arguments):
+    """Return the sequential result, for which no task waits."""
+    cluster.program = "result-search"
+    cluster.command_prefix = ["env", f"RESULT_KIND={kind}"]
+    process = cluster.run_process("result-search", "sequential", "--json", *arguments)
+    process.assert_exit_code(0)
+    return json.loads(process.read_stdout())["result"]
+
+
+@pytest.mark.parametrize(
+    "kind, item_count", [("top-k", 2**22), ("vector", 2**16), ("histogram", 2**20), ("witnesses", 2**18)]
+)
+def test_large_result_is_exact_after_a_leave_and_a_crash(cluster, kind, item_count):
+    """The tasks are long enough for another thread to publish the result during one."""
+    arguments = ["--item-count", item_count, "--items-per-task", item_count // 256]
+    expected_result = select_result_kind(cluster, kind, *arguments)
+    nodes = cluster.start_busy_nodes(5, *arguments, "--task-us", 100_000, "--sleep", worker_count=1)
+    cluster.wait_for_status(lambda status: status["task_count"] > 16, "a committed result")
+    cluster.remove_nodes(nodes[:1])
+    cluster.wait_for_stable_members(nodes[1:])
+    cluster.signal_nodes(nodes[1:2], signal.SIGKILL)
+    cluster.start_node(worker_count=8)
+    cluster.assert_finished(expected_result)
+    assert len(cluster.list_evicted_nodes()) <= 1
+
+
+def test_array_result_and_tasks_that_exceed_the_stack_limit(cluster):
+    arguments = ["--item-count", 4096, "--items-per-task", 512]
+    expected_result = select_result_kind(cluster, "array", *arguments)
+    assert expected_result == select_result_kind(cluster, "histogram", *arguments)
+    cluster.command_prefix = ["prlimit", f"--stack={2 << 20}", "env", "RESULT_KIND=array"]
+    options = ["--nodes", 2, "--workers", 2, "--task-us", 50_000, "--sleep"]
+    cluster.start_launcher(*options, *arguments).assert_exit_code(0)
+    assert cluster.read_result()["result"] == expected_result
+
+
+def test_dense_result_takes_two_copies_for_each_worker_and_eight_more(cluster):
+    arguments = ["--item-count", 2**22, "--items-per-task", 2**11]
+    expected_result = select_result_kind(cluster, "vector", *arguments)
+    node = cluster.start_node(*arguments, "--task-us", 3000, "--sleep", worker_count=4)
+    cluster.assert_finished(expected_result)
+    (event,) = node.read_events("finished")
+    assert event["statistics"]["peak_resident_bytes"] <= (2 * 4 + 8) * 32e6

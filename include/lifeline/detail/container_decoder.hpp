@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <unordered_set>
 #include <vector>
 
 #include "lifeline/detail/flat_entries.hpp"
@@ -30,6 +31,30 @@ struct GroupedEntries {
   std::vector<std::size_t> group_offsets;  ///< From sort_by_group().
 };
 
+/// Ends a call of `reserve` at the allocation of its buckets, and reports their count.
+template <typename T>
+struct ProbingAllocator {
+  using value_type = T;  // NOLINT(readability-identifier-naming)
+
+  ProbingAllocator() = default;
+  template <typename Other>
+  explicit ProbingAllocator(const ProbingAllocator<Other>& /*other*/) {}
+
+  [[noreturn]] T* allocate(std::size_t count) { throw count; }  // NOLINT(hicpp-exception-baseclass)
+  void deallocate(T* /*values*/, std::size_t /*count*/) {}
+  friend bool operator==(ProbingAllocator, ProbingAllocator) = default;
+};
+
+/// Returns the bucket count that `reserve` gives a standard container, without the time for zeroing them.
+inline std::size_t predict_bucket_count(std::size_t entry_count) {
+  try {
+    std::unordered_set<int, std::hash<int>, std::equal_to<>, ProbingAllocator<int>>().reserve(entry_count);
+  } catch (const std::size_t& bucket_count) {
+    return bucket_count;
+  }
+  return 1;
+}
+
 /// Groups are ranges of buckets. A bucket is taken to be the hash modulo the bucket count, as in the standard
 /// libraries. A container with another rule only has more cache misses.
 template <typename Container>
@@ -38,8 +63,8 @@ class BucketGrouping {
   using Entry = FlatEntry<Container>;
 
   BucketGrouping(const Container& container, const std::vector<GroupedEntries<Container>>& /*slices*/,
-                 std::size_t /*entry_count*/)
-      : hasher_(container.hash_function()), bucket_count_(container.bucket_count()) {}
+                 std::size_t entry_count)
+      : hasher_(container.hash_function()), bucket_count_(predict_bucket_count(entry_count)) {}
 
   [[nodiscard]] std::size_t count_groups() const { return (bucket_count_ / entries_per_group) + 1; }
   [[nodiscard]] std::size_t find_group(const Entry& entry) const {
@@ -160,21 +185,26 @@ class ContainerDecoder {
     run_parallel_loop(parts.size(),
                       [&](std::size_t index) { parts[index].emplace(decoders[index], entry_counts[index]); });
     std::vector<Slice> slices(EntrySlices<Entry>::slice_count);
-    run_parallel_loop(slices.size(), [&](std::size_t index) {
-      if constexpr (UnorderedContainer<Container>) {
-        if (index == 0) {
-          container.reserve(entry_count);
-        }
-      }
-      std::vector<Entry>& entries = slices[index].entries;
+    const auto take_slice = [&](std::size_t index) {
+      std::vector<Entry> entries;
       entries.reserve((entry_count / slices.size()) + parts.size());
       for (std::optional<EntrySlices<Entry>>& part : parts) {
         std::ranges::move(part->take_slice(index), std::back_inserter(entries));
       }
-    });
+      return entries;
+    };
+    if constexpr (!UnorderedContainer<Container>) {
+      run_parallel_loop(slices.size(), [&](std::size_t index) { slices[index].entries = take_slice(index); });
+    }
     const Grouping grouping(container, slices, entry_count);
     run_parallel_loop(slices.size(), [&](std::size_t index) {
-      std::vector<Entry> entries = std::exchange(slices[index].entries, {});
+      if constexpr (UnorderedContainer<Container>) {
+        if (index == 0) {  // This takes as long as all other iterations together.
+          container.reserve(entry_count);
+        }
+      }
+      std::vector<Entry> entries =
+          UnorderedContainer<Container> ? take_slice(index) : std::exchange(slices[index].entries, {});
       slices[index].group_offsets =
           sort_by_group(entries, slices[index].entries, grouping.count_groups(),
                         [&](const Entry& entry) { return grouping.find_group(entry); });

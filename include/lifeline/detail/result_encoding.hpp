@@ -22,6 +22,13 @@ enum class ResultKind : std::uint8_t {
 /// another thread.
 inline constexpr std::size_t min_large_result_size = std::size_t{256} << 10U;
 
+/// From this size on, the number of temporary copies of a result decides the memory of a node.
+inline constexpr std::size_t min_huge_result_size = std::size_t{8} << 20U;
+
+/// Once a result has had that size, `malloc` returns such blocks to the kernel. It would otherwise keep a
+/// copy in the arena of each thread.
+void record_result_size(std::size_t size);
+
 /// Omits the runs of zero bytes, if that halves the size of `result`. Most of a dense result is zero in a
 /// delta.
 Bytes compress_result(Bytes result);

@@ -31,13 +31,13 @@ class SearchBag final : public WorkerBag {
   using Round = RoundOf<Search>;
 
   SearchBag(const Search& search, std::shared_ptr<const Round> round,
-            std::shared_ptr<ResultPool<Result>> result_pool, WorkerService* service,
+            std::shared_ptr<const ResultIdentity<Result>> result_identity, WorkerService* service,
             bool has_solution_file = false)
       : search_(&search),
         round_(std::move(round)),
         service_(service),
         has_solution_file_(has_solution_file),
-        result_(std::move(result_pool)) {}
+        result_(std::move(result_identity)) {}
 
   void load_chunk(BytesView chunk) override {
     if (chunk.empty()) {

@@ -246,7 +246,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
             });
           }
           return std::make_unique<SearchBag<Search>>(search, this->template get_round<Search>(phase),
-                                                     get_result_pool(), service, !solution_path_.empty());
+                                                     get_result_identity(), service, !solution_path_.empty());
         },
         get_verified_searches());
   }
@@ -282,12 +282,12 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
         get_searches());
   }
 
-  std::shared_ptr<ResultPool<Result>> get_result_pool() const {
+  std::shared_ptr<const ResultIdentity<Result>> get_result_identity() const {
     const std::scoped_lock lock(round_mutex_);
-    if (!result_pool_) {
-      result_pool_ = std::make_shared<ResultPool<Result>>();
+    if (!result_identity_) {
+      result_identity_ = std::make_shared<ResultIdentity<Result>>();
     }
-    return result_pool_;
+    return result_identity_;
   }
 
   /// The first caller, normally a worker, constructs the search.
@@ -343,7 +343,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   mutable std::mutex round_mutex_;
   mutable SharedBytes round_input_;
   mutable std::shared_ptr<const void> round_;
-  mutable std::shared_ptr<ResultPool<Result>> result_pool_;
+  mutable std::shared_ptr<const ResultIdentity<Result>> result_identity_;
 };
 
 /// Returns the type-erased program of `Problem`.

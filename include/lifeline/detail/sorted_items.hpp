@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstddef>
+#include <iterator>
 #include <mutex>
 #include <utility>
 #include <vector>
@@ -48,6 +49,12 @@ class SortedItems {
     if (items_.size() >= 2 * Count) {
       select_items();
     }
+  }
+
+  /// Visits the items, and perhaps some that a selection would drop, without sorting them.
+  void visit_candidates(const auto& visit) const {
+    const std::scoped_lock lock(mutex_);
+    std::ranges::for_each(items_, visit);
   }
 
   [[nodiscard]] const std::vector<T>& report() const {
@@ -106,7 +113,14 @@ class SortedItems {
     }
     const auto first_unsorted = items_.begin() + static_cast<std::ptrdiff_t>(sorted_size_);
     std::sort(first_unsorted, items_.end(), Compare());
-    std::inplace_merge(items_.begin(), first_unsorted, items_.end(), Compare());
+    if (sorted_size_ > 0) {
+      std::vector<T> merged_items;
+      merged_items.reserve(items_.size());
+      const auto middle = std::make_move_iterator(first_unsorted);
+      std::merge(std::make_move_iterator(items_.begin()), middle, middle,
+                 std::make_move_iterator(items_.end()), std::back_inserter(merged_items), Compare());
+      items_ = std::move(merged_items);
+    }
     truncate_items();
     mark_sorted();
   }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -27,59 +28,43 @@ inline constexpr bool is_known_copyable = !contains_type<T>([]<typename Part>() 
          (is_user_encoding(get_encoding<Part>()) && !HasCopyableMembers<Part>);
 });
 
-/// Supplies a node with results in the identity state. It reuses their memory, since the page faults of a new
-/// large one cost several times as much as resetting an old one. Thread-safe.
+/// What the results of a node's workers share. Thread-safe.
 template <typename Result>
-class ResultPool {
+class ResultIdentity {
  public:
-  ResultPool() : encoded_identity_(encode(ResultKind::search, *identity_)) {
-    if (encoded_identity_.size() >= min_large_result_size) {
-      large_identity_size_ = std::exchange(encoded_identity_, {}).size();
+  ResultIdentity() : encoding_(encode(ResultKind::search, *std::make_unique<Result>())) {
+    record_result_size(encoding_.size());
+    if (encoding_.size() >= min_large_result_size) {
+      large_size_ = std::exchange(encoding_, {}).size();
     }
   }
 
   /// Empty if the identity is large.
-  [[nodiscard]] const Bytes& get_encoded_identity() const { return encoded_identity_; }
+  [[nodiscard]] const Bytes& get_encoding() const { return encoding_; }
   /// 0 unless the identity is large.
-  [[nodiscard]] std::size_t get_large_identity_size() const { return large_identity_size_; }
+  [[nodiscard]] std::size_t get_large_size() const { return large_size_; }
 
-  std::unique_ptr<Result> take_result() {
-    std::unique_lock lock(mutex_);
-    if (spare_results_.empty()) {
-      lock.unlock();
-      return std::make_unique<Result>();
-    }
-    std::unique_ptr<Result> result = std::move(spare_results_.back());
-    spare_results_.pop_back();
-    return result;
-  }
-
-  void return_result(std::unique_ptr<Result> result) {
-    reset_result(*result);
-    const std::scoped_lock lock(mutex_);
-    spare_results_.push_back(std::move(result));
-  }
-
-  void reset_result(Result& result) const {
+  /// Keeps the memory of `result` if possible, since new pages cost several times as much as a copy.
+  void reset_large_result(Result& result) const {
     if constexpr (is_known_copyable<Result>) {
-      result = *identity_;
+      std::call_once(creation_, [this] { value_ = std::make_unique<Result>(); });
+      result = *value_;
     } else {
-      reconstruct_value(result);
+      reconstruct_result(result);
     }
   }
 
   /// Unlike an assignment of `Result{}`, this needs no Result on the call stack.
-  static void reconstruct_value(Result& result) {
+  static void reconstruct_result(Result& result) {
     std::destroy_at(&result);
     std::construct_at(&result);
   }
 
  private:
-  std::unique_ptr<const Result> identity_ = std::make_unique<Result>();
-  Bytes encoded_identity_;
-  std::size_t large_identity_size_ = 0;
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<Result>> spare_results_;
+  Bytes encoding_;
+  std::size_t large_size_ = 0;
+  mutable std::once_flag creation_;
+  mutable std::unique_ptr<const Result> value_;
 };
 
 /// What the workers of a node have detached from their results between two checkpoints. Several threads may
@@ -87,85 +72,69 @@ class ResultPool {
 template <typename Result>
 class NodeResult final : public ResultTable {
  public:
-  explicit NodeResult(std::shared_ptr<ResultPool<Result>> pool) : pool_(std::move(pool)) {}
+  /// Each partial sum lets one more worker combine at a time, and costs the memory of a result.
+  explicit NodeResult(std::size_t worker_count) : sums_(1 + (worker_count / 8)) {}
 
   void merge_moved_containers(ContainersOf<Result>& containers) {
     containers_.merge_moved_containers(containers);
   }
 
-  /// Adds all of `result`, and resets it. No thread waits for another's `combine`: each takes the partial sum
-  /// that it finds, and one that finds none starts its own.
-  void merge_moved_result(Result& result) {
+  /// Adds all of `result`. Returns whether that is the identity afterwards; otherwise it is unspecified.
+  bool merge_moved_result(Result& result) {
     containers_.merge_moved_containers(tie_containers(result));
-    PartialSum sum = take_sum();
-    const bool is_new = !sum.value;
-    if (is_new) {
-      sum.value = pool_->take_result();
-    }
-    if (!is_new || !try_swap(*sum.value, result)) {
-      lifeline::combine(*sum.value, std::move(result));
-      pool_->reset_result(result);
-    }
-    ++sum.term_count;
-    for (PartialSum other = store_or_take_sum(sum); other.value; other = store_or_take_sum(sum)) {
-      if (sum.term_count < other.term_count) {  // Otherwise a long list could be appended repeatedly.
-        std::swap(sum, other);
+    const auto free_sum = std::ranges::find_if(sums_, [](PartialSum& sum) { return sum.mutex.try_lock(); });
+    PartialSum& sum = free_sum != sums_.end() ? *free_sum : sums_[next_awaited_index_++ % sums_.size()];
+    const auto lock =
+        free_sum != sums_.end() ? std::unique_lock(sum.mutex, std::adopt_lock) : std::unique_lock(sum.mutex);
+    if (!sum.value) {
+      sum.value = std::make_unique<Result>();
+      if constexpr (sizeof(Result) <= max_swapped_size && std::swappable<Result>) {
+        std::ranges::swap(*sum.value, result);
+        return true;
       }
-      lifeline::combine(*sum.value, std::move(*other.value));
-      sum.term_count += other.term_count;
-      pool_->return_result(std::move(other.value));
     }
+    lifeline::combine(*sum.value, std::move(result));
+    return false;
   }
 
   std::vector<Bytes> take_deltas() override {
     std::vector<Bytes> deltas = containers_.take_container_deltas();
-    if (PartialSum sum = take_sum(); sum.value) {
-      deltas.push_back(compress_result(encode(ResultKind::search, *sum.value)));
-      pool_->return_result(std::move(sum.value));
+    std::unique_ptr<Result> total;
+    for (PartialSum& sum : sums_) {
+      if (std::unique_ptr<Result> value = std::move(sum.value); !total) {
+        total = std::move(value);
+      } else if (value) {
+        lifeline::combine(*total, std::move(*value));
+      }
+    }
+    if (total) {
+      Bytes bytes = encode(ResultKind::search, *total);
+      total.reset();
+      deltas.push_back(compress_result(std::move(bytes)));
     }
     return deltas;
   }
 
  private:
+  /// The swap of a larger type would copy its data.
+  static constexpr std::size_t max_swapped_size = 4096;
+
   struct PartialSum {
+    std::mutex mutex;
     std::unique_ptr<Result> value;  ///< Its maps and sets are empty.
-    std::size_t term_count = 0;
   };
 
-  /// Returns false for a type whose swap would copy its data.
-  static bool try_swap(Result& left, Result& right) {
-    constexpr bool is_swappable = sizeof(Result) <= 4096 && std::swappable<Result>;
-    if constexpr (is_swappable) {
-      std::ranges::swap(left, right);
-    }
-    return is_swappable;
-  }
-
-  PartialSum take_sum() {
-    const std::scoped_lock lock(mutex_);
-    return std::exchange(sum_, {});
-  }
-
-  /// Removes and returns the stored sum. If there is none, stores `sum` instead.
-  PartialSum store_or_take_sum(PartialSum& sum) {
-    const std::scoped_lock lock(mutex_);
-    return std::exchange(sum_, sum_.value ? PartialSum() : std::move(sum));
-  }
-
-  std::shared_ptr<ResultPool<Result>> pool_;
   FlatResult<Result> containers_;
-  std::mutex mutex_;
-  PartialSum sum_;
+  std::vector<PartialSum> sums_;
+  std::atomic<std::size_t> next_awaited_index_ = 0;
 };
 
 /// The result of the tasks that one worker has not published. WorkerBag describes the functions.
 template <typename Result>
 class WorkerResult {
  public:
-  explicit WorkerResult(std::shared_ptr<ResultPool<Result>> pool)
-      : pool_(std::move(pool)), is_large_(pool_->get_large_identity_size() > 0) {
-    record_size(pool_->get_large_identity_size());
-  }
+  explicit WorkerResult(std::shared_ptr<const ResultIdentity<Result>> identity)
+      : identity_(std::move(identity)), min_size_(identity_->get_large_size()), is_large_(min_size_ > 0) {}
 
   /// The address never changes.
   Result& begin_change() {
@@ -179,7 +148,8 @@ class WorkerResult {
   /// Returns nothing if the result is large, or has been.
   std::optional<Bytes> encode_unless_large() {
     Bytes bytes = is_large_ ? Bytes() : encode(ResultKind::search, *result_);
-    record_size(bytes == pool_->get_encoded_identity() ? 0 : bytes.size());
+    update_min_size(bytes == identity_->get_encoding() ? 0 : bytes.size());
+    record_result_size(bytes.size());
     is_large_ |= bytes.size() >= min_large_result_size;
     return is_large_ ? std::nullopt : std::optional(std::move(bytes));
   }
@@ -207,38 +177,45 @@ class WorkerResult {
   }
 
   [[nodiscard]] std::unique_ptr<ResultTable> make_table() const {
-    return std::make_unique<NodeResult<Result>>(pool_);
+    return std::make_unique<NodeResult<Result>>(count_workers());
   }
 
   void insert_detached_part(ResultTable& table) {
     auto& node_result = static_cast<NodeResult<Result>&>(table);
     node_result.merge_moved_containers(detached_containers_);
-    if (is_large_) {
-      node_result.merge_moved_result(*result_);
-    } else if (count_container_entries(*result_) == 0) {
+    if (is_large_ && !node_result.merge_moved_result(*result_)) {
+      // The copy of the identity is worth its memory only if several workers share it.
+      count_workers() >= 8 ? identity_->reset_large_result(*result_)
+                           : ResultIdentity<Result>::reconstruct_result(*result_);
+    } else if (!is_large_ && count_container_entries(*result_) == 0) {
       swap_containers(*result_, detached_containers_);  // Hash tables keep their buckets.
     }
   }
 
  private:
-  void record_size(std::size_t size) {
+  /// Approximate: the program holds one more reference, and each spare thread another.
+  [[nodiscard]] std::size_t count_workers() const {
+    return static_cast<std::size_t>(identity_.use_count()) - 1;
+  }
+
+  void update_min_size(std::size_t size) {
     min_size_ = min_size_ == 0 || size == 0 ? min_size_ + size : std::min(min_size_, size);
   }
 
   Bytes reset_after_encoding(Bytes bytes) {
-    if (bytes == pool_->get_encoded_identity()) {
+    if (bytes == identity_->get_encoding()) {
       return {};
     }
-    ResultPool<Result>::reconstruct_value(*result_);
+    ResultIdentity<Result>::reconstruct_result(*result_);
     return bytes;
   }
 
-  std::shared_ptr<ResultPool<Result>> pool_;
-  std::unique_ptr<Result> result_ = pool_->take_result();
+  std::shared_ptr<const ResultIdentity<Result>> identity_;
+  std::unique_ptr<Result> result_ = std::make_unique<Result>();
   ContainersOf<Result> detached_containers_;
+  std::size_t min_size_;  ///< Of the encodings other than a small identity. 0 before the first.
   bool is_large_;
   bool has_changed_ = false;
-  std::size_t min_size_ = 0;  ///< Of the encodings other than a small identity. 0 before the first.
 };
 
 }  // namespace lifeline::detail
