@@ -1,5 +1,6 @@
 // A node that stays far behind its neighbors leaves the run, and no other node does.
 #include "membership/messages.hpp"
+#include "membership/straggler_detector.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {
@@ -66,7 +67,8 @@ TEST_P(SlowNode, NodeWhoseSaturatedLinkGetsItEvictedIsListedAndStaysAway) {
   get_faults().limit_links({&slow}, 10s, 0.5e6);
   get_faults().block_packets({.matches =
                                   [&, id = slow.get_id()](const Packet& packet) {
-                                    return packet.lane == Lane::control && read_header(packet).sender == id;
+                                    return packet.lane == Lane::control && read_header(packet).sender == id &&
+                                           packet.get_type() != MessageType::ping;
                                   }},
                              {&slow}, 10s);
   wait_until([&] { return !get_view().stragglers.empty(); });
@@ -100,15 +102,21 @@ TEST_P(SlowNode, NodeThatIsCutOffDuringALinkTestReturnsAtOnce) {
   EXPECT_EQ(process.get_history().straggler_count, 0);
 }
 
-// Each asks the other for link tests, which then go to unreachable peers, and their echoes are the traffic.
+// Each asks the other for link tests. Their echoes are the traffic, and they answer each other's pings.
 TEST_P(SlowNode, NeighborsThatAreCutOffTogetherAreNoStragglers) {
-  start_run_with_traffic(10, 12s);
+  start_run(10, 12s);
   Process& first = *get_non_voters().front();
   Process& second = get_cluster().get_process(get_config(get_task_shard(first)).replicas.back());
-  wait_for_packet([&](const Packet& packet) {
-    return packet.source == first.get_endpoint() && packet.get_type() == MessageType::echo_request;
-  });
-  get_faults().isolate_processes({&first, &second}, 5700ms, {.direction = Direction::inbound});
+  get_faults().isolate_processes({&first, &second}, 3s, {.direction = Direction::inbound});
+  get_faults().block_packets(
+      {.matches =
+           [&](const Packet& packet) {
+             return packet.get_type() == MessageType::echo_reply &&
+                    (packet.source == first.get_endpoint() || packet.source == second.get_endpoint());
+           }},
+      {&first, &second}, 3s);
+  inject_message(first, second, SpeedRequest{.tests_link = true});
+  inject_message(second, first, SpeedRequest{.tests_link = true});
   expect_fencing_count(2);
   EXPECT_EQ(first.get_history().straggler_count + second.get_history().straggler_count, 0);
 }
@@ -179,11 +187,15 @@ TEST_P(SlowNode, LargeAnswerToARepeatedRequestIsSentAgainOnlyIfItWasLost) {
     const auto is_large_reply = [](const Packet& packet) {
       return packet.get_type() == MessageType::wave_reply && packet.message.size() > 20'000;
     };
+    Bytes first_body;  // A later wave has another answer.
     std::size_t reply_count = 0;
     Time block_end_time{};
     get_cluster().get_network().add_interceptor([&](Packet& packet) {
       const Time now = get_cluster().get_time();
-      if (is_large_reply(packet) && reply_count++ == 0) {
+      const Bytes body =
+          is_large_reply(packet) ? Bytes(split_message(packet.message).value().second) : Bytes();
+      first_body = first_body.empty() ? body : first_body;
+      if (!body.empty() && body == first_body && reply_count++ == 0) {
         block_end_time = now + 1800ms;
         packet.is_dropped = is_lost;
       }
