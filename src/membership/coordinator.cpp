@@ -19,6 +19,11 @@ bool is_empty(const ViewDelta& delta, const View& view) {
          !delta.completes_phase && !delta.phase && !delta.outcome && !delta.recovery;
 }
 
+bool differs_only_in_phase(const View& left, const View& right) {
+  return left.phase.index + 1 == right.phase.index && left.members == right.members &&
+         left.voters == right.voters && left.shards == right.shards && left.recovery == right.recovery;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(MemberContext& context, Messenger& messenger, FailureDetector& detector,
@@ -74,7 +79,10 @@ void Coordinator::on_view() {
   if (outcome_ && (outcome_->state == RunState::finished || outcome_->state == RunState::lost)) {
     outcome_.reset();
   }
-  needs_plan_ = true;
+  // A view that only begins a phase gives the planner nothing new, unless it has displaced a planned one.
+  const ViewPointer previous_view = std::exchange(view_, context_.get_view_pointer());
+  needs_plan_ |= std::exchange(has_proposed_plan_, false) || !previous_view ||
+                 !differs_only_in_phase(*previous_view, view);
 
   const Time now = context_.get_time();
   notices_.on_view(view, now);
@@ -187,7 +195,6 @@ void Coordinator::propose_phase_completion() {
 
 void Coordinator::propose_phase(PhaseDescriptor phase) {
   next_phase_ = std::move(phase);
-  needs_plan_ = true;
   context_.wake_at(context_.get_time());
 }
 
@@ -343,7 +350,11 @@ std::vector<NodeId> Coordinator::select_voters() {
 void Coordinator::propose_next_view() {
   const View& view = context_.get_view();
   ViewDelta delta{.epoch = view.epoch + 1, .voters = view.voters, .outcome = outcome_};
-  if (!outcome_) {
+  has_proposed_plan_ =
+      !next_phase_ || needs_plan_ || !requests_.evictions.empty() || !requests_.shard_usages.empty();
+  if (!outcome_ && !has_proposed_plan_) {
+    delta.phase = next_phase_;
+  } else if (!outcome_) {
     requests_.voters = select_voters();
     update_retained_leavers();
     delta = planner_.plan_delta(view, requests_);
@@ -367,6 +378,8 @@ void Coordinator::propose_next_view() {
   } else if (has_undecided_value_) {
     context_.trace_branch("undecided_value_resolved");
     consensus_.propose_delta(SharedBytes(encode(delta)));
+  } else {
+    has_proposed_plan_ = false;
   }
 }
 

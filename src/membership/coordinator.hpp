@@ -26,7 +26,8 @@ class Coordinator {
 
   /// Whether a view is being decided or is about to be proposed.
   [[nodiscard]] bool is_changing_view() const {
-    return consensus_.is_proposing() || (needs_plan_ && context_.get_time() >= deferral_end_time_);
+    return consensus_.is_proposing() || next_phase_ ||
+           (needs_plan_ && context_.get_time() >= deferral_end_time_);
   }
 
   /// Defers all views but evictions for about the duration of two waves, or until resume_views() (R9).
@@ -76,6 +77,8 @@ class Coordinator {
   std::map<ShardId, Time> unavailable_since_;
   bool was_active_ = false;
   bool needs_plan_ = true;
+  bool has_proposed_plan_ = false;    ///< In this epoch.
+  ViewPointer view_;                  ///< Of the last on_view().
   bool has_undecided_value_ = false;  ///< Another voter holds one, so even an empty delta is proposed.
 
   Time last_view_time_{};

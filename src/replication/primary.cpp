@@ -52,13 +52,16 @@ void Primary::update_serving() {
         return entry.second.is_started || !entry.second.is_counted;
       })) {
     is_serving_ = true;
-    released_index_ = replica_.get_last_index();
+    released_index_ = last_effective_index_ = replica_.get_last_index();
   }
 }
 
 void Primary::append_entry(LogEntry entry, Urgency urgency) {
   check_invariant(is_serving_, "a primary appends only after it has adopted the longest log");
   count_request(entry.bytes.size());
+  if (entry.kind != LogEntry::Kind::acknowledgement) {
+    last_effective_index_ = replica_.get_last_index() + 1;
+  }
   replica_.append_entry(std::move(entry));
   schedule_release(urgency);
 }
@@ -69,7 +72,8 @@ void Primary::schedule_release(Urgency urgency) {
 }
 
 Duration Primary::get_release_delay(Urgency urgency) const {
-  if (urgency == Urgency::immediate || followers_.empty() ||
+  // The end of a round waits for the deliveries to object shards, and they are too rare to share a commit.
+  if (urgency == Urgency::immediate || config_.kind == ShardKind::objects || followers_.empty() ||
       replica_.count_bytes_between(released_index_, replica_.get_last_index()) >= piece_bytes) {
     return {};
   }
@@ -112,6 +116,10 @@ bool Primary::is_congested() const {
 
 bool Primary::is_fully_committed() const {
   return is_serving_ && replica_.get_commit_index() == replica_.get_last_index();
+}
+
+bool Primary::has_committed_effects() const {
+  return is_serving_ && replica_.get_commit_index() >= last_effective_index_;
 }
 
 bool Primary::is_copying() const {

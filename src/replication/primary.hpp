@@ -49,6 +49,9 @@ class Primary {
   [[nodiscard]] bool has_applied_earlier_terms() const { return has_finished(first_ticket_); }
 
   [[nodiscard]] bool is_fully_committed() const;
+  /// Like is_fully_committed(), apart from acknowledgements. The loss of one only repeats a payload that its
+  /// receiver ignores.
+  [[nodiscard]] bool has_committed_effects() const;
   [[nodiscard]] const ShardConfig& get_config() const { return config_; }
   [[nodiscard]] Replica& get_replica() const { return replica_; }
   [[nodiscard]] bool is_copying() const;
@@ -122,7 +125,8 @@ class Primary {
   std::uint64_t request_bytes_ = 0;
   bool is_serving_ = false;
   Time sync_time_{};
-  LogIndex released_index_ = 0;  ///< Entries up to here are sent as soon as a follower's window allows.
+  LogIndex last_effective_index_ = 0;  ///< Only acknowledgements follow.
+  LogIndex released_index_ = 0;        ///< Entries up to here are sent as soon as a follower's window allows.
   Time release_time_ = never;
 };
 
