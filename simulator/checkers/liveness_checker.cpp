@@ -54,19 +54,21 @@ void LivenessChecker::on_view(const View& view) {
                     view.is_evacuating() || view.has_unloaded_shard() || view.snapshot_origin.is_final)) {
     disk_wait_end_time_ = cluster_->get_time();
   }
-  // A member with little memory also gains or loses replicas when their sizes change, or a deletion
-  // frees its memory.
+  // A member with little memory also gains or loses replicas when their sizes change.
   const bool has_small_member = std::ranges::any_of(view.members, [](const Member& member) {
     return member.process.memory_limit_bytes < unlimited_memory_bytes;
   });
-  bool has_size_changed =
+  // A deletion completes a departure, and changes the memory use and the even share of the replicas.
+  const bool has_deletion =
       std::erase_if(shard_sizes_, [&](const auto& entry) { return view.is_shard_deleted(entry.first); }) > 0;
+  bool has_size_changed = false;
   for (const ShardConfig& shard : view.shards) {
     has_size_changed |= std::exchange(shard_sizes_[shard.id], shard.memory_bytes) != shard.memory_bytes;
   }
   const bool creates_key_pool = std::ranges::count(view.shards, ShardKind::keys, &ShardConfig::kind) > 0 &&
                                 !std::exchange(has_key_pool_, true);
-  if (members_ != view.members || creates_key_pool || (has_small_member && has_size_changed)) {
+  if (members_ != view.members || has_deletion || creates_key_pool ||
+      (has_small_member && has_size_changed)) {
     members_ = view.members;
     last_membership_change_time_ = cluster_->get_time();
   }

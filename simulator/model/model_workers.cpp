@@ -61,7 +61,9 @@ void ModelWorkers::request_chunks(std::uint32_t thief_worker_count) {
 std::uint64_t ModelWorkers::get_pending_size() const {
   std::uint64_t size = chunk_pool_.get_available_size();
   for (const Worker& worker : workers_) {
-    size += worker.bag ? std::bit_width(get_remaining_range(worker).get_size()) : 0;
+    size += worker.bag
+                ? std::bit_width(get_remaining_range(worker).get_size()) + context_->workload->padding_size
+                : 0;
   }
   return size;
 }

@@ -13,6 +13,9 @@ struct StealRequest {
   /// 0 if the sender needs the work. Otherwise it relays the demand of a node that is this many lifelines
   /// away.
   std::uint8_t hop_count = 0;
+  // Loads are values of Workers::get_pending_size.
+  std::uint64_t thief_load = 0;
+  std::uint64_t min_victim_load = 0;  ///< A victim with less refuses at once.
 };
 
 /// Asks for available chunks whose priority is lower than `priority`. Only a transfer answers it.
@@ -25,6 +28,7 @@ struct EarlierChunkRequest {
 struct StealRefusal {
   static constexpr MessageType type = MessageType::steal_refusal;
   static constexpr Lane lane = Lane::control;
+  std::uint64_t victim_load = 0;
 };
 
 /// How long a victim keeps a random request before it refuses it.

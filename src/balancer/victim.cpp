@@ -6,15 +6,20 @@ namespace {
 /// Workers that can split their bags have done so by then, even during a long task.
 constexpr Duration relay_delay = std::chrono::milliseconds(15);
 
+/// A thief gets this part of the difference of the loads. With a half, victims soon run short in turn.
+constexpr std::uint64_t share_divisor = 3;
+
 }  // namespace
 
-Victim::Victim(MemberContext& context, Messenger& messenger, TaskService& tasks, Workers& workers)
-    : context_(context), messenger_(messenger), tasks_(tasks), workers_(workers) {
+Victim::Victim(MemberContext& context, Messenger& messenger, TaskService& tasks, Workers& workers,
+               Thief& thief)
+    : context_(context), messenger_(messenger), tasks_(tasks), workers_(workers), own_thief_(thief) {
   messenger.register_handler(this, &Victim::on_steal_request);
   messenger.register_handler(this, &Victim::on_earlier_chunk_request);
 }
 
 void Victim::on_view() {
+  requested_worker_count_.reset();
   std::erase_if(thieves_, [&](const WaitingThief& thief) {
     const Member* member = context_.get_view().find_member(thief.node);
     return member == nullptr || member->task_shard != thief.shard;
@@ -36,17 +41,20 @@ void Victim::on_steal_request(const Sender& sender, const StealRequest& request)
         thief,
         {.node = sender.id, .shard = member->task_shard, .worker_count = member->process.worker_count});
   }
+  own_thief_.record_request(sender.id);
   thief->hop_count = request.hop_count;
+  thief->load = request.thief_load;
   if (request.is_lifeline) {
     thief->relay_time = std::min(thief->relay_time, context_.get_time() + relay_delay);
   } else {
     thief->refusal_time = context_.get_time() + refusal_timeout;
+    thief->min_victim_load = request.min_victim_load;
   }
 }
 
 void Victim::on_earlier_chunk_request(const Sender& sender, const EarlierChunkRequest& request) {
   const Member* member = context_.get_view().find_member(sender.id);
-  if (member == nullptr || !member->is_working() || !tasks_.is_working() || tasks_.is_staging()) {
+  if (member == nullptr || !member->is_working() || !tasks_.is_working() || tasks_.has_pending_checkpoint()) {
     return;
   }
   if (std::vector<ChunkId> chunks = list_ids(workers_.withdraw_earlier_chunks(request.priority));
@@ -75,37 +83,47 @@ std::optional<std::uint8_t> Victim::find_unserved_hop_count() {
   return hop_count;
 }
 
-void Victim::poll(Duration steal_latency) {
+void Victim::poll() {
   if (!thieves_.empty()) {
+    const std::uint64_t pending_size = workers_.get_pending_size();
+    refuse_requests(pending_size, [&](const WaitingThief& thief) {
+      return thief.relay_time == never && pending_size < thief.min_victim_load;
+    });
     const WorkerLoad load = workers_.get_load();
-    if (!tasks_.is_working() || tasks_.is_staging() || load.available_chunk_count == 0) {
+    const bool can_send = tasks_.can_send_chunks();
+    if (!can_send || load.available_chunk_count == 0 || thieves_.empty()) {
       serve_time_ = never;
     } else {
       // The first chunk is a part of one worker's bag. With the other workers' parts, the thief needs fewer
       // steals.
-      serve_time_ =
-          std::min(serve_time_, context_.get_time() + std::min(steal_latency / 4, refusal_timeout / 2));
+      const Duration collection_time = std::min(own_thief_.get_steal_latency() / 4, refusal_timeout / 2);
+      serve_time_ = std::min(serve_time_, context_.get_time() + collection_time);
       if (load.available_chunk_count >= std::min(count_waiting_workers(), load.busy_worker_count) ||
           context_.is_due(serve_time_)) {
-        serve_thieves();
+        serve_thieves(pending_size);
       }
     }
-    end_random_requests(!tasks_.is_working() || load.needs_work);
+    refuse_requests(pending_size, [&](const WaitingThief& thief) {
+      return !can_send || load.needs_work || (serve_time_ == never && context_.is_due(thief.refusal_time));
+    });
   }
   const std::uint32_t waiting_worker_count = tasks_.is_working() ? count_waiting_workers() : 0;
-  if (std::exchange(requested_worker_count_, waiting_worker_count) != waiting_worker_count) {
+  if (requested_worker_count_ != waiting_worker_count) {
+    requested_worker_count_ = waiting_worker_count;
     workers_.request_chunks(waiting_worker_count);
   }
 }
 
-void Victim::serve_thieves() {
+void Victim::serve_thieves(std::uint64_t pending_size) {
   serve_time_ = never;
   std::ranges::stable_sort(thieves_, {}, &WaitingThief::hop_count);
-  std::vector<Transfer> transfers;
+  std::vector<StolenChunks> transfers;
   std::uint32_t waiting_worker_count = count_waiting_workers();
   for (const WaitingThief& thief : thieves_) {
-    std::vector<ChunkId> chunks =
-        list_ids(workers_.withdraw_chunks({thief.worker_count, waiting_worker_count}));
+    const std::uint64_t surplus = pending_size - std::min(pending_size, thief.load);
+    std::vector<Chunk> chunks = workers_.withdraw_chunks({.thief_worker_count = thief.worker_count,
+                                                          .waiting_worker_count = waiting_worker_count,
+                                                          .target_size = surplus / share_divisor});
     if (chunks.empty()) {
       break;
     }
@@ -115,16 +133,16 @@ void Victim::serve_thieves() {
   if (!transfers.empty()) {
     thieves_.erase(thieves_.begin(), thieves_.begin() + std::ssize(transfers));
     transfer_count_ += transfers.size();
-    tasks_.submit_checkpoint(std::move(transfers), Urgency::immediate);
+    tasks_.send_chunks(std::move(transfers), pending_size);
   }
 }
 
-void Victim::end_random_requests(bool must_refuse) {
+template <typename Predicate>
+void Victim::refuse_requests(std::uint64_t pending_size, const Predicate& must_refuse) {
   for (WaitingThief& thief : thieves_) {
-    if (thief.refusal_time != never &&
-        (must_refuse || (serve_time_ == never && context_.is_due(thief.refusal_time)))) {
+    if (thief.refusal_time != never && must_refuse(thief)) {
       thief.refusal_time = never;
-      messenger_.send(thief.node, StealRefusal{});
+      messenger_.send(thief.node, StealRefusal{.victim_load = pending_size});
     }
   }
   std::erase_if(thieves_, [](const WaitingThief& thief) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "balancer/messages.hpp"
+#include "balancer/thief.hpp"
 #include "membership/messenger.hpp"
 #include "tasks/task_service.hpp"
 
@@ -12,12 +13,11 @@ namespace lifeline::detail {
 /// Serves the steal requests of other nodes from this node's workers.
 class Victim {
  public:
-  Victim(MemberContext& context, Messenger& messenger, TaskService& tasks, Workers& workers);
+  Victim(MemberContext& context, Messenger& messenger, TaskService& tasks, Workers& workers, Thief& thief);
 
   void on_view();
 
-  /// `steal_latency` scales the time for which chunks are collected for one transfer.
-  void poll(Duration steal_latency);
+  void poll();
 
   /// If a lifeline request has waited long for this node's workers, returns the lowest hop count of those.
   [[nodiscard]] std::optional<std::uint8_t> find_unserved_hop_count();
@@ -31,23 +31,28 @@ class Victim {
     ShardId shard = ShardId::none;
     std::uint32_t worker_count = 0;
     std::uint8_t hop_count = 0;
+    std::uint64_t load = 0;             ///< As in its latest request.
+    std::uint64_t min_victim_load = 0;  ///< Of its random request.
     Time relay_time = never;  ///< While a lifeline request is unanswered, the time from which it is relayed.
     Time refusal_time = never;  ///< While a random request is unanswered, the time at which it lapses.
   };
 
   void on_steal_request(const Sender& sender, const StealRequest& request);
   void on_earlier_chunk_request(const Sender& sender, const EarlierChunkRequest& request);
-  void serve_thieves();
-  void end_random_requests(bool must_refuse);
+  void serve_thieves(std::uint64_t pending_size);
+  template <typename Predicate>
+  void refuse_requests(std::uint64_t pending_size, const Predicate& must_refuse);
   [[nodiscard]] std::uint32_t count_waiting_workers() const;
 
   MemberContext& context_;
   Messenger& messenger_;
   TaskService& tasks_;
   Workers& workers_;
+  Thief& own_thief_;
   std::vector<WaitingThief> thieves_;  ///< Within one hop count, in order of arrival.
   Time serve_time_ = never;            ///< While chunks are collected for the thieves, the time to stop that.
-  std::uint32_t requested_worker_count_ = 0;
+  /// The argument of Workers::request_chunks. Empty if a reset of the workers may have cancelled it.
+  std::optional<std::uint32_t> requested_worker_count_;
   std::uint64_t request_count_ = 0;
   std::uint64_t transfer_count_ = 0;
 };

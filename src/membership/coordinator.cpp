@@ -69,6 +69,10 @@ void Coordinator::on_view() {
     const ShardConfig* shard = view.find_shard(loaded.shard);
     return shard == nullptr || shard->loader != loaded.loader;
   });
+  std::erase_if(requests_.rollbacks, [&](const auto& entry) {
+    const ShardConfig* shard = view.find_shard(entry.first);
+    return shard == nullptr || shard->term != entry.second;
+  });
   std::erase_if(requests_.deletions, [&](const auto& entry) { return view.is_shard_deleted(entry.first); });
   completes_phase_ = false;
   next_phase_.reset();
@@ -134,6 +138,10 @@ void Coordinator::on_report(Report report) {
   }
   for (const auto& [shard, usage] : report.shard_usages) {
     requests_.shard_usages[shard] = usage;
+  }
+  for (const auto& [shard, term] : report.rollbacks) {
+    needs_plan_ |= term > requests_.rollbacks[shard];
+    requests_.rollbacks[shard] = std::max(requests_.rollbacks[shard], term);
   }
   needs_plan_ |= report.needs_object_pool && !std::exchange(requests_.needs_object_pool, true);
   needs_plan_ |= report.needs_key_pool && !std::exchange(requests_.needs_key_pool, true);

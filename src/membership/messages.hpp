@@ -161,6 +161,7 @@ struct Report {
   std::vector<LoadedShard> loaded_shards;
   std::vector<SealedShard> sealed_shards;
   std::map<ShardId, ShardUsage> shard_usages;
+  std::map<ShardId, Epoch> rollbacks;  ///< See ViewRequests.
   bool needs_object_pool = false;
   bool needs_key_pool = false;
   std::vector<NodeId> object_homes;  ///< Members that a creator of objects has chosen.

@@ -56,6 +56,9 @@ void Reporter::relay_report(Report report) {
   append_elements(batch_.object_homes, report.object_homes);
   append_elements(batch_.sealed_shards, report.sealed_shards);
   batch_.shard_usages.merge(report.shard_usages);
+  for (const auto& [shard, term] : report.rollbacks) {
+    batch_.rollbacks[shard] = std::max(batch_.rollbacks[shard], term);
+  }
   batch_.needs_object_pool |= report.needs_object_pool;
   batch_.needs_key_pool |= report.needs_key_pool;
   batch_.undecided_epoch = std::max(batch_.undecided_epoch, report.undecided_epoch);

@@ -28,6 +28,8 @@ struct ViewRequests {
   std::set<NodeId> retained_leavers;
   std::set<Promotion> promotions;
   std::set<LoadedShard> loaded_shards;
+  /// Task shards whose owners must roll back (R39), each with the term that is to end.
+  std::map<ShardId, Epoch> rollbacks;
   std::map<ShardId, ShardTotals> deletions;  ///< Retiring shards that are empty for good (R15).
   /// Suspects that do not answer the coordinator either. Empty unless a recent joiner may be waiting for
   /// them. They can be healthy, so no replica set may shrink because of them.

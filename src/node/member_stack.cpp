@@ -61,9 +61,10 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
                [this] { return snapshots_.get_marker().permits_client_reply(); }),
       flusher_(context_, replication_, objects_),
       keys_(context_, messenger_, membership_.get_detector(), replication_, workers_),
-      tasks_(context_, replication_, replicas, workers_, solutions_, objects_, phase_values_, keys_),
-      thief_(context_, messenger_, tasks_, workers_),
-      victim_(context_, messenger_, tasks_, workers_),
+      tasks_(context_, messenger_, replication_, replicas, workers_, solutions_, objects_, phase_values_,
+             keys_),
+      thief_(context_, messenger_, workers_),
+      victim_(context_, messenger_, tasks_, workers_, thief_),
       termination_(context_, messenger_, membership_.get_detector(), membership_.get_coordinator(),
                    replication_, tasks_, solutions_, values_, phase_values_, *dependencies.application),
       deleter_(context_, messenger_, membership_.get_coordinator(), replication_, tasks_),
@@ -180,10 +181,14 @@ void MemberStack::poll_layers(Report report) {
   }
   replication_.process_commits();
   phase_values_.poll();
-  const std::vector<ShardId> sources = tasks_.poll();
-  received_transfer_count_ += std::ranges::count_if(sources, [](ShardId id) { return id != ShardId::none; });
-  victim_.poll(thief_.get_steal_latency());
-  thief_.poll(sources, victim_.find_unserved_hop_count());
+  const std::vector<Supply> supplies = tasks_.poll(report);
+  victim_.poll();
+  if (tasks_.is_working()) {
+    thief_.poll(supplies, victim_.find_unserved_hop_count());
+    if (thief_.has_given_up()) {
+      tasks_.release_entries();  // The waves that end a phase wait for them.
+    }
+  }
   keys_.poll(report);
   solutions_.poll(report);
   flusher_.poll();
@@ -263,7 +268,7 @@ NodeStatus MemberStack::get_status() const {
           .best_bound = objects_.get_home().get_display_value(),
           .steal_request_count = victim_.get_request_count(),
           .sent_transfer_count = victim_.get_transfer_count(),
-          .received_transfer_count = received_transfer_count_,
+          .received_transfer_count = tasks_.get_received_transfer_count(),
           .load = workers_.get_load(),
           .oldest_task_age = workers_.get_oldest_task_age(),
           .unpublished_worker_ns = tasks_.get_unpublished_worker_ns(),

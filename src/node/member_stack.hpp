@@ -101,7 +101,6 @@ class MemberStack {
   Time finish_deadline_ = never;
   std::optional<Straggler> straggler_;  ///< This node.
   bool has_leave_command_ = false;
-  std::uint64_t received_transfer_count_ = 0;
 };
 
 }  // namespace lifeline::detail

@@ -68,11 +68,19 @@ class ReplicaCapture final : public CopyableCapture<ReplicaCapture> {
   NestedCapture machine_;
 };
 
+std::uint64_t find_count(const std::map<ShardId, std::uint64_t>& counts, ShardId peer) {
+  const auto entry = counts.find(peer);
+  return entry == counts.end() ? 0 : entry->second;
+}
+
 }  // namespace
 
 std::uint64_t ChannelState::get_received_count(ShardId source) const {
-  const auto entry = received_counts.find(source);
-  return entry == received_counts.end() ? 0 : entry->second;
+  return find_count(received_counts, source);
+}
+
+std::uint64_t ChannelState::get_sent_count(ShardId target) const {
+  return find_count(sent_counts, target);
 }
 
 void Replica::append_entry(LogEntry entry) {

@@ -24,6 +24,7 @@ struct ChannelState {
   std::map<ShardId, std::deque<OutboxItem>> outboxes;  ///< Unacknowledged items. No outbox is empty.
 
   [[nodiscard]] std::uint64_t get_received_count(ShardId source) const;
+  [[nodiscard]] std::uint64_t get_sent_count(ShardId target) const;
 };
 
 /// What the splits of pool shards have changed in a replica.

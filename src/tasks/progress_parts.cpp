@@ -27,15 +27,19 @@ std::vector<Chunk> take_piece(std::vector<Chunk>& chunks) {
   return piece;
 }
 
-ProgressSplitter::ProgressSplitter(const Progress& progress)
-    : remaining_size_(count_bytes(progress.added_chunks)) {
+std::size_t count_stageable_bytes(const Progress& progress) {
+  std::size_t size = count_bytes(progress.added_chunks);
   for (const Bytes& delta : progress.result_deltas) {
-    remaining_size_ += delta.size();
+    size += delta.size();
   }
   for (const Bytes& batch : progress.deferred_updates) {
-    remaining_size_ += batch.size();
+    size += batch.size();
   }
+  return size;
 }
+
+ProgressSplitter::ProgressSplitter(const Progress& progress)
+    : remaining_size_(count_stageable_bytes(progress)) {}
 
 bool ProgressSplitter::has_next_part() const {
   return remaining_size_ > max_unstaged_size || delta_offset_ > 0;

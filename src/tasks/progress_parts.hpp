@@ -20,6 +20,9 @@ struct ProgressPart {
 /// Removes chunks from the back of `chunks` until they fill one piece, and returns them.
 std::vector<Chunk> take_piece(std::vector<Chunk>& chunks);
 
+/// Returns the size of the chunks, result deltas and deferred updates of `progress`.
+std::size_t count_stageable_bytes(const Progress& progress);
+
 /// Moves the chunks, result deltas and deferred updates of a Progress into parts, until the rest is small
 /// enough for one entry.
 class ProgressSplitter {

@@ -21,12 +21,16 @@ constexpr Duration confirmation_burst_duration = std::chrono::seconds(1);
 /// No further part of a checkpoint is staged while this many bytes are uncommitted.
 constexpr std::size_t staging_window_size = 8 * piece_bytes;
 
+/// A node with this many pending checkpoints serves no thief.
+constexpr std::size_t max_pending_checkpoint_count = 256;
+
 }  // namespace
 
-TaskService::TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas,
-                         Workers& workers, const SolutionService& solutions, const ObjectService& objects,
-                         PhaseValues& phase_values, SpawnTracker& spawns)
+TaskService::TaskService(MemberContext& context, Messenger& messenger, Replication& replication,
+                         ReplicaStore& replicas, Workers& workers, const SolutionService& solutions,
+                         const ObjectService& objects, PhaseValues& phase_values, SpawnTracker& spawns)
     : context_(context),
+      messenger_(messenger),
       replication_(replication),
       replicas_(replicas),
       workers_(workers),
@@ -34,7 +38,9 @@ TaskService::TaskService(MemberContext& context, Replication& replication, Repli
       objects_(objects),
       phase_values_(phase_values),
       spawns_(spawns),
-      drainer_(context, replication) {
+      drainer_(context, replication),
+      speculation_(context) {
+  messenger.register_handler(this, &TaskService::on_speculative_transfer);
   workers_.reset(context_.draw_number());
 }
 
@@ -45,9 +51,12 @@ TaskService::~TaskService() {
 void TaskService::on_view() {
   const View& view = context_.get_view();
   const ShardId own_shard = view.find_member(context_.get_self())->task_shard;
-  if (own_shard != own_shard_ || view.has_ended()) {
+  const Epoch own_term = own_shard == ShardId::none ? 0 : view.get_shard(own_shard).term;
+  if (own_shard != own_shard_ || own_term != own_term_ || view.has_ended()) {
     deactivate_shard();
   }
+  own_term_ = own_term;
+  speculation_.on_view();
   own_shard_ = view.has_ended() ? ShardId::none : own_shard;
   if (active_ != nullptr && phase_index_ != view.phase.index) {
     begin_worker_phase(phase_values_.find_phase());
@@ -81,7 +90,8 @@ void TaskService::deactivate_shard() {
     return;
   }
   is_phase_begun_ = false;
-  pending_checkpoint_.reset();
+  pending_checkpoints_.clear();
+  speculation_.clear();
   unpublished_worker_ns_ = 0;
   if (const auto entry = replicas_.find(own_shard_); entry != replicas_.end()) {
     static_cast<TaskMachine&>(entry->second->get_machine()).set_arrival_recording(false);
@@ -89,7 +99,7 @@ void TaskService::deactivate_shard() {
   workers_.reset(context_.draw_number());
 }
 
-std::vector<ShardId> TaskService::poll() {
+std::vector<Supply> TaskService::poll(Report& report) {
   if (active_ == nullptr && !is_stopping_) {
     if (Primary* primary = replication_.find_serving_primary(own_shard_)) {
       activate_shard(*primary);
@@ -100,16 +110,15 @@ std::vector<ShardId> TaskService::poll() {
     const bool has_chunks = !get_task_machine(*active_).get_chunks().empty();
     begin_worker_phase(has_chunks ? phase_values_.poll_phase() : phase_values_.find_phase());
   }
-  std::vector<ShardId> sources;
   if (is_phase_begun_) {
-    for (Arrival& arrival : get_task_machine(*active_).take_arrivals()) {
-      sources.push_back(arrival.source);
-      has_transfer_in_phase_ |= arrival.source != ShardId::none;
-      workers_.add_chunks(std::move(arrival.chunks));
-    }
-    append_pending_checkpoint();
-    if (!is_staging()) {
+    receive_arrivals();
+    append_pending_checkpoints();
+    if (!has_pending_checkpoint()) {
       poll_checkpoint();
+    }
+    if (speculation_.poll_rollback()) {
+      context_.trace_branch("rollback_requested");
+      report.rollbacks[own_shard_] = own_term_;
     }
     if (is_stopping_) {
       release_entries();
@@ -117,7 +126,34 @@ std::vector<ShardId> TaskService::poll() {
     }
   }
   drainer_.poll(is_working() ? active_ : nullptr);
-  return sources;
+  return std::exchange(supplies_, {});
+}
+
+void TaskService::on_speculative_transfer(const Sender& sender, SpeculativeTransfer transfer) {
+  if (!is_working()) {
+    return;
+  }
+  const Supply supply{.sender = sender.id, .sender_load = transfer.sender_load};
+  if (std::vector<Chunk> chunks =
+          speculation_.accept_transfer(sender.id, std::move(transfer), active_->get_replica().get_channels());
+      !chunks.empty()) {
+    has_transfer_in_phase_ = true;
+    supplies_.push_back(supply);
+    workers_.add_chunks(std::move(chunks));
+  }
+}
+
+void TaskService::receive_arrivals() {
+  for (Arrival& arrival : get_task_machine(*active_).take_arrivals()) {
+    has_transfer_in_phase_ |= arrival.source != ShardId::none;
+    received_transfer_count_ += arrival.source != ShardId::none ? 1 : 0;
+    speculation_.confirm_chunks(arrival.chunks);
+    if (!arrival.chunks.empty()) {
+      const ShardConfig* source = context_.get_view().find_shard(arrival.source);
+      supplies_.push_back({.sender = source == nullptr ? NodeId::none : source->owner});
+      workers_.add_chunks(std::move(arrival.chunks));
+    }
+  }
 }
 
 bool TaskService::must_add_root_chunk(const Primary& primary) const {
@@ -135,7 +171,7 @@ void TaskService::start_phase() {
 void TaskService::poll_checkpoint() {
   if (get_task_machine(*active_).get_chunks().empty()) {
     publication_time_ = checkpoint_deadline_ = never;
-    has_final_checkpoint_ = is_stopping_;
+    has_final_checkpoint_ = is_stopping_ && !speculation_.has_unconfirmed_chunks();
     return;
   }
   const WorkerLoad load = workers_.get_load();
@@ -181,7 +217,8 @@ void TaskService::poll_finishing_workers(const WorkerLoad& load) {
   std::vector<Transfer> transfers;
   if (load.available_chunk_count > 0 && view.find_member(context_.get_self())->is_leaving &&
       !view.slots.empty()) {
-    if (std::vector<ChunkId> chunks = workers_.withdraw_chunks(all_chunks_weight, all_chunks_weight);
+    if (std::vector<ChunkId> chunks =
+            list_ids(workers_.withdraw_chunks({all_chunks_weight, all_chunks_weight}));
         !chunks.empty()) {
       context_.trace_branch("finishing_leaver_drained");
       transfers.push_back({.target = drainer_.choose_target(nullptr), .chunks = std::move(chunks)});
@@ -207,6 +244,42 @@ bool TaskService::is_confirmation_due() {
 }
 
 void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urgency) {
+  check_invariant(!has_pending_checkpoint(), "only steals queue behind a pending checkpoint");
+  collect_checkpoint(std::move(transfers), urgency);
+  append_pending_checkpoints();
+}
+
+bool TaskService::can_send_chunks() const {
+  return is_working() && pending_checkpoints_.size() < max_pending_checkpoint_count &&
+         context_.get_time() < speculation_.get_relay_deadline();
+}
+
+void TaskService::send_chunks(std::vector<StolenChunks> transfers, std::uint64_t load) {
+  std::vector<Transfer> committed_transfers;
+  committed_transfers.reserve(transfers.size());
+  for (const StolenChunks& transfer : transfers) {
+    committed_transfers.push_back({.target = transfer.target, .chunks = list_ids(transfer.chunks)});
+  }
+  collect_checkpoint(std::move(committed_transfers), Urgency::immediate).is_sent_speculatively = true;
+  std::uint64_t byte_count = 0;
+  for (const PendingCheckpoint& pending : pending_checkpoints_) {
+    byte_count += pending.byte_count;
+  }
+  speculation_.record_checkpoint(byte_count);
+  for (StolenChunks& transfer : transfers) {
+    messenger_.send(context_.get_view().get_shard(transfer.target).owner,
+                    SpeculativeTransfer{
+                        .source = {.shard = own_shard_, .term = own_term_},
+                        .sent_count = active_->get_replica().get_channels().get_sent_count(transfer.target),
+                        .relay_duration = speculation_.get_relay_deadline() - context_.get_time(),
+                        .sender_load = load,
+                        .chunks = std::move(transfer.chunks)});
+  }
+  append_pending_checkpoints();
+}
+
+TaskService::PendingCheckpoint& TaskService::collect_checkpoint(std::vector<Transfer> transfers,
+                                                                Urgency urgency) {
   for (const Transfer& transfer : transfers) {
     check_invariant(!context_.get_view().get_shard(transfer.target).is_retiring(),
                     "no transfer to a retiring shard starts");
@@ -220,23 +293,23 @@ void TaskService::submit_checkpoint(std::vector<Transfer> transfers, Urgency urg
                                           std::exchange(checkpoint.progress.deferred_updates, {}));
   own_statistics_.merge(checkpoint.progress.statistics);
   checkpoint.progress.statistics.merge(std::exchange(idle_statistics_, {}));
-  check_invariant(!is_staging(), "checkpoints are appended one at a time");
   const SpawnTracker::Ticket spawn_ticket = spawns_.collect_records();
   checkpoint.has_spawned_keys = std::exchange(spawn_ticket_, spawn_ticket) != spawn_ticket;
-  pending_checkpoint_ = {.checkpoint = std::move(checkpoint),
-                         .urgency = urgency,
-                         .collection_time = context_.get_time(),
-                         .spawn_ticket = spawn_ticket,
-                         .pending_deltas = workers_.take_pending_deltas(),
-                         .pending_updates = std::move(pending_updates)};
-  append_pending_checkpoint();
+  const std::size_t byte_count = count_stageable_bytes(checkpoint.progress);
+  return pending_checkpoints_.emplace_back(PendingCheckpoint{.checkpoint = std::move(checkpoint),
+                                                             .urgency = urgency,
+                                                             .collection_time = context_.get_time(),
+                                                             .spawn_ticket = spawn_ticket,
+                                                             .speculation_ticket = speculation_.get_ticket(),
+                                                             .byte_count = byte_count,
+                                                             .pending_deltas = workers_.take_pending_deltas(),
+                                                             .pending_updates = std::move(pending_updates)});
 }
 
 std::vector<ShardId> TaskService::list_pending_targets() const {
   std::vector<ShardId> targets;
-  if (pending_checkpoint_) {
-    std::ranges::transform(pending_checkpoint_->checkpoint.transfers, std::back_inserter(targets),
-                           &Transfer::target);
+  for (const PendingCheckpoint& pending : pending_checkpoints_) {
+    std::ranges::transform(pending.checkpoint.transfers, std::back_inserter(targets), &Transfer::target);
   }
   return targets;
 }
@@ -269,40 +342,53 @@ bool TaskService::prepare_splitter(PendingCheckpoint& pending) {
   return true;
 }
 
-void TaskService::append_pending_checkpoint() {
-  if (!pending_checkpoint_ || !spawns_.is_acknowledged(pending_checkpoint_->spawn_ticket) ||
-      !context_.retry_unless_ready(prepare_splitter(*pending_checkpoint_))) {
-    return;
+void TaskService::append_pending_checkpoints() {
+  while (has_pending_checkpoint() && append_checkpoint(pending_checkpoints_.front())) {
+    pending_checkpoints_.pop_front();
   }
-  auto& [checkpoint, urgency, collection_time, spawn_ticket, pending_deltas, pending_updates, splitter,
-         staged_part_count] = *pending_checkpoint_;
+}
+
+bool TaskService::append_checkpoint(PendingCheckpoint& pending) {
+  if (!speculation_.is_confirmed(pending.speculation_ticket)) {  // R38
+    context_.trace_branch("checkpoint_awaits_delivery");
+    return false;
+  }
+  if (!spawns_.is_acknowledged(pending.spawn_ticket) ||
+      !context_.retry_unless_ready(prepare_splitter(pending))) {
+    return false;
+  }
   const Replica& replica = active_->get_replica();
-  while (splitter->has_next_part()) {
+  while (pending.splitter->has_next_part()) {
     if (replica.count_bytes_between(replica.get_commit_index(), replica.get_last_index()) >=
         staging_window_size) {
-      return;
+      return false;
     }
     context_.trace_branch("checkpoint_part_staged");
     submit_command(*active_,
-                   {.staging = Staging{staged_part_count++, splitter->take_part(checkpoint.progress)}},
+                   {.staging = Staging{pending.staged_part_count++,
+                                       pending.splitter->take_part(pending.checkpoint.progress)}},
                    Urgency::immediate);
   }
-  checkpoint.staging = {.preceding_part_count = staged_part_count};
-  submit_command(*active_, std::move(checkpoint), urgency);
-  if (staged_part_count > 0 && publication_time_ != never) {
+  pending.checkpoint.staging = {.preceding_part_count = pending.staged_part_count};
+  submit_command(*active_, std::move(pending.checkpoint), pending.urgency);
+  if (pending.staged_part_count > 0 && publication_time_ != never) {
     // A crash repeats the work of an interval plus that of the next commit, so a slow one shortens the
     // interval.
     const Duration interval = context_.get_settings().checkpoint_interval;
-    const Duration staging_duration = context_.get_time() - collection_time;
-    publication_time_ =
-        std::min(publication_time_, collection_time + std::max(interval - staging_duration, interval / 2));
+    const Duration staging_duration = context_.get_time() - pending.collection_time;
+    publication_time_ = std::min(
+        publication_time_, pending.collection_time + std::max(interval - staging_duration, interval / 2));
   }
-  pending_checkpoint_.reset();
   active_->call_after_commit([this, statistics = get_task_machine(*active_).get_summary().totals.statistics,
-                              unpublished_ns = own_statistics_.get_remainder_ns()] {
+                              unpublished_ns = own_statistics_.get_remainder_ns(),
+                              is_sent_speculatively = pending.is_sent_speculatively] {
     committed_statistics_ = statistics;
     unpublished_worker_ns_ = active_ == nullptr ? 0 : unpublished_ns;
+    if (is_sent_speculatively && active_ != nullptr) {
+      speculation_.record_commit();
+    }
   });
+  return true;
 }
 
 void TaskService::submit_command(Primary& primary, Checkpoint checkpoint, Urgency urgency) {
@@ -317,11 +403,15 @@ void TaskService::stop_workers() {
 }
 
 bool TaskService::is_final_checkpoint_committed() const {
-  return !is_phase_begun_ || (has_final_checkpoint_ && !is_staging() && active_->is_fully_committed());
+  return !is_phase_begun_ ||
+         (has_final_checkpoint_ && !has_pending_checkpoint() && active_->is_fully_committed());
 }
 
 bool TaskService::is_shard_idle(const Primary& primary) const {
   const TaskMachine& machine = get_task_machine(primary);
+  if (&primary == active_ && (has_pending_checkpoint() || speculation_.has_unconfirmed_chunks())) {
+    return false;
+  }
   // R9: before its root chunk is added, a phase only looks complete.
   return machine.get_chunks().empty() && primary.is_fully_committed() &&
          primary.get_replica().get_channels().outboxes.empty() && !must_add_root_chunk(primary) &&

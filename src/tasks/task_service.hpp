@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "tasks/shard_drainer.hpp"
 #include "tasks/solution_service.hpp"
 #include "tasks/spawn_tracker.hpp"
+#include "tasks/speculation.hpp"
 #include "tasks/task_machine.hpp"
 #include "tasks/workers.hpp"
 
@@ -25,33 +27,50 @@ struct IdleSummary {
   std::optional<std::string> provisional_read;  ///< From ObjectStore::describe_provisional_read.
 };
 
+/// Chunks that the workers have received.
+struct Supply {
+  NodeId sender = NodeId::none;  ///< `none` if they come from a shard without an owner, or start a phase.
+  std::optional<std::uint64_t> sender_load;  ///< From a SpeculativeTransfer.
+};
+
+/// Chunks that were withdrawn from the workers for the owner of `target`.
+struct StolenChunks {
+  ShardId target = ShardId::none;
+  std::vector<Chunk> chunks;
+};
+
 /// Connects this node's workers to its active task shard, and drains the shards that have no owner.
 class TaskService {
  public:
-  TaskService(MemberContext& context, Replication& replication, ReplicaStore& replicas, Workers& workers,
-              const SolutionService& solutions, const ObjectService& objects, PhaseValues& phase_values,
-              SpawnTracker& spawns);
+  TaskService(MemberContext& context, Messenger& messenger, Replication& replication, ReplicaStore& replicas,
+              Workers& workers, const SolutionService& solutions, const ObjectService& objects,
+              PhaseValues& phase_values, SpawnTracker& spawns);
   ~TaskService();
   TaskService(const TaskService&) = delete;
   TaskService& operator=(const TaskService&) = delete;
 
   void on_view();
 
-  /// Returns the shards from which the workers have received chunks since the last call.
-  std::vector<ShardId> poll();
+  /// Returns what the workers have received since the last call.
+  std::vector<Supply> poll(Report& report);
 
   /// Whether the workers run and can exchange chunks with other nodes.
   [[nodiscard]] bool is_working() const { return is_phase_begun_ && !is_stopping_; }
 
-  /// Whether a checkpoint waits for its key records, or is large and still being appended to the log.
-  [[nodiscard]] bool is_staging() const { return pending_checkpoint_.has_value(); }
+  /// Whether a checkpoint is not yet in the log: it is large, or waits for key records or speculative chunks.
+  [[nodiscard]] bool has_pending_checkpoint() const { return !pending_checkpoints_.empty(); }
 
-  /// Returns the shards for which that checkpoint has transfers.
+  /// Returns the shards for which those checkpoints have transfers.
   [[nodiscard]] std::vector<ShardId> list_pending_targets() const;
 
   /// Commits the workers' progress together with `transfers` of chunks that were just withdrawn from them.
-  /// Requires !is_staging().
+  /// Requires !has_pending_checkpoint().
   void submit_checkpoint(std::vector<Transfer> transfers, Urgency urgency);
+
+  /// Like submit_checkpoint(), but the thieves also get their chunks at once. Requires can_send_chunks().
+  /// `load` is the workers' pending size before the withdrawal.
+  void send_chunks(std::vector<StolenChunks> transfers, std::uint64_t load);
+  [[nodiscard]] bool can_send_chunks() const;
 
   /// Replicates the deferred entries of the active shard now. Requires an active shard.
   void release_entries() { active_->release_entries(); }
@@ -67,6 +86,7 @@ class TaskService {
   /// Returns nothing unless every task shard of which this node is primary is idle and fully committed.
   std::optional<IdleSummary> summarize_if_idle(bool includes_results);
 
+  [[nodiscard]] std::uint64_t get_received_transfer_count() const { return received_transfer_count_; }
   [[nodiscard]] const WorkStatistics& get_own_statistics() const { return own_statistics_; }
   [[nodiscard]] std::vector<std::pair<ShardId, WorkStatistics>> get_committed_statistics() const;
 
@@ -80,14 +100,21 @@ class TaskService {
     Urgency urgency = Urgency::immediate;
     Time collection_time{};
     SpawnTracker::Ticket spawn_ticket = 0;
+    Speculation::Ticket speculation_ticket = 0;
+    bool is_sent_speculatively = false;
+    std::size_t byte_count = 0;  ///< Of its chunks and deltas at the collection.
     PendingValue<std::vector<Bytes>> pending_deltas;
     PendingValue<std::vector<Bytes>> pending_updates;
     std::optional<ProgressSplitter> splitter;  ///< Set once the checkpoint has all its deltas.
     std::uint64_t staged_part_count = 0;
   };
 
-  /// Appends as much of `pending_checkpoint_` as the backups keep up with.
-  void append_pending_checkpoint();
+  void on_speculative_transfer(const Sender& sender, SpeculativeTransfer transfer);
+  void receive_arrivals();
+  PendingCheckpoint& collect_checkpoint(std::vector<Transfer> transfers, Urgency urgency);
+  void append_pending_checkpoints();
+  /// Appends as much of `pending` as the backups keep up with. Returns whether that was all.
+  bool append_checkpoint(PendingCheckpoint& pending);
   bool prepare_splitter(PendingCheckpoint& pending);
   void activate_shard(Primary& primary);
   void deactivate_shard();
@@ -102,6 +129,7 @@ class TaskService {
   void submit_command(Primary& primary, Checkpoint checkpoint, Urgency urgency);
 
   MemberContext& context_;
+  Messenger& messenger_;
   Replication& replication_;
   ReplicaStore& replicas_;
   Workers& workers_;
@@ -111,9 +139,13 @@ class TaskService {
   SpawnTracker& spawns_;
   SpawnTracker::Ticket spawn_ticket_ = 0;  ///< Of the latest checkpoint.
   ShardDrainer drainer_;
+  Speculation speculation_;
   ShardId own_shard_ = ShardId::none;
+  Epoch own_term_ = 0;
   Primary* active_ = nullptr;  ///< The primary of `own_shard_`, once it serves on this node.
-  std::optional<PendingCheckpoint> pending_checkpoint_;
+  std::deque<PendingCheckpoint> pending_checkpoints_;  ///< In the order of their collection.
+  std::vector<Supply> supplies_;
+  std::uint64_t received_transfer_count_ = 0;
   std::uint64_t phase_index_ = 0;
   bool is_phase_begun_ = false;         ///< The shard is active, and the workers have the input of the phase.
   bool has_transfer_in_phase_ = false;  ///< The workers have exchanged chunks with another node.

@@ -121,10 +121,6 @@ class Workers {
   /// and never in `removed_chunks`. The caller collects the progress next, before any add_chunks().
   virtual std::vector<Chunk> withdraw_chunks(const ChunkQuota& quota) = 0;
 
-  std::vector<ChunkId> withdraw_chunks(std::uint32_t thief_worker_count, std::uint32_t waiting_worker_count) {
-    return list_ids(withdraw_chunks({thief_worker_count, waiting_worker_count}));
-  }
-
   /// Like withdraw_chunks(), but withdraws every second available chunk whose priority is below `priority`.
   virtual std::vector<Chunk> withdraw_earlier_chunks(std::uint64_t priority) = 0;
 

@@ -77,6 +77,17 @@ void apply_splits(View& next, const std::set<SealedShard>& sealed_shards) {
   }
 }
 
+/// R39: the owner stays the primary, but begins a new term as any other primary would.
+void apply_rollbacks(View& next, const std::map<ShardId, Epoch>& rollbacks) {
+  for (ShardConfig& shard : next.shards) {
+    if (const auto entry = rollbacks.find(shard.id);
+        entry != rollbacks.end() && entry->second == shard.term) {
+      shard.term = next.epoch;
+      shard.is_first_term = false;
+    }
+  }
+}
+
 void apply_evictions(View& next, const std::vector<Eviction>& evictions) {
   std::unordered_map<NodeId, bool> is_dead;
   for (const Eviction& eviction : evictions) {
@@ -261,6 +272,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   apply_promotions(next, requests, replica_count_);
   apply_loads(next, requests);
   apply_usages(next, requests.shard_usages);
+  apply_rollbacks(next, requests.rollbacks);
   apply_evictions(next, requests.evictions);
   apply_leaves(next, requests);
   apply_joins(next, view, requests.joins);

@@ -1,0 +1,146 @@
+// The named scenarios of rules R38 to R40: a thief runs stolen chunks before their transfer commits.
+#include "balancer/messages.hpp"
+#include "scenario.hpp"
+#include "tasks/speculation.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+class SpeculationRules : public Scenario {
+ protected:
+  static bool is_busy(const Process& process) {
+    return process.get_workers().get_load().busy_worker_count > 0;
+  }
+
+  /// Starts a run, and two more nodes that get no work by themselves.
+  void SetUp() override {
+    get_settings().workload.uses_objects = true;
+    start_run(6);
+    victim = get_non_voters().back();
+    const auto first_endpoint = static_cast<EndpointIndex>(get_cluster().get_processes().size());
+    get_cluster().get_network().add_interceptor([this, first_endpoint](Packet& packet) {
+      packet.is_dropped |= drops_requests && packet.source >= first_endpoint &&
+                           packet.get_type() == MessageType::steal_request;
+    });
+    thief = &get_cluster().start_process();
+    second_thief = &get_cluster().start_process();
+    get_cluster().run_for(200ms);
+    ASSERT_FALSE(is_busy(*thief));
+  }
+
+  void block_commits() {
+    block_packets(
+        [shard = get_task_shard(*victim)](const Packet& packet) {
+          const std::optional<Append> append = read_message<Append>(packet);
+          return append && append->target.shard == shard;
+        },
+        500ms);
+  }
+
+  void request_work(Process& sender, const Process& recipient) {
+    drops_requests = false;
+    inject_message(sender, recipient, StealRequest{});
+    drops_requests = true;
+    get_cluster().run_for(5ms);
+  }
+
+  Epoch get_term(const Process& process) { return get_config(get_task_shard(process)).term; }
+
+  void expect_exact_end() {
+    drops_requests = false;
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+    EXPECT_EQ(count_fencings(), 0);
+  }
+
+  Process* victim = nullptr;
+  Process* thief = nullptr;
+  Process* second_thief = nullptr;
+  bool drops_requests = true;
+};
+
+TEST_P(SpeculationRules, R38ThiefWorksAtOnceAndCommitsAfterTheDelivery) {
+  block_commits();
+  request_work(*thief, *victim);
+  EXPECT_TRUE(is_busy(*thief));
+  const Epoch term = get_term(*thief);
+  const Replica& replica = *thief->get_node().get_replicas().at(get_task_shard(*thief));
+  const LogIndex index = replica.get_last_index();
+  request_work(*second_thief, *thief);
+  EXPECT_TRUE(is_busy(*second_thief));
+  get_cluster().run_for(400ms);
+  EXPECT_EQ(replica.get_last_index(), index);
+  wait_until([&] { return replica.get_commit_index() > index + 1; }, 1s);
+  EXPECT_EQ(get_term(*thief), term);
+  expect_exact_end();
+}
+
+TEST_P(SpeculationRules, R38TransferThatItsDeliveryOvertakesIsIgnored) {
+  get_cluster().get_network().add_interceptor([](Packet& packet) {
+    packet.extra_delay = packet.get_type() == MessageType::speculative_transfer ? 50ms : 0ms;
+  });
+  request_work(*thief, *victim);
+  EXPECT_TRUE(is_busy(*thief));
+  wait_for_branch("late_speculative_transfer_ignored");
+  expect_exact_end();
+  EXPECT_EQ(count_branch("rollback_requested"), 0);
+}
+
+TEST_P(SpeculationRules, R39TransferThatABackupHasNeedsNoRollback) {
+  block_packets(
+      [endpoint = victim->get_endpoint()](const Packet& packet) {
+        return packet.source == endpoint && packet.get_type() == MessageType::channel_data;
+      },
+      500ms);
+  request_work(*thief, *victim);
+  ASSERT_TRUE(is_busy(*thief));
+  const Epoch term = get_term(*thief);
+  get_faults().crash_processes({victim}, CloseMode::reset);
+  get_cluster().run_for(3s);
+  EXPECT_EQ(get_term(*thief), term);
+  expect_exact_end();
+}
+
+TEST_P(SpeculationRules, R39LostTransferRollsBackTheThiefAndItsThief) {
+  block_commits();
+  request_work(*thief, *victim);
+  request_work(*second_thief, *thief);
+  ASSERT_TRUE(is_busy(*second_thief));
+  const Epoch term = get_term(*second_thief);
+  get_faults().crash_processes({victim}, CloseMode::reset);
+  wait_until([&] { return get_term(*second_thief) > term; }, 3s);
+  get_cluster().run_for(5ms);
+  EXPECT_FALSE(is_busy(*thief) || is_busy(*second_thief));
+  expect_exact_end();
+}
+
+TEST_P(SpeculationRules, R39RollbackDiscardsTheProvisionalBound) {
+  constexpr std::int64_t value = 1'000'000;
+  const ModelOptimization optimization = ModelReferences().optimizations[1];
+  const auto get_bound = [&] { return optimization.bound.get_cached_bound(get_coordinator().get_objects()); };
+  block_commits();
+  request_work(*thief, *victim);
+  ASSERT_TRUE(thief->get_objects().visit_solution(optimization, value));
+  wait_until([&] { return get_bound() == value - 1; }, 50ms);
+  get_faults().crash_processes({victim}, CloseMode::reset);
+  wait_until([&] { return get_bound() < value - 1; }, 3s);
+  EXPECT_TRUE(get_coordinator().get_objects().visit_solution(optimization, value));
+  expect_exact_end();
+}
+
+TEST_P(SpeculationRules, R40NodesThatWaitForALateCommitPassOnNothing) {
+  block_commits();
+  request_work(*thief, *victim);
+  get_cluster().run_for(get_settings().job.get_retry_interval() + 10ms);
+  request_work(*second_thief, *victim);
+  request_work(*second_thief, *thief);
+  EXPECT_FALSE(is_busy(*second_thief));
+  get_cluster().run_for(600ms);
+  request_work(*second_thief, *victim);
+  EXPECT_TRUE(is_busy(*second_thief));
+  expect_exact_end();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SpeculationRules, get_scenario_seeds());
+
+}  // namespace
+}  // namespace lifeline::detail::simulator
