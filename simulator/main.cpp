@@ -24,6 +24,7 @@ struct StudyArguments {
   std::uint32_t core_count = 0;
   std::uint32_t group_size = 1;
   std::uint64_t task_count = 100'000'000;
+  std::uint64_t key_count = 0;
   std::string tree_name;
   std::optional<std::tuple<double, double, std::uint32_t, std::int32_t>> binomial_tree;
   double task_duration_us = 276;
@@ -62,6 +63,10 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
   command
       .add_option("--binomial-tree", arguments.binomial_tree, "The same for the UTS flags -b, -q, -m and -r")
       ->excludes(tasks, group_size, tree);
+  command
+      .add_option("--keys", arguments.key_count,
+                  "Divide the tasks among this many keys, which spawn each other")
+      ->excludes(tree);
   command.add_option("--task-duration-us", arguments.task_duration_us)->check(CLI::Range(1.0, 1e7));
   command.add_option("--delay-us", arguments.delay_us, "One way; the jitter adds up to as much again")
       ->check(CLI::Range(1.0, 1e5));
@@ -121,6 +126,11 @@ StudySettings make_study_settings(const StudyArguments& arguments) {
                                .task_duration = from_seconds(arguments.task_duration_us / 1e6 *
                                                              workers_per_core / arguments.group_size),
                                .group_size = arguments.group_size};
+  if (Workload& workload = settings.cluster.workload; arguments.key_count > 0 && !tree) {
+    workload.phase_task_counts = {1};
+    workload.key_count = arguments.key_count;
+    workload.tasks_per_key = std::max<std::uint64_t>(arguments.task_count / arguments.key_count, 1);
+  }
   const Duration delay = from_seconds(arguments.delay_us / 1e6);
   settings.cluster.network = {.minimum_delay = delay,
                               .maximum_jitter = delay,

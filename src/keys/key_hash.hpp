@@ -26,6 +26,12 @@ inline std::uint64_t hash_key(BytesView key) {
   return key.size() == word_size ? hash_word(load_word(key.data())) : hash_bytes(key);
 }
 
+/// The low bits of a hash select a root of the pool, and its leading 16 bits a range of that root.
+inline std::uint64_t get_root_index(std::uint64_t hash, std::uint64_t root_count) {
+  constexpr unsigned root_bit_count = 20;
+  return ((hash & ((1U << root_bit_count) - 1)) * root_count) >> root_bit_count;
+}
+
 /// Maps `hash` to an index below `count`, by bits that do not select the partition. The order of two hashes
 /// is the same for every `count`, so a table is rehashed in one sequential pass.
 inline std::size_t scale_hash(std::uint64_t hash, std::size_t count) {

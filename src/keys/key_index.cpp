@@ -1,6 +1,7 @@
 #include "keys/key_index.hpp"
 
-#include <boost/container/static_vector.hpp>
+#include <array>
+#include <span>
 
 #include "keys/key_hash.hpp"
 #include "keys/record_queue.hpp"
@@ -8,73 +9,106 @@
 namespace lifeline::detail {
 namespace {
 
-/// The cache misses of this many records overlap.
-constexpr std::size_t group_size = 32;
+/// The records that are parsed at once.
+constexpr std::size_t group_size = 512;
+/// The records between the prefetch of a slot and that of its entry, and between that and the insertion.
+constexpr std::size_t prefetch_distance = 12;
 
-struct HashedRecord {
-  KeyRecord record;
-  BytesView encoding;
-  std::uint64_t hash = 0;
+/// Records in the general format, each with its hash or its word.
+struct RecordGroup {
+  std::array<std::uint64_t, group_size> words;
+  std::array<const char*, group_size> starts;
+  std::size_t count = 0;
+
+  void add_record(std::uint64_t word, const char* start) {
+    words.at(count) = word;
+    starts.at(count++) = start;
+  }
 };
+
+/// Returns the record at `start`, which is inside `records`, and its encoding.
+std::pair<KeyRecord, BytesView> read_record(BytesView records, const char* start) {
+  BytesView input(start, std::to_address(records.end()));
+  const KeyRecord record = take_record(RecordFormat::general, input);
+  return {record, BytesView(start, input.data())};
+}
+
+template <typename Element>
+BytesView view_bytes(const std::array<Element, group_size>& elements, std::size_t count) {
+  static_assert(sizeof(Element) == word_size);  // NOLINT(bugprone-sizeof-expression)
+  return {reinterpret_cast<const char*>(elements.data()), count * word_size};
+}
+
+void insert_word_keys(WordSet& set, const RecordGroup& group, BytesView records, BlockWriter& winners) {
+  std::array<const char*, group_size> new_starts;  // NOLINT(*-pro-type-member-init)
+  char* const output = reinterpret_cast<char*>(new_starts.data());
+  const char* const end =
+      set.insert_words(view_bytes(group.words, group.count), view_bytes(group.starts, group.count), output);
+  for (const char* start : std::span(new_starts).first(static_cast<std::size_t>(end - output) / word_size)) {
+    winners.add_encoding(read_record(records, start).second);
+  }
+}
+
+void insert_other_keys(KeyTable& table, const RecordGroup& group, BytesView records, BlockWriter& winners) {
+  const std::span hashes = std::span(group.words).first(group.count);
+  for (std::size_t step = 0; step < group.count + (2 * prefetch_distance); ++step) {
+    if (step < group.count) {
+      table.prefetch_slot(hashes[step]);
+    }
+    if (const std::size_t index = step - prefetch_distance; index < group.count) {
+      table.prefetch_entry(hashes[index]);
+    }
+    if (const std::size_t index = step - (2 * prefetch_distance); index < group.count) {
+      if (const auto [record, encoding] = read_record(records, group.starts.at(index));
+          table.insert_record(record, hashes[index])) {
+        winners.add_encoding(encoding);
+      }
+    }
+  }
+}
 
 }  // namespace
 
 RecordBlocks KeyIndex::insert_blocks(const RecordBlocks& blocks) {
-  RecordBlocks output;
-  Bytes winners;
-  for (const RecordFormat format : {RecordFormat::words, RecordFormat::general}) {
-    const auto close_block = [&](std::size_t size) {
-      if (size > 0) {
-        output.push_back({format, SharedBytes(winners.substr(0, size))});
-        winners.erase(0, size);
-      }
-    };
-    for (const RecordBlock& block : blocks) {
-      if (block.format != format) {
-        continue;
-      }
-      const std::size_t previous_size = winners.size();
-      if (format == RecordFormat::words) {
-        words_.insert_words(block.bytes.get_view(), winners);
-      } else {
-        insert_general_records(block.bytes.get_view(), winners);
-      }
-      if (winners.size() > record_block_size) {
-        close_block(format == RecordFormat::words ? record_block_size : previous_size);
-      }
+  BlockWriter word_winners(RecordFormat::words);
+  BlockWriter general_winners(RecordFormat::general);
+  for (const RecordBlock& block : blocks) {
+    if (block.format == RecordFormat::words) {
+      insert_word_records(block.bytes.get_view(), word_winners);
+    } else {
+      insert_general_records(block.bytes.get_view(), general_winners);
     }
-    close_block(winners.size());
   }
-  return output;
+  RecordBlocks winners;
+  word_winners.move_blocks(winners);
+  general_winners.move_blocks(winners);
+  return winners;
 }
 
-void KeyIndex::insert_general_records(BytesView records, Bytes& winners) {
-  boost::container::static_vector<HashedRecord, group_size> group;
-  const auto insert_group = [&] {
-    for (const HashedRecord& next : group) {
-      other_keys_.prefetch_entry(next.hash);
-    }
-    for (const auto& [record, encoding, hash] : group) {
-      if (record.has_word_key() ? words_.insert_word(load_word(record.key.data()))
-                                : other_keys_.insert_record(record, hash)) {
-        winners.append(encoding);
+void KeyIndex::insert_word_records(BytesView words, BlockWriter& winners) {
+  constexpr std::size_t part_size = record_block_size / 4;
+  for (std::size_t offset = 0; offset < words.size(); offset += part_size) {
+    const BytesView part = words.substr(offset, part_size);
+    winners.commit_record(words_.insert_words(part, part, winners.reserve_record(part.size())));
+  }
+}
+
+void KeyIndex::insert_general_records(BytesView records, BlockWriter& winners) {
+  RecordGroup word_keys;   // NOLINT(*-pro-type-member-init)
+  RecordGroup other_keys;  // NOLINT(*-pro-type-member-init)
+  for (BytesView input = records; !input.empty();) {
+    word_keys.count = other_keys.count = 0;
+    while (!input.empty() && word_keys.count + other_keys.count < group_size) {
+      const char* const start = input.data();
+      if (const KeyRecord record = take_record(RecordFormat::general, input); record.has_word_key()) {
+        word_keys.add_record(load_word(record.key.data()), start);
+      } else {
+        other_keys.add_record(hash_key(record.key), start);
       }
     }
-    group.clear();
-  };
-  visit_records(RecordFormat::general, records, [&](const KeyRecord& record, BytesView encoding) {
-    const std::uint64_t hash = hash_key(record.key);
-    if (record.has_word_key()) {
-      words_.prefetch_word(load_word(record.key.data()));
-    } else {
-      other_keys_.prefetch_slot(hash);
-    }
-    group.push_back({record, encoding, hash});
-    if (group.size() == group_size) {
-      insert_group();
-    }
-  });
-  insert_group();
+    insert_word_keys(words_, word_keys, records, winners);
+    insert_other_keys(other_keys_, other_keys, records, winners);
+  }
 }
 
 void KeyIndex::reserve_blocks(const RecordBlocks& blocks) {

@@ -2,6 +2,7 @@
 
 #include "keys/key_table.hpp"
 #include "keys/word_set.hpp"
+#include "lifeline/detail/block_writer.hpp"
 
 namespace lifeline::detail {
 
@@ -26,7 +27,8 @@ class KeyIndex {
   }
 
  private:
-  void insert_general_records(BytesView records, Bytes& winners);
+  void insert_word_records(BytesView words, BlockWriter& winners);
+  void insert_general_records(BytesView records, BlockWriter& winners);
 
   WordSet words_;  ///< The keys of `word_size` bytes without a cost, from records of either format.
   KeyTable other_keys_;

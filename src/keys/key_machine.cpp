@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "lifeline/detail/block_writer.hpp"
 #include "replication/primary.hpp"
 #include "tasks/task_machine.hpp"
 #include "wire/invariant.hpp"
@@ -43,18 +44,21 @@ void push_without_tasks(RecordQueue& queue, RecordBlock block) {
   if (block.format == RecordFormat::words) {
     return queue.push_block(std::move(block));
   }
-  Bytes words;
-  Bytes other_keys;
+  BlockWriter words(RecordFormat::words);
+  BlockWriter other_keys(RecordFormat::general);
   visit_records(block.format, block.bytes.get_view(), [&](const KeyRecord& record, BytesView /*encoding*/) {
     if (record.has_word_key()) {
-      words.append(record.key);
+      words.add_encoding(record.key);
     } else {
-      append_record(other_keys, {.key = record.key, .cost = record.cost});
+      other_keys.add_record({.key = record.key, .cost = record.cost});
     }
   });
-  // The copies have no spare capacity.
-  queue.push_block({RecordFormat::words, SharedBytes(words)});
-  queue.push_block({RecordFormat::general, SharedBytes(other_keys)});
+  RecordBlocks blocks;
+  words.move_blocks(blocks);
+  other_keys.move_blocks(blocks);
+  for (RecordBlock& keys : blocks) {
+    queue.push_block(std::move(keys));
+  }
 }
 
 }  // namespace

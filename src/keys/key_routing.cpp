@@ -1,7 +1,9 @@
 #include "keys/key_routing.hpp"
 
+#include <algorithm>
+#include <numeric>
+
 #include "keys/key_hash.hpp"
-#include "keys/record_queue.hpp"
 
 namespace lifeline::detail {
 
@@ -16,81 +18,64 @@ KeyStreamId get_key_stream_id(const View& view) {
 KeyRouting::KeyRouting(const View& view) {
   for (const ShardConfig& shard : view.shards) {
     if (shard.kind == ShardKind::keys) {
-      partitions_.push_back({.id = shard.id, .primary = shard.get_primary()});
+      partitions_.push_back({.primary = shard.get_primary(), .id = shard.id});
     }
+  }
+  const std::vector<Partition> pool = partitions_;
+  std::ranges::sort(partitions_);
+  root_count_ = pool.size();
+  for (const Partition& partition : pool) {
+    partition_indices_.push_back(
+        static_cast<std::uint32_t>(std::ranges::lower_bound(partitions_, partition) - partitions_.begin()));
   }
 }
 
-inline std::size_t KeyRouting::find_index(std::uint64_t hash) const {
-  return ((hash >> 48U) * partitions_.size()) >> 16U;
-}
-
-std::map<NodeId, KeyBatch> KeyRouting::route_blocks(const RecordBlocks& blocks) const {
-  std::map<NodeId, KeyBatch> batches;
-  route_words(blocks, batches);
-  route_general_records(blocks, batches);
-  return batches;
-}
-
-/// A counting sort, so that each output is allocated once.
-void KeyRouting::route_words(const RecordBlocks& blocks, std::map<NodeId, KeyBatch>& batches) const {
-  const auto visit_words = [&](auto visit) {
-    for (const RecordBlock& block : blocks) {
-      const BytesView words = block.format == RecordFormat::words ? block.bytes.get_view() : BytesView();
-      for (std::size_t offset = 0; offset < words.size(); offset += word_size) {
-        const std::uint64_t word = load_word(&words[offset]);
-        visit(find_index(hash_word(word)), word);
-      }
-    }
+template <typename Visitor>
+void KeyRouting::visit_routed_records(const RecordBlocks& blocks, Visitor visit) const {
+  // The copies stay in registers, although `visit` stores bytes.
+  const auto find_index = [indices = partition_indices_.data(), root_count = root_count_,
+                           depth = depth_](std::uint64_t hash) {
+    const std::uint64_t leading_bits = (hash >> 1U) >> (63 - depth);
+    return std::size_t{2} * indices[(get_root_index(hash, root_count) << depth) | leading_bits];
   };
-  std::vector<std::size_t> offsets(partitions_.size());
-  visit_words([counts = offsets.data()](std::size_t index, std::uint64_t /*word*/) { ++counts[index]; });
-  std::size_t word_count = 0;
-  for (std::size_t& offset : offsets) {
-    word_count += std::exchange(offset, word_count);
-  }
-  const auto sorted_words =
-      std::make_unique_for_overwrite<std::uint64_t[]>(word_count);  // NOLINT(*-c-arrays)
-  visit_words([ends = offsets.data(), output = sorted_words.get()](std::size_t index, std::uint64_t word) {
-    output[ends[index]++] = word;
-  });
-  const BytesView bytes(reinterpret_cast<const char*>(sorted_words.get()), word_count * word_size);
-  for (std::size_t index = 0, start = 0; index < offsets.size(); ++index) {
-    while (start < offsets[index] * word_size) {
-      const std::size_t size = std::min((offsets[index] * word_size) - start, record_block_size);
-      add_block(index, RecordFormat::words, Bytes(bytes.substr(start, size)), batches);
-      start += size;
-    }
-  }
-}
-
-void KeyRouting::route_general_records(const RecordBlocks& blocks,
-                                       std::map<NodeId, KeyBatch>& batches) const {
-  std::vector<Bytes> outputs;
   for (const RecordBlock& block : blocks) {
-    if (block.format != RecordFormat::general) {
-      continue;
-    }
-    outputs.resize(partitions_.size());
-    visit_records(block.format, block.bytes.get_view(), [&](const KeyRecord& record, BytesView encoding) {
-      const std::size_t index = find_index(hash_key(record.key));
-      if (outputs[index].size() + encoding.size() > record_block_size) {
-        add_block(index, block.format, std::exchange(outputs[index], {}), batches);
+    const BytesView bytes = block.bytes.get_view();
+    if (block.format == RecordFormat::words) {
+      for (std::size_t offset = 0; offset < bytes.size(); offset += word_size) {
+        visit(find_index(hash_word(load_word(&bytes[offset]))), BytesView(&bytes[offset], word_size));
       }
-      outputs[index].append(encoding);
-    });
-  }
-  for (std::size_t index = 0; index < outputs.size(); ++index) {
-    add_block(index, RecordFormat::general, std::move(outputs[index]), batches);
+    } else {
+      visit_records(RecordFormat::general, bytes, [&](const KeyRecord& record, BytesView encoding) {
+        visit(find_index(hash_key(record.key)) + 1, encoding);
+      });
+    }
   }
 }
 
-void KeyRouting::add_block(std::size_t index, RecordFormat format, Bytes records,
-                           std::map<NodeId, KeyBatch>& batches) const {
-  if (!records.empty()) {
-    const Partition& partition = partitions_[index];
-    batches[partition.primary].push_back({partition.id, {format, SharedBytes(std::move(records))}});
+/// A counting sort into one buffer, which the batches share.
+std::map<NodeId, KeyBatch> KeyRouting::route_blocks(const RecordBlocks& blocks) const {
+  std::vector<std::size_t> sizes(2 * partitions_.size());
+  visit_routed_records(blocks, [counts = sizes.data()](std::size_t index, BytesView encoding) {
+    counts[index] += encoding.size();
+  });
+  Bytes sorted_records(std::reduce(sizes.begin(), sizes.end()), '\0');
+  std::vector<char*> ends(sizes.size());
+  std::exclusive_scan(sizes.begin(), sizes.end(), ends.begin(), sorted_records.data());
+  visit_routed_records(blocks, [outputs = ends.data()](std::size_t index, BytesView encoding) {
+    outputs[index] = write_bytes(outputs[index], encoding.data(), encoding.size());
+  });
+  const SharedBytes records(std::move(sorted_records));
+  std::map<NodeId, KeyBatch> batches;
+  for (std::size_t index = 0, end = 0; index < sizes.size(); ++index) {
+    if (const std::size_t size = sizes[index]; size > 0) {
+      const Partition& partition = partitions_[index / 2];
+      KeyBatch& batch = batches[partition.primary];
+      batch.parts.push_back({partition.id, static_cast<RecordFormat>(index % 2), size});
+      batch.records = records.make_slice(end - batch.records.size(), batch.records.size() + size);
+      end += size;
+    }
   }
+  return batches;
 }
 
 }  // namespace lifeline::detail

@@ -15,25 +15,27 @@ class KeyRouting {
  public:
   explicit KeyRouting(const View& view);
 
-  [[nodiscard]] bool has_partitions() const { return !partitions_.empty(); }
-
   /// Groups the records of `blocks` by primary. NodeId::none has those of the unavailable partitions.
-  /// Requires has_partitions().
+  /// Requires that the view has partitions.
   [[nodiscard]] std::map<NodeId, KeyBatch> route_blocks(const RecordBlocks& blocks) const;
 
  private:
   struct Partition {
-    ShardId id = ShardId::none;
     NodeId primary = NodeId::none;
+    ShardId id = ShardId::none;
+
+    friend auto operator<=>(const Partition&, const Partition&) = default;
   };
 
-  [[nodiscard]] std::size_t find_index(std::uint64_t hash) const;
-  void route_words(const RecordBlocks& blocks, std::map<NodeId, KeyBatch>& batches) const;
-  void route_general_records(const RecordBlocks& blocks, std::map<NodeId, KeyBatch>& batches) const;
-  void add_block(std::size_t index, RecordFormat format, Bytes records,
-                 std::map<NodeId, KeyBatch>& batches) const;
+  /// Calls `visit(index, encoding)` for each record. `index` is twice that of its partition, plus its format.
+  template <typename Visitor>
+  void visit_routed_records(const RecordBlocks& blocks, Visitor visit) const;
 
-  std::vector<Partition> partitions_;
+  std::vector<Partition> partitions_;  ///< In order of primary.
+  std::uint64_t root_count_ = 0;
+  std::uint32_t depth_ = 0;  ///< That of the smallest range.
+  std::vector<std::uint32_t>
+      partition_indices_;  ///< By root, and then by the leading `depth_` bits of a hash.
 };
 
 }  // namespace lifeline::detail

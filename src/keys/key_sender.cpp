@@ -21,12 +21,12 @@ constexpr std::size_t free_batch_count = 4;
 }  // namespace
 
 KeySender::KeySender(MemberContext& context, Messenger& messenger, FailureDetector& detector,
-                     Workers& workers)
+                     Workers& workers, std::function<void(KeyData)> deliver_locally)
     : context_(context),
       messenger_(messenger),
       detector_(detector),
       workers_(workers),
-      strand_(context.get_environment().get_executor()) {
+      deliver_locally_(std::move(deliver_locally)) {
   messenger.register_handler(this, &KeySender::on_key_receipt);
 }
 
@@ -56,7 +56,6 @@ void KeySender::restart_flights() {
     return;
   }
   routing_.reset();
-  strand_ = Strand(strand_.get_executor());
   streams_.clear();
   for (; !flights_.empty(); flights_.pop_back()) {
     context_.trace_branch("key_flight_restarted");
@@ -89,7 +88,11 @@ void KeySender::poll(Report& report) {
   while (is_flight_due()) {
     start_flight();
   }
-  strand_.run_completions();
+  for (Flight& flight : flights_) {
+    if (flight.strand) {
+      flight.strand->run_completions();
+    }
+  }
   for (auto& [primary, stream] : streams_) {
     if (!stream.batches.empty() && primary != NodeId::none) {
       poll_stream(primary, stream);
@@ -119,9 +122,10 @@ void KeySender::start_flight() {
     return add_batches(flight, routing_->route_blocks(flight.blocks));
   }
   const auto batches = std::make_shared<std::map<NodeId, KeyBatch>>();
-  strand_.post_operation(
-      [routing = routing_, blocks = flight.blocks, batches] { *batches = routing->route_blocks(blocks); },
-      flight.byte_count, [this, &flight, batches] { add_batches(flight, std::move(*batches)); });
+  flight.strand.emplace(context_.get_environment().get_executor())
+      .post_operation(
+          [routing = routing_, blocks = flight.blocks, batches] { *batches = routing->route_blocks(blocks); },
+          flight.byte_count, [this, &flight, batches] { add_batches(flight, std::move(*batches)); });
 }
 
 void KeySender::add_batches(Flight& flight, std::map<NodeId, KeyBatch> batches) {
@@ -138,8 +142,12 @@ void KeySender::poll_stream(NodeId primary, Stream& stream) {
   SendWindow& window = stream.window;
   const auto send_batches = [&](std::vector<KeyBatch> batches) {
     const StreamPosition position = window.record_send(context_, batches.size());
-    messenger_.send(primary,
-                    KeyData{.stream = stream_id_, .position = position, .batches = std::move(batches)});
+    KeyData data{.stream = stream_id_, .position = position, .batches = std::move(batches)};
+    if (primary == context_.get_self()) {
+      deliver_locally_(std::move(data));
+    } else {
+      messenger_.send(primary, data);
+    }
   };
   while (window.get_sent() - window.get_acknowledged() < stream.batches.size()) {
     send_batches({stream.batches[window.get_sent() - window.get_acknowledged()].first});

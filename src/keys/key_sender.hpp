@@ -18,7 +18,9 @@ class KeySender {
  public:
   using Ticket = SpawnTracker::Ticket;
 
-  KeySender(MemberContext& context, Messenger& messenger, FailureDetector& detector, Workers& workers);
+  /// `deliver_locally` gets the messages for this node, which then need no encoding.
+  KeySender(MemberContext& context, Messenger& messenger, FailureDetector& detector, Workers& workers,
+            std::function<void(KeyData)> deliver_locally);
 
   void on_view();
   void poll(Report& report);
@@ -37,6 +39,7 @@ class KeySender {
     RecordBlocks blocks;
     std::size_t byte_count = 0;
     std::size_t open_batch_count = 1;  ///< 1 until it is routed.
+    std::optional<Strand> strand;      ///< Flights are routed in parallel, since their order does not matter.
   };
 
   /// The unacknowledged batches for one primary. A deque keeps the addresses of its flights.
@@ -56,9 +59,9 @@ class KeySender {
   Messenger& messenger_;
   FailureDetector& detector_;
   Workers& workers_;
+  std::function<void(KeyData)> deliver_locally_;
   KeyStreamId stream_id_;
   std::shared_ptr<const KeyRouting> routing_;  ///< Null until a flight of this stream id needs it.
-  Strand strand_;
   std::deque<Flight> flights_;
   std::deque<RecordBlock> queued_blocks_;  ///< They follow the blocks of `flights_`.
   std::map<NodeId, Stream> streams_;

@@ -24,7 +24,8 @@ KeyService::KeyService(MemberContext& context, Messenger& messenger, FailureDete
       messenger_(messenger),
       replication_(replication),
       workers_(workers),
-      sender_(context, messenger, detector, workers) {
+      sender_(context, messenger, detector, workers,
+              [this](KeyData data) { receive_batches(context_.get_self(), std::move(data)); }) {
   messenger.register_handler(this, &KeyService::on_key_data);
 }
 
@@ -46,8 +47,12 @@ void KeyService::on_view() {
 }
 
 void KeyService::on_key_data(const Sender& sender, KeyData data) {
+  receive_batches(sender.id, std::move(data));
+}
+
+void KeyService::receive_batches(NodeId sender, KeyData data) {
   // R43: the waves may already have passed over the rollback of a member that has lost its task shard.
-  const Member* member = context_.get_view().find_member(sender.id);
+  const Member* member = context_.get_view().find_member(sender);
   if (data.stream != stream_id_ || member == nullptr || member->task_shard == ShardId::none) {
     context_.trace_branch(data.stream != stream_id_ ? "outdated_key_batch_refused"
                                                     : "rolled_back_key_batch_refused");
@@ -61,20 +66,25 @@ void KeyService::on_key_data(const Sender& sender, KeyData data) {
     context_.trace_branch("key_batch_dropped");
     return;  // The sender's next probe finds the gap.
   }
-  Stream& stream = streams_[sender.id];
+  Stream& stream = streams_[sender];
   const std::uint64_t received_count = stream.committed_count + stream.open_batches.size();
-  StreamReceipt receipt = receive_items(data.position, data.batches, received_count, [&](KeyBatch batch) {
-    const auto progress = stream.open_batches.emplace_back(std::make_shared<BatchProgress>(
-        BatchProgress{.sender = sender.id, .open_block_count = batch.size()}));
-    for (PartitionBlock& part : batch) {
-      const auto server = servers_.find(part.partition);
-      check_invariant(server != servers_.end(), "equal stream ids imply equal primaries");
-      server->second.add_block(std::move(part.block), progress);
-    }
-  });
+  StreamReceipt receipt =
+      receive_items(data.position, data.batches, received_count, [&](const KeyBatch& batch) {
+        const auto progress = stream.open_batches.emplace_back(std::make_shared<BatchProgress>(
+            BatchProgress{.sender = sender, .open_block_count = batch.parts.size()}));
+        std::size_t offset = 0;
+        for (const BatchPart& part : batch.parts) {
+          const auto server = servers_.find(part.partition);
+          check_invariant(server != servers_.end(), "equal stream ids imply equal primaries");
+          check_invariant(part.size <= batch.records.size() - offset,
+                          "the parts of a batch lie inside its records");
+          server->second.add_block({part.format, batch.records.make_slice(offset, part.size)}, progress);
+          offset += part.size;
+        }
+      });
   if (receipt.received == received_count) {
     receipt.received = stream.committed_count;
-    messenger_.send(sender.id, KeyReceipt{.stream = stream_id_, .receipt = receipt});
+    messenger_.send(sender, KeyReceipt{.stream = stream_id_, .receipt = receipt});
   }
 }
 

@@ -34,6 +34,7 @@ class KeyService final : public SpawnTracker {
   };
 
   void on_key_data(const Sender& sender, KeyData data);
+  void receive_batches(NodeId sender, KeyData data);
   void send_receipts();
   void release_tasks();
 

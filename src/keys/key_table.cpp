@@ -10,8 +10,6 @@ namespace {
 
 constexpr std::size_t min_slot_count = 16;
 constexpr std::size_t max_entry_block_size = std::size_t{8} << 20U;
-constexpr std::size_t encoded_cost_size = sizeof(KeyCost::rounded) + sizeof(KeyCost::remainder);
-constexpr std::size_t max_length_size = 10;
 
 }  // namespace
 
@@ -20,27 +18,20 @@ bool KeyTable::insert_record(const KeyRecord& record, std::uint64_t hash) {
     grow_slots();
   }
   auto* const slots = memory_.get_slots<Slot>();
-  const std::uint64_t header = (4 * record.key.size()) + (record.cost ? 2 : 0);
   std::size_t index = find_slot(hash, scale_hash(hash, slot_count_));
   for (; slots[index].entry != nullptr; index = find_slot(hash, index + 1)) {
-    Decoder decoder({slots[index].entry, max_length_size});
-    if (decoder.read_length() != header) {
+    BytesView input(slots[index].entry, PTRDIFF_MAX);  // An entry states its own size.
+    const KeyRecord stored = take_record(RecordFormat::general, input);
+    if (stored.cost.has_value() != record.cost.has_value() || stored.key != record.key) {
       continue;
     }
-    char* const key = slots[index].entry + (max_length_size - decoder.get_remainder().size());
-    if (BytesView(key, record.key.size()) != record.key) {
-      continue;
-    }
-    char* const cost = key + record.key.size();
-    if (!record.cost || decode<KeyCost>(BytesView(cost, encoded_cost_size)) <= *record.cost) {
+    if (!record.cost || stored.cost <= record.cost) {
       return false;
     }
-    encode(*record.cost).copy(cost, encoded_cost_size);
+    write_record(slots[index].entry, {.key = record.key, .cost = record.cost});
     return true;
   }
-  scratch_.clear();
-  append_record(scratch_, {.key = record.key, .cost = record.cost});
-  slots[index] = {hash, store_entry(scratch_)};
+  slots[index] = {hash, store_entry({.key = record.key, .cost = record.cost})};
   ++key_count_;
   return true;
 }
@@ -64,14 +55,16 @@ std::size_t KeyTable::find_slot(std::uint64_t hash, std::size_t index) const {
   }
 }
 
-char* KeyTable::store_entry(BytesView entry) {
-  if (free_entry_bytes_.size() < entry.size()) {
-    const std::size_t size = std::max(entry.size(), std::min(entry_bytes_ / 4, max_entry_block_size));
+char* KeyTable::store_entry(const KeyRecord& record) {
+  if (const std::size_t max_size = get_max_encoded_size(record); free_entry_bytes_.size() < max_size) {
+    const std::size_t size = std::max(max_size, std::min(entry_bytes_ / 4, max_entry_block_size));
     free_entry_bytes_ = {entry_blocks_.emplace_back(size).get_slots<char>(), size};
     entry_bytes_ += size;
   }
-  std::ranges::copy(entry, free_entry_bytes_.begin());
-  return std::exchange(free_entry_bytes_, free_entry_bytes_.subspan(entry.size())).data();
+  char* const entry = free_entry_bytes_.data();
+  free_entry_bytes_ =
+      free_entry_bytes_.subspan(static_cast<std::size_t>(write_record(entry, record) - entry));
+  return entry;
 }
 
 void KeyTable::grow_slots() {

@@ -35,7 +35,7 @@ class KeyTable {
 
   /// Returns the first slot from `index` on that is empty or has `hash`.
   [[nodiscard]] std::size_t find_slot(std::uint64_t hash, std::size_t index) const;
-  char* store_entry(BytesView entry);
+  char* store_entry(const KeyRecord& record);
   void grow_slots();
 
   TableMemory memory_;
@@ -44,7 +44,6 @@ class KeyTable {
   std::deque<TableMemory> entry_blocks_;
   std::span<char> free_entry_bytes_;
   std::size_t entry_bytes_ = 0;
-  Bytes scratch_;
 };
 
 }  // namespace lifeline::detail

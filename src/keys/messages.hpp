@@ -16,13 +16,18 @@ struct KeyStreamId {
   friend bool operator==(const KeyStreamId&, const KeyStreamId&) = default;
 };
 
-struct PartitionBlock {
+/// Consecutive records of a batch.
+struct BatchPart {
   ShardId partition = ShardId::none;
-  RecordBlock block;
+  RecordFormat format = RecordFormat::words;
+  std::uint64_t size = 0;
 };
 
 /// The records of one flight for the partitions of one node.
-using KeyBatch = std::vector<PartitionBlock>;
+struct KeyBatch {
+  std::vector<BatchPart> parts;
+  SharedBytes records;  ///< Last, so that no later field makes the encoder reallocate the message.
+};
 
 struct KeyData {
   static constexpr MessageType type = MessageType::key_data;

@@ -151,7 +151,14 @@ std::size_t PartitionServer::release_tasks(ShardId target, std::size_t max_chunk
 
 void PartitionServer::submit_command(KeyCommand command) {
   command.phase_index = phase_index_;
-  primary_.submit_command(encode(command), Urgency::immediate);
+  Bytes bytes;
+  std::size_t max_size = sizeof(KeyCommand);
+  for (const RecordBlock& block : command.winners) {
+    max_size += 1 + max_length_size + block.bytes.size();
+  }
+  bytes.reserve(max_size);
+  Encoder(bytes).write(command);
+  primary_.submit_command(std::move(bytes), Urgency::immediate);
 }
 
 bool PartitionServer::is_idle() const {

@@ -21,6 +21,9 @@ class TableMemory {
     return static_cast<Slot*>(start_);
   }
 
+  /// Keeps the contents. A large table keeps its pages too, so only the new ones are zeroed.
+  void enlarge(std::size_t size);
+
   /// States that the first `size` bytes are not used again. Returns their whole huge pages to the system, so
   /// that a rehash needs little more memory than the new table.
   void release_prefix(std::size_t size);
@@ -33,6 +36,7 @@ class TableMemory {
 
   std::unique_ptr<void, Deleter> allocation_;
   void* start_ = nullptr;
+  std::size_t size_ = 0;
   std::size_t released_size_ = 0;
 };
 

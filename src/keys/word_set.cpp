@@ -26,7 +26,7 @@ constexpr std::size_t group_size = 1024;
 constexpr std::size_t prefetch_distance = 48;
 
 struct Probe {
-  std::uint64_t word;
+  std::uint64_t payload;
   std::uint64_t hash;
   Bucket* bucket;
 };
@@ -57,8 +57,9 @@ std::size_t find_slot(const Bucket& bucket, std::uint64_t hash) {
 }
 #endif
 
-/// Inserts the first `count` of `probes`, and returns the end of the new words in `output`. Each pass looks
-/// at one bucket for each key, and keeps those whose bucket is full. All further `probes` must have a bucket.
+/// Inserts the first `count` of `probes`, and returns the end of the new keys' payloads in `output`. Each
+/// pass looks at one bucket for each key, and keeps those whose bucket is full. All further `probes` must
+/// have a bucket.
 template <auto FindSlot>
 [[gnu::always_inline]] inline char* run_probes(Probe* probes, std::size_t count, std::span<Bucket> buckets,
                                                char* output) {
@@ -67,18 +68,18 @@ template <auto FindSlot>
     std::size_t kept_count = 0;
     for (std::size_t index = 0; index < count; ++index) {
       __builtin_prefetch(probes[index + prefetch_distance].bucket);
-      const auto [word, hash, bucket] = probes[index];
+      const auto [payload, hash, bucket] = probes[index];
       const std::size_t slot_index = FindSlot(*bucket, hash);
       const std::size_t is_full = slot_index / slot_count;
       std::uint64_t* const slot = &(*bucket)[slot_index % slot_count];
       const std::size_t is_new = *slot == 0 ? 1 : 0;
       // A duplicate leaves its cache line clean.
       *std::array{&unused_slot, slot}[is_new] = hash;
-      std::memcpy(output, &word, word_size);
+      std::memcpy(output, &payload, word_size);
       output += is_new * word_size;
       Bucket* const next_bucket = bucket == &buckets.back() ? buckets.data() : bucket + is_full;
       __builtin_prefetch(next_bucket);
-      probes[kept_count] = {word, hash, next_bucket};
+      probes[kept_count] = {payload, hash, next_bucket};
       kept_count += is_full;
     }
     count = kept_count;
@@ -104,31 +105,26 @@ char* run_fastest_probes(Probe* probes, std::size_t count, std::span<Bucket> buc
 
 }  // namespace
 
-void WordSet::insert_words(BytesView words, Bytes& new_words) {
-  const std::size_t offset = new_words.size();
-  new_words.resize(offset + words.size());
-  char* output = new_words.data() + offset;
-  while (!words.empty()) {
-    const BytesView group = words.substr(0, group_size * word_size);
+char* WordSet::insert_words(BytesView words, BytesView payloads, char* output) {
+  for (std::size_t offset = 0; offset < words.size(); offset += group_size * word_size) {
+    const BytesView group = words.substr(offset, group_size * word_size);
     reserve_keys(key_count_ + (group.size() / word_size));
-    char* const end = insert_group(group, output);
+    char* const end = insert_group(group, payloads.substr(offset), output);
     key_count_ += static_cast<std::size_t>(end - output) / word_size;
     output = end;
-    words.remove_prefix(group.size());
   }
-  new_words.resize(static_cast<std::size_t>(output - new_words.data()));
+  return output;
 }
 
-char* WordSet::insert_group(BytesView words, char* output) {
+char* WordSet::insert_group(BytesView words, BytesView payloads, char* output) {
   const std::span buckets(memory_.get_slots<Bucket>(), bucket_count_);
   std::array<Probe, group_size + prefetch_distance> probes;
   std::size_t count = 0;
   for (std::size_t offset = 0; offset < words.size(); offset += word_size) {
-    const std::uint64_t word = load_word(&words[offset]);
-    if (const std::uint64_t hash = hash_word(word); hash != 0) [[likely]] {
-      probes[count++] = {word, hash, &buckets[scale_hash(hash, buckets.size())]};
+    if (const std::uint64_t hash = hash_word(load_word(&words[offset])); hash != 0) [[likely]] {
+      probes[count++] = {load_word(&payloads[offset]), hash, &buckets[scale_hash(hash, buckets.size())]};
     } else if (!std::exchange(has_zero_hash_, true)) {
-      output = std::copy_n(&words[offset], word_size, output);
+      output = std::copy_n(&payloads[offset], word_size, output);
     }
   }
   for (std::size_t index = 0; index < prefetch_distance; ++index) {
@@ -138,54 +134,47 @@ char* WordSet::insert_group(BytesView words, char* output) {
   return run_fastest_probes(probes.data(), count, buckets, output);
 }
 
-bool WordSet::insert_word(std::uint64_t word) {
-  reserve_keys(key_count_ + 1);
-  const std::uint64_t hash = hash_word(word);
-  if (hash == 0) {
-    return !std::exchange(has_zero_hash_, true);
-  }
-  for (std::size_t index = scale_hash(hash, bucket_count_);;
-       index = index + 1 == bucket_count_ ? 0 : index + 1) {
-    Bucket& bucket = memory_.get_slots<Bucket>()[index];
-    if (const std::size_t slot_index = find_slot(bucket, hash); slot_index < slot_count) {
-      const bool is_new = std::exchange(bucket[slot_index], hash) == 0;
-      key_count_ += is_new ? 1 : 0;
-      return is_new;
-    }
-  }
-}
-
+// In place, from the last bucket to the first. Nearly every key moves to a later bucket, which is free by
+// then.
 void WordSet::rehash(std::size_t bucket_count) {
-  TableMemory memory(bucket_count * sizeof(Bucket));
-  auto* const buckets = memory.get_slots<Bucket>();
+  memory_.enlarge(bucket_count * sizeof(Bucket));
+  auto* const buckets = memory_.get_slots<Bucket>();
   std::vector<std::uint8_t> used_counts(bucket_count);
   std::uint8_t* const counts = used_counts.data();
-  const std::span old_slots(memory_.get_slots<std::uint64_t>(), bucket_count_ * slot_count);
+  std::vector<std::uint64_t> deferred_hashes;
   std::array<std::uint64_t, group_size> hashes;
-  for (std::size_t start = 0; start < old_slots.size(); start += group_size) {
+  for (std::size_t end = bucket_count_; end > 0;) {
+    const std::size_t start = end - std::min(end, group_size / slot_count);
     std::size_t hash_count = 0;
-    for (const std::uint64_t hash :
-         old_slots.subspan(start, std::min(group_size, old_slots.size() - start))) {
-      hashes[hash_count] = hash;
-      hash_count += hash != 0 ? 1 : 0;
+    for (Bucket& bucket : std::span(buckets + start, buckets + end)) {
+      for (const std::uint64_t hash : std::exchange(bucket, {})) {
+        hashes[hash_count] = hash;
+        hash_count += hash != 0 ? 1 : 0;
+      }
     }
     for (const std::uint64_t hash : std::span(hashes).first(hash_count)) {
       std::size_t index = scale_hash(hash, bucket_count);
-      while (counts[index] == slot_count) {
-        index = index + 1 == bucket_count ? 0 : index + 1;
+      while (index < bucket_count && counts[index] == slot_count) {
+        ++index;
       }
-      buckets[index][counts[index]++] = hash;
+      if (index >= start && index < bucket_count) [[likely]] {
+        buckets[index][counts[index]++] = hash;
+      } else {
+        deferred_hashes.push_back(hash);
+      }
     }
-    memory_.release_prefix(start * word_size);
+    end = start;
   }
-  memory_ = std::move(memory);
+  for (const std::uint64_t hash : deferred_hashes) {
+    std::size_t index = scale_hash(hash, bucket_count);
+    while (counts[index] == slot_count) {
+      index = (index + 1) % bucket_count;
+    }
+    buckets[index][counts[index]++] = hash;
+  }
   bucket_count_ = bucket_count;
 }
 // NOLINTEND(*-pro-bounds-constant-array-index, *-pro-type-member-init, portability-simd-intrinsics)
-
-void WordSet::prefetch_word(std::uint64_t word) const {
-  __builtin_prefetch(memory_.get_slots<Bucket>() + scale_hash(hash_word(word), bucket_count_));
-}
 
 bool WordSet::is_quick_insertion(std::size_t key_count) const {
   return get_memory_bytes() <= max_small_table_bytes ||

@@ -16,14 +16,10 @@ class WordSet {
   /// next.
   using Bucket = std::array<std::uint64_t, 8>;
 
-  /// Inserts the keys of `words`. Appends the new ones to `new_words`, in any order.
-  void insert_words(BytesView words, Bytes& new_words);
-
-  /// Returns whether `word` is new.
-  bool insert_word(std::uint64_t word);
-
-  /// Precedes insert_word() by some other work.
-  void prefetch_word(std::uint64_t word) const;
+  /// Inserts the keys of `words`. Each has a word of `payloads`, which may be `words` itself. Writes the
+  /// payloads of the new keys to `output` in any order, and returns their end. `output` has the size of
+  /// `words`.
+  char* insert_words(BytesView words, BytesView payloads, char* output);
 
   /// Makes room for `key_count` keys in all.
   void reserve_keys(std::size_t key_count);
@@ -35,8 +31,8 @@ class WordSet {
   [[nodiscard]] std::size_t get_memory_bytes() const { return bucket_count_ * sizeof(Bucket); }
 
  private:
-  /// Requires room for all keys. Returns the end of the new ones in `output`.
-  char* insert_group(BytesView words, char* output);
+  /// Requires room for all keys.
+  char* insert_group(BytesView words, BytesView payloads, char* output);
   void rehash(std::size_t bucket_count);
 
   TableMemory memory_;

@@ -85,6 +85,16 @@ class SharedBytes {
     return slice;
   }
 
+  /// Returns a part that shares this buffer, and keeps all of it alive. Requires `offset + size <= size()`.
+  [[nodiscard]] SharedBytes make_slice(std::size_t offset, std::size_t size) const {
+    SharedBytes slice;
+    if (size > 0) {
+      slice.data_ = {data_, data_.get() + offset};
+      slice.size_ = size;
+    }
+    return slice;
+  }
+
   [[nodiscard]] BytesView get_view() const { return {data_.get(), size()}; }
   [[nodiscard]] std::size_t size() const { return data_ ? size_ : 0; }
   [[nodiscard]] bool empty() const { return !data_; }

@@ -59,33 +59,96 @@ struct RecordBlock {
 
 using RecordBlocks = std::vector<RecordBlock>;
 
-/// Appends `record` in the general format.
-inline void append_record(Bytes& output, const KeyRecord& record) {
-  Encoder encoder(output);
-  encoder.write_length((4 * record.key.size()) + (record.cost ? 2 : 0) + (record.task ? 1 : 0));
-  output.append(record.key);
+inline constexpr std::size_t encoded_cost_size = sizeof(KeyCost::rounded) + sizeof(KeyCost::remainder);
+inline constexpr std::size_t max_length_size = 10;
+
+// These functions run for each record, so they use plain pointers. The bytes are those of an Encoder.
+
+[[gnu::always_inline]] inline char* write_bytes(char* output, const void* data, std::size_t size) {
+  std::memcpy(output, data, size);
+  return output + size;
+}
+
+[[gnu::always_inline]] inline char* write_length(char* output, std::uint64_t length) {
+  for (; length >= 0x80; length >>= 7U) {
+    *output++ = static_cast<char>(length | 0x80U);
+  }
+  *output = static_cast<char>(length);
+  return output + 1;
+}
+
+[[gnu::always_inline]] inline char* write_cost(char* output, const KeyCost& cost) {
+  output = write_bytes(output, &cost.rounded, sizeof(cost.rounded));
+  return write_bytes(output, &cost.remainder, sizeof(cost.remainder));
+}
+
+inline std::size_t get_max_encoded_size(const KeyRecord& record) {
+  return record.key.size() + record.task.value_or(BytesView()).size() + encoded_cost_size +
+         (2 * max_length_size);
+}
+
+/// Writes `record` in the general format, and returns its end. `output` has get_max_encoded_size() bytes.
+[[gnu::always_inline]] inline char* write_record(char* output, const KeyRecord& record) {
+  output = write_length(output, (4 * record.key.size()) + (record.cost ? 2 : 0) + (record.task ? 1 : 0));
+  output = write_bytes(output, record.key.data(), record.key.size());
   if (record.cost) {
-    encoder.write(*record.cost);
+    output = write_cost(output, *record.cost);
   }
   if (record.task) {
-    encoder.write(*record.task);
+    output = write_bytes(write_length(output, record.task->size()), record.task->data(), record.task->size());
   }
+  return output;
+}
+
+inline void append_record(Bytes& output, const KeyRecord& record) {
+  const std::size_t offset = output.size();
+  output.resize(offset + get_max_encoded_size(record));
+  output.resize(static_cast<std::size_t>(write_record(&output[offset], record) - output.data()));
+}
+
+/// Removes `size` bytes from the front of `input`, and returns them. Throws DecodeError.
+[[gnu::always_inline]] inline BytesView take_bytes(BytesView& input, std::size_t size) {
+  if (size > input.size()) [[unlikely]] {
+    return Decoder(input).read_raw(size);
+  }
+  const BytesView bytes(input.data(), size);
+  input.remove_prefix(size);
+  return bytes;
+}
+
+[[gnu::always_inline]] inline std::uint64_t take_length(BytesView& input) {
+  if (!input.empty() && static_cast<std::uint8_t>(input.front()) < 0x80) [[likely]] {
+    return static_cast<std::uint8_t>(take_bytes(input, 1).front());
+  }
+  Decoder decoder(input);
+  const std::uint64_t length = decoder.read_length();
+  input = decoder.get_remainder();
+  return length;
+}
+
+/// Removes one record from the front of `input`. Throws DecodeError.
+[[gnu::always_inline]] inline KeyRecord take_record(RecordFormat format, BytesView& input) {
+  const std::uint64_t header = format == RecordFormat::words ? 4 * word_size : take_length(input);
+  KeyRecord record{.key = take_bytes(input, header / 4), .cost = {}, .task = {}};
+  if ((header & 2U) != 0) {
+    KeyCost& cost = record.cost.emplace();
+    std::memcpy(&cost.rounded, take_bytes(input, sizeof(cost.rounded)).data(), sizeof(cost.rounded));
+    std::memcpy(&cost.remainder, take_bytes(input, sizeof(cost.remainder)).data(), sizeof(cost.remainder));
+  }
+  if ((header & 1U) != 0) {
+    const std::uint64_t size = take_length(input);
+    record.task = take_bytes(input, size);
+  }
+  return record;
 }
 
 /// Calls `visit(record, encoding)` for each record of `bytes`.
 template <typename Visitor>
-void visit_records(RecordFormat format, BytesView bytes, Visitor visit) {
-  for (Decoder decoder(bytes); !decoder.get_remainder().empty();) {
-    const BytesView start = decoder.get_remainder();
-    const std::uint64_t header = format == RecordFormat::words ? 4 * word_size : decoder.read_length();
-    KeyRecord record{.key = decoder.read_raw(header / 4), .cost = {}, .task = {}};
-    if ((header & 2U) != 0) {
-      record.cost = decoder.read<KeyCost>();
-    }
-    if ((header & 1U) != 0) {
-      record.task = decoder.read<BytesView>();
-    }
-    visit(std::as_const(record), start.substr(0, start.size() - decoder.get_remainder().size()));
+[[gnu::always_inline]] inline void visit_records(RecordFormat format, BytesView bytes, Visitor visit) {
+  while (!bytes.empty()) {
+    const char* const start = bytes.data();
+    const KeyRecord record = take_record(format, bytes);
+    visit(record, BytesView(start, static_cast<std::size_t>(bytes.data() - start)));
   }
 }
 

@@ -4,7 +4,7 @@
 #include <cstring>
 #include <utility>
 
-#include "lifeline/detail/key_record.hpp"
+#include "lifeline/detail/block_writer.hpp"
 
 namespace lifeline::detail {
 
@@ -16,14 +16,14 @@ class RecordBuffer {
   [[gnu::always_inline]] void add_unique(const Key& key, const Task& task) {
     if constexpr (is_word_key<Key>() && is_raw<Task>() && sizeof(Task) <= word_size) {
       if (const std::uint64_t word = make_word(key); std::memcmp(&word, &task, sizeof(Task)) == 0) {
-        return add_word(word);
+        return add_word({reinterpret_cast<const char*>(&word), word_size});
       }
     }
     add_record(key, std::nullopt, task);
   }
 
   template <typename Key, typename Task>
-  void add_record(const Key& key, std::optional<KeyCost> cost, const Task& task) {
+  [[gnu::always_inline]] void add_record(const Key& key, std::optional<KeyCost> cost, const Task& task) {
     const BytesView key_bytes = encode_record_key(key);
     BytesView task_bytes;
     if constexpr (is_raw<Task>()) {
@@ -40,18 +40,20 @@ class RecordBuffer {
   }
 
   [[nodiscard]] std::size_t get_byte_count() const {
-    return closed_byte_count_ + word_offset_ + records_.size();
+    return words_.get_byte_count() + records_.get_byte_count();
   }
 
   /// For a thread that inspects the worker. The inspection orders it after the completed tasks.
   [[nodiscard]] bool may_have_records() const { return has_records_.load(std::memory_order_relaxed); }
 
   RecordBlocks take_blocks() {
-    close_words();
-    close_records();
-    closed_byte_count_ = 0;
-    has_records_.store(false, std::memory_order_relaxed);
-    return std::exchange(closed_blocks_, {});
+    RecordBlocks blocks;
+    if (may_have_records()) {
+      words_.move_blocks(blocks);
+      records_.move_blocks(blocks);
+      has_records_.store(false, std::memory_order_relaxed);
+    }
+    return blocks;
   }
 
  private:
@@ -74,7 +76,7 @@ class RecordBuffer {
 
   /// The view is valid until the next call, and while `key` exists.
   template <typename Key>
-  BytesView encode_record_key(const Key& key) {
+  [[gnu::always_inline]] BytesView encode_record_key(const Key& key) {
     if constexpr (is_word_key<Key>()) {
       word_scratch_ = make_word(key);
       return {reinterpret_cast<const char*>(&word_scratch_), word_size};
@@ -89,55 +91,21 @@ class RecordBuffer {
     }
   }
 
-  [[gnu::always_inline]] void add_word(std::uint64_t word) {
-    if (word_offset_ == word_limit_) [[unlikely]] {
-      open_words();
-    }
-    std::memcpy(words_.data() + std::exchange(word_offset_, word_offset_ + word_size), &word, word_size);
+  [[gnu::always_inline]] void add_word(BytesView word) {
+    has_records_.store(true, std::memory_order_relaxed);
+    words_.add_encoding(word);
   }
 
-  void add_encoded_record(const KeyRecord& record) {
+  [[gnu::always_inline]] void add_encoded_record(const KeyRecord& record) {
     if (record.has_word_key() && !record.task) {
-      return add_word(decode<std::uint64_t>(record.key));
+      return add_word(record.key);
     }
     has_records_.store(true, std::memory_order_relaxed);
-    append_record(records_, record);
-    if (records_.size() >= record_block_size) {
-      close_records();
-    }
+    records_.add_record(record);
   }
 
-  [[gnu::noinline]] void open_words() {
-    close_words();
-    words_.resize(record_block_size);
-    word_limit_ = record_block_size;
-    has_records_.store(true, std::memory_order_relaxed);
-  }
-
-  void close_words() {
-    close_block(RecordFormat::words, BytesView(words_).substr(0, std::exchange(word_offset_, 0)));
-    word_limit_ = 0;
-  }
-
-  void close_records() {
-    close_block(RecordFormat::general, records_);
-    records_.clear();
-  }
-
-  /// The copy has no spare capacity, and the buffer stays in the cache.
-  void close_block(RecordFormat format, BytesView records) {
-    if (!records.empty()) {
-      closed_blocks_.push_back({format, SharedBytes(Bytes(records))});
-      closed_byte_count_ += records.size();
-    }
-  }
-
-  Bytes words_;
-  std::size_t word_offset_ = 0;
-  std::size_t word_limit_ = 0;  ///< 0 before the first word of a block, which must set `has_records_`.
-  Bytes records_;
-  RecordBlocks closed_blocks_;
-  std::size_t closed_byte_count_ = 0;
+  BlockWriter words_{RecordFormat::words};
+  BlockWriter records_{RecordFormat::general};
   std::atomic<bool> has_records_ = false;
   std::uint64_t word_scratch_ = 0;
   Bytes key_scratch_;

@@ -37,9 +37,9 @@ TEST(WordSet, ReturnsEachKeyOnceThroughGrowth) {
         expected_words.push_back(word);
       }
     }
-    Bytes new_bytes;
-    set.insert_words(words, new_bytes);
-    std::vector<std::uint64_t> new_words = list_words(new_bytes);
+    Bytes output(words.size(), '\0');
+    const char* const end = set.insert_words(words, words, output.data());
+    std::vector<std::uint64_t> new_words = list_words({output.data(), end});
     std::ranges::sort(new_words);
     std::ranges::sort(expected_words);
     ASSERT_EQ(new_words, expected_words);
