@@ -193,7 +193,7 @@ void MemberStack::poll_layers(Report report) {
   solutions_.poll(report);
   flusher_.poll();
   workers_.set_pause_cause(find_pause_cause(context_.get_view(), solutions_, flusher_, keys_));
-  objects_.poll(report);
+  objects_.poll(report, [this] { return workers_.get_load().is_saturated; });
   splitter_.poll();
   replication_.poll();
   report.sealed_shards = replication_.get_sealed_shards();

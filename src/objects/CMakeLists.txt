@@ -28,6 +28,7 @@ lifeline_add_layer(objects
     operation.cpp
     packed_updates.cpp
     provisional_update.cpp
+    read_batcher.cpp
     request_stream.cpp
     rollback_access.cpp
     routing_table.cpp

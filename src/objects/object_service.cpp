@@ -35,6 +35,7 @@ ObjectService::ObjectService(MemberContext& context, Messenger& messenger, Failu
 
 ObjectService::~ObjectService() {
   begin_generation(0);
+  read_batcher_.submit_reads();
   router_.fail_calls(CallStatus::cancelled);
   constants_.cancel_calls();
 }
@@ -43,6 +44,7 @@ void ObjectService::on_view(const TreePosition& tree) {
   const View& view = context_.get_view();
   if (std::exchange(phase_index_, view.phase.index) != view.phase.index) {
     begin_generation(view.phase.index);
+    read_batcher_.submit_reads();
     router_.begin_phase(view.phase.index);
   }
   router_.set_routes(make_routing_table(view, context_.get_settings().object_shard_count));
@@ -186,7 +188,7 @@ void ObjectService::submit_call(CallPointer call) {
   if (call->home_node_id == own_node_id) {
     call->home_node_id = can_be_home(context_.get_self()) ? to_number(context_.get_self()) : 0;
   }
-  router_.submit_call(std::move(call));
+  read_batcher_.add_call(std::move(call));
 }
 
 const RoutingTable& ObjectService::request_routes() {
@@ -194,8 +196,9 @@ const RoutingTable& ObjectService::request_routes() {
   return router_.get_routes();
 }
 
-void ObjectService::poll(Report& report) {
+void ObjectService::poll(Report& report, const std::function<bool()>& has_other_work) {
   process_calls();
+  read_batcher_.poll(has_other_work);
   constants_.poll();
   for (const NodeId node : router_.get_requested_homes()) {
     requested_homes_.insert(node);

@@ -8,6 +8,7 @@
 #include "objects/call_router.hpp"
 #include "objects/constant_cache.hpp"
 #include "objects/home_service.hpp"
+#include "objects/read_batcher.hpp"
 
 namespace lifeline::detail {
 
@@ -31,8 +32,8 @@ class ObjectService final : private RequestSender {
   bool on_client_message(const Address& source, BytesView message);
   void on_connection_lost(const Address& address) { clients_.erase(address); }
 
-  /// Adds what this layer needs from the coordinator to `report`.
-  void poll(Report& report);
+  /// Adds what this layer needs from the coordinator to `report`. ReadBatcher describes `has_other_work`.
+  void poll(Report& report, const std::function<bool()>& has_other_work);
 
   /// Returns the routes. If the pool does not exist, they are empty, and the next report requests it.
   const RoutingTable& request_routes();
@@ -64,6 +65,7 @@ class ObjectService final : private RequestSender {
   FailureDetector& detector_;
   ObjectGateway& gateway_;
   CallRouter router_;
+  ReadBatcher read_batcher_{context_, [this](CallPointer call) { router_.submit_call(std::move(call)); }};
   BoundSpreader bounds_;
   ConstantCache constants_;
   HomeService home_;

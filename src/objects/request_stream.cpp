@@ -231,7 +231,8 @@ void RequestStream::take_calls(std::vector<CallPointer>& calls, bool ends_sessio
   }
   std::ranges::move(refused_calls_, std::back_inserter(calls));
   refused_calls_.clear();
-  for (Batch& batch : std::exchange(batches_, {})) {
+  for (; !batches_.empty(); batches_.pop_front()) {
+    Batch& batch = batches_.front();
     for (Entry& entry : batch.entries) {
       calls.push_back(std::move(entry.call));
     }

@@ -74,6 +74,8 @@ struct WorkerLoad {
   bool has_solution_batch = false;
   bool has_key_records = false;  ///< For take_key_records().
   bool is_ordered = false;       ///< Some chunk has had a priority.
+  /// Each permit is with a thread that is not blocked, and a chunk waits for one.
+  bool is_saturated = false;
 
   [[nodiscard]] bool is_idle() const { return busy_worker_count == 0 && available_chunk_count == 0; }
 };
