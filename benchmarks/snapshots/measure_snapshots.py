@@ -152,11 +152,25 @@ def measure_cost(cluster: Cluster, scale: float) -> None:
     state.finish_job(nodes, timeout_s=600)
 
 
+def measure_leave(cluster: Cluster, scale: float) -> None:
+    """Half of 6 nodes, with 1 GiB of objects in the replicas of each, get their notice while tasks insert."""
+    state = StateSearch(cluster, int(2 * 2**30 * scale) // LARGE_VALUE_SIZE, LARGE_VALUE_SIZE)
+    nodes = state.start_job(6, "--snapshot-interval-s", 0, "--insertions-per-task", 1)
+    print(describe_peak_memory(nodes))
+    notice_ns = time.time_ns()
+    cluster.remove_nodes(nodes[:3])
+    exit_s = (time.time_ns() - notice_ns) / 1e9
+    left_times = [f"{(event['unix_time_ns'] - notice_ns) / 1e9:.2f}" for event in state.list_events("left")]
+    print(f"left after {', '.join(left_times)} s, and all had exited after {exit_s:.2f} s")
+    state.finish_job(nodes[3:], timeout_s=600)
+
+
 CASES: dict[str, Callable[[Cluster, float], None]] = {
     "churn": measure_churn,
     "late-notice": measure_late_notice,
     "restore": measure_restore,
     "cost": measure_cost,
+    "leave": measure_leave,
 }
 
 

@@ -84,7 +84,7 @@ class TaskEnvironment {
     static_assert(detail::EmitsSolutions<Search>,
                   "lifeline: `emit` needs `static constexpr bool emits_solutions = true;` in the search");
     if (solutions_ != nullptr) {
-      solutions_->append(detail::format_json(solution)).push_back('\n');
+      detail::append_json_line(*solutions_, solution);
     }
   }
   [[nodiscard]] bool has_solution_file() const { return solutions_ != nullptr; }

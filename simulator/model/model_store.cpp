@@ -13,6 +13,7 @@ constexpr Duration max_queue_duration = 20ms;
 }  // namespace
 
 std::uint32_t JobDirectory::begin_run() {
+  busy_end_time_ = {};
   sections_.clear();
   if (std::exchange(has_found_damage_, false)) {
     latest_snapshot_ = std::exchange(previous_snapshot_, {});
@@ -111,6 +112,9 @@ void ModelStore::write_marker(SnapshotId snapshot) {
 void ModelStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
   const StoredSnapshot& stored = directory_->read_latest_snapshot();
   load_events_.clear();
+  if (directory_->get_conditions().loses_loads) {
+    return;
+  }
   if (snapshot.run_number != stored.state.snapshot.run_number || snapshot.id != stored.state.snapshot.id) {
     // Only a loader that was evicted can ask for a snapshot that a later one has replaced.
     load_events_.emplace_back(events_->get_time(), LoadEvent{.kind = LoadEvent::Kind::error});
@@ -151,6 +155,7 @@ Time ModelStore::draw_completion_time() {
 /// Returns the end of an operation that follows all earlier ones.
 Time ModelStore::occupy_disk(Duration duration) {
   last_completion_time_ = std::max(last_completion_time_, events_->get_time()) + duration;
+  directory_->record_operation(last_completion_time_);
   return last_completion_time_;
 }
 

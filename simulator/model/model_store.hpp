@@ -17,6 +17,7 @@ struct DiskConditions {
   double failure_probability = 0;
   double congestion_probability = 0;  ///< That the store is congested after a piece.
   double bytes_per_second = 1e9;      ///< For each node.
+  bool loses_loads = false;           ///< A defect for mutation tests: no load ever delivers an event.
 };
 
 struct StoredSnapshot {
@@ -52,6 +53,10 @@ class JobDirectory {
   [[nodiscard]] ShardId get_damaged_shard() const { return damaged_shard_; }
   void mark_damage() { has_found_damage_ = true; }
 
+  /// The time at which the last read or write that the current run has started ends.
+  [[nodiscard]] Time get_busy_end_time() const { return busy_end_time_; }
+  void record_operation(Time end_time) { busy_end_time_ = std::max(busy_end_time_, end_time); }
+
   /// Of the current run. 0 if it has completed none.
   [[nodiscard]] SnapshotId get_latest_snapshot_id() const { return latest_snapshot_id_; }
   [[nodiscard]] std::optional<SnapshotId> get_marker() const { return marker_; }
@@ -69,6 +74,7 @@ class JobDirectory {
   bool has_found_damage_ = false;
   SnapshotId latest_snapshot_id_ = 0;
   std::optional<SnapshotId> marker_;
+  Time busy_end_time_{};
 };
 
 /// One process's access to the job directory. Writes complete in order, after a random time, and may fail. A

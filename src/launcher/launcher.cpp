@@ -380,7 +380,8 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   DirectoryState state = directory.read_state();
   directory.check_fingerprints(state, fingerprints);
   bool have_nodes_succeeded = true;
-  if (state.result) {
+  const bool had_result = state.result.has_value();
+  if (had_result) {
     verify_solution_file(directory, *state.result, settings.node.solution_path);
   } else {
     directory.check_ownership();
@@ -395,8 +396,13 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
     state = directory.read_state();
   }
   if (state.result) {
-    return settings.node.is_quiet ? state.result->get_exit_code()
-                                  : report_result(*state.result, settings.node.prints_json);
+    const ExitCode exit_code = settings.node.is_quiet
+                                   ? state.result->get_exit_code()
+                                   : report_result(*state.result, settings.node.prints_json);
+    if (!had_result && (!settings.machine || settings.machine->machine_index == 0)) {
+      complete_solution_check(directory, *state.result);
+    }
+    return exit_code;
   }
   if (!have_nodes_succeeded && get_interrupt_count() == 0) {
     print_diagnostic("no node remains, and the job has no result");

@@ -153,7 +153,8 @@ class NodeProcess {
             {.run_number = state.run_number,
              .token = *token,
              .contacts = state.contacts->addresses,
-             .is_established = !state.contacts->start_age_ms || state.run_number == marked_run_number_});
+             .is_established = !state.contacts->start_age_ms || state.run_number == marked_run_number_,
+             .has_restart_marker = state.run_number == marked_run_number_});
       }
     }
     return wait_for_founder(state, read_time);
@@ -372,11 +373,12 @@ class NodeProcess {
         context_.log_event("quorum_lost", end.cause);
         return is_leave_requested() ? NextStep(report_error_unless_ended(end.cause, ExitCode::suspended))
                                     : std::nullopt;
+      case SessionEnd::Reason::members_exited:
       case SessionEnd::Reason::start_failed:
         if (RecoveryFiles(directory_).has_unsaved_client_operations(run_number)) {
           marked_run_number_ = run_number;
         } else {
-          ++failed_start_count_;
+          failed_start_count_ += end.reason == SessionEnd::Reason::start_failed ? 1 : 0;
           dead_run_number_ = run_number;
         }
         break;
@@ -452,7 +454,11 @@ class NodeProcess {
     if (stored_result.solutions) {
       SolutionFile(job).remove_parts();
     }
-    return report_result(stored_result);
+    const ExitCode exit_code = report_result(stored_result);
+    if (!settings_.is_quiet) {  // Otherwise the launcher does that.
+      complete_solution_check(directory_, stored_result);
+    }
+    return exit_code;
   }
 
   NextStep conclude_run(const SessionEnd& end, std::uint32_t run_number) {

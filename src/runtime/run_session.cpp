@@ -327,6 +327,10 @@ void RunSession::on_observation(const DirectoryObservation& observation, Time no
                           context_->get_settings().job.recovery_timeout)) {
       end_session(prober_.are_all_contacts_absent() ? SessionEnd::Reason::run_dead
                                                     : SessionEnd::Reason::run_silent);
+    } else if (!options_.has_restart_marker && prober_.are_all_contacts_absent() &&
+               run_lock_->has_found_no_holder() &&
+               liveness_.have_members_exited(prober_.get_last_answer_time())) {
+      end_session(SessionEnd::Reason::members_exited);
     } else if (!options_.is_established &&
                liveness_.has_start_failed(prober_.get_last_answer_time(), options_.failed_start_count)) {
       end_session(SessionEnd::Reason::start_failed);

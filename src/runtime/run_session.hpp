@@ -33,6 +33,7 @@ struct SessionOptions {
   std::optional<Address> previous_address;  ///< Set if the process has been a member of a run.
   unsigned failed_start_count = 0;          ///< See get_start_timeout.
   bool is_established = false;              ///< The run is known to be past its start. See StartWatch.
+  bool has_restart_marker = false;          ///< Then the run is not given up before its full timeout.
 };
 
 struct SessionEnd {
@@ -47,6 +48,7 @@ struct SessionEnd {
     lacks_input_files,  ///< The process must map those of `summary` before it joins.
     superseded,         ///< There is a stored result, a stored end of this run, or a later run.
     run_dead,           ///< See RunLiveness.
+    members_exited,     ///< Like `run_dead`, after the shorter timeout of RunLiveness::have_members_exited.
     run_silent,         ///< Like `run_dead`, but some contacts may only be paused or cut off.
     start_failed,       ///< Like `run_silent`, for a run that never tolerated a crash. See StartWatch.
     signal,             ///< A signal arrived before the join, or a second Ctrl-C after it.

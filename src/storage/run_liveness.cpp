@@ -36,6 +36,12 @@ bool RunLiveness::is_dead(bool are_all_contacts_absent, std::optional<Time> last
   return get_silence(last_answer_time) >= timeout;
 }
 
+bool RunLiveness::have_members_exited(std::optional<Time> last_answer_time) const {
+  // A founder that is still loading lists no address.
+  return contacts_ && !contacts_->addresses.empty() &&
+         get_silence(last_answer_time) >= contact_refresh_interval * 3 / 2;
+}
+
 bool RunLiveness::has_start_failed(std::optional<Time> last_answer_time, unsigned failed_start_count) const {
   const std::optional<Duration> timeout = get_start_timeout(contacts_, failed_start_count);
   return timeout && get_silence(last_answer_time) >= *timeout;

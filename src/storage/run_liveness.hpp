@@ -25,6 +25,11 @@ class RunLiveness {
   [[nodiscard]] bool is_dead(bool are_all_contacts_absent, std::optional<Time> last_answer_time,
                              Duration recovery_timeout) const;
 
+  /// Like is_dead with a timeout of one missed refresh, for a caller that has found every contact absent and
+  /// no holder of the run's lock. Members that have exited are evicted at once, so a survivor would have
+  /// refreshed the file.
+  [[nodiscard]] bool have_members_exited(std::optional<Time> last_answer_time) const;
+
   /// Like is_dead, with the timeout of get_start_timeout.
   [[nodiscard]] bool has_start_failed(std::optional<Time> last_answer_time,
                                       unsigned failed_start_count) const;

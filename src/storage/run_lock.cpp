@@ -16,6 +16,7 @@ struct RunLock::State {
   std::optional<FileDescriptor> file;
   std::atomic<bool> is_verified = false;
   std::atomic<bool> is_verifying = false;
+  std::atomic<bool> has_tested_lock = false;
 
   /// Returns null if the file cannot be opened.
   const FileDescriptor* open_file() {
@@ -56,8 +57,13 @@ void RunLock::start_verification() {
       send_notification();
       file->acquire_shared_lock();
     }
+    state->has_tested_lock = true;
     state->is_verifying = false;
   });
+}
+
+bool RunLock::has_found_no_holder() const {
+  return state_->has_tested_lock && !is_verified();
 }
 
 bool RunLock::is_verified() const {

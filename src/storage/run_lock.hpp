@@ -28,6 +28,8 @@ class RunLock {
   /// Acquires the lock if another process holds it, and then calls send_notification().
   void start_verification();
   [[nodiscard]] bool is_verified() const;
+  /// Whether a verification has completed, and no sign of another holder has been seen.
+  [[nodiscard]] bool has_found_no_holder() const;
 
  private:
   struct State;

@@ -7,6 +7,7 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "os/console.hpp"
+#include "os/quantities.hpp"
 #include "os/signals.hpp"
 #include "storage/solution_parts.hpp"
 
@@ -77,6 +78,7 @@ void record_verification(const JobDirectory& directory, const ResultDocument& re
   try {
     if (const std::optional<std::string> text = format_verified_document(result)) {
       replace_file(directory.get_result_path(), *text, {.is_durable = true});
+      print_diagnostic("the solution file is intact");
     }
   } catch (const std::system_error& error) {
     print_diagnostic(
@@ -163,6 +165,15 @@ void verify_solution_file(const JobDirectory& directory, const ResultDocument& r
   }
   throw_changed_solutions(paths.front(), describe_solution_digest(result.solutions->digest),
                           describe_solution_digest(*first_digest), advice);
+}
+
+void complete_solution_check(const JobDirectory& directory, const ResultDocument& result) {
+  if (result.solutions && !result.solutions->is_verified) {
+    print_diagnostic(fmt::format("the job has finished; checking the {}B of {}",
+                                 format_quantity(static_cast<double>(result.solutions->digest.size)),
+                                 result.solutions->path));
+    verify_solution_file(directory, result, result.solutions->path);
+  }
 }
 
 }  // namespace lifeline::detail

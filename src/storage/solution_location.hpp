@@ -29,4 +29,7 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
 void verify_solution_file(const JobDirectory& directory, const ResultDocument& result,
                           const std::string& requested_path);
 
+/// For the process that has just reported `result`: verifies the file if there was no time for that before.
+void complete_solution_check(const JobDirectory& directory, const ResultDocument& result);
+
 }  // namespace lifeline::detail

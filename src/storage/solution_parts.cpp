@@ -40,12 +40,17 @@ std::vector<fs::path> list_siblings(const fs::path& final_path, std::string_view
 }
 
 /// Returns the digest of the lines of `range` that start in the `segment_size` bytes from offset `begin`.
-SolutionDigest read_segment_digest(const FileDescriptor& file, SolutionRange range, std::uint64_t begin) {
+/// Stops if `record_read`, which gets the size of each read, returns false.
+SolutionDigest read_segment_digest(const FileDescriptor& file, SolutionRange range, std::uint64_t begin,
+                                   const std::function<bool(std::size_t)>& record_read) {
   const std::uint64_t last_offset = begin + segment_size - 1;
   bool is_in_earlier_line = begin > range.offset;
   const std::uint64_t start = is_in_earlier_line ? begin - 1 : begin;
   SolutionHasher hasher;
   read_file_range(file, {start, range.get_end() - start}, [&](std::uint64_t offset, BytesView text) {
+    if (!record_read(text.size())) {
+      return false;
+    }
     // The line that holds the byte at `last_offset` is the last one.
     const std::size_t last_index = last_offset - std::min(last_offset, offset);
     std::size_t first_index = 0;
@@ -154,12 +159,15 @@ std::optional<SolutionDigest> read_solution_digest(const FileDescriptor& file,
   std::vector<SolutionDigest> digests(segments.size());
   std::atomic<std::uint64_t> total_size = 0;
   std::atomic<bool> is_stopped = false;
-  run_parallel_loop(segments.size(), [&](std::size_t index) {
-    if (is_stopped || (should_stop && should_stop(total_size))) {
+  const auto record_read = [&](std::size_t size) {
+    if (should_stop && should_stop(total_size += size)) {
       is_stopped = true;
-    } else {
-      digests[index] = read_segment_digest(file, segments[index].first, segments[index].second);
-      total_size += digests[index].size;
+    }
+    return !is_stopped;
+  };
+  run_parallel_loop(segments.size(), [&](std::size_t index) {
+    if (!is_stopped) {
+      digests[index] = read_segment_digest(file, segments[index].first, segments[index].second, record_read);
     }
   });
   SolutionDigest total;

@@ -168,6 +168,15 @@ def test_failing_snapshots_show_on_standard_error_until_one_succeeds(cluster, st
     cluster.kill_processes()
 
 
+def test_stale_snapshot_shows_on_standard_error_and_in_the_status(cluster, state):
+    """The snapshot of the full table takes 80 s."""
+    state.set_limits(bytes_per_second=MEGABYTE / 10)
+    [node] = state.start_job(1, "--snapshot-interval-s", 0.2)
+    wait_for_message(node, "warning: the snapshot is stale")
+    assert "the snapshot is stale" in cluster.get_status()["snapshot_problem"]
+    cluster.kill_processes()
+
+
 def test_snapshot_that_no_node_can_hold_waits_for_enough_nodes(cluster):
     state = StateSearch(cluster, entry_count=6000, value_size=10_000)
     nodes = state.start_job(4)

@@ -72,7 +72,7 @@ def test_crashes_leaves_and_a_fenced_writer_lose_and_repeat_nothing(cluster, sol
     generator = random.Random(seed)
     arguments = [*make_arguments(solution_path, 15, 8), "--checkpoint-interval-ms", 20]
     nodes = cluster.start_busy_nodes(1, *arguments) + cluster.start_busy_nodes(3, *arguments)
-    # The founder writes first. It is evicted while it is paused, and then continues as a stale primary.
+    # The founder assigns the ranges. It is evicted while it is paused, and then continues as a stale primary.
     wait_for_growth(solution_path)
     cluster.signal_nodes(nodes[:1], signal.SIGSTOP)
     cluster.wait_for_members(nodes[1:])
@@ -141,7 +141,7 @@ def test_copies_of_a_job_directory_write_separate_files(cluster, solution_path):
 
 
 def test_blocked_writer_pauses_the_workers_in_bounded_memory(cluster, solution_path):
-    """The search would emit 20 GB. A stopped writer, with a long lease, stands for a blocked disk."""
+    """The search would emit 20 GB. A stopped root shard, with a long lease, stands for a blocked disk."""
     arguments = [20_000_000, "--padding", 1000, "--solutions", solution_path, "--lease-ms", 60_000]
     writer = cluster.start_node(*arguments, "--replicas", 1, worker_count=1)
     writer.wait_for_event("first_task")
@@ -168,6 +168,24 @@ def test_memory_is_bounded_while_a_new_backup_catches_up_at_the_full_rate(cluste
     assert max(node.read_peak_memory_mib() for node in nodes) < 150
     assert cluster.get_status()["tolerated_crash_count"] > 0
     cluster.kill_processes()
+
+
+def slow_down_files(cluster, path_text, bytes_per_second):
+    cluster.command_prefix = [
+        "env",
+        f"LD_PRELOAD={BIN_DIRECTORY / 'libslow-storage.so'}",
+        f"SLOW_STORAGE_PATH_TEXT={path_text}",
+        f"SLOW_STORAGE_BYTES_PER_SECOND={bytes_per_second}",
+    ]
+
+
+def test_workers_wait_for_a_slow_file_and_the_result_says_so(cluster, solution_path):
+    slow_down_files(cluster, ".part-", 40e6)
+    arguments = ["--nodes", 2, "--workers", 1, "--json", 60_000, "--padding", 1000]
+    process = cluster.run_process(PROGRAM, "run", *arguments, "--solutions", solution_path)
+    process.assert_exit_code(0)
+    assert json.loads(process.read_stdout())["statistics"]["output_wait_worker_seconds"] > 0
+    assert_each_leaf_once(solution_path, 60_000)
 
 
 @pytest.mark.parametrize("removes_directory", [True, False])

@@ -3,6 +3,8 @@
 // replaced by the value that it returns. Different values of one type have different texts.
 #pragma once
 
+#include <array>
+#include <charconv>
 #include <functional>
 #include <span>
 #include <string>
@@ -41,6 +43,19 @@ std::string format_json(const T& value) {
   return text;
 }
 
+/// Appends a whole line, or nothing if a `report()` throws.
+template <typename T>
+void append_json_line(std::string& output, const T& value) {
+  const std::size_t size = output.size();
+  try {
+    append_json(output, value);
+    output += '\n';
+  } catch (...) {
+    output.resize(size);
+    throw;
+  }
+}
+
 inline std::string format_json_string(std::string_view text) {
   return format_json(text);
 }
@@ -71,6 +86,27 @@ void append_json_elements(std::string& output, const Range& range) {
   for (const std::ranges::range_value_t<Range>& element : range) {
     append_json_element<Range>(output.size() > offset ? output += ',' : output, element);
   }
+}
+
+/// Formats in a local buffer, because an append for each number would take several times as long as its
+/// digits.
+template <typename T>
+  requires(Integer<T> && sizeof(T) <= sizeof(std::uint64_t))
+void append_json_elements(std::string& output, const std::span<const T>& numbers) {
+  constexpr std::size_t max_element_size = 21;
+  std::array<char, 512>
+      text;  // NOLINT(cppcoreguidelines-pro-type-member-init): only the written part is read.
+  std::size_t size = 0;
+  for (const T number : numbers) {
+    if (size + max_element_size > text.size()) {
+      output.append(text.data(), size);
+      size = 0;
+    }
+    char* const end = std::to_chars(text.data() + size, text.data() + size + max_element_size, +number).ptr;
+    *end = ',';
+    size = static_cast<std::size_t>(end + 1 - text.data());
+  }
+  output.append(text.data(), numbers.empty() ? 0 : size - 1);
 }
 
 template <typename T>

@@ -27,6 +27,13 @@ TEST(RunLiveness, AbsentContactsAndAnUnchangedFileMeanADeadRun) {
   EXPECT_TRUE(observe_unchanged(std::nullopt, 5s).is_dead(true, std::nullopt, 30s));
 }
 
+TEST(RunLiveness, ExitedMembersNeedOneMissedRefresh) {
+  EXPECT_FALSE(observe_unchanged(make_contacts(1), 1400ms).have_members_exited(std::nullopt));
+  EXPECT_TRUE(observe_unchanged(make_contacts(1), 1500ms).have_members_exited(std::nullopt));
+  EXPECT_FALSE(observe_unchanged(make_contacts(1), 2s).have_members_exited(101s));
+  EXPECT_FALSE(observe_unchanged(RunContacts{}, 2s).have_members_exited(std::nullopt));
+}
+
 TEST(RunLiveness, SilentContactsGetTheRecoveryTimeout) {
   EXPECT_FALSE(observe_unchanged(make_contacts(1), 29s).is_dead(false, std::nullopt, 30s));
   EXPECT_TRUE(observe_unchanged(make_contacts(1), 30s).is_dead(false, std::nullopt, 30s));
