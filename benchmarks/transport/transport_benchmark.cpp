@@ -180,8 +180,8 @@ Timing measure_tls_records(std::size_t size, int count) {
     session->continue_handshake(input);
   }
   const Bytes message(size, 'x');
-  RecordCipher sender(client, TlsRole::client);
-  RecordCipher receiver(server, TlsRole::client);
+  RecordCipher sender(client.get_record_secret(TlsRole::client));
+  RecordCipher receiver(server.get_record_secret(TlsRole::client));
   return measure_time([&] {
     for (int index = 0; index < count; ++index) {
       sender.encrypt_record(message, wire);

@@ -147,8 +147,8 @@ bool Connection::continue_handshake(BytesView& input) {
     }
     return false;
   }
-  writer_.set_cipher(RecordCipher(*tls_, is_dialer_ ? TlsRole::client : TlsRole::server));
-  reader_.emplace(RecordCipher(*tls_, is_dialer_ ? TlsRole::server : TlsRole::client));
+  writer_.set_cipher(RecordCipher(tls_->get_record_secret(is_dialer_ ? TlsRole::client : TlsRole::server)));
+  reader_.emplace(RecordCipher(tls_->get_record_secret(is_dialer_ ? TlsRole::server : TlsRole::client)));
   tls_.reset();
   if (is_dialer_) {
     append_frame(pending_frames_, FrameKind::hello, encode(hello_));

@@ -1,6 +1,7 @@
 #include "transport/record_cipher.hpp"
 
 #include <openssl/evp.h>
+#include <openssl/hmac.h>
 
 #include <algorithm>
 
@@ -21,20 +22,39 @@ const EVP_CIPHER* get_algorithm() {
 
 }  // namespace
 
-RecordCipher::RecordCipher(const TlsSession& session, TlsRole sender) : handle_(EVP_CIPHER_CTX_new()) {
-  const std::span<const unsigned char> secret = session.get_record_secret(sender);
-  std::ranges::copy(secret.subspan(key_size, base_nonce_.size()), base_nonce_.begin());
-  if (!handle_ || EVP_EncryptInit_ex2(handle_.get(), get_algorithm(), secret.data(), nullptr, nullptr) != 1) {
-    throw TlsError("AES-128-GCM is not available");
-  }
+RecordCipher::RecordCipher(const RecordSecret& secret, std::uint64_t records_per_key)
+    : handle_(EVP_CIPHER_CTX_new()), secret_(secret), records_per_key_(records_per_key) {
+  install_key();
 }
 
-bool RecordCipher::process_record(bool is_encryption, BytesView input, char* output, char* tag) {
-  Nonce nonce = base_nonce_;
+void RecordCipher::install_key() {
+  check_invariant(
+      handle_ && EVP_EncryptInit_ex2(handle_.get(), get_algorithm(), secret_.data(), nullptr, nullptr) == 1,
+      "the cipher of the handshake is available");
+}
+
+RecordCipher::Nonce RecordCipher::take_nonce() {
+  if (record_count_ == records_per_key_) {
+    constexpr BytesView label = "lifeline key update";
+    const RecordSecret old_secret = secret_;
+    check_invariant(HMAC(EVP_sha256(), old_secret.data(), static_cast<int>(old_secret.size()),
+                         reinterpret_cast<const unsigned char*>(label.data()), label.size(), secret_.data(),
+                         nullptr) != nullptr,
+                    "the hash of the handshake is available");
+    install_key();
+    record_count_ = 0;
+  }
+  Nonce nonce;
+  std::copy_n(secret_.begin() + key_size, nonce.size(), nonce.begin());
   for (std::size_t index = 0; index < sizeof(record_count_); ++index) {
     nonce[nonce.size() - 1 - index] ^= static_cast<unsigned char>(record_count_ >> (8 * index));
   }
   ++record_count_;
+  return nonce;
+}
+
+bool RecordCipher::process_record(bool is_encryption, BytesView input, char* output, char* tag) {
+  const Nonce nonce = take_nonce();
   EVP_CIPHER_CTX* const handle = handle_.get();
   auto* const destination = reinterpret_cast<unsigned char*>(output);
   int size = 0;

@@ -18,8 +18,11 @@ class RecordCipher {
  public:
   static constexpr std::size_t header_size = 2;
 
-  /// Takes the key of the records that `sender` sends from `session`, whose handshake is complete.
-  RecordCipher(const TlsSession& session, TlsRole sender);
+  /// RFC 8446, section 5.5, allows 2^24.5 full records for each key.
+  static constexpr std::uint64_t default_records_per_key = std::uint64_t{1} << 20U;
+
+  /// Both ends replace the secret by a hash of it after every `records_per_key` records, without a message.
+  explicit RecordCipher(const RecordSecret& secret, std::uint64_t records_per_key = default_records_per_key);
 
   /// Appends `plaintext`, of at most max_record_size bytes, to `output` as the next record.
   void encrypt_record(BytesView plaintext, Bytes& output);
@@ -34,12 +37,16 @@ class RecordCipher {
  private:
   using Nonce = std::array<unsigned char, 12>;
 
+  void install_key();
+  Nonce take_nonce();
+
   /// Returns whether the tag is authentic, or was written.
   bool process_record(bool is_encryption, BytesView input, char* output, char* tag);
 
   std::unique_ptr<EVP_CIPHER_CTX, OpenSslDeleter> handle_;
-  Nonce base_nonce_{};
-  std::uint64_t record_count_ = 0;
+  RecordSecret secret_;  ///< Starts with the key and the base nonce.
+  std::uint64_t records_per_key_;
+  std::uint64_t record_count_ = 0;  ///< Under the current key.
 };
 
 }  // namespace lifeline::detail

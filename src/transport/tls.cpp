@@ -144,8 +144,8 @@ bool TlsSession::continue_handshake(BytesView& input) {
     return false;
   }
   constexpr BytesView label = "EXPORTER-lifeline-records";
-  check_success(SSL_export_keying_material(handle_.get(), secrets_.data(), secrets_.size(), label.data(),
-                                           label.size(), nullptr, 0, 0) == 1);
+  check_success(SSL_export_keying_material(handle_.get(), reinterpret_cast<unsigned char*>(&secrets_),
+                                           sizeof(secrets_), label.data(), label.size(), nullptr, 0, 0) == 1);
   return true;
 }
 

@@ -5,7 +5,6 @@
 
 #include <array>
 #include <memory>
-#include <span>
 #include <stdexcept>
 
 #include "wire/types.hpp"
@@ -40,6 +39,8 @@ class TlsContext {
   std::unique_ptr<SSL_CTX, OpenSslDeleter> handle_;
 };
 
+using RecordSecret = std::array<unsigned char, 32>;
+
 enum class TlsRole : std::uint8_t { client, server };
 
 /// One end of a handshake.
@@ -64,14 +65,12 @@ class TlsSession {
   [[nodiscard]] bool has_accepted_key() const;
 
   /// Returns secret bytes, the same at both ends, for the records that `sender` sends after the handshake.
-  [[nodiscard]] std::span<const unsigned char> get_record_secret(TlsRole sender) const {
-    return std::span(secrets_).subspan(to_number(sender) * secret_size, secret_size);
+  [[nodiscard]] const RecordSecret& get_record_secret(TlsRole sender) const {
+    return secrets_.at(to_number(sender));
   }
 
  private:
-  static constexpr std::size_t secret_size = 32;
-
-  std::array<unsigned char, 2 * secret_size> secrets_{};
+  std::array<RecordSecret, 2> secrets_{};
   Buffers buffers_;
   std::unique_ptr<SSL, OpenSslDeleter> handle_;
 };

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "lifeline/detail/codec.hpp"
-#include "transport/frame.hpp"
+#include "transport/record_reader.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {
@@ -30,6 +30,48 @@ inline bool check_frame_decoder(BytesView record) {
   }
   check_invariant(record.empty(), "the whole record is consumed");
   return true;
+}
+
+/// `input` chooses the messages, the size of the pieces in which their records arrive, and a byte of those
+/// that is changed. The reader yields a prefix of the messages, and all of them if no byte was changed.
+inline bool check_record_reader(BytesView input) {
+  struct Plan {
+    std::uint8_t message_size;
+    std::uint8_t piece_size;
+    std::uint16_t changed_index;
+    std::uint8_t change;
+  };
+  constexpr std::size_t plan_size = 5;
+  if (input.size() < plan_size) {
+    return false;
+  }
+  const auto plan = decode<Plan>(input.substr(0, plan_size));
+  constexpr std::uint64_t records_per_key = 4;
+  RecordCipher sender({}, records_per_key);
+  Bytes records;
+  for (std::size_t offset = 0; offset < input.size(); offset += plan.message_size + 1U) {
+    Bytes frames;
+    append_frame(frames, FrameKind::message, input.substr(offset, plan.message_size + 1U));
+    sender.encrypt_record(frames, records);
+  }
+  char& changed_byte = records[plan.changed_index % records.size()];
+  changed_byte = static_cast<char>(changed_byte ^ plan.change);
+
+  RecordReader reader(RecordCipher({}, records_per_key));
+  Bytes output;
+  try {
+    for (std::size_t offset = 0; offset < records.size(); offset += plan.piece_size + 1U) {
+      Bytes piece = records.substr(offset, plan.piece_size + 1U);
+      for (std::span<char> unread_input = piece; const auto frame = reader.read_frame(unread_input);) {
+        output += frame->payload;
+      }
+    }
+  } catch (const TlsError&) {
+    check_invariant(plan.change != 0, "authentic records are accepted");
+  }
+  check_invariant(input.starts_with(output), "only authentic messages are delivered");
+  check_invariant((output == input) == (plan.change == 0), "exactly the changed streams are incomplete");
+  return output == input;
 }
 
 /// Has a field for each branch of the codec.

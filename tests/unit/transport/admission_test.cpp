@@ -40,7 +40,7 @@ class Admission : public LoopbackTest {
       asio::write(socket, asio::buffer(std::exchange(output, {})));
       return is_complete;
     }));
-    RecordCipher(session, TlsRole::client).encrypt_record(record, output);
+    RecordCipher(session.get_record_secret(TlsRole::client)).encrypt_record(record, output);
     asio::write(socket, asio::buffer(output));
   }
 

@@ -74,6 +74,11 @@ TEST(Frame, LargeValuesAreQueuedOnceAndDecodedWithoutACopy) {
   EXPECT_TRUE(received_messages == std::vector{message});
 }
 
+RC_GTEST_PROP(Frame, RecordReaderDeliversOnlyAuthenticMessages, (Bytes input, bool is_authentic)) {
+  input.insert(0, *rc::gen::container<Bytes>(4, rc::gen::arbitrary<char>()) + (is_authentic ? '\0' : '\x10'));
+  RC_ASSERT(check_record_reader(input) == is_authentic);
+}
+
 /// Overwrites a few bytes of `bytes` with small values, and sometimes truncates it.
 Bytes corrupt_bytes(Bytes bytes) {
   const auto pick_below = [](std::size_t limit) {

@@ -5,6 +5,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <set>
 #include <utility>
 
 #include "transport/record_reader.hpp"
@@ -51,9 +52,9 @@ class Tls : public testing::Test {
 
 TEST_F(Tls, RecordIsEncryptedAndCannotBeReplayedOrReflected) {
   ASSERT_TRUE(run_handshake(client_, server_));
-  RecordCipher sender(client_, TlsRole::client);
-  RecordReader server_reader({server_, TlsRole::client});
-  RecordReader client_reader({client_, TlsRole::server});
+  RecordCipher sender(client_.get_record_secret(TlsRole::client));
+  RecordReader server_reader(RecordCipher(server_.get_record_secret(TlsRole::client)));
+  RecordReader client_reader(RecordCipher(client_.get_record_secret(TlsRole::server)));
   const Bytes record = encrypt_message(sender, "confidential");
   EXPECT_THAT(record, testing::Not(testing::HasSubstr("confidential")));
   EXPECT_EQ(read_messages(server_reader, record), "confidential");
@@ -66,9 +67,28 @@ TEST_F(Tls, EachSessionHasItsOwnKeys) {
   TlsSession other_client(context_, TlsRole::client, wire_);
   TlsSession other_server(context_, TlsRole::server, wire_);
   ASSERT_TRUE(run_handshake(other_client, other_server));
-  RecordCipher sender(client_, TlsRole::client);
-  RecordReader reader({other_server, TlsRole::client});
+  RecordCipher sender(client_.get_record_secret(TlsRole::client));
+  RecordReader reader(RecordCipher(other_server.get_record_secret(TlsRole::client)));
   EXPECT_THROW(read_messages(reader, encrypt_message(sender, "message")), TlsError);
+}
+
+TEST_F(Tls, KeyIsReplacedAfterItsRecordLimit) {
+  constexpr std::uint64_t records_per_key = 3;
+  const RecordSecret secret{1, 2, 3};
+  RecordCipher sender(secret, records_per_key);
+  RecordReader reader(RecordCipher(secret, records_per_key));
+  RecordReader first_key_reader{RecordCipher(secret)};
+  std::set<Bytes> records;
+  for (std::uint64_t index = 0; index < 4 * records_per_key; ++index) {
+    const Bytes record = encrypt_message(sender, "message");
+    EXPECT_TRUE(records.insert(record).second) << "a key and nonce repeat at record " << index;
+    EXPECT_EQ(read_messages(reader, record), "message");
+    if (index < records_per_key) {
+      EXPECT_EQ(read_messages(first_key_reader, record), "message");
+    } else if (index == records_per_key) {
+      EXPECT_THROW(read_messages(first_key_reader, record), TlsError);
+    }
+  }
 }
 
 TEST_F(Tls, UnrelatedErrorOfTheThreadDoesNotFailAHandshake) {
@@ -78,8 +98,8 @@ TEST_F(Tls, UnrelatedErrorOfTheThreadDoesNotFailAHandshake) {
 
 TEST_F(Tls, RecordsMayArriveInPiecesOfAnySize) {
   ASSERT_TRUE(run_handshake(client_, server_));
-  RecordCipher sender(client_, TlsRole::client);
-  RecordReader reader({server_, TlsRole::client});
+  RecordCipher sender(client_.get_record_secret(TlsRole::client));
+  RecordReader reader(RecordCipher(server_.get_record_secret(TlsRole::client)));
   for (std::size_t piece_size = 1; piece_size < 60; ++piece_size) {
     Bytes records = encrypt_message(sender, "first");
     records += encrypt_message(sender, "second");
@@ -93,10 +113,10 @@ TEST_F(Tls, RecordsMayArriveInPiecesOfAnySize) {
 
 TEST_F(Tls, ModifiedRecordIsRejected) {
   ASSERT_TRUE(run_handshake(client_, server_));
-  RecordCipher sender(client_, TlsRole::client);
+  RecordCipher sender(client_.get_record_secret(TlsRole::client));
   const Bytes record = encrypt_message(sender, "message");
   for (std::size_t index = 0; index < record.size(); ++index) {
-    RecordReader reader({server_, TlsRole::client});
+    RecordReader reader(RecordCipher(server_.get_record_secret(TlsRole::client)));
     Bytes input = record + Bytes(max_record_size, 'x');
     ++input[index];
     std::span<char> unread_input = input;
