@@ -173,7 +173,16 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   [[nodiscard]] Bytes parse_problem(const ArgumentValues& values) const override {
     Problem problem{};
     std::string solution_path;
-    declare_arguments(problem, solution_path).parse_values(values);
+    const Arguments arguments = declare_arguments(problem, solution_path);
+    arguments.parse_values(values);
+    using Search = std::variant_alternative_t<0, Searches>;
+    if constexpr (std::variant_size_v<Searches> == 1 && requires { Search::check_option(""); }) {
+      for (std::size_t index = 0; index < values.size(); ++index) {
+        if (values[index]) {
+          Search::check_option(arguments.get_descriptions()[index].name);
+        }
+      }
+    }
     if constexpr (requires { &Problem::validate; }) {
       problem.validate();
     }

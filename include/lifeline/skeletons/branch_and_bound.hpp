@@ -5,8 +5,8 @@
 #include <variant>
 
 #include "lifeline/global_ref.hpp"
-#include "lifeline/skeletons/move_stack.hpp"
 #include "lifeline/skeletons/options.hpp"
+#include "lifeline/skeletons/skeleton_bag.hpp"
 #include "lifeline/skeletons/solutions.hpp"
 
 namespace lifeline {
@@ -92,6 +92,22 @@ class BranchAndBound {
 
   explicit BranchAndBound(Space space, Options options = {}) : space_(std::move(space)), options_(options) {
     options_.check_values();
+    if (options_.window) {
+      check_option("--window");
+    }
+    if (options_.is_deterministic) {
+      check_option("--deterministic");
+    }
+  }
+
+  /// Throws InputError if `Space` rules out the option `name`. The command line is checked before a job
+  /// starts.
+  static void check_option(std::string_view name) {
+    if (detail::HasCosts<Space> && (name == "--window" || name == "--deterministic")) {
+      throw InputError(
+          std::string(name) +
+          " cannot be used in a search with `get_cost`, which drops solutions depending on the timing");
+    }
   }
 
   [[nodiscard]] const Space& get_space() const { return space_; }
@@ -99,7 +115,7 @@ class BranchAndBound {
   /// For the fingerprint of the search.
   [[nodiscard]] std::tuple<const Space&, const Options&> tie_parts() const { return {space_, options_}; }
 
-  [[nodiscard]] Bag make_root_bag() const { return Bag::make_root(space_); }
+  [[nodiscard]] Bag make_root_bag() const { return detail::make_skeleton_root<Bag>(space_); }
 
   [[nodiscard]] Report report(const Result& result) const {
     std::optional<Output> value;
@@ -255,8 +271,8 @@ class BranchAndBound {
   };
 
   template <typename Context>
-  Visitor<Context> make_visitor(Context& context, BestValue& best_value) const {
-    return {*this, context, best_value};
+  auto make_visitor(Context& context, BestValue& best_value) const {
+    return detail::adapt_visitor<Bag>(space_, context, Visitor<Context>(*this, context, best_value));
   }
 
   Space space_;

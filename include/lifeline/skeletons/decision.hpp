@@ -59,6 +59,16 @@ struct DecisionAdapter : ForwardedTree<Space> {
     return space.is_solution(state) ? std::optional<Value>(1) : std::nullopt;
   }
   [[nodiscard]] auto get_witness(const State& state) const { return space.get_witness(state); }
+  [[nodiscard]] auto get_key(const State& state) const
+    requires HasKeys<Space>
+  {
+    return space.get_key(state);
+  }
+  [[nodiscard]] auto get_cost(const State& state) const
+    requires HasCosts<Space>
+  {
+    return space.get_cost(state);
+  }
 };
 
 }  // namespace detail

@@ -4,7 +4,7 @@
 #include <concepts>
 #include <optional>
 
-#include "lifeline/skeletons/move_stack.hpp"
+#include "lifeline/skeletons/skeleton_bag.hpp"
 #include "lifeline/task_bag.hpp"
 
 namespace lifeline {
@@ -27,6 +27,9 @@ concept EnumerationSpace =
 template <typename Space>
 class Enumeration {
   static_assert(!detail::check_tree<Space>() || EnumerationSpace<Space>);
+  static_assert(!detail::HasCosts<Space>,
+                "lifeline: an Enumeration cannot have `get_cost`, because the timing decides which dominated "
+                "states are visited");
 
  public:
   using State = typename Space::State;
@@ -41,7 +44,7 @@ class Enumeration {
   /// For the fingerprint of the search.
   [[nodiscard]] const Space& tie_parts() const { return space_; }
 
-  [[nodiscard]] Bag make_root_bag() const { return Bag::make_root(space_); }
+  [[nodiscard]] Bag make_root_bag() const { return detail::make_skeleton_root<Bag>(space_); }
 
  private:
   friend Bag;
@@ -74,8 +77,8 @@ class Enumeration {
     }
   };
 
-  Visitor make_visitor(auto& context, detail::NoSummary& /*summary*/) const {
-    return {space_, context.get_result(), context};
+  auto make_visitor(auto& context, detail::NoSummary& /*summary*/) const {
+    return detail::adapt_visitor<Bag>(space_, context, Visitor{space_, context.get_result(), context});
   }
 
   Space space_;

@@ -55,8 +55,6 @@ class FrameStack {
   FrameStack() = default;
   explicit FrameStack(State root) { push_frame({.state = std::move(root)}); }
 
-  static FrameStack make_root(const auto& space) { return FrameStack(space.make_root()); }
-
   [[nodiscard]] std::size_t size() const { return size_; }
 
   [[nodiscard]] std::uint64_t get_priority() const

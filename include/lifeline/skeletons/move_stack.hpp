@@ -7,6 +7,7 @@
 
 #include "lifeline/skeletons/applied_path.hpp"
 #include "lifeline/skeletons/frame_stack.hpp"
+#include "lifeline/skeletons/keyed_states.hpp"
 #include "lifeline/skeletons/move_recursion.hpp"
 
 namespace lifeline::detail {
@@ -27,6 +28,7 @@ class MoveStack {
     Move move{};    ///< The last of those moves, until the state is visited. The path has the others.
     Bound bound{};  ///< That of the state once it is visited, and of its parent before.
     CursorOf<Space> cursor{};
+    bool has_passed_key = false;  ///< The owner of the state's key has admitted it.
   };
 
   using Frames = FrameStack<Position, IsOrdered, Summary>;
@@ -40,7 +42,7 @@ class MoveStack {
  public:
   MoveStack() = default;
 
-  static MoveStack make_root(const Space& /*space*/) { return MoveStack({Frames(Position{}), {}}); }
+  static MoveStack make_root() { return MoveStack({Frames(Position{}), {}}); }
 
   /// Counts paths, not frames. Cutting a deep stack into chunks would repeat its path in each of them.
   [[nodiscard]] std::size_t size() const { return waiting_branches_.size() + (frames_.size() > 0 ? 1 : 0); }
@@ -63,8 +65,9 @@ class MoveStack {
     do {
       if (frames_.get_top().is_visited) {
         frames_.expand_top(child_maker);
-      } else {
-        const bool is_single_step = applied_path_->is_verifying();
+      } else if (enter_top(search.space_, context, recursion.get_visitor())) {
+        // The recursion neither looks at keys nor verifies moves.
+        const bool is_single_step = HasKeys<Space> || applied_path_->is_verifying();
         task_count +=
             search_top(recursion, is_single_step ? 1 : context.get_yield_condition().task_limit - task_count);
       }
@@ -189,18 +192,35 @@ class MoveStack {
     frames_.merge(std::move(branch.frames));
   }
 
-  /// Searches below the unvisited top frame, and replaces it by the frames at which that has stopped.
-  std::uint64_t search_top(auto& recursion, std::uint64_t task_limit) {
-    Frame& top = frames_.get_top();
-    const std::uint64_t depth = top.state.depth;
-    const OrderKey key = top.key;
-    if (depth == 0) {
-      applied_path_->undo_moves(0);
-      recursion.get_visitor().begin_search();
-    } else {
-      applied_path_->undo_moves(depth - 1);
-      applied_path_->apply_move(std::move(top.state.move));
+  /// Goes to the state of the unvisited top frame. Pops the frame and returns false if the state has left for
+  /// the owner of its key.
+  bool enter_top(const Space& space, const auto& context, auto& visitor) {
+    const Position& position = frames_.get_top().state;
+    if (position.depth > 0) {
+      applied_path_->undo_moves(position.depth - 1);
+      applied_path_->apply_move(position.move);
+    } else if (!position.has_passed_key) {
+      visitor.begin_search();
     }
+    if constexpr (HasKeys<Space>) {
+      const auto make_bag = [&] {
+        Frames frames(position);
+        frames.get_top().state.has_passed_key = true;
+        return MoveStack(make_branch(std::move(frames), applied_path_->get_steps()));
+      };
+      if (!position.has_passed_key && spawn_by_key(space, context, applied_path_->get_state(), make_bag)) {
+        frames_.pop_frame();
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Searches from the state of the top frame, and replaces that frame by those at which the search has
+  /// stopped.
+  std::uint64_t search_top(auto& recursion, std::uint64_t task_limit) {
+    const std::uint64_t depth = frames_.get_top().state.depth;
+    const OrderKey key = frames_.get_top().key;
     frames_.pop_frame();
     const std::uint64_t task_count = recursion.search_subtree(applied_path_->get_state(), task_limit);
     push_saved_levels(depth, key);
@@ -231,10 +251,5 @@ class MoveStack {
   std::vector<Branch> waiting_branches_;  ///< None is empty. The last one runs first.
   std::vector<SavedLevel<Space, Bound>> saved_levels_;
 };
-
-/// The bag of a skeleton for `Space`.
-template <typename Space, typename Bound, bool IsOrdered, typename Summary = NoSummary>
-using SkeletonBag = std::conditional_t<AppliesMoves<Space>, MoveStack<Space, Bound, IsOrdered, Summary>,
-                                       FrameStack<typename Space::State, IsOrdered, Summary>>;
 
 }  // namespace lifeline::detail

@@ -22,6 +22,16 @@ concept MakesChildren =
 template <typename Space>
 concept AppliesMoves = !MakesChildren<Space> && requires { typename Space::Move; };
 
+/// Of the states with one key, the search visits one.
+template <typename Space>
+concept HasKeys = requires(const Space& space, const typename Space::State& state) { space.get_key(state); };
+
+/// Of the states with one key, the search visits one with the least cost, and maybe others.
+template <typename Space>
+concept HasCosts = HasKeys<Space> && requires(const Space& space, const typename Space::State& state) {
+  space.get_cost(state);
+};
+
 template <typename Space>
 using CursorOf = std::remove_cvref_t<decltype(std::declval<const Space&>().make_cursor(
     std::declval<const typename Space::State&>()))>;
@@ -98,6 +108,9 @@ template <typename Space>
 consteval bool check_tree() {
   LIFELINE_REQUIRE("the space needs a member type `State`, and `State make_root() const`",
       requires(const Space& space) { { space.make_root() } -> std::same_as<typename Space::State>; })
+  LIFELINE_REQUIRE("`get_key` and `get_cost` must be const members that take a `const State&`",
+      (HasKeys<Space> || !requires(Space& space, typename Space::State& state) { space.get_key(state); }) &&
+      (HasCosts<Space> || !HasKeys<Space> || !requires(Space& space, typename Space::State& state) { space.get_cost(state); }))
   if constexpr (AppliesMoves<Space>) {
     return check_moves<Space>();
   } else

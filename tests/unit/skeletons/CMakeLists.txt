@@ -1,4 +1,4 @@
-lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cpp moves_test.cpp
+lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cpp moves_test.cpp keys_test.cpp
                   DEPENDS lifeline_program)
 
 # The link option makes the processor flush subnormal numbers to zero.
@@ -9,3 +9,4 @@ target_link_options(fast_math_test PRIVATE -ffast-math)
 
 lifeline_add_program(leaf_search NO_INSTALL SOURCES leaf_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-move-search NO_INSTALL SOURCES move_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(lifeline-dominance-search NO_INSTALL SOURCES dominance_search.cpp DEPENDS lifeline::lifeline)
