@@ -67,6 +67,7 @@ void Scheduler::begin_phase(const Phase& phase) {
   phase_ = std::make_shared<const Phase>(
       Phase{.index = phase.index, .input = phase.input, .execution_number = phase_->execution_number + 1});
   has_begun_phase_ = true;
+  requests_.get_share_throttle().reset();
 }
 
 void Scheduler::request_publication() {
@@ -202,7 +203,8 @@ Grant Scheduler::assign_chunk(Time now) {
   const std::uint32_t thread_index = threads_.take_idle_thread();
   permits_.acquire_permit();
   requests_.record_batch_start(thread_index, now);
-  Assignment assignment{.chunk = chunk_pool_.take_chunk(thread_index).bytes, .phase = phase_};
+  Assignment assignment{
+      .chunk = chunk_pool_.take_chunk(thread_index).bytes, .phase = phase_, .grant_time = now};
   requests_.record_bag_size(thread_index, assignment.chunk.size());
   if (count_busy_workers() > started_worker_count_) {
     ++started_worker_count_;

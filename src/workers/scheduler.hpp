@@ -16,6 +16,7 @@ namespace lifeline::detail {
 struct Assignment {
   SharedBytes chunk;
   std::shared_ptr<const Phase> phase;  ///< Every reset() and begin_phase() makes a new object.
+  WorkerClock::time_point grant_time;
   bool is_first_task = false;
   bool makes_all_workers_busy = false;
 };

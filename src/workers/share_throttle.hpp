@@ -34,7 +34,7 @@ class ShareThrottle {
   static constexpr int min_gain_factor = 2;
   /// A longer handover was a preemption.
   static constexpr Duration max_handover_cost = std::chrono::microseconds(100);
-  static constexpr Duration max_delay = std::chrono::milliseconds(4);
+  static constexpr Duration max_delay = std::chrono::milliseconds(20);
 
   void set_delay(Duration delay) {
     if (delay != get_delay()) {  // Busy workers read it between batches.

@@ -139,6 +139,8 @@ void Worker::run_assignment(const Assignment& assignment) {
   bag_->load_chunk(assignment.chunk.get_view());
   statistics_.publishing_worker_ns += count_nanoseconds(advance_time());
   pacing_.begin_slice(time_);
+  pacing_.begin_piece(time_);
+  pacing_.record_handover(time_ - assignment.grant_time);
   run_bag();
 }
 
@@ -220,7 +222,7 @@ void Worker::report_bag_size() {
 }
 
 void Worker::serve_requests() {
-  if (pacing_.should_isolate() || pacing_.may_share(time_)) {
+  if (pacing_.should_isolate() || time_ >= pacing_.get_split_time(requests_->get_share_throttle())) {
     claimed_share_count_ = requests_->claim_shares();
   }
   if (claimed_share_count_ > 0) {
@@ -252,12 +254,15 @@ bool Worker::must_publish_records() const {
 }
 
 void Worker::run_batch(std::uint32_t signal) {
-  const YieldCondition condition{
-      .signal = &requests_->get_signal(),
-      .expected_signal = signal,
-      .task_limit = is_isolated_ ? 1 : pacing_.get_task_limit(requests_->has_demand()),
-      .inspection_mutex = &inspection_mutex_,
-      .is_halted = &requests_->get_halt_flag()};
+  std::optional<WorkerClock::duration> share_wait;
+  if (requests_->has_demand()) {
+    share_wait = pacing_.get_split_time(requests_->get_share_throttle()) - time_;
+  }
+  const YieldCondition condition{.signal = &requests_->get_signal(),
+                                 .expected_signal = signal,
+                                 .task_limit = is_isolated_ ? 1 : pacing_.get_task_limit(share_wait),
+                                 .inspection_mutex = &inspection_mutex_,
+                                 .is_halted = &requests_->get_halt_flag()};
   if (!is_isolated_ && bag_->allows_inspection()) {
     batch_state_ = BatchState::running;
   }
@@ -297,8 +302,11 @@ Publication Worker::start_publication() {
 }
 
 void Worker::publish_bag(NextStep next_step) {
+  const bool has_split = claimed_share_count_ > 0;
   std::optional<Chunk> held_chunk;
-  if (!is_idle_step(next_step)) {
+  if (is_idle_step(next_step)) {
+    pacing_.end_piece(time_, requests_->get_share_throttle());
+  } else {
     held_chunk = make_chunk(bag_->spill_and_encode(released_bags_));
   }
   Publication publication = start_publication();
@@ -339,6 +347,9 @@ void Worker::publish_bag(NextStep next_step) {
   }
   // An entry is inserted once in any case, but every publication passes over all of a large result.
   pacing_.record_publication(time_, cost, result.is_large ? insertion_cost : WorkerClock::duration());
+  if (has_split) {
+    pacing_.begin_piece(time_);
+  }
 }
 
 WorkerClock::duration Worker::advance_time() {

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
 #include "lifeline/detail/program.hpp"
+#include "workers/share_throttle.hpp"
 #include "workers/spin_policy.hpp"
 
 namespace lifeline::detail {
@@ -16,9 +18,9 @@ class WorkerPacing {
   using Duration = WorkerClock::duration;
   using Time = WorkerClock::time_point;
 
-  /// The number of tasks in the next batch. While there is demand for chunks, batches are short.
-  [[nodiscard]] std::uint64_t get_task_limit(bool has_demand) const {
-    const Duration duration = has_demand ? poll_interval_ : batch_duration;
+  /// The number of tasks in the next batch. It ends soon after `share_wait`, if there is demand for chunks.
+  [[nodiscard]] std::uint64_t get_task_limit(std::optional<Duration> share_wait) const {
+    const Duration duration = std::clamp(share_wait.value_or(batch_duration), poll_interval_, batch_duration);
     const auto task_count = static_cast<std::uint64_t>(static_cast<double>(duration.count()) / task_ns_);
     return std::clamp<std::uint64_t>(task_count, 1, max_task_limit_);
   }
@@ -45,6 +47,18 @@ class WorkerPacing {
   }
 
   [[nodiscard]] bool may_share(Time now) const { return now >= next_share_time_; }
+
+  /// Returns the time from which the worker may split its bag.
+  [[nodiscard]] Time get_split_time(const ShareThrottle& throttle) const {
+    return std::max(next_share_time_, piece_start_time_ + throttle.get_delay());
+  }
+
+  /// A piece of work starts when the worker takes or gives a chunk. See ShareThrottle.
+  void begin_piece(Time now) { piece_start_time_ = now; }
+  void record_handover(Duration latency) { handover_latency_ = latency; }
+  void end_piece(Time now, ShareThrottle& throttle) const {
+    throttle.record_piece(now - piece_start_time_, handover_latency_ + typical_cost_);
+  }
 
   /// A request waits only after a large result delta.
   [[nodiscard]] bool is_publication_due(Time now, bool is_requested) const {
@@ -115,6 +129,8 @@ class WorkerPacing {
   Duration isolation_credit_ = std::chrono::milliseconds(1);
   Duration previous_cost_{};
   Duration typical_cost_{};
+  Duration handover_latency_{};  ///< From the grant of the last chunk to its first task.
+  Time piece_start_time_;
   Time phase_start_time_;
   Time slice_end_time_;
   Time next_share_time_;

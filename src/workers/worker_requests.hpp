@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tasks/workers.hpp"
+#include "workers/share_throttle.hpp"
 #include "workers/spin_policy.hpp"
 
 namespace lifeline::detail {
@@ -63,6 +64,8 @@ class WorkerRequests {
 
   [[nodiscard]] bool has_demand() const { return demand_.load(relaxed) > 0; }
 
+  [[nodiscard]] ShareThrottle& get_share_throttle() { return share_throttle_; }
+
   /// Returns how many chunks the caller should split off for idle workers and remote thieves. The claim keeps
   /// other workers from serving the same demand.
   std::uint32_t claim_shares();
@@ -115,6 +118,7 @@ class WorkerRequests {
   alignas(cache_line_size) std::atomic<std::uint32_t> demand_ = 0;  ///< Chunks that the pool lacks.
   std::atomic<std::uint32_t> shares_per_worker_ = 0;
   std::atomic<std::uint32_t> claimed_share_count_ = 0;
+  ShareThrottle share_throttle_;
   std::atomic<std::uint32_t> surplus_count_ = 0;  ///< That of RunPermits, less the recent claims.
   std::atomic<WorkerClock::time_point> stall_time_ = WorkerClock::time_point::max();
   std::atomic<PauseCause> pause_cause_ = PauseCause::none;
