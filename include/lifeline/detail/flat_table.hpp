@@ -2,17 +2,20 @@
 // into partitions that fit in a cache and have a lock each (journal/large-results.md).
 //
 // Equivalent keys with different encodings, as a comparator that ignores letter case has, may stay separate
-// entries. They are combined when the entries return to the user's container.
+// entries. So may equal keys, up to a third of the entries, since a large partition in which few keys repeat
+// only appends. They are combined when the entries return to the user's container.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <span>
 #include <vector>
 
+#include "lifeline/detail/distinct_counter.hpp"
 #include "lifeline/detail/flat_entries.hpp"
 #include "lifeline/detail/parallel_loop.hpp"
 
@@ -111,6 +114,9 @@ class FlatTable {
   static constexpr std::size_t decoding_batch_size = 2048;
   static constexpr std::size_t min_slot_count = 16;
   static constexpr std::size_t prefetch_block_size = 128;
+  /// A partition of this size starts to append if under an eighth of its insertions have found their key.
+  static constexpr std::size_t min_appending_size = 4096;
+  static constexpr std::size_t estimate_period = 1024;
 
   /// An entry that is about to be inserted.
   struct Source {
@@ -124,6 +130,11 @@ class FlatTable {
     std::vector<Entry> entries;
     /// Linear probing. The bits of get_mask() hold an entry's index plus 1, and the others part of its hash.
     std::vector<std::uint32_t> slots;
+    /// Replaces `slots` while the partition only appends, which it does at most once.
+    std::unique_ptr<DistinctCounter> distinct_keys;
+    std::size_t combined_count = 0;  ///< Insertions that have found their key.
+
+    [[nodiscard]] bool has_repeated_keys() const { return 8 * combined_count >= min_appending_size; }
 
     [[nodiscard]] std::uint32_t get_mask() const { return static_cast<std::uint32_t>(slots.size() - 1); }
 
@@ -181,10 +192,7 @@ class FlatTable {
     while (!entries.empty()) {
       sources.clear();
       for (Entry& entry : entries.first(std::min(entries.size(), decoding_batch_size))) {
-        sources.push_back({hash_key(entry.key), &entry.key, nullptr});
-        if constexpr (MapLike<Container>) {
-          sources.back().value = &entry.value;
-        }
+        sources.push_back(make_source(entry));
       }
       entries = entries.subspan(sources.size());
       insert_batch(sources, sorted_sources);
@@ -198,7 +206,8 @@ class FlatTable {
       const std::size_t expected_count = entry_count / partition_count * 17 / 16;
       const std::scoped_lock lock(partitions_[index].mutex);
       partitions_[index].entries.reserve(expected_count);
-      if (partitions_[index].slots.size() < 2 * expected_count) {
+      if (!partitions_[index].distinct_keys && partitions_[index].has_repeated_keys() &&
+          partitions_[index].slots.size() < 2 * expected_count) {
         resize_slots(partitions_[index], std::bit_ceil(2 * expected_count));
       }
     });
@@ -223,7 +232,8 @@ class FlatTable {
       for (std::size_t index = 0; index < partition_count; ++index) {
         std::unique_lock lock(partitions_[index].mutex, std::defer_lock);
         if (!is_done[index] && (std::exchange(must_wait, false) ? (lock.lock(), true) : lock.try_lock())) {
-          insert_sources(std::span(sorted_sources).first(offsets[index + 1]).subspan(offsets[index]));
+          insert_sources(partitions_[index],
+                         std::span(sorted_sources).first(offsets[index + 1]).subspan(offsets[index]));
           is_done.set(index);
         }
       }
@@ -231,52 +241,103 @@ class FlatTable {
     }
   }
 
-  /// Works in blocks, so that the cache misses of the slots overlap, and then those of the entries.
-  void insert_sources(std::span<const Source> sources) {
+  static void insert_sources(Partition& partition, std::span<const Source> sources) {
     while (!sources.empty()) {
       const std::span block = sources.first(std::min(sources.size(), prefetch_block_size));
       sources = sources.subspan(block.size());
-      for (const Source& source : block) {
-        Partition& partition = get_partition(source.hash);
-        if (partition.slots.empty()) {
-          resize_slots(partition, min_slot_count);
-        }
-        __builtin_prefetch(&partition.slots[source.hash & partition.get_mask()]);
+      if (partition.distinct_keys) {
+        append_block(partition, block);
+        continue;
       }
-      for (const Source& source : block) {
-        // GCC removes a prefetch inside the predicate, because that call has no other effect.
-        Partition& partition = get_partition(source.hash);
-        if (const std::uint32_t slot = partition.find_slot(source.hash, [](const Entry&) { return true; })) {
-          __builtin_prefetch(&partition.entries[(slot & partition.get_mask()) - 1], 1);
-        }
-      }
-      for (const Source& source : block) {
-        insert_source(source);
+      insert_block(partition, block);
+      if (partition.entries.size() >= min_appending_size && !partition.has_repeated_keys()) {
+        begin_appending(partition);
       }
     }
   }
 
-  void insert_source(const Source& source) {
-    Partition& partition = get_partition(source.hash);
+  /// The cache misses of the slots overlap, and then those of the entries.
+  static void insert_block(Partition& partition, std::span<const Source> block) {
+    if (partition.slots.empty()) {
+      resize_slots(partition, min_slot_count);
+    }
+    for (const Source& source : block) {
+      __builtin_prefetch(&partition.slots[source.hash & partition.get_mask()]);
+    }
+    for (const Source& source : block) {
+      // GCC removes a prefetch inside the predicate, because that call has no other effect.
+      if (const std::uint32_t slot = partition.find_slot(source.hash, [](const Entry&) { return true; })) {
+        __builtin_prefetch(&partition.entries[(slot & partition.get_mask()) - 1], 1);
+      }
+    }
+    for (const Source& source : block) {
+      insert_source(partition, source);
+    }
+  }
+
+  static void insert_source(Partition& partition, const Source& source) {
     if (partition.entries.size() >= partition.slots.size() / 2) {
       resize_slots(partition, 2 * partition.slots.size());
     }
-    const std::uint32_t mask = partition.get_mask();
     std::uint32_t& slot = partition.find_slot(
         source.hash, [&](const Entry& entry) { return are_equivalent(entry.key, *source.key); });
+    if (slot == 0) {
+      append_entry(partition, source);
+      slot = partition.make_slot(source.hash, partition.entries.size() - 1);
+      return;
+    }
+    ++partition.combined_count;
     if constexpr (MapLike<Container>) {
-      auto& value = *static_cast<decltype(Entry::value)*>(source.value);
-      if (slot != 0) {
-        return lifeline::combine(partition.entries[(slot & mask) - 1].value, std::move(value));
-      }
-      partition.entries.push_back({*source.key, std::move(value)});
+      lifeline::combine(partition.entries[(slot & partition.get_mask()) - 1].value,
+                        std::move(*static_cast<decltype(Entry::value)*>(source.value)));
+    }
+  }
+
+  static void append_entry(Partition& partition, const Source& source) {
+    if constexpr (MapLike<Container>) {
+      partition.entries.push_back(
+          {*source.key, std::move(*static_cast<decltype(Entry::value)*>(source.value))});
     } else {
-      if (slot != 0) {
-        return;
-      }
       partition.entries.push_back({*source.key});
     }
-    slot = partition.make_slot(source.hash, partition.entries.size() - 1);
+  }
+
+  static void append_block(Partition& partition, std::span<const Source> block) {
+    for (const Source& source : block) {
+      partition.distinct_keys->add_hash(source.hash);
+      append_entry(partition, source);
+    }
+    const std::size_t size = partition.entries.size();
+    if (size % estimate_period < block.size() &&
+        static_cast<double>(size) > 1.5 * partition.distinct_keys->estimate_count()) {
+      end_appending(partition);
+    }
+  }
+
+  [[gnu::noinline]] static void begin_appending(Partition& partition) {
+    partition.slots = std::vector<std::uint32_t>();
+    partition.distinct_keys = std::make_unique<DistinctCounter>();
+    for (const Entry& entry : partition.entries) {
+      partition.distinct_keys->add_hash(hash_key(entry.key));
+    }
+  }
+
+  [[gnu::noinline]] static void end_appending(Partition& partition) {
+    partition.distinct_keys.reset();
+    partition.combined_count = min_appending_size;
+    std::vector<Entry> entries = std::exchange(partition.entries, {});
+    resize_slots(partition, std::bit_ceil(entries.size()));
+    for (Entry& entry : entries) {
+      insert_source(partition, make_source(entry));
+    }
+  }
+
+  static Source make_source(Entry& entry) {
+    if constexpr (MapLike<Container>) {
+      return {hash_key(entry.key), &entry.key, &entry.value};
+    } else {
+      return {hash_key(entry.key), &entry.key, nullptr};
+    }
   }
 
   [[gnu::noinline]] static void resize_slots(Partition& partition, std::size_t slot_count) {
@@ -287,8 +348,6 @@ class FlatTable {
           partition.make_slot(hash, index);
     }
   }
-
-  Partition& get_partition(std::uint64_t hash) { return partitions_[get_partition_index(hash)]; }
 
   std::array<Partition, partition_count> partitions_;
 };

@@ -166,6 +166,35 @@ TEST(WorkerResultTest, ConcurrentLargeResultsCountOnceInSmallDeltas) {
             2 * worker_count * publication_count);
 }
 
+TEST(FlatTableTest, KeysThatBeginToRepeatAreCombinedInBoundedMemory) {
+  using Counts = std::unordered_map<std::uint64_t, int>;
+  constexpr std::uint64_t key_count = 300'000;
+  FlatTable<Counts> table;
+  Counts expected;
+  const auto add_keys = [&](std::uint64_t end_key) {
+    Counts part;
+    for (std::uint64_t key = 0; key < end_key; ++key) {
+      ++part[key];
+      ++expected[key];
+    }
+    table.merge_moved_container(part);
+  };
+  add_keys(key_count);
+  add_keys(1000);
+  EXPECT_GT(table.count_entries({}), key_count) << "the partitions only append";
+  for (int index = 0; index < 500; ++index) {
+    add_keys(1000);
+    ASSERT_LT(table.count_entries({}), 2 * key_count);
+  }
+  EXPECT_LT(table.count_entries({}), key_count / 10 * 11);
+  Bytes encoding;
+  table.encode_partitions(encoding, {});
+  Decoder decoder(encoding);
+  Counts total;
+  decode_flat_result({&decoder, 1}, total);
+  EXPECT_TRUE(total == expected);
+}
+
 TEST(ContainerDecoderTest, CombinesLargePartsWithCommonKeys) {
   using Counts = std::unordered_map<std::uint64_t, int>;
   std::array<Counts, 3> parts;
