@@ -184,7 +184,8 @@ void TerminationDetector::propose_outcome_when_ready(const Summary& summary) {
                                   .text = handle->inline_bytes,
                                   .result_id = handle->id,
                                   .statistics = summary.statistics,
-                                  .solutions = summary.solutions});
+                                  .solutions = summary.solutions,
+                                  .are_solutions_verified = solutions_.is_file_verified()});
   } else {
     final_counters_ = summary.counters;
     const std::uint64_t index = context_.get_view().phase.index + 1;

@@ -136,7 +136,8 @@ struct RunOutcome {
   std::optional<ValueId> result_id;  ///< Of a large result. A decided view then has no `text`.
   WorkStatistics statistics;
   SolutionDigest solutions;
-  bool may_continue = false;  ///< The nodes that are not leaving go on to a new run.
+  bool are_solutions_verified = true;  ///< False if the file was published without being read.
+  bool may_continue = false;           ///< The nodes that are not leaving go on to a new run.
 };
 
 /// The memory limits of a set of members. The default stands for unknown ones.

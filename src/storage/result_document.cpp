@@ -47,7 +47,8 @@ std::optional<SolutionSummary> summarize_solutions(const RunOutcome& outcome, co
   if (outcome.state != RunState::finished || job.solutions.path.empty()) {
     return std::nullopt;
   }
-  return SolutionSummary{.path = job.solutions.path, .digest = outcome.solutions};
+  return SolutionSummary{
+      .path = job.solutions.path, .digest = outcome.solutions, .is_verified = outcome.are_solutions_verified};
 }
 
 std::optional<SolutionSummary> parse_solutions(const nlohmann::ordered_json& document) {

@@ -1,6 +1,7 @@
 """The solution file holds each emitted solution exactly once."""
 
 import json
+import os
 import random
 import shutil
 import signal
@@ -186,6 +187,22 @@ def test_workers_wait_for_a_slow_file_and_the_result_says_so(cluster, solution_p
     process.assert_exit_code(0)
     assert json.loads(process.read_stdout())["statistics"]["output_wait_worker_seconds"] > 0
     assert_each_leaf_once(solution_path, 60_000)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_file_that_is_too_slow_to_read_is_checked_after_the_result(cluster, solution_path, is_damaged):
+    """Reading the 4 MB takes 4 s. The undamaged file is a node's, and the damaged one a launcher's."""
+    slow_down_files(cluster, solution_path.name, 1e6)
+    arguments = ["--json", 4000, "--padding", 1000, "--solutions", solution_path]
+    process = cluster.start_launcher(*arguments) if is_damaged else cluster.start_node(*arguments)
+    assert cluster.wait_for_result()["solutions"]["is_verified"] is False
+    if is_damaged:
+        with solution_path.open("r+b") as file:
+            file.seek(-100, os.SEEK_END)
+            file.write(b"\0")
+    process.assert_exit_code(int(is_damaged))
+    assert (f"{solution_path} was changed" in process.read_stderr()) == is_damaged
+    assert cluster.read_result()["solutions"]["is_verified"] != is_damaged
 
 
 @pytest.mark.parametrize("removes_directory", [True, False])
