@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "lifeline/detail/codec.hpp"
+#include "workers/chunk_reserve.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -158,8 +159,10 @@ Duration TreeWorkers::get_remaining_work() const {
 }
 
 std::uint32_t TreeWorkers::count_missing_chunks() const {
-  const auto target_count =
-      static_cast<std::uint32_t>(workers_.size() - chunk_pool_.get_held_count() + thief_worker_count_);
+  const std::uint32_t reserve_count =
+      get_reserve_count(workers_.size(), context_->workload->task_duration, false);
+  const auto target_count = static_cast<std::uint32_t>(workers_.size() - chunk_pool_.get_held_count() +
+                                                       thief_worker_count_ + reserve_count);
   return target_count - std::min(target_count, chunk_pool_.get_available_count());
 }
 

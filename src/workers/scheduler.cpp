@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "workers/chunk_reserve.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -133,6 +135,9 @@ bool Scheduler::publish(std::uint32_t thread_index, Publication publication, Nex
   if (is_current) {
     requests_.record_bag_size(thread_index,
                               publication.held_chunk ? publication.held_chunk->bytes.size() : 0);
+    if (const WorkStatistics& statistics = publication.statistics; statistics.task_count > 0) {
+      task_duration_ = Duration(statistics.busy_worker_ns / statistics.task_count);
+    }
     permits_.record_tasks(publication.statistics);
     chunk_pool_.publish(thread_index, std::move(publication));
   }
@@ -215,7 +220,9 @@ Grant Scheduler::assign_chunk(Time now) {
 }
 
 void Scheduler::update_demand() {
-  const std::uint32_t reserve_count = requests_.has_reserve() ? worker_count_ : 0;
+  const std::uint32_t reserve_count =
+      requests_.has_reserve() ? worker_count_
+                              : get_reserve_count(worker_count_, task_duration_, chunk_pool_.is_ordered());
   const std::uint32_t consumer_count = count_usable_permits() + thief_worker_count_ + reserve_count;
   const std::uint32_t demand = consumer_count - std::min(consumer_count, chunk_pool_.get_available_count());
   const bool had_demand = requests_.has_demand();

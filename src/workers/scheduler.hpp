@@ -140,6 +140,7 @@ class Scheduler {
   std::vector<ThreadRecord> thread_records_;
   std::shared_ptr<const Phase> phase_ = std::make_shared<const Phase>();
   bool has_begun_phase_ = false;  ///< Since reset().
+  Duration task_duration_{};      ///< The mean in the latest publication that had tasks.
   std::uint32_t thief_worker_count_ = 0;
   std::uint32_t publication_request_count_ = 0;
   std::uint32_t started_worker_count_ = 0;    ///< The maximum of count_busy_workers() since reset().

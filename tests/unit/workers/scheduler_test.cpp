@@ -55,6 +55,19 @@ TEST_F(SchedulerTest, DemandOfIdleWorkersAndThievesIsClaimedOnce) {
   EXPECT_EQ(requests->claim_shares(), 6);
 }
 
+TEST_F(SchedulerTest, OnlyLongTasksKeepAReserveOfChunks) {
+  release_chunks(2);
+  for (const std::uint64_t task_ns : {1'000, 100'000}) {
+    scheduler.publish(0, {.held_chunk = Chunk(), .statistics = {.task_count = 1, .busy_worker_ns = task_ns}},
+                      NextStep::continue_chunk);
+    dispatch_chunks();
+    EXPECT_EQ(requests->has_demand(), task_ns > 1'000);
+  }
+  release_chunks(2);
+  dispatch_chunks();
+  EXPECT_FALSE(requests->has_demand());
+}
+
 TEST_F(SchedulerTest, NodeNeedsWorkOnceAThreadStarves) {
   EXPECT_FALSE(scheduler.get_load().needs_work);
   scheduler.get_threads().mark_starving(1);
