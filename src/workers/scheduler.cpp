@@ -117,6 +117,8 @@ WorkerLoad Scheduler::get_load() const {
                   .has_solution_batch = chunk_pool_.get_solution_size() >= max_solution_backlog_size / 8,
                   .has_key_records = chunk_pool_.get_key_record_size() > 0,
                   .is_ordered = chunk_pool_.is_ordered()};
+  load.is_saturated = load.available_chunk_count > 0 && permits_.get_free_count() == 0 &&
+                      !permits_.has_pending_release() && !requests_.is_halted();
   // An idle thread that is not starving still expects a chunk from this node.
   const std::uint32_t expected_chunk_count =
       load.is_idle() ? 0 : threads_.get_idle_count() - threads_.get_starving_count();
