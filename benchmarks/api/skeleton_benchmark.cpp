@@ -10,6 +10,7 @@
 
 #include "move_spaces.hpp"
 #include "objects/worker_access.hpp"
+#include "recursions.hpp"
 #include "workers/worker_pool.hpp"
 
 namespace {
@@ -18,66 +19,6 @@ using namespace lifeline;
 using namespace lifeline::detail;
 
 constexpr int repeat_count = 9;
-
-/// Calls `search_child()` with each move applied, while that returns true.
-template <typename Space>
-[[gnu::always_inline]] inline void visit_children(const Space& space, typename Space::State& state,
-                                                  const auto& search_child) {
-  auto cursor = space.make_cursor(state);
-  typename Space::Move move{};
-  for (bool continues = true; continues && space.make_next_move(state, cursor, move);) {
-    auto record = apply_move(space, state, move);
-    continues = search_child();
-    undo_move(space, state, move, record);
-  }
-}
-
-template <typename Space>
-void count_recursively(const Space& space, typename Space::State& state, Sum<>& result) {
-  space.visit(state, result);
-  visit_children(space, state, [&]() __attribute__((always_inline)) {
-    count_recursively(space, state, result);
-    return true;
-  });
-}
-
-template <typename Space>
-void minimize_recursively(const Space& space, typename Space::State& state, int& best_value) {
-  best_value = std::min(best_value, space.get_value(state).value_or(INT_MAX));
-  if (const int bound = space.get_bound(state); bound < best_value) {
-    visit_children(space, state, [&]() __attribute__((always_inline)) {
-      minimize_recursively(space, state, best_value);
-      return bound < best_value;
-    });
-  }
-}
-
-template <typename Space>
-bool decide_recursively(const Space& space, typename Space::State& state) {
-  bool is_found = space.is_solution(state);
-  visit_children(space, state, [&]() __attribute__((always_inline)) {
-    is_found = decide_recursively(space, state);
-    return !is_found;
-  });
-  return is_found;
-}
-
-/// Returns text that the skeleton's JSON result must contain.
-template <typename Space>
-std::string run_recursion(const Space& space) {
-  typename Space::State state = space.make_root();
-  if constexpr (OptimizationSpace<Space>) {
-    int best_value = INT_MAX;
-    minimize_recursively(space, state, best_value);
-    return fmt::format(":{},", best_value);
-  } else if constexpr (DecisionSpace<Space>) {
-    return fmt::format("{}", decide_recursively(space, state));
-  } else {
-    Sum<> result;
-    count_recursively(space, state, result);
-    return fmt::format("{}", result.value);
-  }
-}
 
 template <typename Space>
 struct Problem {
