@@ -5,6 +5,9 @@
 namespace lifeline::detail {
 namespace {
 
+/// Longer than a node of a busy cluster needs to steal.
+constexpr Duration min_idle_duration = std::chrono::milliseconds(20);
+
 void omit_large_results(IdleSummary& summary) {
   summary.omits_results |= std::ranges::any_of(
       summary.results, [](const SharedBytes& result) { return result.size() > piece_bytes; });
@@ -23,6 +26,7 @@ TerminationDetector::TerminationDetector(MemberContext& context, Messenger& mess
     : context_(context),
       detector_(detector),
       coordinator_(coordinator),
+      replication_(replication),
       tasks_(tasks),
       solutions_(solutions),
       phase_values_(phase_values),
@@ -38,6 +42,9 @@ void TerminationDetector::on_view(const TreePosition& position) {
   if (solutions_.is_enabled() && context_.get_view().starting_shard != root_shard) {
     previous_counters_.reset();
   }
+  must_ask_root_ = application_.has_single_task(context_.get_view().phase.index) &&
+                   !context_.get_view().has_unloaded_shard();
+  has_deferred_views_ = false;
   has_completed_wave_ = false;
   final_summary_.reset();
   is_complete_ = false;
@@ -45,6 +52,7 @@ void TerminationDetector::on_view(const TreePosition& position) {
 
 void TerminationDetector::poll() {
   collector_.poll();
+  defer_views_while_idle();
   if (!coordinator_.is_active()) {
     is_complete_ = false;  // The coordinator discards its proposal when it steps down.
     final_summary_.reset();
@@ -53,6 +61,9 @@ void TerminationDetector::poll() {
   } else if (wave_.is_running()) {
     // R4: the wave is pending traffic on the link to the root.
     detector_.watch_node(get_tree_root(context_.get_view()));
+  } else if (must_ask_root_ && !coordinator_.is_changing_view()) {
+    must_ask_root_ = false;
+    wave_.start_wave({.collects_results = true, .asks_only_root = true});
   } else if (!is_complete_ && !coordinator_.is_changing_view()) {
     // Results are collected only when this wave can be the last, that is, after a balanced one.
     const bool is_balanced =
@@ -63,6 +74,28 @@ void TerminationDetector::poll() {
     wave_.start_wave({.collects_results = is_balanced});
   }
   wave_.poll();
+}
+
+/// Each view cancels the wave, so a stream of joins could hide the end of a phase. The end is likely while
+/// the coordinator's own workers find no task, and each epoch then lasts long enough for a wave.
+void TerminationDetector::defer_views_while_idle() {
+  const View& view = context_.get_view();
+  const Primary* own_shard =
+      coordinator_.is_active() && tasks_.is_working()
+          ? replication_.find_serving_primary(view.find_member(context_.get_self())->task_shard)
+          : nullptr;
+  if (own_shard == nullptr || !get_task_machine(*own_shard).get_chunks().empty() ||
+      view.has_unloaded_shard()) {
+    idle_start_time_ = never;
+    return;
+  }
+  idle_start_time_ = std::min(idle_start_time_, context_.get_time());
+  if (!has_deferred_views_ && !is_complete_ &&
+      context_.get_time() < idle_start_time_ + context_.get_settings().lease &&
+      context_.is_due(idle_start_time_ + min_idle_duration)) {
+    has_deferred_views_ = true;
+    coordinator_.defer_views();
+  }
 }
 
 std::optional<IdleSummary> TerminationDetector::summarize_node(const Query& query) {
@@ -99,7 +132,20 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
   };
 }
 
+// R37: a result commits with the removal of its task. Without one, the task is on another node.
+void TerminationDetector::on_root_answer(Summary summary) {
+  if (summary.results.empty() || summary.results.front().empty()) {
+    return context_.trace_branch("single_task_not_at_root");
+  }
+  context_.trace_branch("phase_ended_without_wave");
+  is_complete_ = true;
+  propose_outcome_when_ready(final_summary_.emplace(std::move(summary)));
+}
+
 void TerminationDetector::on_wave_complete(const Query& query, Summary summary) {
+  if (query.asks_only_root) {
+    return on_root_answer(std::move(summary));
+  }
   summary.counters.merge(context_.get_view().deleted_totals.counters);
   summary.statistics.merge(context_.get_view().deleted_totals.statistics);
   const TransferCounters& counters = summary.counters;
@@ -170,6 +216,11 @@ void TerminationDetector::propose_outcome_when_ready(const Summary& summary) {
   if (!outcome) {
     return;
   }
+  if (outcome->is_final && !has_completed_wave_) {  // The statistics and the checks need every shard.
+    final_summary_.reset();
+    is_complete_ = false;
+    return context_.wake_at(context_.get_time());
+  }
   const SharedBytes& output = outcome->output;
   if (output.size() > max_value_size) {
     return fail_job(fmt::format("result_too_large: the result or round has {} bytes, and the limit is {}",
@@ -187,7 +238,7 @@ void TerminationDetector::propose_outcome_when_ready(const Summary& summary) {
                                   .solutions = summary.solutions,
                                   .are_solutions_verified = solutions_.is_file_verified()});
   } else {
-    final_counters_ = summary.counters;
+    final_counters_ = previous_counters_;
     const std::uint64_t index = context_.get_view().phase.index + 1;
     coordinator_.propose_phase(
         {.index = index, .input = *handle, .is_input_shared = application_.is_input_shared(index)});

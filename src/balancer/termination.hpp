@@ -11,10 +11,12 @@ namespace lifeline::detail {
 
 /// Detects the end of a phase. Two consecutive waves in one epoch must find every task shard idle, with equal
 /// transfer counters. The coordinator then proposes the next phase or the result as the very next view (R9).
+/// A phase with a single task, other than the last phase, also ends once the tree root has its result (R37).
 class TerminationDetector {
  public:
   struct Query {
-    bool collects_results;
+    bool collects_results = false;
+    bool asks_only_root = false;
   };
   using Summary = IdleSummary;
   static constexpr MessageType request_type = MessageType::wave_request;
@@ -34,12 +36,15 @@ class TerminationDetector {
   void on_wave_complete(const Query& query, Summary summary);
 
  private:
+  void defer_views_while_idle();
+  void on_root_answer(Summary summary);
   std::optional<PhaseOutcome> poll_phase_outcome(const Summary& summary);
   void propose_outcome_when_ready(const Summary& summary);
 
   MemberContext& context_;
   FailureDetector& detector_;
   Coordinator& coordinator_;
+  Replication& replication_;
   TaskService& tasks_;
   SolutionService& solutions_;
   PhaseValues& phase_values_;
@@ -49,6 +54,9 @@ class TerminationDetector {
   std::optional<TransferCounters> previous_counters_;
   /// Of the phase that has just ended. They serve as the first wave of the next, since counters only grow.
   std::optional<TransferCounters> final_counters_;
+  Time idle_start_time_ = never;
+  bool has_deferred_views_ = false;  ///< In this epoch, because of `idle_start_time_`.
+  bool must_ask_root_ = false;
   bool has_completed_wave_ = false;       ///< In this epoch.
   std::optional<Summary> final_summary_;  ///< Of this epoch's successful wave, until its outcome is proposed.
   /// Outlives the epoch, because a report may take longer than the time between two views.

@@ -413,14 +413,15 @@ bool TaskService::is_shard_idle(const Primary& primary) const {
     return false;
   }
   // R9: before its root chunk is added, a phase only looks complete.
-  return machine.get_chunks().empty() && primary.is_fully_committed() &&
+  return machine.get_chunks().empty() && primary.has_committed_effects() &&
          primary.get_replica().get_channels().outboxes.empty() && !must_add_root_chunk(primary) &&
          machine.get_deferred_updates().is_empty() && solutions_.is_drained(primary) &&
          !drainer_.must_move_result(primary);
 }
 
 bool TaskService::is_shard_empty(const Primary& primary) const {
-  return is_shard_idle(primary) && !get_task_machine(primary).get_result().has_value(phase_index_);
+  return is_shard_idle(primary) && primary.is_fully_committed() &&
+         !get_task_machine(primary).get_result().has_value(phase_index_);
 }
 
 std::optional<IdleSummary> TaskService::summarize_if_idle(bool includes_results) {

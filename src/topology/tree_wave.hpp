@@ -20,6 +20,8 @@ namespace lifeline::detail {
 /// ready;
 /// - `Summary combine_summaries(std::vector<Summary>)`, which may return a `PendingValue<Summary>` instead;
 /// - `void on_wave_complete(const Query&, Summary)`, which runs on the node that started the wave.
+///
+/// If `Query` has a member `asks_only_root` that is true, the root answers for itself alone.
 template <typename Policy>
 class TreeWave {
  public:
@@ -113,6 +115,11 @@ class TreeWave {
     Wave& wave = waves_[request.initiator];
     if (request.number > wave.request.number) {
       wave = {.request = request, .pending_children = {position_.children.begin(), position_.children.end()}};
+      if constexpr (requires { request.query.asks_only_root; }) {
+        if (request.query.asks_only_root) {
+          wave.pending_children.clear();
+        }
+      }
     } else if (request.number == wave.request.number && wave.reply) {
       send_reply(*wave.reply, wave.reply_time);
     }
