@@ -151,3 +151,64 @@ one node holds the combined table, its encoding and the user's container at once
 
 Not built: the coordinator could decode its last parts directly, without merging and encoding them (about 3 s of that profile), and the collection could stream
 one partition at a time, so that transfers and merges overlap. Huge pages were as erratic as before: 0.05, 0.44 and 2.1 s for 1 GiB, against 0.53 to 0.79 s.
+
+## The second attempt at 1 GiB
+
+`synthetic-search`, 2^26 distinct keys, as 4 × 2. The host's load average was 30 to 90 on 32 vCPUs, so the CPU times are the steadier figures.
+
+| Step | Last task to done | Other figures |
+|---|---|---|
+| Start | 7.4 s at load 30 | 8.5 GiB in the largest process |
+| The coordinator decodes the user's result from the parts that it receives, in a tree with four children per node | 5.2, 5.4 s at load 42; 8 × 1: 5.4 s | 6.5 GiB |
+| The buckets are zeroed while the entries are grouped | 4.4, 4.5, 8.5 s at load 58 | |
+| Partitions in which few keys repeat only append | 5.6, 6.9, 6.3 s against 6.6, 7.2, 5.8 s, alternately at load 90 | 5.8 GiB. With 3 × 10^7 keys, 20 CPU seconds for 25. With 10^7 keys that repeat six times, 32 and 33 for 36 and 34. |
+
+A profile after the first step had 0.8 s of last merges, 1.5 s of encoding and transfer, 1.5 s for one thread that zeroed 0.5 GB of buckets in pages that the
+virtual machine had never used, 2.5 s of building nodes, and 0.4 s in the program's own loop. Linking the nodes of a `std::unordered_map` is serial, at about 25 ns
+each, so 1.7 s of that is a floor. Grouping needs the bucket count, which only `reserve` reveals: an allocator that throws reports it without the zeroing.
+
+Appending needs to know when keys begin to repeat. A sample of the keys misses a few hot ones, whose entries would then grow without a bound, and a rebuild at each doubling
+hashes most entries after all. So each partition has a HyperLogLog sketch of 256 bytes, and indexes itself for good once a third of its entries are duplicates.
+
+Not built: streaming the partitions, so that the transfer overlaps the decoding. The order of buckets needs all entries first.
+
+## Dense results
+
+A vector of 32 MB with `combine` took 53 copies for each worker: every publication encoded it, and the compactor kept copies of the encodings.
+
+| Option | Verdict |
+|---|---|
+| A worker keeps its result across publications, and passes it on only for a checkpoint | On paper: a checkpoint then waits for every worker's running task, against R8. |
+| Workers combine in a tournament, and a pool recycles the results | Built first. 83 copies with 32 workers: a preempted worker holds up to three. |
+| One partial sum for eight workers, each with a lock | Chosen. 69 copies. |
+| The same, and `malloc` maps blocks from 8 MiB on | 45 copies. A freed block of 32,000,000 bytes raises glibc's dynamic threshold, and each thread's arena then keeps one. Setting it at the first merge was too late. |
+
+A result is *large* once an encoding has had 256 KiB. Its node-wide sum is encoded once for each checkpoint, without its runs of zero bytes. A worker answers a
+request for a checkpoint every 100 ns per byte of its *smallest* encoding, so every 3.2 s for 32 MB. The earlier rule used the latest size, which is unstable for a list that
+grows faster than the allowed rate: each wait makes the next delta larger. A publication during a long task used to put the result into the task's chunk, and now detaches it too.
+
+With tasks of 276 µs on 3 × 32 sleeping workers, publications took 1.5% of the time in the steady state. The rest of the loss is at the start and the end, where each of about 10,000
+handovers of a chunk passes over 32 MB. So a worker now runs for as long as that takes before it shares.
+
+A node with several replicas has three to four totals, and as many deltas in transit. That misses (2 W + 8) copies below about five workers. Merging one huge result at a time
+and the changes above took 4 × 1 from 23 copies to 16.
+
+`DenseHistogram` avoids the pass: it allocates blocks of 64 bins at their first use, and encodes only nonzero weights. A log of additions that becomes an array
+was rejected on paper, since a few hot bins would fill it. Exactly reproducible floating-point sums need 30 times the memory with a long accumulator; integer weights give that.
+
+## `TopK`
+
+An insertion into a sorted vector of 10^5 items moves 400 kB on average, and every publication started from an empty one. Above 1,024 items it now appends, and selects
+when the buffer has doubled. A second, unsorted field would have left `items` silently stale for code that reads it after `add`, so `items` sorts itself when it is read. Its type id and
+its encoding are those of the vector. 2^26 items as 4 × 1 took 0.45, 0.50 and 0.40 s, against 0.35, 0.37 and 0.55 s for a hand-written `std::nth_element`, alternately at load 58. Sorting
+the source of each `combine` had given 0.49 against 0.33 s.
+
+## Stacks
+
+Moving the library's temporaries to the heap would not cover the user's own `Task child = task;`. So every stack grows by 8 results and 48 bags. The main thread's cannot, so it switches to a
+mapped one with `makecontext`. A new thread would not do: the crash handler and the search for child processes depend on the main thread's id and signal mask.
+
+## Rounds with large outputs
+
+200 rounds with results of 16 kB as 4 × 1, alternately at load 58: 1.43, 1.06 and 1.02 s, against 1.33, 1.19 and 0.99 s for version 0.1.0. With no map, 0.62, 0.56 and 0.45 against 0.48,
+0.49 and 0.39 s. So the commit of the output is not the cause of the difference in large-values.md, and nothing was changed for it.

@@ -43,28 +43,6 @@ class MergeBatch {
   bool is_taken_ = false;
 };
 
-std::size_t count_expanded_bytes(const std::vector<SharedBytes>& fragments) {
-  std::size_t size = 0;
-  for (const SharedBytes& fragment : fragments) {
-    size += fragment.size();
-  }
-  return fragments.empty() ? 0 : get_expanded_size(fragments.front().get_view(), size);
-}
-
-/// The replicas of a process merge huge results one at a time, since each merge needs two temporary copies.
-std::unique_lock<std::mutex> lock_if_exclusive(const std::vector<std::vector<SharedBytes>>& merges) {
-  const auto is_exclusive = [](const std::vector<SharedBytes>& fragments) {
-    return count_expanded_bytes(fragments) >= min_huge_result_size &&
-           !fragments.front().get_view().starts_with(static_cast<char>(ResultKind::containers));
-  };
-  if (std::ranges::none_of(merges, is_exclusive)) {
-    return {};
-  }
-  record_result_size(min_huge_result_size);
-  static auto* const mutex = new std::mutex();  // Never destroyed, since the pool's threads outlive `main`.
-  return std::unique_lock(*mutex);
-}
-
 class BackgroundAccumulator final : public ResultAccumulator {
  public:
   explicit BackgroundAccumulator(std::unique_ptr<ResultAccumulator> accumulator)
@@ -83,8 +61,7 @@ class BackgroundAccumulator final : public ResultAccumulator {
   [[nodiscard]] bool is_congested() const override { return strand_.get_pending_bytes() > max_backlog_size; }
 
   void merge(BytesView partial_result) override {
-    if (const std::size_t size = get_expanded_size(partial_result, partial_result.size());
-        can_run_inline(size)) {
+    if (const std::size_t size = count_expanded_bytes(partial_result); can_run_inline(size)) {
       merged_size_ += size;
       state_->get_accumulator().merge(partial_result);
     } else {
@@ -108,7 +85,6 @@ class BackgroundAccumulator final : public ResultAccumulator {
         [state = state_, batch = open_batch_] {
           try {
             auto merges = batch->take_merges();
-            const std::unique_lock lock = lock_if_exclusive(merges);
             state->get_accumulator().merge_batch(std::move(merges));
           } catch (...) {
             state->error = std::current_exception();

@@ -37,6 +37,12 @@ void record_result_size(std::size_t size) {
   }
 }
 
+std::unique_lock<std::mutex> lock_huge_merge(std::size_t size) {
+  static auto* const mutex = new std::mutex();  // Never destroyed, since the pool's threads outlive `main`.
+  record_result_size(size);
+  return size >= min_huge_result_size ? std::unique_lock(*mutex) : std::unique_lock<std::mutex>();
+}
+
 Bytes compress_result(Bytes result) {
   record_result_size(result.size());
   const std::size_t max_size = result.size() / 2;
@@ -80,8 +86,17 @@ SharedBytes expand_result(std::vector<SharedBytes> fragments) {
   return SharedBytes(std::move(output));
 }
 
-std::size_t get_expanded_size(BytesView prefix, std::size_t size) {
-  return is_compressed(prefix) ? Decoder(prefix.substr(1)).read_length() : size;
+std::size_t count_expanded_bytes(const std::vector<SharedBytes>& fragments) {
+  std::size_t size = 0;
+  for (const SharedBytes& fragment : fragments) {
+    size += fragment.size();
+  }
+  const BytesView prefix = fragments.empty() ? BytesView() : fragments.front().get_view();
+  return is_compressed(prefix) ? count_expanded_bytes(prefix) : size;
+}
+
+std::size_t count_expanded_bytes(BytesView result) {
+  return is_compressed(result) ? Decoder(result.substr(1)).read_length() : result.size();
 }
 
 }  // namespace lifeline::detail

@@ -77,9 +77,10 @@ class WorkerPacing {
   [[nodiscard]] Time get_next_result_time() const { return next_result_time_; }
 
   /// `large_result_cost` is the further time for passing on a large result. The worker then runs at least as
-  /// long before it shares again.
+  /// long before it shares again, also after it has taken a chunk.
   void record_publication(Time now, Duration cost, Duration large_result_cost = {}) {
     cost += large_result_cost;
+    large_result_cost_ = std::max(large_result_cost, large_result_cost_ / 2);
     if (should_isolate()) {
       isolation_credit_ -= cost;
     }
@@ -98,6 +99,7 @@ class WorkerPacing {
   void begin_slice(Time now) {
     const Duration slice = std::clamp((now - phase_start_time_) / 64, min_slice, max_slice);
     slice_end_time_ = std::max(now + std::max(slice, 200 * typical_cost_), next_result_time_);
+    next_share_time_ = std::max(next_share_time_, now + large_result_cost_);
   }
 
   [[nodiscard]] bool has_slice_ended(Time now) const { return now >= slice_end_time_; }
@@ -129,7 +131,8 @@ class WorkerPacing {
   Duration isolation_credit_ = std::chrono::milliseconds(1);
   Duration previous_cost_{};
   Duration typical_cost_{};
-  Duration handover_latency_{};  ///< From the grant of the last chunk to its first task.
+  Duration large_result_cost_{};  ///< Decays, since a publication without a task passes no result on.
+  Duration handover_latency_{};   ///< From the grant of the last chunk to its first task.
   Time piece_start_time_;
   Time phase_start_time_;
   Time slice_end_time_;

@@ -2,6 +2,7 @@
 // containers that a FlatTable can hold, and other values. Its encoding is that of its leaves.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <span>
 #include <tuple>
@@ -69,6 +70,39 @@ void swap_containers(Result& result, ContainersOf<Result>& containers) {
                  containers);
 }
 
+/// Whether decoding a T takes an allocation for each of many elements, and so far longer than a copy.
+template <typename T>
+inline constexpr bool is_slow_to_decode = contains_type<T>([]<typename Part>() {
+  if constexpr (get_encoding<Part>() == Encoding::container) {
+    return !std::ranges::contiguous_range<Part> ||
+           !std::is_trivially_copyable_v<std::ranges::range_value_t<Part>>;
+  } else {
+    return false;
+  }
+});
+
+/// Sets `leaf` to the combination of the values that `decoders` read next.
+template <typename Leaf>
+void decode_leaf(std::span<Decoder> decoders, Leaf& leaf) {
+  std::vector<std::unique_ptr<std::array<Leaf, 1>>> parts(decoders.size());  // A leaf may be a C array.
+  const auto decode_part = [&](std::size_t index) {
+    parts[index] = index == 0 ? nullptr : std::make_unique<std::array<Leaf, 1>>();
+    decoders[index].read_into(index == 0 ? leaf : parts[index]->front());
+  };
+  const auto combine_part = [&](std::size_t index) {
+    if (const auto part = std::move(parts[index])) {
+      lifeline::combine(leaf, std::move(part->front()));
+    }
+  };
+  if (is_slow_to_decode<Leaf> && parts.size() > 1) {
+    return run_parallel_loop(parts.size(), decode_part, combine_part);
+  }
+  for (std::size_t index = 0; index < parts.size(); ++index) {  // This needs only one temporary copy.
+    decode_part(index);
+    combine_part(index);
+  }
+}
+
 /// Sets `result` to the combination of the encodings that `decoders` read, of which there is at least one.
 /// Their containers may repeat a key, as those of a FlatResult do.
 template <typename Result>
@@ -78,12 +112,7 @@ void decode_flat_result(std::span<Decoder> decoders, Result& result) {
         if constexpr (FlattenableContainer<Leaf>) {
           ContainerDecoder<Leaf>::decode_container(decoders, leaf);
         } else {
-          decoders.front().read_into(leaf);
-          for (Decoder& decoder : decoders.subspan(1)) {
-            const auto part = std::make_unique<std::array<Leaf, 1>>();  // A leaf may be a C array.
-            decoder.read_into(part->front());
-            lifeline::combine(leaf, std::move(part->front()));
-          }
+          decode_leaf(decoders, leaf);
         }
       },
       tie_leaves(result));

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <mutex>
 #include <vector>
 
 #include "lifeline/detail/bytes.hpp"
@@ -29,6 +30,10 @@ inline constexpr std::size_t min_huge_result_size = std::size_t{8} << 20U;
 /// copy in the arena of each thread.
 void record_result_size(std::size_t size);
 
+/// Lets the replicas of a process merge one huge result at a time, since each merge needs two temporary
+/// copies. Returns an empty lock for a smaller `size`.
+std::unique_lock<std::mutex> lock_huge_merge(std::size_t size);
+
 /// Omits the runs of zero bytes, if that halves the size of `result`. Most of a dense result is zero in a
 /// delta.
 Bytes compress_result(Bytes result);
@@ -36,7 +41,8 @@ Bytes compress_result(Bytes result);
 /// Returns the concatenation of `fragments`, with the runs of zero bytes restored. Throws DecodeError.
 SharedBytes expand_result(std::vector<SharedBytes> fragments);
 
-/// Returns the size that expand_result() gives a result of `size` bytes that begins with `prefix`.
-std::size_t get_expanded_size(BytesView prefix, std::size_t size);
+/// Returns the size of what expand_result() returns.
+std::size_t count_expanded_bytes(const std::vector<SharedBytes>& fragments);
+std::size_t count_expanded_bytes(BytesView result);
 
 }  // namespace lifeline::detail

@@ -28,6 +28,7 @@ class SearchAccumulator final : public ResultAccumulator {
   }
 
   void merge_fragments(std::vector<SharedBytes> fragments) override {
+    const std::unique_lock lock = lock_huge_merge(has_slow_leaf ? 0 : count_expanded_bytes(fragments));
     SharedBytes bytes = expand_result(std::move(fragments));
     if (!bytes.get_view().starts_with(static_cast<char>(ResultKind::search))) {
       return merge(bytes.get_view());
@@ -67,6 +68,11 @@ class SearchAccumulator final : public ResultAccumulator {
   }
 
  private:
+  /// Such merges take too long to wait for each other. Maps and sets merge in parallel loops.
+  static constexpr bool has_slow_leaf = []<typename... Leaves>(std::tuple<Leaves&...>*) {
+    return ((!FlattenableContainer<Leaves> && is_slow_to_decode<Leaves>) || ...);
+  }(static_cast<decltype(tie_leaves(std::declval<Result&>()))*>(nullptr));
+
   FlatResult<Result>& require_result() {
     if (!result_) {
       result_ = std::make_unique<FlatResult<Result>>();

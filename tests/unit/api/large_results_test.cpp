@@ -22,7 +22,7 @@ RC_GTEST_PROP(Compression, RestoresAnyRuns, (const std::vector<std::pair<std::ui
     result.append(zero_count, '\0').append(text);
   }
   const Bytes compressed = compress_result(result);
-  RC_ASSERT(get_expanded_size(compressed, compressed.size()) == result.size());
+  RC_ASSERT(count_expanded_bytes(compressed) == result.size());
   RC_ASSERT(expand_result({SharedBytes(compressed.substr(0, 1)), SharedBytes(compressed.substr(1))}) ==
             SharedBytes(result));
 }
