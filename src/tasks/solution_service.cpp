@@ -7,7 +7,7 @@ namespace {
 
 /// Workers pause while this many bytes wait for a range. A range is therefore about as large at most, and
 /// must hold what a node emits during one synchronous write.
-constexpr std::uint64_t max_waiting_size = std::uint64_t{8} << 20U;
+constexpr std::uint64_t max_waiting_size = std::uint64_t{6} << 20U;
 
 /// At low rates, the nodes together start one write in this time, which bounds the load on the file server
 /// and on the root shard.
@@ -35,13 +35,19 @@ void SolutionService::poll(Report& report) {
     poll_root(*root);
   }
   std::uint64_t waiting_size = 0;
+  std::uint64_t uncommitted_size = 0;
   for (Primary* primary : replication_.get_primaries(ShardKind::tasks)) {
     if (primary->is_serving()) {
       poll_shard(*primary);
     }
-    waiting_size += get_solutions(*primary).get_waiting_size();
+    const Replica& replica = primary->get_replica();
+    const std::uint64_t size = get_solutions(*primary).get_waiting_size();
+    waiting_size += size;
+    uncommitted_size +=
+        std::min(size, replica.count_bytes_between(replica.get_commit_index(), replica.get_last_index()));
   }
-  is_backlogged_ = waiting_size >= max_waiting_size;
+  // Uncommitted lines are also in the logs and in the send queues, so they cost several times as much memory.
+  is_backlogged_ = waiting_size >= max_waiting_size || uncommitted_size >= max_solution_backlog_size;
   if (error_ && !report.end) {
     report.end = EndRequest{.state = RunState::failed, .cause = *error_};
   }

@@ -195,7 +195,8 @@ def test_file_that_is_too_slow_to_read_is_checked_after_the_result(cluster, solu
     slow_down_files(cluster, solution_path.name, 1e6)
     arguments = ["--json", 4000, "--padding", 1000, "--solutions", solution_path]
     process = cluster.start_launcher(*arguments) if is_damaged else cluster.start_node(*arguments)
-    assert cluster.wait_for_result()["solutions"]["is_verified"] is False
+    wait_until(cluster.has_ended, "the result")
+    assert cluster.read_result()["solutions"]["is_verified"] is False
     if is_damaged:
         with solution_path.open("r+b") as file:
             file.seek(-100, os.SEEK_END)
