@@ -67,3 +67,10 @@ Such a run writes restart markers as a precaution. When a view ends it with no m
 next run. A waiver would lift them, but also forgets task crashes, so a poison task could restart the job for ever. The
 markers of that one run are deleted instead. They stay if the seed members continue on their own, so that the abandoned
 directory cannot start a second history.
+
+## A shorter wait for a run that has exited
+
+The 5 s made a restart miss its goal of 2 s plus 1.5 times the read time. They cover the eviction of a silent writer, but a writer that has exited is evicted at once. So one missed refresh, 1.5 s,
+suffices if every contact refuses. A rejecting firewall imitates that, so two more conditions apply: nobody holds the run's lock, and the run has no restart marker, since superseding such a run
+loses clients' writes. A wrong verdict then needs the firewall, a file system without shared locks and a late refresh together, and costs one snapshot interval. Comparing the file's time with the
+observer's clock would save the rest, but a clock error could then supersede a healthy run. From the start of 24 nodes to the first task: 5.3 s before, and 1.8 s now.

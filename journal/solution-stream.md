@@ -9,14 +9,14 @@ snapshot must take back later lines.
 | Each shard writes its own file | No bottleneck, but the user gets up to 2,000 files. |
 | Shards reserve ranges of one file and write in parallel | NFS clients that write to the same page can overwrite each other. |
 | Deferred updates to an object | They are combined and flushed lazily, and have no back pressure. |
-| **Checkpoint, channel to the root shard, one writer** | Chosen. Only this one was built. |
+| **Checkpoint, channel to the root shard, one writer** | Chosen for release 0.1. The last section replaces it. |
 
 **Why it is exact.** Lines commit with the bag. The channel delivers once. The root shard's log fixes each block's offset,
 and only committed blocks are written, so a deposed primary and its successor write the same bytes to the same offsets. A
 block leaves the replicated state only after `fdatasync`. A snapshot thus holds a durable prefix length and every other line.
 
 **Restarts.** Truncating the file would let a superseded run that is still alive write into it. So at first each run copied the
-prefix into a file of its own, and one suspension made 1.04 GB of output fail on a file system of 1.4 GB. The last section has
+prefix into a file of its own, and one suspension made 1.04 GB of output fail on a file system of 1.4 GB. The section on R26 has
 today's design. The final name is a hard link, made before result.json, so a crash in between can still resume.
 
 **Termination.** A shard is idle only when its lines are written, which it learns from a credit sent back on the channel. It
@@ -87,3 +87,45 @@ which had to move the lines, peaked at 1.000 times the output.
 
 **In the simulator** a takeover is one step, and a superseded run gets a copy of the job directory, which models R25. 3,200 seeds pass, and 167 of them move
 the file. One seed showed that a new coordinator paced both waves of a shard's deletion, and so missed that deadline; the second now starts at once.
+
+## Every node writes (R33)
+
+**Problem.** Each line was replicated twice, sent to the root shard, and replicated twice more, and one node hashed and wrote all of them. Four nodes reached 0.4 times
+the rate of plain OpenMP, and more could add nothing.
+
+| Option | Verdict |
+|---|---|
+| Write first, and commit only the range and its digest | No line crosses the network. But a crash leaves a hole that whole lines cannot fill, a fenced node's late write has other bytes than its successor's, and every steal waits for a sync. |
+| **Commit the lines in their own shard, then ask the root shard for a range** | Chosen. Both are fixed before a write starts, so any late write repeats the right bytes. The root shard sees two small payloads per range. |
+
+A shard has one exchange at a time: its request carries the receipt for the previous range. A range is whatever has accumulated, so it grows with the disk's latency.
+
+**When a shard may drop its lines.** I first dropped them once they were durable. Two things speak against that.
+
+- In an exhaustive model of a shard's deletion, extended by this exchange, the shard is then deleted while the root shard still has to answer it. If it keeps the
+  lines until the answer, the model holds in 4,035,140 states with one failover. With two it did not finish in 15 minutes.
+- A snapshot can catch a receipt in transit. The next run could then not tell whether that range of the file is needed, and so could not verify it.
+
+Now the root shard's state alone says which ranges the file must have. A new run verifies and keeps those, ignores older receipts, and renews the other grants. A move
+copies only the counted ranges: a deposed mover could otherwise write zeros over a range that its shard has since filled.
+
+**NFS.** The first table rejected this design because clients overwrite each other within a page. The Linux client extends a write to its whole page unless the file
+is open with `O_DSYNC` (`nfs_can_extend_write` in fs/nfs/write.c). So each range is one `pwritev` with that flag, which also replaces the `fdatasync`. **It has not run on NFS**;
+the final check would report such damage. The price everywhere is that the partial file has gaps, so `tail -f` no longer works.
+
+**The final check.** No read of a file of any size fits into 5 s, and a check that trails the writes misses later damage. The coordinator now reads on up to 16 threads for at most 2 s,
+and gives up after 0.2 s if the rate is hopeless. Otherwise the result says `is_verified: false`, and the check follows it. The former limit of 1 GiB would have taken 9 s on a link of 1 Gbit/s.
+
+| Change | Gain by itself |
+|---|---|
+| `emit` appends in place, and formats a list of integers in a local buffer | 2 × 10^7 lines of 50 bytes with no other work: 11.2 to 6.8 s of user time in all processes, against 2.1 to 2.3 s for OpenMP |
+| Pausing at 2 MiB of uncommitted lines | Peak memory at the full rate on three nodes: 132 to 159 MiB, to 113 to 135 |
+| 6 MiB of waiting lines instead of 8 | The same: 96 to 121 MiB |
+
+**Wrong guess.** I expected three replicas of two ranges of 8 MiB, or 48 MiB. The rest is in logs, send queues and the allocator's arenas.
+
+**What remains** is replication. With 200 steps of work per line, the workers take 55% of the CPU time, which is about OpenMP's total. Encryption takes 7.5%, copies in user space 4.5%, and
+hashing twice 3%. So four nodes need more than four cores, and one node's network thread should cap its output near 200 MB/s (calculated from that profile).
+
+**Faults.** `measure_solutions.py faults --steps 400` wrote 10^8 lines, 5.0 GB, through 13 crashes, 15 leaves, 4 pauses beyond the lease, 8 kills of all nodes and 4 suspensions. The file
+equaled OpenMP's, and its directory peaked at 1.000 times its size. 3,000 simulator seeds pass; 174 of them renew a range, and 140 move the file.
