@@ -62,7 +62,13 @@ void ShardChecker::on_view(const View& view) {
   }
   for (const ShardConfig& config : view.shards) {
     commit_indices_.try_emplace(config.id);
-    committed_states_.try_emplace(config.id);
+    const auto [state, is_new] = committed_states_.try_emplace(config.id);
+    if (is_new && config.parent != ShardId::none) {
+      // No step may end with the child at index 0, and the parent may drop these keys before the child
+      // commits.
+      const ShardState& parent = committed_states_.at(config.parent);
+      state->second = {.result_phase_index = parent.result_phase_index, .keys = parent.keys};
+    }
   }
   if (view.epoch > 1) {
     // The deciding node may have committed entries earlier in this step, and may now delete that replica.

@@ -82,7 +82,7 @@ void read_task_shard(const TaskMachine& machine, const Workload& workload, Shard
 
 void read_key_partition(const KeyMachine& machine, const Workload& workload, ShardState& state) {
   state.result_phase_index = machine.get_summary().phase_index;
-  state.keyed_tasks = sum_key_tasks(workload, machine.list_blocks());
+  state.keys = list_keys(machine.list_blocks(), machine.get_range());
   for (const RecordBlock& block : machine.get_pending_records().get_blocks()) {
     state.pending_tasks += sum_ranges(list_record_tasks(workload, block.format, block.bytes.get_view()));
   }
@@ -127,7 +127,7 @@ TaskSum check_conservation(const ShardStates& shards, const Workload& workload, 
                            ShardId starting_shard, std::string_view property) {
   TaskSum completed;
   TaskSum total;
-  TaskSum expected;
+  std::set<std::uint64_t> keys;  // During a split, the parent and the child have the same ones.
   for (const auto& [id, shard] : shards) {
     for (const auto& [source, received_count] : shard.received_counts) {
       const auto sender = shards.find(source);
@@ -142,13 +142,18 @@ TaskSum check_conservation(const ShardStates& shards, const Workload& workload, 
     }
     completed += shard.result_phase_index == phase_index ? shard.completed_tasks : TaskSum();
     total += shard.pending_tasks;
-    expected += shard.result_phase_index == phase_index ? shard.keyed_tasks : TaskSum();
+    if (shard.result_phase_index == phase_index) {
+      keys.insert(shard.keys.begin(), shard.keys.end());
+    }
     add_undelivered_payloads(shards, id, total, completed);
   }
   total += completed;
   const bool has_started =
       !shards.contains(starting_shard) || shards.at(starting_shard).started_phase_count > phase_index;
-  expected += has_started ? compute_task_sum(workload.get_phase_range(phase_index)) : TaskSum();
+  TaskSum expected = has_started ? compute_task_sum(workload.get_phase_range(phase_index)) : TaskSum();
+  for (const std::uint64_t key : keys) {
+    expected += compute_task_sum(workload.get_key_range(key));
+  }
   check_property(total.count >= expected.count, property, "{} of the {} tasks of phase {} are lost",
                  expected.count - total.count, expected.count, phase_index);
   check_property(total == expected, property,

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "model/model_store.hpp"
@@ -35,7 +36,7 @@ struct ShardState {
   std::uint64_t result_phase_index = 0;
   TaskSum completed_tasks;
   TaskSum pending_tasks;
-  TaskSum keyed_tasks;  ///< Of all keys that a partition has stored in phase `result_phase_index`.
+  std::set<std::uint64_t> keys;  ///< Those that a partition has stored in phase `result_phase_index`.
   std::map<ShardId, TaskSum> started_results;  ///< Of the sources whose last fragment has not arrived.
 
   friend bool operator==(const ShardState&, const ShardState&) = default;

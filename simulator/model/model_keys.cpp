@@ -1,6 +1,7 @@
 #include "model/model_keys.hpp"
 
 #include "core/check.hpp"
+#include "keys/key_hash.hpp"
 #include "lifeline/detail/record_buffer.hpp"
 
 namespace lifeline::detail::simulator {
@@ -70,19 +71,17 @@ std::vector<TaskRange> list_record_tasks(const Workload& workload, RecordFormat 
   return ranges;
 }
 
-TaskSum sum_key_tasks(const Workload& workload, const RecordBlocks& blocks) {
-  TaskSum sum;
-  std::vector<bool> has_won(workload.key_count);
+std::set<std::uint64_t> list_keys(const RecordBlocks& blocks, HashRange range) {
+  std::set<std::uint64_t> keys;
   for (const RecordBlock& block : blocks) {
     visit_records(block.format, block.bytes.get_view(), [&](const KeyRecord& record, BytesView /*encoding*/) {
-      if (const auto key = Decoder(record.key).read<std::uint64_t>(); !is_dominated(record)) {
-        check_property(!has_won.at(key), "unique key", "key {} has won twice", key);
-        has_won[key] = true;
-        sum += compute_task_sum(workload.get_key_range(key));
+      if (!is_dominated(record) && range.contains(hash_key(record.key))) {
+        const auto key = Decoder(record.key).read<std::uint64_t>();
+        check_property(keys.insert(key).second, "unique key", "key {} has won twice", key);
       }
     });
   }
-  return sum;
+  return keys;
 }
 
 std::vector<TaskRange> list_chunk_tasks(const Workload& workload, BytesView bytes,

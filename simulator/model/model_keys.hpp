@@ -2,8 +2,11 @@
 // those of all phases. Every key is spawned by several tasks, in a graph with cycles.
 #pragma once
 
+#include <set>
+
 #include "lifeline/detail/key_record.hpp"
 #include "model/workload.hpp"
+#include "wire/hash_range.hpp"
 
 namespace lifeline::detail::simulator {
 
@@ -13,9 +16,8 @@ RecordBlocks spawn_key_records(const Workload& workload, TaskRange completed, st
 /// Returns the tasks of the records. A dominated record has none, since it may or may not run.
 std::vector<TaskRange> list_record_tasks(const Workload& workload, RecordFormat format, BytesView records);
 
-/// Returns the tasks of the keys of `blocks`, whose records may have lost theirs. Throws CheckFailure if a
-/// key has won twice.
-TaskSum sum_key_tasks(const Workload& workload, const RecordBlocks& blocks);
+/// Returns the numbers of the keys of `blocks` that lie in `range`. Throws CheckFailure if one has won twice.
+std::set<std::uint64_t> list_keys(const RecordBlocks& blocks, HashRange range);
 
 /// Returns the ranges of any chunk, whose `bytes` are empty if it is the root of phase `phase_index`.
 std::vector<TaskRange> list_chunk_tasks(const Workload& workload, BytesView bytes, std::uint64_t phase_index);

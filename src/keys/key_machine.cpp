@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "keys/key_hash.hpp"
 #include "lifeline/detail/block_writer.hpp"
 #include "replication/primary.hpp"
 #include "tasks/task_machine.hpp"
@@ -18,48 +19,69 @@ struct StoredBlock {
 /// Snapshots store it, so a new alternative goes last.
 using KeyPiece = std::variant<KeySummary, std::vector<StoredBlock>>;
 
-class KeyCapture final : public CopyableCapture<KeyCapture> {
- public:
-  KeyCapture(const KeySummary& summary, std::deque<StoredBlock> blocks)
-      : summary_(summary), blocks_(std::move(blocks)) {}
+/// Filtering this much takes about a millisecond.
+constexpr std::size_t filtered_bytes_per_command = 4 * piece_bytes;
 
-  std::optional<Bytes> read_piece() override {
-    if (const std::optional<KeySummary> summary = std::exchange(summary_, std::nullopt)) {
-      return encode(KeyPiece(*summary));
-    }
-    std::vector<StoredBlock> blocks;
-    for (std::size_t size = 0; size < piece_bytes && !blocks_.empty(); blocks_.pop_front()) {
-      size += blocks.emplace_back(std::move(blocks_.front())).block.bytes.size();
-    }
-    return blocks.empty() ? std::nullopt : std::optional(encode(KeyPiece(std::move(blocks))));
-  }
-
- private:
-  std::optional<KeySummary> summary_;
-  std::deque<StoredBlock> blocks_;
-};
-
-/// Adds the keys and costs of `block` to `queue`, each in its shortest format.
-void push_without_tasks(RecordQueue& queue, RecordBlock block) {
-  if (block.format == RecordFormat::words) {
-    return queue.push_block(std::move(block));
+/// Returns the keys and costs of `block` that lie in `range`, each in its shortest format.
+RecordBlocks extract_keys(const RecordBlock& block, HashRange range) {
+  if (block.format == RecordFormat::words && range.depth == 0) {
+    return {block};
   }
   BlockWriter words(RecordFormat::words);
   BlockWriter other_keys(RecordFormat::general);
   visit_records(block.format, block.bytes.get_view(), [&](const KeyRecord& record, BytesView /*encoding*/) {
     if (record.has_word_key()) {
-      words.add_encoding(record.key);
-    } else {
+      // Without a branch, since half of the keys are in the range.
+      const bool is_in_range =
+          hash_word(load_word(record.key.data())) - range.first <= range.get_last() - range.first;
+      char* const output = words.reserve_record(word_size);
+      std::memcpy(output, record.key.data(), word_size);
+      words.commit_record(output + (word_size * static_cast<std::size_t>(is_in_range)));
+    } else if (range.depth == 0 || range.contains(hash_key(record.key))) {
       other_keys.add_record({.key = record.key, .cost = record.cost});
     }
   });
   RecordBlocks blocks;
   words.move_blocks(blocks);
   other_keys.move_blocks(blocks);
-  for (RecordBlock& keys : blocks) {
-    queue.push_block(std::move(keys));
-  }
+  return blocks;
 }
+
+/// Yields the summary, the keys of `unfiltered` that lie in `range`, and then `blocks`.
+class KeyCapture final : public CopyableCapture<KeyCapture> {
+ public:
+  KeyCapture(const KeySummary& summary, HashRange range, RecordQueue unfiltered,
+             std::deque<StoredBlock> blocks)
+      : summary_(summary), range_(range), unfiltered_(std::move(unfiltered)), blocks_(std::move(blocks)) {}
+
+  std::optional<Bytes> read_piece() override {
+    if (const std::optional<KeySummary> summary = std::exchange(summary_, std::nullopt)) {
+      return encode(KeyPiece(*summary));
+    }
+    if (unfiltered_.is_empty() && blocks_.empty()) {
+      return std::nullopt;
+    }
+    std::vector<StoredBlock> blocks;
+    std::size_t size = 0;
+    while (size < piece_bytes && !unfiltered_.is_empty()) {
+      const RecordBlock block = unfiltered_.pop_block();
+      size += block.bytes.size();
+      for (RecordBlock& keys : extract_keys(block, range_)) {
+        blocks.push_back({.block = std::move(keys)});
+      }
+    }
+    for (; size < piece_bytes && !blocks_.empty(); blocks_.pop_front()) {
+      size += blocks.emplace_back(std::move(blocks_.front())).block.bytes.size();
+    }
+    return encode(KeyPiece(std::move(blocks)));
+  }
+
+ private:
+  std::optional<KeySummary> summary_;
+  HashRange range_;
+  RecordQueue unfiltered_;
+  std::deque<StoredBlock> blocks_;
+};
 
 }  // namespace
 
@@ -68,7 +90,12 @@ void KeyMachine::apply_command(BytesView command, ChannelWriter& channels) {
   check_invariant(phase_index >= summary_.phase_index, "a partition never returns to an earlier phase");
   if (std::exchange(summary_.phase_index, phase_index) != phase_index) {
     check_invariant(pending_.is_empty(), "a phase ends only after all tasks of its keys are released");
-    executor_->dispose_value(std::exchange(released_, {}));
+    executor_->dispose_value(std::pair(std::exchange(released_, {}), std::exchange(unfiltered_, {})));
+  }
+  for (std::size_t size = 0; size < filtered_bytes_per_command && has_unfiltered_keys();) {
+    const RecordBlock block = unfiltered_.pop_block();
+    size += block.bytes.size();
+    store_keys(block, range_);
   }
   for (RecordBlock& block : winners) {
     pending_.push_block(std::move(block));
@@ -78,14 +105,21 @@ void KeyMachine::apply_command(BytesView command, ChannelWriter& channels) {
   }
 }
 
+void KeyMachine::store_keys(const RecordBlock& block, HashRange range) {
+  for (RecordBlock& keys : extract_keys(block, range)) {
+    released_.push_block(std::move(keys));
+  }
+}
+
 void KeyMachine::release_tasks(const TaskRelease& release, ChannelWriter& channels) {
   check_invariant(release.block_count <= pending_.get_blocks().size(), "a release names only pending blocks");
   std::vector<Chunk> chunks;
   while (chunks.size() < release.block_count) {
-    RecordBlock block = pending_.pop_block();
+    const RecordBlock block = pending_.pop_block();
     chunks.push_back({.id = {.origin = release.chunk_origin, .sequence = ++summary_.chunk_count},
                       .bytes = SharedBytes(make_record_chunk(block.format, block.bytes.get_view()))});
-    push_without_tasks(released_, std::move(block));
+    store_keys(block, unfiltered_pending_bytes_ > 0 ? range_ : HashRange());
+    unfiltered_pending_bytes_ -= std::min(unfiltered_pending_bytes_, block.bytes.size());
   }
   send_chunks(release.target, std::move(chunks), summary_.counters, channels);
 }
@@ -95,8 +129,10 @@ void KeyMachine::apply_delivery(ShardId /*source*/, BytesView /*payload*/, Chann
 }
 
 RecordBlocks KeyMachine::list_blocks() const {
-  RecordBlocks blocks(released_.get_blocks().begin(), released_.get_blocks().end());
-  blocks.insert(blocks.end(), pending_.get_blocks().begin(), pending_.get_blocks().end());
+  RecordBlocks blocks;
+  for (const RecordQueue* queue : {&unfiltered_, &released_, &pending_}) {
+    blocks.insert(blocks.end(), queue->get_blocks().begin(), queue->get_blocks().end());
+  }
   return blocks;
 }
 
@@ -107,13 +143,14 @@ std::unique_ptr<StateCapture> KeyMachine::capture_state() const {
       blocks.push_back({.is_pending = queue == &pending_, .block = block});
     }
   }
-  return std::make_unique<KeyCapture>(summary_, std::move(blocks));
+  return std::make_unique<KeyCapture>(summary_, range_, unfiltered_, std::move(blocks));
 }
 
 /// The primary's index, divided among three replicas.
 ShardSize KeyMachine::get_size() const {
-  const std::size_t word_bytes =
-      pending_.get_byte_count(RecordFormat::words) + released_.get_byte_count(RecordFormat::words);
+  const std::size_t word_bytes = pending_.get_byte_count(RecordFormat::words) +
+                                 released_.get_byte_count(RecordFormat::words) +
+                                 (unfiltered_.get_byte_count(RecordFormat::words) / 2);
   return {.overhead_bytes = get_content_bytes() - (word_bytes / 2)};
 }
 
@@ -126,6 +163,25 @@ void KeyMachine::restore_piece(BytesView piece) {
   for (StoredBlock& stored : std::get<std::vector<StoredBlock>>(contents)) {
     (stored.is_pending ? pending_ : released_).restore_block(std::move(stored.block));
   }
+  unfiltered_pending_bytes_ = range_.depth > 0 ? pending_.get_byte_count() : 0;
+}
+
+std::unique_ptr<ShardMachine> KeyMachine::clone_range(HashRange range) {
+  auto child = std::make_unique<KeyMachine>(*executor_);
+  child->summary_.phase_index = summary_.phase_index;
+  child->range_ = range;
+  for (RecordBlock& block : list_blocks()) {
+    child->unfiltered_.restore_block(std::move(block));
+  }
+  return child;
+}
+
+void KeyMachine::narrow_range(HashRange range) {
+  range_ = range;
+  while (!released_.is_empty()) {
+    unfiltered_.restore_block(released_.pop_block());
+  }
+  unfiltered_pending_bytes_ = pending_.get_byte_count();
 }
 
 KeyMachine& get_key_machine(const Primary& primary) {

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "keys/key_hash.hpp"
+#include "topology/pool_directory.hpp"
 
 namespace lifeline::detail {
 
@@ -19,14 +20,16 @@ KeyRouting::KeyRouting(const View& view) {
   for (const ShardConfig& shard : view.shards) {
     if (shard.kind == ShardKind::keys) {
       partitions_.push_back({.primary = shard.get_primary(), .id = shard.id});
+      root_count_ += shard.parent == ShardId::none ? 1 : 0;
+      depth_ = std::max(depth_, shard.range.depth);
     }
   }
   const std::vector<Partition> pool = partitions_;
   std::ranges::sort(partitions_);
-  root_count_ = pool.size();
-  for (const Partition& partition : pool) {
-    partition_indices_.push_back(
-        static_cast<std::uint32_t>(std::ranges::lower_bound(partitions_, partition) - partitions_.begin()));
+  for (const PoolDirectory::Entry& entry : make_pool_directory(view, ShardKind::keys, root_count_).entries) {
+    const auto partition = std::ranges::lower_bound(partitions_, pool[entry.shard_index]);
+    partition_indices_.insert(partition_indices_.end(), std::size_t{1} << (depth_ - entry.range.depth),
+                              static_cast<std::uint32_t>(partition - partitions_.begin()));
   }
 }
 

@@ -32,7 +32,7 @@ class KeyRouting {
   void visit_routed_records(const RecordBlocks& blocks, Visitor visit) const;
 
   std::vector<Partition> partitions_;  ///< In order of primary.
-  std::uint64_t root_count_ = 0;
+  std::uint32_t root_count_ = 0;
   std::uint32_t depth_ = 0;  ///< That of the smallest range.
   std::vector<std::uint32_t>
       partition_indices_;  ///< By root, and then by the leading `depth_` bits of a hash.

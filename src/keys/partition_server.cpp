@@ -18,6 +18,7 @@ PartitionServer::PartitionServer(MemberContext& context, Primary& primary, Commi
       on_commit_(std::move(on_commit)),
       id_(primary.get_config().id),
       term_(primary.get_config().term),
+      range_(context.get_view().get_shard(id_).range),
       phase_index_(context.get_view().phase.index),
       strand_(context.get_environment().get_executor()) {}
 
@@ -28,7 +29,8 @@ PartitionServer::~PartitionServer() {
 }
 
 bool PartitionServer::is_current(const View& view) const {
-  return view.get_shard(id_).term == term_ && view.phase.index == phase_index_;
+  const ShardConfig& config = view.get_shard(id_);
+  return config.term == term_ && config.range == range_ && view.phase.index == phase_index_;
 }
 
 void PartitionServer::add_block(RecordBlock block, std::shared_ptr<BatchProgress> batch) {
@@ -36,9 +38,21 @@ void PartitionServer::add_block(RecordBlock block, std::shared_ptr<BatchProgress
   queued_blocks_.emplace_back(std::move(block), std::move(batch));
 }
 
+// R46: the winners that are found after a seal are dropped with this server, and their senders repeat them.
+bool PartitionServer::can_append() const {
+  return primary_.is_serving() && !primary_.is_congested();
+}
+
 void PartitionServer::poll() {
-  if (!primary_.is_serving()) {
-    return;
+  if (!can_append()) {
+    return process_commits();
+  }
+  if (!index_ && get_key_machine(primary_).has_unfiltered_keys()) {
+    if (primary_.is_fully_committed()) {
+      context_.trace_branch("split_keys_filtered");
+      submit_command({});
+    }
+    return process_commits();
   }
   if (!index_) {
     restore_index();
@@ -124,7 +138,7 @@ void PartitionServer::process_commits() {
 }
 
 bool PartitionServer::can_release(std::size_t max_outbox_size) const {
-  if (!primary_.is_serving() || get_key_machine(primary_).get_pending_records().is_empty()) {
+  if (!can_append() || get_key_machine(primary_).get_pending_records().is_empty()) {
     return false;
   }
   std::size_t outbox_size = 0;

@@ -15,9 +15,9 @@ struct BatchProgress {
   std::size_t open_block_count = 0;
 };
 
-/// The primary's side of one key partition, for one term and one phase. It looks up records in its index on
-/// the executor, and appends the winners to the log in the same order. So the index is ahead of the log, and
-/// a duplicate counts as committed only after its winner (R41).
+/// The primary's side of one key partition, for one term, range and phase. It looks up records in its index
+/// on the executor, and appends the winners to the log in the same order. So the index is ahead of the log,
+/// and a duplicate counts as committed only after its winner (R41).
 class PartitionServer {
  public:
   using CommitHandler = std::function<void(const BatchProgress&)>;
@@ -62,6 +62,7 @@ class PartitionServer {
     std::size_t chunk_count = 0;
   };
 
+  [[nodiscard]] bool can_append() const;
   void restore_index();
   void start_insertion();
   void append_winners(std::shared_ptr<Insertion> insertion);
@@ -73,6 +74,7 @@ class PartitionServer {
   CommitHandler on_commit_;
   ShardId id_;
   Epoch term_;
+  HashRange range_;
   std::uint64_t phase_index_;
   std::shared_ptr<KeyIndex> index_;  ///< Null until the primary serves. Only the strand uses it, unless idle.
   Strand strand_;

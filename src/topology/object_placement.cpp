@@ -1,6 +1,7 @@
 #include "topology/object_placement.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <span>
 
 #include "topology/memory_usage.hpp"
@@ -12,7 +13,9 @@ namespace {
 /// The work of the primary. While that is small, the shard's share of the hashes predicts it.
 std::uint64_t get_primary_weight(const ShardConfig& shard) {
   constexpr std::uint64_t root_bytes_per_second = std::uint64_t{1} << 20U;
-  return shard.request_bytes_per_second + (root_bytes_per_second >> shard.range.depth);
+  // Keys are spread evenly, so a measured difference is noise, and each move costs a new index.
+  return (shard.kind == ShardKind::keys ? 0 : shard.request_bytes_per_second) +
+         (root_bytes_per_second >> shard.range.depth);
 }
 
 struct OwnerLoad {
@@ -114,7 +117,6 @@ void assign_object_shards(View& view, const ViewRequests& requests, std::uint32_
 }
 
 void assign_key_partitions(View& view, const ViewRequests& requests) {
-  constexpr std::size_t min_partition_count = 16;
   std::vector<ShardId> ids;
   for (const ShardConfig& shard : view.shards) {
     if (shard.kind == ShardKind::keys) {
@@ -122,7 +124,12 @@ void assign_key_partitions(View& view, const ViewRequests& requests) {
     }
   }
   if (ids.empty() && requests.needs_key_pool && !std::ranges::all_of(view.members, &Member::is_leaving)) {
-    while (ids.size() < min_partition_count) {
+    // One thread at a time inserts into a partition, so even a single member needs several.
+    constexpr std::size_t partitions_per_member = 4;
+    const std::size_t worker_count = view.members.front().process.worker_count;
+    const std::size_t root_count = std::max(partitions_per_member * view.members.size(),
+                                            std::bit_floor(std::min<std::size_t>(worker_count, 16)));
+    while (ids.size() < root_count) {
       ids.push_back(view.add_shard(ShardKind::keys).id);
     }
   }

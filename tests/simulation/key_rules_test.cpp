@@ -1,4 +1,4 @@
-// The named scenarios of rules R41 to R45: of all tasks that are spawned with one key, exactly one runs.
+// The named scenarios of rules R41 to R46: of all tasks that are spawned with one key, exactly one runs.
 #include <gmock/gmock.h>
 
 #include "core/check.hpp"
@@ -140,6 +140,22 @@ TEST_P(KeyRules, R45ARestartFromASnapshotKnowsAllKeys) {
   start_nodes(3);
   EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_LT(get_cluster().get_work_context().executed_task_count, get_settings().workload.count_tasks());
+}
+
+TEST_P(KeyRules, R46APartitionSplitsWithPendingTasksAndRecordsInTransit) {
+  get_settings().workload.key_fanout = 20;
+  start_closure(8s);
+  const auto count_partitions = [this] {
+    return std::ranges::count(get_view().shards, ShardKind::keys, &ShardConfig::kind);
+  };
+  ASSERT_LT(count_partitions(), 4 * 16);
+  for (int count = 0; count < 12; ++count) {
+    get_cluster().start_process();
+  }
+  wait_for_branch("split_keys_filtered");
+  get_faults().crash_processes({&get_other_node()}, CloseMode::reset);
+  wait_until([&] { return count_partitions() >= 4 * 16; });
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(KeyRules, AKeyThatRanTwiceIsCaught) {

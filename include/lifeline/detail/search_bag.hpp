@@ -187,7 +187,13 @@ class SearchBag final : public WorkerBag {
     std::vector<SpawnedOf<Search>> tasks;
     tasks.reserve(format == RecordFormat::words ? records.size() / word_size : 0);
     visit_records(format, records, [&](const KeyRecord& record, BytesView /*encoding*/) {
-      Decoder(record.get_task_bytes()).read_into(tasks.emplace_back());
+      BytesView bytes = record.get_task_bytes();
+      if constexpr (is_raw<SpawnedOf<Search>>()) {
+        std::memcpy(static_cast<void*>(&tasks.emplace_back()), take_bytes(bytes, sizeof(tasks[0])).data(),
+                    sizeof(tasks[0]));
+      } else {
+        Decoder(bytes).read_into(tasks.emplace_back());
+      }
     });
     if constexpr (HasBag<Search>) {
       for (Bag& bag : tasks) {
