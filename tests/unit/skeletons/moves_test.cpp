@@ -81,7 +81,7 @@ TEST_F(MovesTest, WorkerKeepsItsStateAndReplaysOnlyWhatDiffers) {
   const Enumeration search(Caterpillar{1000, &counts});
   const std::atomic<std::uint32_t> signal = 0;
   detail::SearchBag<Enumeration<Caterpillar>> bag(search, std::make_shared<const detail::NoRound>(),
-                                                  std::make_shared<detail::ResultPool<Sum<>>>(), nullptr);
+                                                  std::make_shared<detail::ResultIdentity<Sum<>>>(), nullptr);
   bag.load_chunk({});
   std::uint64_t task_count = bag.process_tasks({.signal = &signal, .task_limit = 900});
   std::vector<detail::EncodedBag> chunks;
