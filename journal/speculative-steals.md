@@ -32,3 +32,15 @@ late or repeated one needs no recovery, and the checks of the committed state ne
 | How far can a rollback spread? | A limit on the depth; on the age | On the age, inherited along the chain (R40). A depth of 1 still reaches 50 thieves on T3L before a silent victim is evicted, and large tasks need a depth of log N. |
 
 A copy that arrives after its delivery would run the tasks twice and never be confirmed. It carries the channel's count of sent payloads, and the thief ignores it if it has received more.
+
+## Checks
+
+The random simulation reaches a rollback in 7% of its seeds, and a late copy in 31%. Of seeds 1 to 60, these fail without a rule:
+
+| Removed | Failed seeds |
+|---|---|
+| A checkpoint waits for the delivery | 52, on an invariant of the task shard |
+| A late copy is ignored | 21, on `liveness` |
+| The request for a rollback | 4, on `liveness` or `shard count` |
+
+One scenario of a saturated link dropped the slow node's own pings, and reached its case only if replies to appends happened to arrive in time. The new timing of steals changed that, so its pings now pass.
