@@ -115,6 +115,7 @@ void ModelWorkers::stop() {
 
 WorkerLoad ModelWorkers::get_load() const {
   return {.busy_worker_count = chunk_pool_.get_held_count(),
+          .running_worker_count = chunk_pool_.get_held_count(),
           .available_chunk_count = chunk_pool_.get_available_count(),
           .needs_work = needs_work_ && !is_stopped_,
           .has_published = unpublished_worker_count_ == 0,

@@ -11,6 +11,9 @@ constexpr double max_streak_cpu_share = SpeedMeter::min_ample_cpu_share;
 /// Higher than the CPU's, because a short test underestimates a fast link, and not a saturated one.
 constexpr double max_slow_link_ratio = 0.25;
 
+/// Stands for the neighbors' links in a job of two nodes: 1 Gbit/s.
+constexpr double nominal_link_bytes_per_second = 125e6;
+
 constexpr double megabits_per_byte = 8e-6;
 constexpr std::size_t max_peer_count = 3;
 
@@ -36,8 +39,13 @@ std::optional<Value> find_median(std::vector<Value> values, std::size_t neighbor
 }  // namespace
 
 StragglerDetector::StragglerDetector(MemberContext& context, Messenger& messenger,
-                                     const FailureDetector& detector)
-    : context_(context), messenger_(messenger), detector_(detector), meter_(context, messenger) {
+                                     const FailureDetector& detector,
+                                     std::function<std::uint32_t()> count_running_workers)
+    : context_(context),
+      messenger_(messenger),
+      detector_(detector),
+      count_running_workers_(std::move(count_running_workers)),
+      meter_(context, messenger) {
   messenger.register_handler(this, &StragglerDetector::on_request);
   messenger.register_handler(this, &StragglerDetector::on_reply);
 }
@@ -148,11 +156,13 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
   const bool has_answer = answer_count * 2 > std::ssize(peers);
   comparison_->answered_sample_count =
       is_link_slow ? comparison_->answered_sample_count + (has_answer ? 1 : 0) : 0;
+  comparison_->running_worker_sum =
+      is_link_slow ? comparison_->running_worker_sum + count_running_workers_() : 0;
   if (comparison_->answered_sample_count > 1) {
     const auto slow_count =
         std::ranges::count(std::views::values(comparison_->replies), true, &SpeedReply::is_link_slow);
-    const bool is_alone =
-        slow_count * 2 < std::ssize(comparison_->replies) && comparison_->replies.size() > 1;
+    const bool is_alone = comparison_->replies.size() > 1 ? slow_count * 2 < std::ssize(comparison_->replies)
+                                                          : is_pair_limited_by_link(*sample.link);
     saturation_end_time_ = is_alone ? context_.get_time() + get_period() : Time{};
     saturated_speed_ = sample.link->bytes_per_second;
   }
@@ -188,6 +198,16 @@ bool StragglerDetector::has_lasted(const Streak& streak, int period_count) const
   return streak.sample_count >= min_slow_sample_count && streak.duration >= get_period() * period_count;
 }
 
+/// Two nodes have no third link to compare with. If theirs keeps more than half of the workers from running,
+/// the voter is faster alone, whichever end has the fault.
+bool StragglerDetector::is_pair_limited_by_link(const LinkSpeed& link) const {
+  const View& view = context_.get_view();
+  const std::uint32_t worker_count = view.find_member(context_.get_self())->process.worker_count;
+  return view.members.size() == 2 && !view.is_voter(context_.get_self()) &&
+         link.bytes_per_second < max_slow_link_ratio * nominal_link_bytes_per_second &&
+         2 * comparison_->running_worker_sum < worker_count * comparison_->link.sample_count;
+}
+
 std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& sample) const {
   std::vector<double> cpu_shares;
   std::vector<double> link_speeds;
@@ -201,7 +221,7 @@ std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& samp
       echo_times.push_back(reply.link->echo_time);
     }
   }
-  const auto& [replies, cpu, link, answered_sample_count, cpu_time] = *comparison_;
+  const auto& [replies, cpu, link, answered_sample_count, running_worker_sum, cpu_time] = *comparison_;
   const double cpu_share = find_median(cpu_shares, replies.size(), std::greater()).value_or(0);
   // The samples of an overloaded cluster vary too much for a short comparison.
   const int cpu_period_count = cpu_share < max_streak_cpu_share ? max_comparison_period_count : 1;
@@ -212,8 +232,14 @@ std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& samp
   // A busy node's link has a long echo time, and an idle node's link among busy ones has little traffic.
   const double link_speed = find_median(link_speeds, replies.size(), std::greater()).value_or(0);
   const Duration echo_time = find_median(echo_times, replies.size(), std::less()).value_or(never);
-  if (has_lasted(link, 1) && answered_sample_count >= min_slow_sample_count && sample.link &&
-      sample.link->bytes_per_second < max_slow_link_ratio * link_speed &&
+  if (!has_lasted(link, 1) || answered_sample_count < min_slow_sample_count || !sample.link) {
+    return std::nullopt;
+  }
+  if (is_pair_limited_by_link(*sample.link)) {
+    return fmt::format("its link to the only other node carried {:.1f} Mbit/s, and its workers mostly waited",
+                       sample.link->bytes_per_second * megabits_per_byte);
+  }
+  if (sample.link->bytes_per_second < max_slow_link_ratio * link_speed &&
       max_slow_link_ratio * sample.link->echo_time > echo_time) {
     return fmt::format("its link carried {:.1f} Mbit/s, and those of its neighbors {:.0f} Mbit/s",
                        sample.link->bytes_per_second * megabits_per_byte, link_speed * megabits_per_byte);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -30,7 +31,8 @@ struct SpeedReply {
 /// straggler. See journal/stragglers.md.
 class StragglerDetector {
  public:
-  StragglerDetector(MemberContext& context, Messenger& messenger, const FailureDetector& detector);
+  StragglerDetector(MemberContext& context, Messenger& messenger, const FailureDetector& detector,
+                    std::function<std::uint32_t()> count_running_workers);
 
   void poll();
 
@@ -56,13 +58,15 @@ class StragglerDetector {
     Streak link;
     /// The samples of `link` in which most neighbors answered. In an outage, echoes are late too.
     std::uint32_t answered_sample_count = 0;
-    Duration cpu_time{};  ///< The CPU shares of `cpu`, each times its sample's duration.
+    std::uint32_t running_worker_sum = 0;  ///< Over the samples of `link`.
+    Duration cpu_time{};                   ///< The CPU shares of `cpu`, each times its sample's duration.
   };
 
   void on_request(const Sender& sender, const SpeedRequest& request);
   void on_reply(const Sender& sender, const SpeedReply& reply);
   [[nodiscard]] std::vector<NodeId> choose_peers(NodeId excluded_node = NodeId::none) const;
   void continue_comparison(const SpeedSample& sample);
+  [[nodiscard]] bool is_pair_limited_by_link(const LinkSpeed& link) const;
   [[nodiscard]] bool has_lasted(const Streak& streak, int period_count) const;
   [[nodiscard]] std::optional<std::string> find_cause(const SpeedSample& sample) const;
   [[nodiscard]] Duration get_period() const;
@@ -70,6 +74,7 @@ class StragglerDetector {
   MemberContext& context_;
   Messenger& messenger_;
   const FailureDetector& detector_;
+  std::function<std::uint32_t()> count_running_workers_;
   SpeedMeter meter_;
   std::set<NodeId> requesters_;
   std::optional<Comparison> comparison_;

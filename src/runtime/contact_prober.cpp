@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration first_request_interval = 50ms;
 constexpr Duration max_request_interval = 500ms;
+/// Each further contact costs a handshake, and is needed only if the member that has answered fails.
+constexpr Duration request_delay_after_answer = 200ms;
 constexpr Duration probe_timeout = 5s;
 constexpr unsigned max_failed_probe_count = 3;
 
@@ -65,7 +67,9 @@ void ContactProber::on_reply(const Address& source, const std::optional<RunSumma
     record_failure(source, ContactState::absent, "the process is not a member");
     return;
   }
-  last_answer_time_ = get_monotonic_time();
+  const Time now = get_monotonic_time();
+  last_answer_time_ = now;
+  next_request_time_ = std::max(next_request_time_, now + request_delay_after_answer);
   // The member's sample is newer than the contacts, and lets a joiner outlive its seeds.
   std::vector<Address> addresses = summary->contacts;
   addresses.push_back(source);

@@ -65,6 +65,7 @@ struct Progress {
 
 struct WorkerLoad {
   std::uint32_t busy_worker_count = 0;      ///< Workers that hold a chunk.
+  std::uint32_t running_worker_count = 0;   ///< Those that are neither paused nor wait for an object.
   std::uint32_t available_chunk_count = 0;  ///< Chunks that no worker holds.
   /// The workers are short of tasks or about to be, and sharing inside the node will not supply them.
   bool needs_work = true;

@@ -56,6 +56,7 @@ class RunPermits {
   void account_time(Time now, std::uint64_t WorkStatistics::* idle_account);
   WorkStatistics take_statistics();
 
+  [[nodiscard]] std::uint32_t get_running_count() const { return running_count_; }
   [[nodiscard]] std::uint32_t get_free_count() const {
     return permit_count_ - std::min(permit_count_, running_count_);
   }

@@ -112,6 +112,7 @@ void Scheduler::stop() {
 
 WorkerLoad Scheduler::get_load() const {
   WorkerLoad load{.busy_worker_count = count_busy_workers(),
+                  .running_worker_count = requests_.is_halted() ? 0 : permits_.get_running_count(),
                   .available_chunk_count = chunk_pool_.get_available_count(),
                   .has_published = publication_request_count_ == 0,
                   .has_solution_batch = chunk_pool_.get_solution_size() >= max_solution_backlog_size / 8,

@@ -132,6 +132,21 @@ TEST_P(SlowNode, LostEchoesDoNotMakeALinkLookSlow) {
   expect_fencing_count(0);
 }
 
+TEST_P(SlowNode, SecondNodeThatASlowLinkKeepsFromWorkingLeaves) {
+  start_run_with_traffic(1, 60s);
+  Process& joiner = get_cluster().start_process();
+  get_faults().limit_links({&joiner}, 20s, 0.1e6);
+  wait_until([&] { return joiner.get_history().straggler_count > 0; }, 15s);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(SlowNode, SecondNodeThatWorksBehindASlowLinkStays) {
+  start_run_with_traffic(2, 15s);
+  get_faults().limit_links(get_non_voters(), 10s, 1e6);
+  expect_fencing_count(0);
+  EXPECT_GT(count_branch("slow_node_has_slow_neighbors"), 0);
+}
+
 TEST_P(SlowNode, R51NodesThatLackCpuTimeAddNoTestLoad) {
   start_run(8, 5s);
   get_faults().throttle_workers(get_cluster().get_live_processes(), 15s, 0.02);
