@@ -72,3 +72,9 @@ for every result above 4 KiB.
 - A job that version 0.1.0 had suspended in a round of 3 MB resumed to the sequential result, one run.
 - The cost: an output above 4 KiB needs a commit before its view. 200 rounds with results of up to 16 kB, as 4 × 1 at load 86, took 0.58, 0.64 and 0.99 s, against 0.56,
   0.45 and 0.60 s for version 0.1.0. Other changes of the same version are included.
+
+## Accepting `result.json` unread
+
+Quiet nodes took any file that appeared after the end, and was at least as large as the result, for the result. They then exited, and with the writer's crash the result was lost. An intact result of another job
+ended a running job too. Reading the whole file on 2,000 nodes is what the size check had avoided, and a confirmation from the writer is lost when it exits. So a node reads the members after the result, at the offset that the
+view implies. They hold the time of the last task in nanoseconds, which only a document made from this view has. Any other file is read completely, and counts only if it is intact and has the fingerprints of `job.json`.

@@ -39,9 +39,19 @@ before, because the opposite error never ends. The voters still count a node tha
 A root-only test creates a control group of 200 MiB below its own. The kernel killed three nodes in turn, each had sent its alert, and the
 fourth failed the job with "out of memory". That ran with version 1 of the interface. The test's branch for version 2 has not run.
 
-## Loading a snapshot
+## Growth of replicas
 
 A restart fills each node to about half of its limit within a second, which looks like a task that is about to exhaust the memory. A
-reclaim without notice during the load then counted as a task crash, and three such nodes failed a healthy job. A node with sizable replicas
-sends no alert for growth that began while a shard was unloaded, or while it received a copy. **Wrong guess:** the first condition alone. The
-backups fill after the primaries have loaded, and alerted in 3 of 3 runs.
+reclaim without notice during the load then counted as a task crash, and three such nodes failed a healthy job. The first remedy suppressed the alert of a node with sizable
+replicas while a shard was unloaded, while it received a copy, or if a larger member existed. **Wrong guess:** the first condition alone. The
+backups fill after the primaries have loaded, and alerted in 3 of 3 runs. But the exemptions hid a task's real exhaustion on every learner.
+
+| Option | Verdict |
+|---|---|
+| Subtract the growth of the replicas, and alert for any remainder | On paper: messages and the allocator's overhead are a remainder, and suffice near the limit. |
+| Blame placement while the view shows room on other members | On paper: sizes in the view lag, so a job that outgrows all nodes quickly would restart for ever. |
+| **The replicas are the cause if they account for a third of the last quarter of the growth; such a death counts only if the run is lost** | Chosen. |
+
+The count includes partial copies, loads and retained log entries, and is a high-water mark, because replicas that have moved away stay resident. Without that, two of 48 nodes blamed
+their tasks while they shed replicas. A wrong attribution in either direction still ends with a named error: after three crashes, or after three runs. Only a founder with the job directory counts
+runs. Queued object requests are not counted as replicas, so a primary with 200 MB of them and a limit of 200 MB blamed its tasks.

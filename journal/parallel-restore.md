@@ -30,6 +30,15 @@ shards count one by one, because surplus ones merge their results, and 2,000 his
 
 The size of a shard is its section, plus 90 bytes for each object. That is an estimate. It is too low for results whose containers are much larger than their encoding.
 
+That rule refused what a run had held: three nodes of 265 MB ran a job at a peak of 234 MB, and then waited for 879 MB to resume it.
+
+| Option, compared by reasoning | Verdict |
+|---|---|
+| Require room for one replica | A single node at 85% of its limit still fails, and a job on too few nodes silently loses its redundancy. |
+| Require no margin | The estimate omits the process itself, so a restore could die for ever instead of waiting. |
+| Scale the estimates down to the old limits | Placement would add backups that do not fit. |
+| **The manifest records the sum and the maximum of the members' limits, and 15/16 of both always suffice** | Chosen. A limit is measured at each start, hence the tolerance. |
+
 ## Placement by bytes
 
 Placement balanced counts of replicas, and tolerated twice the mean. With a snapshot of 858 MB on 48 nodes, one node peaked at 185 MB, against a mean of 77 MB. That would not
@@ -63,6 +72,9 @@ on 32 cores. Times count from the founding, which follows a kill by 3 to 5 s: th
 | 48 | 0.9 | 0.11; 0.34 | 2.4; 3.8 | 118; 111 |
 | 24 | 1.8 | 0.07; 0.15 | 2.9; 3.2 | 143; 141 |
 
-Only the resumed runs have the memory limit. The first run fills its table while its nodes join, and without a limit one of them peaked at 220 to 940 MB. With the limit, one run peaked at 249 MB against a mean of 94 MB, so a fill at full speed can outrun placement.
+Only the resumed runs have the memory limit. The first run fills its table while its nodes join, and without a limit one of them peaked at 220 to 940 MB. With the limit, one run peaked at 249 MB against a mean of 94 MB, so a fill at full speed can outrun placement. The cause: the object shards are created while the founder is alone. It stays
+primary of all 64, and the first joiners become their backups, for the 1 to 1.5 s that the learners need while the table grows by 600 MB/s. In four runs with the limit, the founder peaked at 580 to 926 MB, and those joiners at up to 249.
+At 482 MB, the founder's replicas had 218 MB; I infer that most of the rest were the queued requests of 47 nodes. With 24 members before the first task, the peak was 128 MB. Nothing slows the writers of a shard whose holder is
+full, and that was not changed.
 
 The last load is later than the parallel read time because 64 object shards do not divide evenly: an owner may have three or four.
