@@ -104,4 +104,4 @@ If permits are never released, `OneWorkerContinuesAndCountsAsOne` and `test_node
 Three runs of high churn with 12 initial nodes on four-core machines gave 88.4%, 88.6% and 88.2%. Before, 16 initial nodes gave 79.3% to 80.0%.
 Waiting for objects is now 0.3% of the granted time, and preemption 10.2% to 10.5%. A node makes about 130 reads per second, so each costs about 3 ms of CPU
 time: twelve packet ends at the tunnel's 250 µs. That is arithmetic, not a profile. Fewer packets would need reads that wait to be batched, or a
-chain through the backups, and either lengthens every read on a fast network. Neither was built. The one-core machines, at 76% to 79% before, were not measured again.
+chain through the backups, and either lengthens every read on a fast network. The first was built later (read-batches.md). The one-core machines, at 76% to 79% before, were not measured again.

@@ -51,6 +51,9 @@ struct Search {
   lifeline::GlobalRef<lifeline::MaximumRecord<int, std::vector<int>>> best{"incumbent"};
   lifeline::GlobalRef<lifeline::Table<int, int>> owners{"owners"}, table{"table"};
 
+  using Board = int;
+  lifeline::Cache<Board, int> depths{"depths"};  // A field of the search, or a static variable.
+
   static int f(int key) { return key; }
   static Task make_root() { return 0; }
 
@@ -58,6 +61,11 @@ struct Search {
     const int upper_bound = value, owner = value, solution = value;
     const std::vector<int> witness, keys;
     context.emit(solution);  // In `execute`, or in a bag's `process`.
+
+    const Board board = value, depth = value;
+    if (!depths.update_min(context, board, depth)) {
+      return;  // This node has reached the board at no greater depth.
+    }
 
     if (upper_bound > best.get_cached_bound(context)) {  // A local load.
       best.propose(context, value, witness);             // Returns at once.
