@@ -421,8 +421,8 @@ here is from an idle machine**. A failed record was repeated only after a fix.
 |---|---|---|---|---|
 | 1 | SIGINT to a straggler in its backoff did nothing. | Throttle a node until `rejoin_delayed`, and interrupt it. | The request waited for a node id. | Fixed; the job suspends in 0.1 s. |
 | 2 | A job cannot resume on the nodes that ran it. | 3 nodes with a limit of 265 MB and a peak of 234 MB; Ctrl-C. The same nodes then wait for 879 MB. | A restore needs all replicas within three quarters of the limits, and a run does not. | Open; fixed later (parallel-restore.md) |
-| 3 | If all nodes leave during long tasks, the final snapshot starts 5 s late, and clients are answered until then. | 3 nodes, tasks of 8 s, a snapshot of 4.7 s, one client. The snapshot is missed, and a marker blocks the resume. With tasks of 1 ms it is saved, and the last reply comes 13 ms after the notice. | Since 2949628, `are_all_leaving` requires `has_stopped`. | Open |
-| 4 | If all nodes leave, the final snapshot does not get the whole notice. | Storage on which an evenly spread snapshot takes 3 s; SIGTERM to all within 0.25 s. Of 3 nodes, two exited within 80 ms and the last wrote for 8.7 to 9.0 s, in 4 of 4 runs. With 4, 8 and 16 nodes, another snapshot came first in 12 of 12 runs, and the final one was missed in 6. | Two of three is below the threshold of R21. The view that crosses it starts a snapshot that is not final. | Open |
+| 3 | If all nodes leave during long tasks, the final snapshot starts 5 s late, and clients are answered until then. | 3 nodes, tasks of 8 s, a snapshot of 4.7 s, one client. The snapshot is missed, and a marker blocks the resume. With tasks of 1 ms it is saved, and the last reply comes 13 ms after the notice. | Since 2949628, `are_all_leaving` requires `has_stopped`. | Fixed (final-snapshot.md) |
+| 4 | If all nodes leave, the final snapshot does not get the whole notice. | Storage on which an evenly spread snapshot takes 3 s; SIGTERM to all within 0.25 s. Of 3 nodes, two exited within 80 ms and the last wrote for 8.7 to 9.0 s, in 4 of 4 runs. With 4, 8 and 16 nodes, another snapshot came first in 12 of 12 runs, and the final one was missed in 6. | Two of three is below the threshold of R21. The view that crosses it starts a snapshot that is not final. | Fixed (final-snapshot.md) |
 | 5 | **A job that 0.1.0 suspended can finish with a wrong optimum.** | Seed 8315 returned 19398 for 9431. Minimal: three tasks that propose, run for 1 s and keep the witness in the result; Ctrl-C after 1.6 s. A resume by 0.1.0 is wrong too, and a suspension by B is right. | The records of a version 1 snapshot count as committed, so a repeated task is pruned by its own proposal. | Fixed (type-ids.md) |
 | 6 | A node became a straggler after a partition of two nodes, on an unlimited link. | Seeds 83911 and 86244 below. Eight directed outages did not show it. | By the code, the answers of the other victim counted as a working link. | Changed; none in 14 such partitions. |
 | 7 | A paused node was not evicted in 6 s, and clients waited for up to 9.0 s. | Seeds 85133 and 83911 below. | **Not traced.** | Open |

@@ -160,7 +160,8 @@ std::optional<SolutionDigest> read_solution_digest(const FileDescriptor& file,
   std::atomic<std::uint64_t> total_size = 0;
   std::atomic<bool> is_stopped = false;
   const auto record_read = [&](std::size_t size) {
-    if (should_stop && should_stop(total_size += size)) {
+    total_size += size;
+    if (should_stop && should_stop(total_size)) {
       is_stopped = true;
     }
     return !is_stopped;

@@ -1,10 +1,8 @@
 #include "call_scheduler.hpp"
 
 #include <fcntl.h>
-#include <sys/uio.h>
-
-#include <fcntl.h>
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include <cerrno>
 #include <condition_variable>
