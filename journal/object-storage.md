@@ -26,3 +26,18 @@ GiB in 16,384 objects.
 On a link of 2 Gbit/s the move reaches 97% of the link. On plain loopback it reaches 370 to 580 MB/s, where raw TCP
 reached 1,350 to 1,730 and the transport alone 470 to 1,230. The profile is AES-GCM, the socket calls, copies and the
 learner's page faults, on the threads that also serve. Not tried: a second connection and thread for copies, and huge pages.
+
+## Packed records
+
+A slot had 64 bytes, and pages were 3/8 to 3/4 full. Three layouts were considered for an entry of 12 bytes of id and 8 of value:
+
+| Layout | Bytes, calculated | Problem |
+|---|---|---|
+| Slots of one size for each page | 33 | A page with mixed sizes or types needs a second layout. |
+| Packed records, 16-bit offsets | 29 | A page that cannot be split, because a client chose the ids, outgrows them. |
+| Packed records, 24-bit offsets with 8 bits of the id. Chosen. | 31 | A hit costs one more cache miss. |
+
+One thread that fills 64 stores with 1 to 11 million entries has 36 to 42 resident bytes for each, against 102 to 146. The 5 to 12 above the calculation are blocks that the pages have outgrown, and the
+estimate for placement includes them. Without prefetching an insertion takes 0.6 to 1.4 µs, against 0.6 to 1.0 µs, on a loaded machine. The goal of 12 bytes is out of reach for a table: the id alone takes that.
+
+A page's `use_count()` is no longer enough to decide on a copy, since another thread reads the captures, and that call orders nothing. Each page has a generation, and the first write after a capture synchronizes through the count.

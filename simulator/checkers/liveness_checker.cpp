@@ -62,12 +62,15 @@ void LivenessChecker::on_view(const View& view) {
   const bool has_deletion =
       std::erase_if(shard_sizes_, [&](const auto& entry) { return view.is_shard_deleted(entry.first); }) > 0;
   bool has_size_changed = false;
+  bool has_pool_usage_changed = false;  // A pool is placed by size and request rate.
   for (const ShardConfig& shard : view.shards) {
-    has_size_changed |= std::exchange(shard_sizes_[shard.id], shard.memory_bytes) != shard.memory_bytes;
+    const std::uint64_t usage = shard.memory_bytes + shard.request_bytes_per_second;
+    (shard.kind == ShardKind::tasks ? has_size_changed : has_pool_usage_changed) |=
+        std::exchange(shard_sizes_[shard.id], usage) != usage;
   }
   const bool creates_key_pool = std::ranges::count(view.shards, ShardKind::keys, &ShardConfig::kind) > 0 &&
                                 !std::exchange(has_key_pool_, true);
-  if (members_ != view.members || has_deletion || creates_key_pool ||
+  if (members_ != view.members || has_deletion || creates_key_pool || has_pool_usage_changed ||
       (has_small_member && has_size_changed)) {
     members_ = view.members;
     last_membership_change_time_ = cluster_->get_time();

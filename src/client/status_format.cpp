@@ -23,7 +23,8 @@ nlohmann::ordered_json list_object_shards(const View& view, NodeId node) {
   std::size_t index = 0;
   for (const ShardConfig& shard : view.shards) {
     if (shard.kind == ShardKind::objects && shard.get_primary() == node) {
-      shards.push_back({{"index", index}, {"replicas", shard.replicas}});
+      shards.push_back(
+          {{"index", index}, {"replicas", shard.replicas}, {"memory_bytes", shard.memory_bytes}});
     }
     index += shard.kind == ShardKind::objects ? 1 : 0;
   }

@@ -227,8 +227,11 @@ ObjectPage ObjectPage::split_page(std::uint64_t bit) {
 
 std::uint64_t ObjectPage::get_memory_bytes() const {
   constexpr std::size_t allocation_overhead_bytes = 96;
-  return sizeof(*this) + allocation_overhead_bytes + (slots_.size() * sizeof(std::uint32_t)) +
-         records_.capacity() + (long_states_.capacity() * sizeof(LongState)) + long_state_bytes_;
+  // The records of all pages grow in step, so the heap cannot reuse all of the blocks that they have
+  // outgrown.
+  const std::size_t record_bytes = records_.capacity() + (records_.capacity() * 3 / 8);
+  return sizeof(*this) + allocation_overhead_bytes + (slots_.size() * sizeof(std::uint32_t)) + record_bytes +
+         (long_states_.capacity() * sizeof(LongState)) + long_state_bytes_;
 }
 
 }  // namespace lifeline::detail

@@ -70,30 +70,26 @@ class TargetSelector {
       holders.push_back(learner.node);
     }
     const auto first_replica = holders.insert(holders.end(), shard.replicas.begin(), shard.replicas.end());
-    if (shard.replicas.size() + shard.learners.size() > set_size_) {
+    if (shard.kind == ShardKind::tasks && shard.replicas.size() + shard.learners.size() > set_size_) {
       // The most loaded replica is the surplus one. Dropping the one just promoted would undo shed_load
       // forever.
-      std::ranges::stable_sort(first_replica, holders.end(), {}, [&](NodeId id) {
+      std::ranges::stable_sort(first_replica, holders.end(), {}, [this](NodeId id) {
         const Holdings& holdings = holdings_.at(id);
-        const Candidate* candidate = domains_.find_candidate(id);
-        return std::pair(holdings.memory.get_pressure(),
-                         shard.kind == ShardKind::tasks || candidate == nullptr ? holdings.task_shard_count
-                                                                                : get_load(shard, candidate));
+        return std::pair(holdings.memory.get_pressure(), holdings.task_shard_count);
       });
+    } else if (shard.kind != ShardKind::tasks && !shard.replicas.empty()) {
+      std::reverse(first_replica + 1, holders.end());  // See list_surplus_backups_first.
     }
     change_holder_loads(shard, -1);
-    Selection target;
-    const auto fits_target = [&](NodeId id) {
-      const Candidate* candidate = domains_.find_candidate(id);
-      return candidate != nullptr && can_add(shard, *candidate, target);
-    };
-    // Each search starts over, because a holder that shares a domain fits once the other domains are covered.
-    while (target.size() < set_size_) {
-      const auto holder = std::ranges::find_if(holders, fits_target);
-      if (holder == holders.end()) {
-        break;
+    Selection candidates;
+    for (const NodeId id : holders) {
+      if (const Candidate* candidate = domains_.find_candidate(id); candidate != nullptr) {
+        candidates.push_back(candidate);
       }
-      add_candidate(shard, target, domains_.find_candidate(*holder));
+    }
+    Selection target;
+    for (const Candidate* candidate : select_members(shard, candidates)) {
+      add_candidate(shard, target, candidate);
     }
     return target;
   }
@@ -105,13 +101,14 @@ class TargetSelector {
       const bool has_too_many = is_overloaded(shard, holder);
       const bool is_too_full =
           usage.get_pressure() > 0 && usage.get_share(shard.memory_bytes) * 8 >= min_pressure_gain;
-      if (!(has_too_many || is_too_full) || holder->id == shard.owner || !shard.learners.empty()) {
+      if (!(has_too_many || is_too_full) || holder->id == shard.owner || !shard.learners.empty() ||
+          (shard.kind != ShardKind::tasks && holder->id == shard.get_primary())) {
         continue;
       }
       Selection others = target;
       std::erase(others, holder);
       const Candidate* replacement = find_next_member(shard, others);
-      if (replacement == nullptr) {
+      if (replacement == nullptr || !stays_well_spread(others, replacement)) {
         continue;
       }
       const double pressure = get_usage(replacement).get_pressure(shard.memory_bytes);
@@ -272,6 +269,36 @@ class TargetSelector {
            has_room(shard, candidate);
   }
 
+  /// Returns the first of `candidates` that form a target set, or a part of one.
+  [[nodiscard]] Selection select_members(const ShardConfig& shard, const Selection& candidates) const {
+    return select_fitting(candidates, [&](const Candidate& candidate, const Selection& target) {
+      return can_add(shard, candidate, target);
+    });
+  }
+
+  /// Two of `others` may share a domain only because of the member that `replacement` replaces.
+  [[nodiscard]] bool stays_well_spread(Selection others, const Candidate* replacement) const {
+    others.push_back(replacement);
+    return select_fitting(others, [this](const Candidate& candidate, const Selection& target) {
+             return !contains(target, &candidate) && domains_.is_well_spread(candidate, target);
+           }).size() == others.size();
+  }
+
+  [[nodiscard]] Selection select_fitting(const Selection& candidates, const auto& fits) const {
+    Selection target;
+    // Each search starts over, because a candidate that shares a domain fits once the other domains are
+    // covered.
+    while (target.size() < set_size_) {
+      const auto next = std::ranges::find_if(
+          candidates, [&](const Candidate* candidate) { return fits(*candidate, target); });
+      if (next == candidates.end()) {
+        break;
+      }
+      target.push_back(*next);
+    }
+    return target;
+  }
+
   [[nodiscard]] bool has_room(const ShardConfig& shard, const Candidate& candidate) const {
     return candidate.id == shard.owner ||
            get_usage(&candidate).has_room(shard.memory_bytes, is_holder(shard, candidate.id));
@@ -373,6 +400,15 @@ void add_learners(ShardConfig& shard, const Selection& target, Epoch epoch) {
   shard.learners = std::move(learners);
 }
 
+/// Records which backups of a pool shard its learners replace. Many of them move at once, so a choice by the
+/// loads at the end of a move could drop the new replica, again and again.
+void list_surplus_backups_first(ShardConfig& shard, const Selection& target, const FailureDomains& domains) {
+  if (shard.kind != ShardKind::tasks && !shard.learners.empty()) {
+    std::stable_partition(shard.replicas.begin() + 1, shard.replicas.end(),
+                          [&](NodeId id) { return !contains(target, domains.find_candidate(id)); });
+  }
+}
+
 /// Drops the surplus replicas once no learner remains, and picks the primary.
 void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureDomains& domains,
                      const std::set<NodeId>& retained_leavers) {
@@ -460,6 +496,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
       if (!keeps_replicas) {
         hand_over_shard(shard, target, domains, requests.retained_leavers);
       }
+      list_surplus_backups_first(shard, target, domains);
     }
   }
 }

@@ -1,7 +1,9 @@
 // Tasks that build a large state in shared objects, for tests and benchmarks of the object layer. Set-up code
 // then reads all of it, and throws unless it holds each task's updates exactly once.
+#include <algorithm>
 #include <chrono>
 #include <cmath>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <lifeline/lifeline.hpp>
@@ -136,7 +138,12 @@ struct ObjectWorkloadSearch {
       return get_slow_sum().read(context).count == get_update_count();
     }
     if (workload == "values") {
-      return get_values().find(context, 0) == std::string(value_size, 'v');
+      for (Integer index = 0; index < get_update_count() / updates_per_task; ++index) {
+        if (get_values().find(context, index) != std::string(value_size, 'v')) {
+          return false;
+        }
+      }
+      return true;
     }
     std::vector<Integer> counts(key_count);
     for (Integer index = 0; index < get_update_count(); ++index) {

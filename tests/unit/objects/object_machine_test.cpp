@@ -60,11 +60,11 @@ TEST(ObjectStore, MatchesAMapAndCapturesAreUnaffectedByLaterChanges) {
   }
 }
 
-TEST(ObjectStore, EntryWithAValueOf8BytesTakesUnder36) {
+TEST(ObjectStore, EntryWithAValueOf8BytesTakesUnder48) {
   ObjectStore store;
   for (std::uint64_t index = 1; index <= 100'000; ++index) {
     store.execute_operation(make_test_operation(index, Opcode::get_or_insert, encode(index)));
-    ASSERT_LT(store.get_memory_bytes(), 2000 + (36 * index));
+    ASSERT_LT(store.get_memory_bytes(), 2000 + (48 * index));
   }
 }
 

@@ -81,7 +81,7 @@ class PoolPlacement : public testing::Test {
 TEST_F(PoolPlacement, BytesAndPrimariesStayEvenThroughGrowthAndChurn) {
   set_usages([&](int /*index*/) { return ShardUsage{(90 + (random_() % 21)) * mebibyte, 10 * mebibyte}; });
   for (const std::size_t node_count :
-       {4U, 8U, 9U, 12U, 7U, 16U, 40U, 30U, 33U, 100U, 400U, 300U, 340U, 20U}) {
+       {4U, 8U, 9U, 12U, 7U, 16U, 40U, 30U, 33U, 100U, 400U, 300U, 340U, 100U, 30U}) {
     resize_cluster(node_count);
     EXPECT_LE(get_imbalance(&ShardConfig::memory_bytes, 3), 1.2) << node_count << " nodes";
     EXPECT_LE(get_imbalance(&ShardConfig::request_bytes_per_second, 1), 1.25) << node_count << " nodes";
@@ -95,6 +95,25 @@ TEST_F(PoolPlacement, ZipfSizesAndRatesAreEvenedOut) {
   EXPECT_LE(get_imbalance(&ShardConfig::request_bytes_per_second, 1), 1.2);
   resize_cluster(12);
   EXPECT_LE(get_imbalance(&ShardConfig::memory_bytes, 3), 1.25);
+}
+
+TEST_F(PoolPlacement, MovesEndWithUnevenRacksSizesAndMemory) {
+  for (int trial = 0; trial < 150 && !HasFailure(); ++trial) {
+    SCOPED_TRACE(trial);
+    const std::uint64_t rack_count = 2 + (random_() % 4);
+    cluster_ = PlannedCluster([this, rack_count](std::uint32_t /*number*/) {
+      return std::to_string(std::min(random_() % rack_count, random_() % rack_count));
+    });
+    apply_requests({.needs_object_pool = true});
+    for (int step = 0; step < 3; ++step) {
+      cluster_.set_memory_limit(random_() % 4 == 0 ? 600 * mebibyte : unlimited_memory_bytes);
+      resize_cluster(3 + (random_() % 14));
+      set_usages([&](int /*index*/) {
+        return ShardUsage{random_() % (trial % 3 * 20 * mebibyte + 1),
+                          random_() % (trial % 2 * mebibyte + 1)};
+      });
+    }
+  }
 }
 
 TEST_F(PoolPlacement, OneJoinerMovesFewReplicas) {
