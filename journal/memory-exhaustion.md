@@ -50,8 +50,9 @@ backups fill after the primaries have loaded, and alerted in 3 of 3 runs. But th
 |---|---|
 | Subtract the growth of the replicas, and alert for any remainder | On paper: messages and the allocator's overhead are a remainder, and suffice near the limit. |
 | Blame placement while the view shows room on other members | On paper: sizes in the view lag, so a job that outgrows all nodes quickly would restart for ever. |
-| **The replicas are the cause if they account for a third of the last quarter of the growth; such a death counts only if the run is lost** | Chosen. |
+| **The replicas are the cause if they account for an eighth of the last quarter of the growth; such a death counts only if the run is lost** | Chosen. |
 
-The count includes partial copies, loads and retained log entries, and is a high-water mark, because replicas that have moved away stay resident. Without that, two of 48 nodes blamed
+**Wrong guess:** a third. With values of 1 MB, nodes without workers were 2.5 times as large as their replicas, and blamed their tasks in one run of the suite.
+The count includes partial copies, loads, retained log entries and operations that wait for the executor, and is a high-water mark, because replicas that have moved away stay resident. Without that, two of 48 nodes blamed
 their tasks while they shed replicas. A wrong attribution in either direction still ends with a named error: after three crashes, or after three runs. Only a founder with the job directory counts
 runs. Queued object requests are not counted as replicas, so a primary with 200 MB of them and a limit of 200 MB blamed its tasks.

@@ -179,7 +179,8 @@ const ReplicaStore& Node::get_replicas() const {
 std::uint64_t Node::count_replica_bytes() const {
   std::uint64_t byte_count = lifecycle_->member_ ? lifecycle_->member_->count_partial_replica_bytes() : 0;
   for (const auto& [id, replica] : lifecycle_->replicas_) {
-    byte_count += replica->get_memory_bytes();
+    const Strand* strand = replica->get_machine().find_strand();
+    byte_count += replica->get_memory_bytes() + (strand != nullptr ? strand->get_pending_bytes() : 0);
   }
   return byte_count;
 }

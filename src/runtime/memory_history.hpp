@@ -28,8 +28,8 @@ class MemoryHistory {
     latest_ = sample;
   }
 
-  /// Whether replicas account for a third of the growth since the process had three quarters of its size. The
-  /// threshold is below one half, because their messages and the allocator's overhead are not counted.
+  /// Whether replicas account for an eighth of the growth since the process had three quarters of its size.
+  /// Their messages, copies and the allocator's overhead are not counted, and can take twice their size.
   [[nodiscard]] bool is_growth_caused_by_replicas() const {
     Sample baseline;
     for (const Sample& sample : samples_) {
@@ -37,7 +37,7 @@ class MemoryHistory {
         baseline = sample;
       }
     }
-    return 3 * (latest_.replica_bytes - baseline.replica_bytes) >
+    return 8 * (latest_.replica_bytes - baseline.replica_bytes) >
            latest_.resident_bytes - baseline.resident_bytes;
   }
 

@@ -24,12 +24,12 @@ class MemoryAttribution : public testing::Test {
 TEST_F(MemoryAttribution, TaskIsTheCauseBesideLargeReplicasOrASlowerCopy) {
   EXPECT_TRUE(grow_process(0, 700));
   EXPECT_FALSE(grow_process(280, 0));
-  EXPECT_FALSE(grow_process(800, 200));
+  EXPECT_FALSE(grow_process(900, 100));
 }
 
 TEST_F(MemoryAttribution, ReplicasAreTheCauseBesideLargeTasksAndWithOverhead) {
   EXPECT_FALSE(grow_process(700, 0));
-  EXPECT_TRUE(grow_process(150, 150));
+  EXPECT_TRUE(grow_process(240, 80));
 }
 
 TEST_F(MemoryAttribution, MemoryThatWasReleasedDoesNotCount) {
