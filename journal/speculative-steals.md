@@ -44,3 +44,7 @@ The random simulation reaches a rollback in 7% of its seeds, and a late copy in 
 | The request for a rollback | 4, on `liveness` or `shard count` |
 
 One scenario of a saturated link dropped the slow node's own pings, and reached its case only if replies to appends happened to arrive in time. The new timing of steals changed that, so its pings now pass.
+
+**A hole found by rereading.** A checkpoint takes the node's proposals, so that no progress commits without the witness of a bound that it used (R11). A rollback drops the queued checkpoints, but a
+skeleton's bound is not provisional, and stays in the node. Its later progress could have committed without that witness. The next checkpoint now takes the proposals of the dropped ones. The random
+simulation could not find this, since all of its records are provisional.

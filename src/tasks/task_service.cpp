@@ -18,9 +18,6 @@ constexpr Duration min_confirmation_interval = std::chrono::milliseconds(20);
 /// Improvements come in bursts, which may use the checkpoints of this much earlier time.
 constexpr Duration confirmation_burst_duration = std::chrono::seconds(1);
 
-/// No further part of a checkpoint is staged while this many bytes are uncommitted.
-constexpr std::size_t staging_window_size = 8 * piece_bytes;
-
 /// A node with this many pending checkpoints serves no thief.
 constexpr std::size_t max_pending_checkpoint_count = 256;
 
@@ -61,7 +58,11 @@ void TaskService::on_view() {
   if (active_ != nullptr && phase_index_ != view.phase.index) {
     begin_worker_phase(phase_values_.find_phase());
   }
-  has_transfer_in_phase_ &= std::exchange(phase_index_, view.phase.index) == view.phase.index;
+  if (phase_index_ != view.phase.index) {
+    phase_index_ = view.phase.index;
+    has_transfer_in_phase_ = false;
+    dropped_proposals_.clear();
+  }
 }
 
 void TaskService::activate_shard(Primary& primary) {
@@ -90,7 +91,9 @@ void TaskService::deactivate_shard() {
     return;
   }
   is_phase_begun_ = false;
-  pending_checkpoints_.clear();
+  for (QueuedCheckpoint& dropped : std::exchange(pending_checkpoints_, {})) {
+    std::ranges::move(dropped.proposals, std::back_inserter(dropped_proposals_));
+  }
   speculation_.clear();
   unpublished_worker_ns_ = 0;
   if (const auto entry = replicas_.find(own_shard_); entry != replicas_.end()) {
@@ -164,7 +167,8 @@ bool TaskService::must_add_root_chunk(const Primary& primary) const {
 void TaskService::start_phase() {
   Primary* primary = replication_.find_serving_primary(context_.get_view().starting_shard);
   if (primary != nullptr && must_add_root_chunk(*primary)) {
-    submit_command(*primary, {.adds_root_chunk = true}, Urgency::deferred);
+    primary->submit_command(encode(Checkpoint{.phase_index = phase_index_, .adds_root_chunk = true}),
+                            Urgency::deferred);
   }
 }
 
@@ -262,8 +266,8 @@ void TaskService::send_chunks(std::vector<StolenChunks> transfers, std::uint64_t
   }
   collect_checkpoint(std::move(committed_transfers), Urgency::immediate).is_sent_speculatively = true;
   std::uint64_t byte_count = 0;
-  for (const PendingCheckpoint& pending : pending_checkpoints_) {
-    byte_count += pending.byte_count;
+  for (const QueuedCheckpoint& pending : pending_checkpoints_) {
+    byte_count += pending.checkpoint.get_byte_count();
   }
   speculation_.record_checkpoint(byte_count);
   for (StolenChunks& transfer : transfers) {
@@ -278,68 +282,43 @@ void TaskService::send_chunks(std::vector<StolenChunks> transfers, std::uint64_t
   append_pending_checkpoints();
 }
 
-TaskService::PendingCheckpoint& TaskService::collect_checkpoint(std::vector<Transfer> transfers,
-                                                                Urgency urgency) {
+TaskService::QueuedCheckpoint& TaskService::collect_checkpoint(std::vector<Transfer> transfers,
+                                                               Urgency urgency) {
   for (const Transfer& transfer : transfers) {
     check_invariant(!context_.get_view().get_shard(transfer.target).is_retiring(),
                     "no transfer to a retiring shard starts");
   }
   has_transfer_in_phase_ |= !transfers.empty();
-  Checkpoint checkpoint{.progress = workers_.collect_progress(), .transfers = std::move(transfers)};
-  if (Bytes proposals = objects_.get_gateway().take_proposals(); !proposals.empty()) {
-    checkpoint.progress.deferred_updates.push_back(std::move(proposals));
+  Checkpoint checkpoint{.phase_index = phase_index_,
+                        .progress = workers_.collect_progress(),
+                        .transfers = std::move(transfers)};
+  std::vector<Bytes> proposals = std::exchange(dropped_proposals_, {});
+  if (Bytes batch = objects_.get_gateway().take_proposals(); !batch.empty()) {
+    proposals.push_back(std::move(batch));
   }
+  std::ranges::copy(proposals, std::back_inserter(checkpoint.progress.deferred_updates));
   auto pending_updates = start_compaction(context_.get_environment().get_executor(),
                                           std::exchange(checkpoint.progress.deferred_updates, {}));
   own_statistics_.merge(checkpoint.progress.statistics);
   checkpoint.progress.statistics.merge(std::exchange(idle_statistics_, {}));
   const SpawnTracker::Ticket spawn_ticket = spawns_.collect_records();
   checkpoint.has_spawned_keys = std::exchange(spawn_ticket_, spawn_ticket) != spawn_ticket;
-  const std::size_t byte_count = count_stageable_bytes(checkpoint.progress);
-  return pending_checkpoints_.emplace_back(PendingCheckpoint{.checkpoint = std::move(checkpoint),
-                                                             .urgency = urgency,
-                                                             .collection_time = context_.get_time(),
-                                                             .spawn_ticket = spawn_ticket,
-                                                             .speculation_ticket = speculation_.get_ticket(),
-                                                             .byte_count = byte_count,
-                                                             .pending_deltas = workers_.take_pending_deltas(),
-                                                             .pending_updates = std::move(pending_updates)});
+  return pending_checkpoints_.emplace_back(
+      QueuedCheckpoint{.checkpoint = {std::move(checkpoint), urgency, workers_.take_pending_deltas(),
+                                      std::move(pending_updates)},
+                       .collection_time = context_.get_time(),
+                       .spawn_ticket = spawn_ticket,
+                       .speculation_ticket = speculation_.get_ticket(),
+                       .proposals = std::move(proposals)});
 }
 
 std::vector<ShardId> TaskService::list_pending_targets() const {
   std::vector<ShardId> targets;
-  for (const PendingCheckpoint& pending : pending_checkpoints_) {
-    std::ranges::transform(pending.checkpoint.transfers, std::back_inserter(targets), &Transfer::target);
+  for (const QueuedCheckpoint& pending : pending_checkpoints_) {
+    std::ranges::transform(pending.checkpoint.get_transfers(), std::back_inserter(targets),
+                           &Transfer::target);
   }
   return targets;
-}
-
-/// Returns false while the workers' deltas or updates are being encoded, or this replica is behind with
-/// earlier ones.
-bool TaskService::prepare_splitter(PendingCheckpoint& pending) {
-  if (pending.splitter) {
-    return true;
-  }
-  if (get_task_machine(*active_).get_result().is_congested()) {
-    return false;
-  }
-  if (pending.pending_updates) {
-    std::optional<std::vector<Bytes>> batches = pending.pending_updates();
-    if (!batches) {
-      return false;
-    }
-    pending.checkpoint.progress.deferred_updates = std::move(*batches);
-    pending.pending_updates = {};
-  }
-  if (pending.pending_deltas) {
-    std::optional<std::vector<Bytes>> deltas = pending.pending_deltas();
-    if (!deltas) {
-      return false;
-    }
-    std::ranges::move(*deltas, std::back_inserter(pending.checkpoint.progress.result_deltas));
-  }
-  pending.splitter.emplace(pending.checkpoint.progress);
-  return true;
 }
 
 void TaskService::append_pending_checkpoints() {
@@ -348,30 +327,16 @@ void TaskService::append_pending_checkpoints() {
   }
 }
 
-bool TaskService::append_checkpoint(PendingCheckpoint& pending) {
+bool TaskService::append_checkpoint(QueuedCheckpoint& pending) {
   if (!speculation_.is_confirmed(pending.speculation_ticket)) {  // R38
     context_.trace_branch("checkpoint_awaits_delivery");
     return false;
   }
   if (!spawns_.is_acknowledged(pending.spawn_ticket) ||
-      !context_.retry_unless_ready(prepare_splitter(pending))) {
+      !pending.checkpoint.append_entries(context_, *active_)) {
     return false;
   }
-  const Replica& replica = active_->get_replica();
-  while (pending.splitter->has_next_part()) {
-    if (replica.count_bytes_between(replica.get_commit_index(), replica.get_last_index()) >=
-        staging_window_size) {
-      return false;
-    }
-    context_.trace_branch("checkpoint_part_staged");
-    submit_command(*active_,
-                   {.staging = Staging{pending.staged_part_count++,
-                                       pending.splitter->take_part(pending.checkpoint.progress)}},
-                   Urgency::immediate);
-  }
-  pending.checkpoint.staging = {.preceding_part_count = pending.staged_part_count};
-  submit_command(*active_, std::move(pending.checkpoint), pending.urgency);
-  if (pending.staged_part_count > 0 && publication_time_ != never) {
+  if (pending.checkpoint.is_staged() && publication_time_ != never) {
     // A crash repeats the work of an interval plus that of the next commit, so a slow one shortens the
     // interval.
     const Duration interval = context_.get_settings().checkpoint_interval;
@@ -389,11 +354,6 @@ bool TaskService::append_checkpoint(PendingCheckpoint& pending) {
     }
   });
   return true;
-}
-
-void TaskService::submit_command(Primary& primary, Checkpoint checkpoint, Urgency urgency) {
-  checkpoint.phase_index = phase_index_;
-  primary.submit_command(encode(checkpoint), urgency);
 }
 
 void TaskService::stop_workers() {

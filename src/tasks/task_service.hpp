@@ -6,6 +6,7 @@
 
 #include "objects/object_service.hpp"
 #include "replication/replication.hpp"
+#include "tasks/pending_checkpoint.hpp"
 #include "tasks/phase_values.hpp"
 #include "tasks/shard_drainer.hpp"
 #include "tasks/solution_service.hpp"
@@ -95,27 +96,21 @@ class TaskService {
   [[nodiscard]] std::uint64_t get_unpublished_worker_ns() const { return unpublished_worker_ns_; }
 
  private:
-  struct PendingCheckpoint {
-    Checkpoint checkpoint;
-    Urgency urgency = Urgency::immediate;
+  struct QueuedCheckpoint {
+    PendingCheckpoint checkpoint;
     Time collection_time{};
     SpawnTracker::Ticket spawn_ticket = 0;
     Speculation::Ticket speculation_ticket = 0;
+    std::vector<Bytes> proposals;  ///< A copy of those in the checkpoint, for the case that it is dropped.
     bool is_sent_speculatively = false;
-    std::size_t byte_count = 0;  ///< Of its chunks and deltas at the collection.
-    PendingValue<std::vector<Bytes>> pending_deltas;
-    PendingValue<std::vector<Bytes>> pending_updates;
-    std::optional<ProgressSplitter> splitter;  ///< Set once the checkpoint has all its deltas.
-    std::uint64_t staged_part_count = 0;
   };
 
   void on_speculative_transfer(const Sender& sender, SpeculativeTransfer transfer);
   void receive_arrivals();
-  PendingCheckpoint& collect_checkpoint(std::vector<Transfer> transfers, Urgency urgency);
+  QueuedCheckpoint& collect_checkpoint(std::vector<Transfer> transfers, Urgency urgency);
   void append_pending_checkpoints();
   /// Appends as much of `pending` as the backups keep up with. Returns whether that was all.
-  bool append_checkpoint(PendingCheckpoint& pending);
-  bool prepare_splitter(PendingCheckpoint& pending);
+  bool append_checkpoint(QueuedCheckpoint& pending);
   void activate_shard(Primary& primary);
   void deactivate_shard();
   [[nodiscard]] bool must_add_root_chunk(const Primary& primary) const;
@@ -126,7 +121,6 @@ class TaskService {
   void poll_finishing_workers(const WorkerLoad& load);
   void submit_stopping_checkpoint(std::vector<Transfer> transfers);
   bool is_confirmation_due();
-  void submit_command(Primary& primary, Checkpoint checkpoint, Urgency urgency);
 
   MemberContext& context_;
   Messenger& messenger_;
@@ -143,7 +137,9 @@ class TaskService {
   ShardId own_shard_ = ShardId::none;
   Epoch own_term_ = 0;
   Primary* active_ = nullptr;  ///< The primary of `own_shard_`, once it serves on this node.
-  std::deque<PendingCheckpoint> pending_checkpoints_;  ///< In the order of their collection.
+  std::deque<QueuedCheckpoint> pending_checkpoints_;  ///< In the order of their collection.
+  /// R11: the workers' bounds outlive a rollback, so the next checkpoint takes the proposals of dropped ones.
+  std::vector<Bytes> dropped_proposals_;
   std::vector<Supply> supplies_;
   std::uint64_t received_transfer_count_ = 0;
   std::uint64_t phase_index_ = 0;

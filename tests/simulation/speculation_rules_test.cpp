@@ -6,6 +6,12 @@
 namespace lifeline::detail::simulator {
 namespace {
 
+/// As with the witness of a skeleton, a bound is exact at once, and outlives a rollback.
+struct CopiedWitness {
+  using CopiedBeforePruning = void;
+  std::int64_t number = 0;
+};
+
 class SpeculationRules : public Scenario {
  protected:
   static bool is_busy(const Process& process) {
@@ -124,6 +130,31 @@ TEST_P(SpeculationRules, R39RollbackDiscardsTheProvisionalBound) {
   get_faults().crash_processes({victim}, CloseMode::reset);
   wait_until([&] { return get_bound() < value - 1; }, 3s);
   EXPECT_TRUE(get_coordinator().get_objects().visit_solution(optimization, value));
+  expect_exact_end();
+}
+
+TEST_P(SpeculationRules, R11ProposalOfADroppedCheckpointCommitsWithTheNext) {
+  constexpr std::int64_t value = 7;
+  const GlobalRef<MaximumRecord<std::int64_t, CopiedWitness>> record("copied");
+  const auto get_bound = [&] { return record.get_cached_bound(get_coordinator().get_objects()); };
+  ASSERT_LT(get_bound(), value);
+  block_commits();
+  block_packets(
+      [endpoint = thief->get_endpoint()](const Packet& packet) {
+        return packet.source == endpoint && packet.get_type() == MessageType::object_request;
+      },
+      900ms);
+  request_work(*thief, *victim);
+  record.propose(thief->get_objects(), value, {});
+  request_work(*second_thief, *thief);
+  const Epoch term = get_term(*thief);
+  get_faults().crash_processes({victim}, CloseMode::reset);
+  wait_until([&] { return get_term(*thief) > term; }, 300ms);
+  get_cluster().run_for(5ms);
+  ASSERT_LT(get_bound(), value);
+  request_work(*thief, get_coordinator());
+  request_work(*second_thief, *thief);
+  wait_until([&] { return get_bound() == value; }, 300ms);
   expect_exact_end();
 }
 
