@@ -134,8 +134,14 @@ void MembershipChecker::check_outcome(const View& view) const {
 }
 
 void MembershipChecker::on_branch(const Process& process, std::string_view branch) {
-  check_property(branch != "straggler_detected" || faults_->get_budget().is_impaired(process),
-                 "false straggler", "p{} finds itself slow, but had no fault", process.get_index());
+  // A verdict at an eviction is checked then, since it is announced only after the next join.
+  if (branch == "saturation_explains_eviction") {
+    unannounced_stragglers_.insert(process.get_index());
+  } else if (branch != "straggler_detected" || unannounced_stragglers_.erase(process.get_index()) > 0) {
+    return;
+  }
+  check_property(faults_->get_budget().is_impaired(process), "false straggler",
+                 "p{} finds itself slow, but had no fault", process.get_index());
 }
 
 void MembershipChecker::on_end(const Process& process) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "faults/fault_injector.hpp"
 
 namespace lifeline::detail::simulator {
@@ -27,6 +29,7 @@ class MembershipChecker final : public Observer {
   Cluster* cluster_;
   const FaultInjector* faults_;
   View previous_view_;
+  std::set<std::uint32_t> unannounced_stragglers_;  ///< Process indices.
   Time quorum_repair_time_ = Time::min();
 };
 

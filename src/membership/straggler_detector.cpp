@@ -191,6 +191,7 @@ std::optional<std::string> StragglerDetector::find_eviction_cause() const {
   if (context_.get_time() >= saturation_end_time_) {
     return std::nullopt;
   }
+  context_.trace_branch("saturation_explains_eviction");
   return fmt::format("its link was saturated at {:.1f} Mbit/s", saturated_speed_ * megabits_per_byte);
 }
 
