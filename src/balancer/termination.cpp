@@ -71,7 +71,7 @@ void TerminationDetector::poll() {
     if (is_balanced && has_completed_wave_) {
       coordinator_.defer_views();
     }
-    wave_.start_wave({.collects_results = is_balanced});
+    wave_.start_wave({.collects_results = is_balanced, .asks_only_root = false});
   }
   wave_.poll();
 }

@@ -15,8 +15,8 @@ namespace lifeline::detail {
 class TerminationDetector {
  public:
   struct Query {
-    bool collects_results = false;
-    bool asks_only_root = false;
+    bool collects_results;
+    bool asks_only_root;
   };
   using Summary = IdleSummary;
   static constexpr MessageType request_type = MessageType::wave_request;
