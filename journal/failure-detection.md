@@ -135,3 +135,20 @@ Runs with a healthy node evicted (**simulated**, 3 to 10 nodes; the two changes 
 | 2 s | 238 of 3,000 | 25 |
 
 In the remaining eight, a link was down for 1.9 to 2.7 s, and either the only voter had the fault, or the coordinator had changed and lacked the history.
+
+## The remaining outages (R50)
+
+I rebuilt that sweep: 3 to 10 nodes, a crash, a join, and one node that loses its inbound, outbound or all packets for 1.5 s plus up to 1.2 s for each link. Runs of 6,000 with
+another node evicted (**simulated**):
+
+| Version | Only voter, three members | Only voter, two members | Wrong endpoint of a link |
+|---|---|---|---|
+| Before | 6 | 4 | 1 |
+| The only voter waits two leases while no peer answers; endpoints report their own outage, instead of the coordinator's history | 0 | 4 | 7 |
+| The same, with both kinds of evidence; on a later commit, so the seeds are other runs | 0 | 3 | 0 |
+
+A pong says whether its sender was recently without any answer, so a new coordinator learns of an outage that it did not see. I had expected that to replace the count of suspected links. It
+does not: the coordinator's own link to the node may recover too late for a pong.
+
+Those that remain are jobs of two members whose only link is down for over a lease. The voter cannot tell that from a crash, and cannot evict itself. A longer timeout would only move the
+threshold, and delay every recovery of such a job.

@@ -72,4 +72,46 @@ that shared one core with 30 busy loops. A node that shared its core with 40 bus
 
 In a record of 16 real nodes at a load average of 70 (seed 83911), two nodes lost their inbound packets for 5.7 s. One rejoined, and left for 60 s
 because "its link was saturated". A sample counted as answered if any peer had answered, which the other victim could do. It now needs a majority
-of the peers. That cause is inferred from the code: a scenario that isolates two of five nodes during a link test passes with both rules, so it was not kept.
+of the peers. That cause was first only inferred, since a scenario that isolated two of five nodes during a link test passed with both rules.
+
+The traffic of 27 and 39 Mbit/s in the records was the missing part. Each victim asks the other for a link test, which excludes the requester and so goes to unreachable
+peers, and their own echoes keep the link "in use". `NeighborsThatAreCutOffTogetherAreNoStragglers` starts that exchange. It also drops their echo replies, since in the simulator a
+fast echo between them otherwise ends it within three samples. It fails with the old rule on one of its three seeds.
+
+## Lost echoes
+
+In seed 711060 a healthy node lost the echoes of a link test. The test added one peer for each sample until it had asked all, and then waited for ever, so the link looked slower with
+each sample. A running test now sends each of its peers an empty echo for each sample, which follows the large one on the same lane. That replaces the cancellation of old tests.
+
+## CPU tests spread on an overloaded host (R51)
+
+Twice a paused node was not evicted in 6 s, while nearly all nodes logged stalls of 0.75 to 2.6 s. A burst of 200 joiners had the same stalls and a false eviction. My first guess was a
+message storm about the paused node. But the network threads of nodes that lived through it had used the same CPU time for each second as later ones. The clue was the length: both episodes
+lasted 6.5 to 7 s, and a comparison lasts three leases.
+
+A node that looks slow makes three neighbors spin a thread. All nodes shared one scheduling group, so that made further nodes slow, which asked three more. The load average rose from 62 to 125 with
+40 nodes. Each late timer also switched a node to a tick of 5 ms. A stalled node rightly accuses nobody, so nothing was evicted. Why a pause starts it is not shown.
+
+A node whose own share was below a quarter in the last 6 s now runs no test: it has its answer. And the frequent tick starts only after a delay that the run queue does not explain.
+The two were only measured together, in one run each, on a loaded host:
+
+| Case | Before | After |
+|---|---|---|
+| 12 nodes and 12 busy loops on two CPUs, one node paused for 7 s: stalls of the other nodes in 18 s | 23 | 0 |
+| The same: pause to eviction | 3.2 s | 2.1 s |
+| 216 nodes with sleeping tasks on 16 CPUs, 3 to 5 s after a burst, load average 140: CPU time of a node | 106 ms/s | 6.8 ms/s |
+
+The last row also contains the transport's changes, which explain a small part at most.
+
+## A slow link between two nodes
+
+With two nodes there is no third link to compare with, and no way to tell which end is slow. Neither is needed: the question is whether the job is faster without the link.
+
+| Option | Verdict |
+|---|---|
+| A fixed minimum speed | On paper: a copy of large state over a working link would remove the only backup again and again. |
+| The waiting time in the committed statistics | Built first. Checkpoints wait for the same link, so the figures come too late. |
+| **The link is saturated below 250 Mbit/s, and fewer than half of the workers run, for a lease** | Chosen. The node that is no voter leaves. |
+
+Behind 10 Mbit/s, with table values of 10 kB, the second node now leaves like a fifth one does. A second node whose workers stay busy remains, even if it slows the first.
+
