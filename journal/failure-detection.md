@@ -145,10 +145,12 @@ another node evicted (**simulated**):
 |---|---|---|---|
 | Before | 6 | 4 | 1 |
 | The only voter waits two leases while no peer answers; endpoints report their own outage, instead of the coordinator's history | 0 | 4 | 7 |
-| The same, with both kinds of evidence; on a later commit, so the seeds are other runs | 0 | 3 | 0 |
+| The same, with both kinds of evidence; on a later commit, so the seeds are other runs | 0 | 2 | 1 |
 
 A pong says whether its sender was recently without any answer, so a new coordinator learns of an outage that it did not see. I had expected that to replace the count of suspected links. It
 does not: the coordinator's own link to the node may recover too late for a pong.
 
-Those that remain are jobs of two members whose only link is down for over a lease. The voter cannot tell that from a crash, and cannot evict itself. A longer timeout would only move the
+The remaining endpoint was a new joiner, whose neighbors included both the crashed node and the one with the outage. I did not trace that choice.
+
+The others are jobs of two members whose only link is down for over a lease. The voter cannot tell that from a crash, and cannot evict itself. A longer timeout would only move the
 threshold, and delay every recovery of such a job.
