@@ -42,6 +42,7 @@ std::string get_name(MessageType type) {
        {"sync_request", "sync_reply", "append", "append_reply", "copy_piece", "copy_reply", "channel_data",
         "channel_reply"}},
       {MessageType::snapshot_wave_request, {"snapshot_wave_request", "snapshot_wave_reply"}},
+      {MessageType::key_data, {"key_data", "key_receipt"}},
       {MessageType::steal_request,
        {"steal_request", "steal_refusal", "wave_request", "wave_reply", "earlier_chunk_request",
         "result_request", "result_reply", "deletion_wave_request", "deletion_wave_reply",

@@ -12,7 +12,7 @@ namespace {
 /// The records that are parsed at once.
 constexpr std::size_t group_size = 512;
 /// The records between the prefetch of a slot and that of its entry, and between that and the insertion.
-constexpr std::size_t prefetch_distance = 12;
+constexpr std::size_t prefetch_distance = 24;
 
 /// Records in the general format, each with its hash or its word.
 struct RecordGroup {

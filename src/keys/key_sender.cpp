@@ -149,8 +149,11 @@ void KeySender::poll_stream(NodeId primary, Stream& stream) {
       messenger_.send(primary, data);
     }
   };
-  while (window.get_sent() - window.get_acknowledged() < stream.batches.size()) {
-    send_batches({stream.batches[window.get_sent() - window.get_acknowledged()].first});
+  while (window.get_sent() - window.get_acknowledged() < stream.batches.size() &&
+         !budget_.is_exhausted(context_)) {
+    const KeyBatch& batch = stream.batches[window.get_sent() - window.get_acknowledged()].first;
+    budget_.add_bytes(primary == context_.get_self() ? 0 : batch.records.size());
+    send_batches({batch});
   }
   if (window.is_probe_due(context_)) {
     // R4: a link with pending traffic is watched, so that it is reported if it stays broken.

@@ -6,6 +6,7 @@
 
 #include "keys/key_routing.hpp"
 #include "membership/failure_detector.hpp"
+#include "replication/poll_budget.hpp"
 #include "tasks/spawn_tracker.hpp"
 #include "tasks/workers.hpp"
 
@@ -65,6 +66,7 @@ class KeySender {
   std::deque<Flight> flights_;
   std::deque<RecordBlock> queued_blocks_;  ///< They follow the blocks of `flights_`.
   std::map<NodeId, Stream> streams_;
+  PollBudget budget_;
   Ticket collected_count_ = 0;
   Ticket acknowledged_count_ = 0;
   std::size_t queued_bytes_ = 0;

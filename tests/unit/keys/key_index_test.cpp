@@ -21,7 +21,7 @@ std::vector<std::uint64_t> list_words(BytesView bytes) {
 }
 
 TEST(WordSet, ReturnsEachKeyOnceThroughGrowth) {
-  constexpr std::uint64_t key_limit = 600'000;
+  constexpr std::uint64_t key_limit = 1'500'000;
   std::mt19937_64 random(1);
   WordSet set;
   std::vector<bool> is_inserted(key_limit);
@@ -88,6 +88,16 @@ TEST(KeyIndex, FindsAWordInEitherFormat) {
   KeyIndex index;
   index.insert_blocks({{RecordFormat::words, SharedBytes(key)}});
   EXPECT_TRUE(index.insert_blocks({{RecordFormat::general, SharedBytes(record)}}).empty());
+}
+
+// Another hash or encoding would put the keys of a restored snapshot into the wrong partitions.
+TEST(KeyRecord, HasTheHashesAndTheEncodingOfTheSnapshotFormat) {
+  EXPECT_EQ(hash_key(encode(std::uint64_t{1})), 0x8AED0390BD5BAE2U);
+  EXPECT_EQ(hash_key("a longer key"), hash_bytes("a longer key"));
+  EXPECT_EQ(get_root_index(0xABC80000U, 10), 5);
+  Bytes record;
+  append_record(record, {.key = "12345678", .cost = make_key_cost(2), .task = "task"});
+  EXPECT_EQ(record, "\x23" + Bytes("12345678") + encode(2.0, std::int16_t{0}, Bytes("task")));
 }
 
 TEST(KeyCost, OrdersIntegersAndDoublesExactly) {
