@@ -80,6 +80,7 @@ std::uint64_t count_states(const Graph& graph, Set set, std::size_t thread_count
   });
   const auto search = [&](std::size_t thread_index) {
     States successors;
+    // NOLINTNEXTLINE(bugprone-infinite-loop): the barrier's completion sets `is_done`.
     for (barrier.arrive_and_wait(); !is_done; barrier.arrive_and_wait()) {
       States winners;
       for (const States& level : levels) {

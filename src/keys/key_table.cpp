@@ -20,7 +20,8 @@ bool KeyTable::insert_record(const KeyRecord& record, std::uint64_t hash) {
   auto* const slots = memory_.get_slots<Slot>();
   std::size_t index = find_slot(hash, scale_hash(hash, slot_count_));
   for (; slots[index].entry != nullptr; index = find_slot(hash, index + 1)) {
-    BytesView input(slots[index].entry, PTRDIFF_MAX);  // An entry states its own size.
+    // NOLINTNEXTLINE(bugprone-string-constructor): an entry states its own size.
+    BytesView input(slots[index].entry, PTRDIFF_MAX);
     const KeyRecord stored = take_record(RecordFormat::general, input);
     if (stored.cost.has_value() != record.cost.has_value() || stored.key != record.key) {
       continue;

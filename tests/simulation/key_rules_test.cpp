@@ -28,6 +28,43 @@ class KeyRules : public Scenario {
     return shard != nullptr && shard->kind == ShardKind::keys;
   }
 
+  std::set<std::uint64_t> list_committed_keys() {
+    std::set<std::uint64_t> keys;
+    for (const ShardConfig& shard : get_view().shards) {
+      keys.merge(std::set(get_shards().get_committed_state(shard.id).keys));
+    }
+    return keys;
+  }
+
+  /// Returns the keys of the batches among `packets` that a receipt among them counts.
+  static std::set<std::uint64_t> list_acknowledged_keys(const std::vector<Packet>& packets) {
+    std::map<std::pair<EndpointIndex, EndpointIndex>, std::uint64_t> acknowledged_counts;
+    for (const Packet& packet : packets) {
+      if (const std::optional<KeyReceipt> message = read_message<KeyReceipt>(packet)) {
+        acknowledged_counts[{packet.destination, packet.source}] = message->receipt.received;
+      }
+    }
+    std::set<std::uint64_t> keys;
+    for (const Packet& packet : packets) {
+      const std::optional<KeyData> data = read_message<KeyData>(packet);
+      if (!data || data->batches.empty() ||
+          data->position.previous >= acknowledged_counts[{packet.source, packet.destination}]) {
+        continue;
+      }
+      std::size_t offset = 0;
+      for (const BatchPart& part : data->batches.front().parts) {
+        visit_records(part.format, data->batches.front().records.get_view().substr(offset, part.size),
+                      [&](const KeyRecord& record, BytesView /*encoding*/) {
+                        if (!record.cost) {  // A dominated record does not count as its key.
+                          keys.insert(Decoder(record.key).read<std::uint64_t>());
+                        }
+                      });
+        offset += part.size;
+      }
+    }
+    return keys;
+  }
+
   /// Returns a member that does not coordinate.
   Process& get_other_node() { return get_cluster().get_process(get_view().voters.back()); }
 
@@ -53,8 +90,12 @@ TEST_P(KeyRules, R41NoRecordIsAcknowledgedOrRunBeforeItsCommit) {
   block_packets([this, source = primary.get_endpoint()](
                     const Packet& packet) { return packet.source == source && is_partition_append(packet); },
                 1s);
+  const auto packets = std::make_shared<std::vector<Packet>>();
+  get_cluster().get_network().add_interceptor(
+      [packets](const Packet& packet) { packets->push_back(packet); });
   get_cluster().run_for(900ms);
   EXPECT_GT(count_branch("duplicate_key_awaits_commit"), 0);
+  EXPECT_THAT(list_acknowledged_keys(*packets), testing::IsSubsetOf(list_committed_keys()));
   get_faults().crash_processes({&primary}, CloseMode::reset);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
@@ -68,7 +109,16 @@ TEST_P(KeyRules, R42ATaskWhoseRecordsAreLostIsRepeated) {
         return packet.source == source && packet.get_type() == MessageType::key_data;
       },
       1s);
-  get_cluster().run_for(900ms);
+  const auto count_committed_tasks = [&] {
+    return get_shards().get_committed_state(get_task_shard(sender)).completed_tasks.count;
+  };
+  wait_for_packet([source = sender.get_endpoint()](const Packet& packet) {
+    return packet.source == source && packet.get_type() == MessageType::key_data;
+  });
+  get_cluster().run_for(20ms);
+  const std::uint64_t task_count = count_committed_tasks();
+  get_cluster().run_for(500ms);
+  EXPECT_EQ(count_committed_tasks(), task_count);
   get_faults().crash_processes({&sender}, CloseMode::reset);
   EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_GT(get_cluster().get_work_context().executed_task_count, get_settings().workload.count_tasks());
@@ -113,10 +163,10 @@ TEST_P(KeyRules, R43ABatchOfAMemberWithoutATaskShardIsRefused) {
 // The only wave of a later round visits most nodes before the root task has spawned its key.
 TEST_P(KeyRules, R44AWaveNoticesRecordsForPartitionsThatItHasVisited) {
   Workload& workload = get_settings().workload;
-  workload.phase_task_counts.assign(20, 30);
+  workload.task_duration = 20ms;
+  workload.phase_task_counts.assign(100, 1);  // No steal changes the counters.
   workload.key_count = 1;
-  workload.tasks_per_key = 200;
-  start_nodes(5);
+  start_nodes(9, {.worker_count = 0});  // The root task does not run where the wave starts.
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
@@ -142,7 +192,7 @@ TEST_P(KeyRules, R45ARestartFromASnapshotKnowsAllKeys) {
   EXPECT_LT(get_cluster().get_work_context().executed_task_count, get_settings().workload.count_tasks());
 }
 
-TEST_P(KeyRules, R46APartitionSplitsWithPendingTasksAndRecordsInTransit) {
+TEST_P(KeyRules, R46APartitionSplitsWithRecordsInTransit) {
   get_settings().workload.key_fanout = 20;
   start_closure(8s);
   const auto count_partitions = [this] {
