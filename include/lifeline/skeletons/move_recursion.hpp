@@ -10,6 +10,14 @@
 
 namespace lifeline::detail {
 
+template <typename T>
+concept FitsInRegisters = std::is_trivially_copyable_v<T> && sizeof(T) <= 16;
+
+/// MoveRecursion passes such a state by value. In memory, a vectorized load of fields that were just stored
+/// one by one would stall. A serializable state has no pointer to itself.
+template <typename State>
+concept RegisterState = FitsInRegisters<State> && std::copyable<State> && Serializable<State>;
+
 /// A level of an interrupted MoveRecursion.
 template <typename Space, typename Bound>
 struct SavedLevel {
@@ -61,7 +69,7 @@ class MoveRecursion {
 
   /// A small value travels in registers, and any other stays where it was made.
   template <typename T>
-  using Parameter = std::conditional_t<std::is_trivially_copyable_v<T> && sizeof(T) <= 16, T, T&>;
+  using Parameter = std::conditional_t<FitsInRegisters<T>, T, T&>;
 
   /// Takes and returns the number of further tasks that may start, so that it stays in a register. Inlined,
   /// so that a leaf costs no call.
@@ -76,12 +84,27 @@ class MoveRecursion {
     if (!visitor_.make_next_move(std::as_const(state), cursor, move)) {
       return remaining_count;
     }
-    return search_children(state, remaining_count, bound, cursor, move);
+    remaining_count = search_level(state, remaining_count, bound, cursor, move);
+    if constexpr (RegisterState<State>) {
+      state = returned_state_;
+    }
+    return remaining_count;
+  }
+
+  /// The only call of the recursion that is not inlined.
+  std::uint64_t search_level(std::conditional_t<RegisterState<State>, State, State&> state,
+                             std::uint64_t remaining_count, Bound bound, Parameter<Cursor> cursor,
+                             Parameter<Move> move) {
+    remaining_count = search_children(state, remaining_count, bound, cursor, move);
+    if constexpr (RegisterState<State>) {
+      returned_state_ = state;
+    }
+    return remaining_count;
   }
 
   /// `move` is the first move of `state`.
-  std::uint64_t search_children(State& state, std::uint64_t remaining_count, Bound bound,
-                                Parameter<Cursor> cursor, Parameter<Move> move) {
+  [[gnu::always_inline]] std::uint64_t search_children(State& state, std::uint64_t remaining_count,
+                                                       Bound bound, Cursor& cursor, Move& move) {
     if (visitor_.update_threshold() && !visitor_.is_relevant(bound)) [[unlikely]] {
       return remaining_count;
     }
@@ -111,6 +134,7 @@ class MoveRecursion {
     return interrupted;
   }
 
+  std::conditional_t<RegisterState<State>, State, std::monostate> returned_state_{};
   const Space* space_;
   Visitor visitor_;
   const std::atomic<std::uint32_t>* signal_;
