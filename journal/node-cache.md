@@ -34,3 +34,8 @@ Other entries are in sharded maps under mutexes. Each shard has a recent and an 
 
 A remembered `Table` entry is a cache entry whose key is the 96-bit hash by which its home knows it. It holds the encoded bytes, since `claim` compares those. The worker inserts it
 when it takes the result, so the network thread never grows a table.
+
+## Cost
+
+The first version of `find` took 19 ns, and 43% of its samples were one stalled load: the returned `std::optional` was stored by bytes and loaded as a word. The operations are now inlined. An `update_min` that
+stores probes its bucket twice, and misses the goal by 5 ns. With the generation tied to the phase index alone, the test of a fenced node counts 2,000 tasks for 3,000.

@@ -14,20 +14,23 @@ A round is two phases, the search and the set-up code, and each was a view and a
 | The set-up phase needed a wave over all nodes | The result of a single task proves that its phase is complete, so only the tree root is asked (R37). The last phase still gets a wave, for the statistics and the checks. | 2 (N - 1) messages |
 
 Together, the last four took a round on 24 nodes from 8.4 to 11.5 ms down to 4.7 to 5.8, and on four from 4.4 to 5.2 down to 3.3 to 3.6. The host had more runnable threads than cores, which
-lengthens every hop. docs/performance.md has the current figures.
+lengthens every hop. On a quiet machine a round takes 0.3 ms on one node, and 3.4 ms on 24, which misses the goal.
 
 **Wrong guess: a phase whose input is not shared has a single task.** That holds for real programs, but not in the simulator, whose workload now says so itself. Its first answer forgot the keyed tasks that a
 single task spawns, and `early done` failed 79 of 2,000 seeds.
 
 ## What remains
 
-The coordinator sends and receives about 80 messages in a round on 24 nodes (counted from the protocol), and half of its CPU time is in the kernel.
+A round on 24 nodes is about 20 hops in sequence, and 209 TCP segments with data, from 256. The coordinator sends or receives about 80 messages (counted from the protocol), and half of its CPU time is in the kernel.
 
 | Option | Why it was not built |
 |---|---|
 | No view for the set-up phase | It would halve the views. But homes, snapshots and the recorded set-up steps all take their phase from the view. |
 | No wave for a search phase that never left its node | The wave runs beside the record's commits, and also carries the homes' checks (R28). |
-| Send `Accept` to a majority only | 12 messages of the 80, and a silent voter would then delay a view by a retry. |
+| Announce no bound in the first 2 ms of a phase | Tried: 192 segments. A loaded host showed no gain in time, and short rounds would prune less. |
+| With that, send `Accept` only to the majority that decided the previous view | Tried: 184 segments, and no gain that a loaded host could show. A silent voter would delay a view by a retry. |
+
+Rounds of 20 ms of work scale 4.8× as 1 × 6, but 2.3× as 6 × 1. In a simulated trace of that, the tasks ran out after about 4.5 ms. The deferred commits of nodes that were still trying to steal, and two more waves, took 1.5 ms.
 
 ## The end of a job while nodes join
 
