@@ -17,7 +17,7 @@ add_subdirectory(src)
 include(cmake/package.cmake)
 
 if(LIFELINE_BUILD_PROGRAMS)
-  lifeline_add_subdirectories(apps/* examples)
+  lifeline_add_subdirectories(apps/* examples benchmarks/rounds)  # benchmarks/main_job.sh runs the last.
 endif()
 
 if(LIFELINE_BUILD_TESTS)

@@ -75,13 +75,17 @@ function(lifeline_add_program name)
   endif()
 endfunction()
 
-# Adds, in argument order, each directory that matches one of the glob patterns and has a CMakeLists.txt.
+# Adds, in argument order, each directory that matches one of the glob patterns and has a CMakeLists.txt,
+# unless it was added before.
 function(lifeline_add_subdirectories)
   foreach(pattern IN LISTS ARGN)
     file(GLOB list_files CONFIGURE_DEPENDS ${pattern}/CMakeLists.txt)
     foreach(list_file IN LISTS list_files)
       cmake_path(GET list_file PARENT_PATH directory)
-      add_subdirectory(${directory})
+      get_directory_property(added_directories SUBDIRECTORIES)
+      if(NOT directory IN_LIST added_directories)
+        add_subdirectory(${directory})
+      endif()
     endforeach()
   endforeach()
 endfunction()

@@ -22,3 +22,9 @@ went from 11 to 35, which explains the first row. Do not compare against them: b
 
 The geometric cases are 80% of the total and already depend on little but the kernel, so a gain in the runtime
 shows in the last three rows and hardly in the total.
+
+## Three more cases
+
+Tuning on bushy trees had hidden the gaps of the other kinds of search, so the script also runs a deep tree (T3 with tasks of 15 µs as 16 × 1, limit 3.86 s),
+a table search (the 3 × 4 sliding puzzle with `spawn_unique`) and 500 rounds with a bound record. They are not part of `total`, which would otherwise
+not be comparable with the tag. A commit that lacks a case's program skips it.

@@ -20,8 +20,8 @@ from cluster import Cluster  # noqa: E402
 from namespace_network import BRIDGE_HOST, NamespaceNetwork  # noqa: E402
 from processes import BIN_DIRECTORY, Process, throttle_process  # noqa: E402
 
-NODE_COUNT = 6
-# Each lasts about 20 s on NODE_COUNT nodes of two workers.
+CLUSTER_SIZE = 6
+# Each lasts about 20 s on CLUSTER_SIZE nodes of two workers.
 CPU_WORKLOADS: dict[str, list[object]] = {
     "plain": ["--task-count", 48_000, "--sleep-us", 5000],
     "rounds": ["--task-count", 2400, "--sleep-us", 5000, "--rounds", 20],
@@ -49,10 +49,10 @@ def print_events(cluster: Cluster, start_unix_time_ns: int) -> None:
 
 
 def time_job(workload: list[object], slow_index: int | None) -> float:
-    """Return the seconds of a job on NODE_COUNT nodes, and on one more with 1% of a CPU at `slow_index`."""
+    """Return the seconds of a job on CLUSTER_SIZE nodes, and on one more with 1% of a CPU at `slow_index`."""
     with create_cluster() as cluster, contextlib.ExitStack() as stack:
         start_unix_time_ns = time.time_ns()
-        for index in range(NODE_COUNT + (slow_index is not None)):
+        for index in range(CLUSTER_SIZE + (slow_index is not None)):
             node = cluster.start_node(*workload)
             node.wait_for_event("joined")
             if index == slow_index:
@@ -66,7 +66,7 @@ def time_job(workload: list[object], slow_index: int | None) -> float:
 def measure_cpu(options: argparse.Namespace) -> None:
     workload = CPU_WORKLOADS[options.workload]
     base_s = time_job(workload, None)
-    slow_s = time_job(workload, 0 if options.founder else NODE_COUNT)
+    slow_s = time_job(workload, 0 if options.founder else CLUSTER_SIZE)
     print(f"{options.workload}: {base_s:.1f} s, {slow_s:.1f} s with the slow node, {slow_s / base_s:.2f}x")
 
 
@@ -82,7 +82,7 @@ def measure_task_rate(cluster: Cluster, duration_s: float) -> float:
 
 
 def measure_link(options: argparse.Namespace) -> None:
-    with contextlib.closing(NamespaceNetwork(NODE_COUNT + 1)) as network, create_cluster() as cluster:
+    with contextlib.closing(NamespaceNetwork(CLUSTER_SIZE + 1)) as network, create_cluster() as cluster:
         cluster.listen_address = None
 
         def start_node(host: int) -> Process:
@@ -91,11 +91,11 @@ def measure_link(options: argparse.Namespace) -> None:
             cluster.command_prefix = network.get_command_prefix(BRIDGE_HOST)
             return node
 
-        cluster.wait_for_progress([start_node(host) for host in range(1, NODE_COUNT + 1)])
+        cluster.wait_for_progress([start_node(host) for host in range(1, CLUSTER_SIZE + 1)])
         time.sleep(5)
         rate_before = measure_task_rate(cluster, 30)
-        network.set_link_rate(NODE_COUNT + 1, options.megabits_per_second)
-        joiner = start_node(NODE_COUNT + 1)
+        network.set_link_rate(CLUSTER_SIZE + 1, options.megabits_per_second)
+        joiner = start_node(CLUSTER_SIZE + 1)
         rate_after = measure_task_rate(cluster, options.duration_s)
         print_events(cluster, joiner.start_unix_time_ns)
         print(f"{rate_before:.0f} tasks/s before, {rate_after:.0f} after: {rate_after / rate_before:.1%}")
@@ -105,7 +105,7 @@ def measure_add_delay(options: argparse.Namespace) -> None:
     """Tasks count themselves by their Unix second. The last change of a count ends that second's delay."""
     with create_cluster() as cluster:
         arguments = ["--count-tasks", "--sleep-us", 5000]
-        nodes = cluster.start_busy_nodes(NODE_COUNT, *arguments)
+        nodes = cluster.start_busy_nodes(CLUSTER_SIZE, *arguments)
         command = [str(BIN_DIRECTORY / "lifeline"), "client", "--monitor"]
         command += ["--job-dir", str(cluster.job_directory)]
         counts: dict[str, int] = {}
