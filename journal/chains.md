@@ -41,3 +41,16 @@ a remote steal, still moves between nodes.
 
 T3XXL as 1 × 16 took 20.8 CPU-seconds, against 20.8 for OpenMP and 20.6 for oneTBB (medians of four). The hash kernel has 96.1% of the samples, and no function of the runtime
 more than 0.1%. The wall times of every program varied by 15% to 125%, so this host cannot resolve the 8% that was measured earlier.
+
+On an idle machine with 32 vCPUs (AMD EPYC, family 25), in single runs, OpenMP took 5,122 ms on 16 threads and this runtime 4,923. On 32 they took 3,530 and 3,552, against 3,593 and 3,516.
+The chain took 1.04 times one worker's time in both layouts, and T3L as 1 × 16 took 238 ms, against 261 to 283 for 0.1.0.
+
+## The overhead per task
+
+On that machine it was 1.1 ns in one run, against 0.8 ns for 0.1.0. On the loaded one it was 0.7 and 1.2 ns, against 0.5 and 0. The machine code of the loop differs only in the overflow check of
+`context.add`, which adds five instructions (exact-numbers.md).
+
+## The tasks of `lattice_protein`
+
+With 21 beads as 1 × 4, the medians of 61 runs were 1.00 M tasks, and 0.86 M for 0.1.0. With a witness that is declared `CopiedBeforePruning`, which turns provisional bounds off and is unsafe for
+that program, they were 0.85 M. So the whole difference is the ties that survive until a bound is confirmed (repeated-tasks.md).

@@ -28,19 +28,37 @@ depth, and the same mechanism bounds the call stack at 512 KiB.
 |---|---|---|---|---|---|---|---|
 | Recursion, ns per state | 3.0 | 10.7 | 4.3 | 10.6 | 54 | 7.2 | 40 |
 | One call per state, an incumbent check per child (median of 3) | 1.13 | 1.28 | 1.14 | 1.19 | 1.13 | 1.92 | 1.05 |
-| **A leaf costs no call; the incumbent is checked once per inner state** | 0.86 | 1.34 | 0.91 | 1.85 | 1.08 | 1.12 | 1.11 |
+| A leaf costs no call; the incumbent is checked once per inner state | 0.86 | 1.34 | 0.91 | 1.85 | 1.08 | 1.12 | 1.11 |
 | The same, both sides with `-fno-tree-slp-vectorize` | 0.93 | 1.10 | 0.89 | 1.07 | 1.32 | 1.15 | 1.04 |
 | The same with `-O2` | 0.94 | 0.86 | 0.89 | 1.65 | 1.09 | 1.14 | 1.36 |
 | The same with clang 19 | 1.55 | 1.19 | 0.98 | 2.17 | 1.04 | 1.08 | 1.04 |
 | Cursors and moves above 8 bytes by reference | 0.90 | 1.33 | 0.93 | 1.93 | 1.40 | 1.08 | 1.09 |
 | A compiler barrier around the inlined child | 2.83 | 1.44 | 0.89 | 1.86 | 1.19 | 1.14 | 1.06 |
 | One call per state again, with the cheaper incumbent check | 2.51 | 1.24 | 1.33 | 0.93 | 1.11 | 1.18 | 1.09 |
+| A state of up to 16 bytes by value, stored to memory after every move (median) | 2.00 | 1.09 | 0.94 | 1.72 | 1.07 | 1.14 | 1.05 |
+| **The same, stored only when a level returns** (median) | 0.87 | 1.03 | 0.89 | 1.09 | 1.01 | 0.93 | 1.03 |
+| That with `-O2` (median) | 0.78 | 0.76 | 0.97 | 1.04 | 1.08 | 0.96 | 1.02 |
+| That with clang 19 (median) | 1.18 | 1.08 | 0.95 | 1.28 | 1.06 | 0.90 | 0.97 |
 
 The scattered values of 1.3 to 1.4 in the columns with slow states did not repeat, and are probably noise. Those of queens and the deep tree are not. Their states have 16 bytes,
 and the vectorizer loads neighboring fields as one vector just after they were stored one by one, which stalls the load. Which side that hits depends on
 the inlining. **Wrong guess:** that the deep tree loses by saving levels. The outer loop has 3% of the samples.
 
-Turning the vectorizer off for the recursion would also slow down inlined bit-set code, and was not tried.
+Turning the vectorizer off for the recursion would also slow down inlined bit-set code, and was not tried. Passing a small state by value removes the memory accesses instead. Both
+`apply_move` and `undo_move` still run, and each level returns its copy, so a faulty undo reaches `check`. The price is that a failure report has no JSON of such a state; `replay` prints its path.
+
+## Branch-and-bound as 4 × 1
+
+`tour-search`, CPU-seconds of all processes against `--recursion`. The goals are 1.05 and 1.15.
+
+| States | Recursion | 4 × 1 | Tasks against `sequential` |
+|---|---|---|---|
+| `13 --bound-repeat-count 11000`, 50 µs | 13.7 | 14.7 | 1.015 |
+| `20 --bound-repeat-count 10`, 35 to 50 ns, copied | 6.5 and 9.2 | 10.7 | 1.08 |
+| The same with `--moves` | 7.3 and 9.5 | 9.8 | 1.05 |
+
+Both are missed. The copying form takes 1.14 times the recursion on one thread, with states of 24 ns. In a profile of the first row, the network threads have 6% of the samples. These jobs last
+about three seconds, and the requests for earlier subtrees are most frequent in a young round.
 
 ## What a steal costs
 
@@ -70,3 +88,6 @@ A state with a key is spawned as a bag of one frame.
 - The spawned bag carries no best value. A spawn survives the rollback of its task, and the witness in that task's result does not (R11).
 - Such a bag has no priority. The position of a state in the sequential order depends on which duplicate won.
 - With moves, the recursion stops after each state, because a spawn needs the path.
+
+`shortest_tour 18` has 1.1 M keys, and runs 17 M tasks in `sequential` and 12 to 15 M on four workers. The probable cause is that a queued state still runs after one with a lower cost has arrived,
+and its children then improve their keys in turn.
