@@ -8,8 +8,8 @@ looked like a relaxation, the earlier form was run against the new code. Added t
 
 | Test | Change | Verdict |
 |---|---|---|
-| `LargeInput.PhasesThatAreShorterThanADownloadDoNotPreventAJoin` | An empty fault of 5 s suspends the liveness deadlines. The join itself must now take at most 1 s. | **Weakened, not restored.** Without that fault all three seeds fail with "view 8 still moves replicas". The root shard now holds inputs of 8 MB, and its copy at 10 MB/s outlasts the deadline of 2 s. Release 0.1.0 met it. |
-| Liveness checker, waits for the disk | No deadline ran during a restore, a final snapshot, or a snapshot of many leavers, and each began again afterwards. | **Weakened, partly restored.** The deadline of an admission always runs again, and that of an idle worker waits only for a restore. The others still wait, so only the bound on the whole run (300 s) detects a restore or a final snapshot that hangs. |
+| `LargeInput.PhasesThatAreShorterThanADownloadDoNotPreventAJoin` | An empty fault of 5 s suspends the liveness deadlines. The join itself must now take at most 1 s. | **Weakened, mostly restored.** The fault is gone, so every deadline runs. Replicas get 4 s to stop moving, where release 0.1.0 met 2 s: the root shard now holds the inputs, so the link carries four of 8 MB at 10 MB/s, and the promotion comes after 3.6 s. The joiner now removes itself as a straggler, which is the rule for two nodes behind such a link, so the scenario requires no fencing only until then. |
+| Liveness checker, waits for the disk | No deadline ran during a restore, a final snapshot, or a snapshot of many leavers, and each began again afterwards. | **Weakened, restored.** The deadline of an admission always runs. The others wait only while a disk is busy or a restore lacks memory, so a restore that hangs fails after 5 s (`RestoreThatHangsIsCaught`). |
 | Liveness checker, placement | With one member of limited memory, every view restarted the deadline, so endless moves passed. | **Weakened, restored.** Only a view that changes a shard's size restarts it. Without any exemption, 4 of 1,500 seeds fail (simulated). |
 | `LargeResults`, seeds 12, 69 and 256 | None, but the generator and the protocol changed what a seed does. | **Weakened, restored.** Seeds 69 and 256 no longer held a commit back for a learner, which was their purpose. Consecutive seeds now run until one does; 8 of 24 do. |
 | `TaskRules.R7RetransmittedTransferTo...` | Duplicates were counted from before the leave, so one that the old primary ignored would pass. | **Weakened, restored.** They count from the change of the primary. |

@@ -1,6 +1,7 @@
 #include "checkers/liveness_checker.hpp"
 
 #include "core/check.hpp"
+#include "topology/shard_loading.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -50,10 +51,12 @@ void LivenessChecker::on_end(const Process& process) {
 }
 
 void LivenessChecker::on_view(const View& view) {
-  if (std::exchange(is_waiting_for_disk_,
-                    view.is_evacuating() || view.has_unloaded_shard() || view.snapshot_origin.is_final)) {
+  const bool was_waiting = is_waiting_for_disk_;
+  is_waiting_for_disk_ = view.is_evacuating() || view.has_unloaded_shard() || view.snapshot_origin.is_final;
+  if (was_waiting != is_waiting_for_disk_ || lacks_memory_) {
     disk_wait_end_time_ = cluster_->get_time();
   }
+  lacks_memory_ = find_memory_shortage(view, cluster_->get_settings().job.replica_count).has_value();
   // A member with little memory also gains or loses replicas when their sizes change.
   const bool has_small_member = std::ranges::any_of(view.members, [](const Member& member) {
     return member.process.memory_limit_bytes < unlimited_memory_bytes;
@@ -75,9 +78,10 @@ void LivenessChecker::on_view(const View& view) {
     members_ = view.members;
     last_membership_change_time_ = cluster_->get_time();
   }
-  check_property(std::ranges::count(view.shards, view.epoch, &ShardConfig::version) == 0 ||
-                     !is_overdue(last_membership_change_time_, placement_timeout),
-                 "liveness", "view {} still moves replicas", view.epoch);
+  check_property(
+      std::ranges::count(view.shards, view.epoch, &ShardConfig::version) == 0 ||
+          !is_overdue(last_membership_change_time_, placement_timeout + cluster_->get_settings().copy_time),
+      "liveness", "view {} still moves replicas", view.epoch);
   std::erase_if(retirement_times_, [&](const auto& entry) { return view.is_shard_deleted(entry.first); });
   for (const ShardConfig& shard : view.shards) {
     if (shard.is_retiring()) {
@@ -120,8 +124,9 @@ void LivenessChecker::check_progress() {
     timeout += done_timeout;
   } else if (view.slots.empty() || view.recovery.suspension) {
     return;  // The run waits for workers or for the disk. Simulation::finish bounds that.
-  } else if (std::ranges::any_of(view.shards,
-                                 [](const ShardConfig& shard) { return shard.replicas.empty(); })) {
+  } else if (std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
+               return shard.replicas.empty() && !shard.is_unloaded;
+             })) {
     timeout += rejoin_backoff_lease_count * job.lease;
   }
   const Time last_start_time = cluster_->get_processes().back().get_history().start_time;
@@ -187,9 +192,15 @@ void LivenessChecker::update_surplus() {
   surplus_start_time_ = is_shareable ? std::min(surplus_start_time_, cluster_->get_time()) : never;
 }
 
+/// A view that needs the disk excuses only the time until the disks fall idle, so a step that hangs is
+/// caught.
 Time LivenessChecker::get_disk_wait_end_time() const {
-  const bool is_waiting = is_waiting_for_disk_ && !cluster_->get_latest_view().has_ended();
-  return is_waiting ? cluster_->get_time() : disk_wait_end_time_;
+  if (!is_waiting_for_disk_ || cluster_->get_latest_view().has_ended()) {
+    return disk_wait_end_time_;
+  }
+  const Time now = cluster_->get_time();
+  return lacks_memory_ ? now
+                       : std::clamp(cluster_->get_directory().get_busy_end_time(), disk_wait_end_time_, now);
 }
 
 Duration LivenessChecker::get_fault_free_time(Time start_time) const {

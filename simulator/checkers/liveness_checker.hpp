@@ -57,6 +57,7 @@ class LivenessChecker final : public Observer {
   /// The run loads a snapshot, or its leavers or workers wait for one.
   bool has_key_pool_ = false;
   bool is_waiting_for_disk_ = false;
+  bool lacks_memory_ = false;  ///< A restore waits for more nodes.
   Time disk_wait_end_time_{};
   Time end_time_ = never;  ///< Of the run.
   Time surplus_start_time_ = never;

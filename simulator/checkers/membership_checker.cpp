@@ -140,8 +140,8 @@ void MembershipChecker::on_branch(const Process& process, std::string_view branc
   } else if (branch != "straggler_detected" || unannounced_stragglers_.erase(process.get_index()) > 0) {
     return;
   }
-  check_property(faults_->get_budget().is_impaired(process), "false straggler",
-                 "p{} finds itself slow, but had no fault", process.get_index());
+  check_property(faults_->get_budget().is_impaired(process) || cluster_->get_settings().copy_time > 0s,
+                 "false straggler", "p{} finds itself slow, but had no fault", process.get_index());
 }
 
 void MembershipChecker::on_end(const Process& process) {

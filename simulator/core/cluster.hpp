@@ -23,6 +23,9 @@ struct ClusterSettings {
   /// If set, the tasks of the workload's only phase form this tree. The checks of the replicas cannot read
   /// it.
   std::shared_ptr<const TaskTree> tree;
+  /// What a slow link adds to the deadline by which replicas must stop moving. Such a link also justifies a
+  /// straggler.
+  Duration copy_time{};
   std::shared_ptr<ModelSolutionFiles> solution_files;  ///< Null for a job without a solution file.
   NetworkConditions network;
   double batching_probability = 0.2;  ///< That a node is not polled directly after an input.

@@ -65,7 +65,7 @@ TaskPiece convert_record(BytesView record) {
   const SolutionLayout layout{.run_number = solutions.file_run_number,
                               .assigned_size = solutions.written_size,
                               .min_file_size = solutions.written_size};
-  return SolutionLog::Piece{.header = SolutionLog::Header{.layout = layout},
+  return SolutionLog::Piece{.header = SolutionHeader{.layout = layout},
                             .blocks = {blocks.begin(), blocks.end()}};
 }
 

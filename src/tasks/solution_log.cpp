@@ -56,7 +56,7 @@ std::optional<SolutionWrite> SolutionLog::find_write(std::uint32_t run_number) c
 }
 
 std::vector<SolutionLog::Piece> SolutionLog::list_pieces() const {
-  std::vector<Piece> pieces{{.header = Header{.exchange = exchange_, .layout = layout_}}};
+  std::vector<Piece> pieces{{.header = SolutionHeader{.exchange = exchange_, .layout = layout_}}};
   std::size_t size = 0;
   for (const SharedBytes& block : blocks_) {
     if (size >= piece_bytes) {

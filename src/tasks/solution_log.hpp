@@ -8,26 +8,26 @@
 
 namespace lifeline::detail {
 
+/// A shard's side of its exchange with the root shard.
+struct SolutionExchange {
+  SolutionGrant grant;  ///< The latest one.
+  std::uint64_t range_size = 0;
+  std::optional<std::uint64_t> requested_size;
+};
+
+/// All of a SolutionLog but its lines.
+struct SolutionHeader {
+  SolutionExchange exchange;
+  SolutionLayout layout;
+};
+
 /// The part of a task shard's state that concerns solutions (solution_messages.hpp). Its blocks of lines are,
 /// in this order, those of its range, those of its unanswered request, and the waiting ones.
 class SolutionLog {
  public:
-  struct Exchange {
-    SolutionGrant grant;  ///< The latest one.
-    std::uint64_t range_size = 0;
-    std::optional<std::uint64_t> requested_size;
-
-    friend bool operator==(const Exchange&, const Exchange&) = default;
-  };
-
-  struct Header {
-    Exchange exchange;
-    SolutionLayout layout;
-  };
-
   /// A part of a capture.
   struct Piece {
-    std::optional<Header> header;
+    std::optional<SolutionHeader> header;
     std::vector<SharedBytes> blocks;
   };
 
@@ -61,7 +61,7 @@ class SolutionLog {
  private:
   std::deque<SharedBytes> blocks_;
   std::uint64_t size_ = 0;  ///< Of `blocks_`.
-  Exchange exchange_;
+  SolutionExchange exchange_;
   SolutionLayout layout_;
 };
 

@@ -236,12 +236,15 @@ TEST_P(LargeInput, PhasesThatAreShorterThanADownloadDoNotPreventAJoin) {
                              .task_duration = 300ms,
                              .input_padding_size = input_size};
   get_settings().network.bytes_per_second = 10e6;
+  // The link carries four inputs before the joiner is a replica of the root shard. The usual 2 s cover two.
+  get_settings().copy_time = 2s;
   start_nodes(1);
-  allow_slow_joins(5s);  // The joiner also gets a copy of the root shard.
   const Process& joiner = get_cluster().start_process();
   wait_until([&] { return joiner.get_id() != NodeId::none; }, 1s);
-  EXPECT_EQ(finish_run(), RunStatus::finished);
+  // The founder is faster alone behind this link, so the joiner removes itself. Nothing may fence it before.
+  wait_until([&] { return count_branch("straggler_detected") > 0; });
   EXPECT_EQ(joiner.get_history().fencing_count, 0);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeInput, get_scenario_seeds());

@@ -1,4 +1,7 @@
 // The named scenarios of rule R22: the nodes of a new run load the shards of a snapshot.
+#include <gmock/gmock.h>
+
+#include "core/check.hpp"
 #include "membership/messages.hpp"
 #include "scenario.hpp"
 #include "topology/shard_loading.hpp"
@@ -43,6 +46,14 @@ class RestoreRules : public Scenario {
     return get_cluster().get_process(get_config(shard).loader);
   }
 };
+
+TEST_P(RestoreRules, RestoreThatHangsIsCaught) {
+  save_job(100ms);
+  get_directory().get_conditions().loses_loads = true;
+  start_nodes(3);
+  EXPECT_THAT([this] { get_cluster().run_for(6s); },
+              testing::ThrowsMessage<CheckFailure>(testing::ContainsRegex("^liveness: no task has run")));
+}
 
 TEST_P(RestoreRules, R22NoPhaseEndsWhileAShardIsUnloaded) {
   save_job(3s);
