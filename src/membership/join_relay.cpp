@@ -3,7 +3,6 @@
 #include "membership/joiner.hpp"
 
 namespace lifeline::detail {
-namespace {}  // namespace
 
 JoinRelay::JoinRelay(MemberContext& context, Messenger& messenger, Reporter& reporter)
     : context_(context), messenger_(messenger), reporter_(reporter) {

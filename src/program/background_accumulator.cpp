@@ -58,6 +58,7 @@ class BackgroundAccumulator final : public ResultAccumulator {
   BackgroundAccumulator(const BackgroundAccumulator&) = delete;
   BackgroundAccumulator& operator=(const BackgroundAccumulator&) = delete;
 
+  [[nodiscard]] std::size_t get_expanded_size() const override { return largest_size_; }
   [[nodiscard]] bool is_congested() const override { return strand_.get_pending_bytes() > max_backlog_size; }
 
   void merge(BytesView partial_result) override {

@@ -48,6 +48,7 @@ class GuardedAccumulator final : public ResultAccumulator {
     call_user_code([&] { accumulator_->merge_fragments(std::move(fragments)); });
   }
 
+  [[nodiscard]] std::size_t get_expanded_size() const override { return accumulator_->get_expanded_size(); }
   [[nodiscard]] bool is_congested() const override { return accumulator_->is_congested(); }
 
   [[nodiscard]] PendingValue<SharedBytes> start_encoding() const override {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -53,7 +54,10 @@ class PartialResult {
   [[nodiscard]] bool is_congested() const { return accumulator_ != nullptr && accumulator_->is_congested(); }
 
   /// The size of the largest encoding that was merged. The value's own size is unknown until it is encoded.
-  [[nodiscard]] std::uint64_t get_min_size() const { return min_size_; }
+  [[nodiscard]] std::uint64_t get_min_size() const {
+    return std::max<std::uint64_t>(min_size_,
+                                   accumulator_ != nullptr ? accumulator_->get_expanded_size() : 0);
+  }
 
   /// Increases with each change of the value. It is not replicated.
   [[nodiscard]] std::uint64_t get_revision() const { return revision_; }

@@ -55,6 +55,9 @@ class ResultAccumulator {
     }
   }
 
+  /// Returns the size of the largest merged result without its compression, or 0 if results have none.
+  [[nodiscard]] virtual std::size_t get_expanded_size() const { return 0; }
+
   /// Whether so many merges are waiting that no further large one should be added.
   [[nodiscard]] virtual bool is_congested() const { return false; }
 

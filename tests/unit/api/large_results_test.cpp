@@ -166,6 +166,12 @@ TEST(WorkerResultTest, ConcurrentLargeResultsCountOnceInSmallDeltas) {
             2 * worker_count * publication_count);
 }
 
+TEST(WorkerResultTest, AccumulatorReportsTheSizeBehindACompressedDelta) {
+  const auto accumulator = make_background_accumulator(std::make_unique<SearchAccumulator<Bins>>());
+  accumulator->merge(compress_result(encode(ResultKind::search, Bins())));
+  EXPECT_GE(accumulator->get_expanded_size(), min_large_result_size);
+}
+
 TEST(FlatTableTest, KeysThatBeginToRepeatAreCombinedInBoundedMemory) {
   using Counts = std::unordered_map<std::uint64_t, int>;
   constexpr std::uint64_t key_count = 300'000;
