@@ -127,5 +127,8 @@ and gives up after 0.2 s if the rate is hopeless. Otherwise the result says `is_
 **What remains** is replication. With 200 steps of work per line, the workers take 55% of the CPU time, which is about OpenMP's total. Encryption takes 7.5%, copies in user space 4.5%, and
 hashing twice 3%. So four nodes need more than four cores, and one node's network thread should cap its output near 200 MB/s (calculated from that profile).
 
+**On an idle machine** with 32 vCPUs, in single runs, four nodes reached 1.02 times OpenMP's rate with 200 steps per line, and eight 0.99 times at twice the rate. With no work they reached 0.60 and 0.54
+times. Four nodes then wrote 210 MB/s each, which fits that cap; eight wrote 1.0 GB/s in all, for a cause that was not traced. The CPU time was 2.1 and 5.4 times OpenMP's.
+
 **Faults.** `measure_solutions.py faults --steps 400` wrote 10^8 lines, 5.0 GB, through 13 crashes, 15 leaves, 4 pauses beyond the lease, 8 kills of all nodes and 4 suspensions. The file
 equaled OpenMP's, and its directory peaked at 1.000 times its size. 3,000 simulator seeds pass; 174 of them renew a range, and 140 move the file.
