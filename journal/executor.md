@@ -17,6 +17,8 @@ All timings are from a shared machine with a load average of 30 to 55 on 32 core
 Wall time between polls is useless on a loaded host. The event loop samples its thread's CPU clock at the end of a poll, at most once a millisecond because that is a
 system call, and keeps the largest difference. It does not see a wait for a lock. Page faults count, and they vary: one workload with values of 4 MB gave 31, 32 and 80 ms
 in three runs. So the test's limit is 200 ms, a tenth of the lease, and the goal of 50 ms is checked by `benchmarks/objects/measure_state.py`.
+With the executor replaced by the inline one, the test fails for the large accumulator, the many accumulators and the slow `combine`, with 260 to 400 ms. The two table workloads pass
+then, since the budgets below bound them.
 
 ## The executor
 
@@ -86,3 +88,7 @@ A single value of 16 MB is still copied two or three times by the network thread
 | A strand | 16 MiB on a primary, 4 MiB and one window on a backup |
 | Commit callbacks; replies that wait for the restart marker | 16,384; 4,096 |
 | Deferred updates of a task shard; its outboxes | The workers pause at 4 MiB; no flush from 8 MiB |
+| Those behind a checkpoint that is being staged | The workers pause after one checkpoint interval |
+
+I had missed the last row. Large updates are now staged, and staging waits for the backups, so with a paused backup they never reached the shard whose size pauses the workers. An existing test found 14 MB/s of growth.
+Another found that a node which died of 1 MB table values blamed its tasks: the replies that sessions keep were in no estimate, and were as large as the objects. They are counted now.

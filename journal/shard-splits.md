@@ -27,6 +27,8 @@ stops all flushes. Instead the child inherits the parent's received counts, the 
 A request names the depth for which it was routed, and a shard refuses a whole batch of another depth, after it has looked for a stored reply. The sender keeps the calls for the old range in one queue until its batches are answered,
 so a client's calls stay in order. A call for all shards starts again.
 
+The scenarios fail on all three seeds without the fork, without the one queue, and without the new start (simulated).
+
 ## When to split
 
 Up to four shards for each member, since with fewer one replica more exceeds 1.25 times the mean. An object shard splits only from 2 MiB, or 2 MiB of requests each second: on 2,000 nodes, 8,192 shards of 20,000 small

@@ -7,7 +7,10 @@ import signal
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/cluster"))
 
@@ -104,7 +107,7 @@ def measure_traffic(job: ObjectJob) -> Document:
     }
 
 
-MEASUREMENTS = {
+MEASUREMENTS: dict[str, Callable[[ObjectJob], Any]] = {
     "throughput": measure_throughput,
     "task_throughput": measure_task_throughput,
     "latency": measure_latency,
@@ -117,19 +120,23 @@ MEASUREMENTS = {
 }
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--only", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS))
+def measure_on_cluster(name: str, cluster: Cluster) -> Document:
+    return dict(MEASUREMENTS[name](ObjectJob(cluster)))
+
+
+def run_measurements(description: str, measurements: Mapping[str, Callable[[Cluster], Document]]) -> None:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--only", nargs="+", choices=measurements, default=list(measurements))
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     for name in arguments.only * arguments.repeats:
         with tempfile.TemporaryDirectory() as directory:
             cluster = Cluster(Path(directory))
             try:
-                print(json.dumps({"name": name, **MEASUREMENTS[name](ObjectJob(cluster))}), flush=True)
+                print(json.dumps({"name": name, **measurements[name](cluster)}), flush=True)
             finally:
                 cluster.kill_processes()
 
 
 if __name__ == "__main__":
-    main()
+    run_measurements(__doc__, {name: partial(measure_on_cluster, name) for name in MEASUREMENTS})

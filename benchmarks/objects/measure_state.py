@@ -1,10 +1,7 @@
 #!/usr/bin/python3
 """Measure large shared states on real processes of this machine, check them, and print JSON lines."""
 
-import argparse
-import json
 import sys
-import tempfile
 import time
 from collections.abc import Callable
 from functools import partial
@@ -13,6 +10,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/cluster"))
 
 from cluster import Cluster  # noqa: E402
+from measure_objects import run_measurements  # noqa: E402
 from object_workload import ObjectWorkload  # noqa: E402
 from processes import Document  # noqa: E402
 
@@ -58,19 +56,5 @@ MEASUREMENTS: dict[str, Callable[[Cluster], Document]] = {
 }
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--only", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS))
-    parser.add_argument("--repeats", type=int, default=3)
-    arguments = parser.parse_args()
-    for name in arguments.only * arguments.repeats:
-        with tempfile.TemporaryDirectory() as directory:
-            cluster = Cluster(Path(directory))
-            try:
-                print(json.dumps({"name": name, **MEASUREMENTS[name](cluster)}), flush=True)
-            finally:
-                cluster.kill_processes()
-
-
 if __name__ == "__main__":
-    main()
+    run_measurements(__doc__, MEASUREMENTS)

@@ -23,8 +23,8 @@ MachineFactory make_machine_factory(const NodeDependencies& dependencies, const 
   };
 }
 
-PauseCause find_pause_cause(const View& view, const SolutionService& solutions,
-                            const DeferredFlusher& flusher, const KeyService& keys) {
+PauseCause find_pause_cause(const View& view, const SolutionService& solutions, bool has_update_backlog,
+                            const KeyService& keys) {
   // What the workers did after a final capture would be repeated, and would enlarge the held captures.
   if (view.snapshot_origin.is_final) {
     return PauseCause::suspension;
@@ -32,7 +32,7 @@ PauseCause find_pause_cause(const View& view, const SolutionService& solutions,
   if (solutions.is_backlogged()) {
     return PauseCause::output_backlog;
   }
-  return flusher.is_backlogged() || keys.is_backlogged() ? PauseCause::object_backlog : PauseCause::none;
+  return has_update_backlog || keys.is_backlogged() ? PauseCause::object_backlog : PauseCause::none;
 }
 
 }  // namespace
@@ -193,7 +193,8 @@ void MemberStack::poll_layers(Report report) {
   keys_.poll(report);
   solutions_.poll(report);
   flusher_.poll();
-  workers_.set_pause_cause(find_pause_cause(context_.get_view(), solutions_, flusher_, keys_));
+  workers_.set_pause_cause(find_pause_cause(context_.get_view(), solutions_,
+                                            tasks_.poll_update_backlog() || flusher_.is_backlogged(), keys_));
   objects_.poll(report, [this] { return workers_.get_load().is_saturated; });
   splitter_.poll();
   replication_.poll();

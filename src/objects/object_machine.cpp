@@ -50,7 +50,7 @@ void ObjectMachine::Shared::publish_status() {
   constexpr auto relaxed = std::memory_order_relaxed;
   const ObjectStore& store = state.get_store();
   const std::uint64_t capture_bytes = store.get_capture_bytes();
-  content_bytes.store(capture_bytes, relaxed);
+  content_bytes.store(capture_bytes + state.get_reply_bytes(), relaxed);
   overhead_bytes.store(store.get_memory_bytes() - std::min(capture_bytes, store.get_memory_bytes()), relaxed);
   object_count.store(store.get_object_count(), relaxed);
   session_count.store(state.get_session_count(), relaxed);

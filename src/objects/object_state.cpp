@@ -1,6 +1,7 @@
 #include "objects/object_state.hpp"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "objects/request_stream.hpp"
@@ -50,12 +51,29 @@ class ObjectStateCapture final : public CopyableCapture<ObjectStateCapture> {
   NestedCapture store_;
 };
 
+std::uint64_t count_bytes(std::span<const SharedBytes> replies) {
+  std::uint64_t byte_count = 0;
+  for (const SharedBytes& reply : replies) {
+    byte_count += reply.size();
+  }
+  return byte_count;
+}
+
 ObjectReply make_reply(const ObjectRequest& request, SharedBytes results) {
   return {
       .shard_index = request.shard_index, .request_id = request.request_id, .results = std::move(results)};
 }
 
 }  // namespace
+
+template <typename Predicate>
+void ObjectState::close_sessions(const Predicate& is_closed) {
+  std::erase_if(sessions_, [&](const auto& entry) {
+    const bool is_erased = is_closed(entry.first, entry.second);
+    reply_bytes_ -= is_erased ? count_bytes(entry.second.replies) : 0;
+    return is_erased;
+  });
+}
 
 std::optional<ObjectReply> ObjectState::execute_request(const ObjectRequest& request) {
   switch (request.kind) {
@@ -68,10 +86,12 @@ std::optional<ObjectReply> ObjectState::execute_request(const ObjectRequest& req
     case ObjectRequest::Kind::probe:
       break;
     case ObjectRequest::Kind::expire_sessions:
-      for (auto entry = sessions_.begin(); entry != sessions_.end();) {
-        entry = ++entry->second.idle_interval_count > max_idle_interval_count ? sessions_.erase(entry)
-                                                                              : std::next(entry);
+      for (auto& [id, session] : sessions_) {
+        ++session.idle_interval_count;
       }
+      close_sessions([](SessionId /*id*/, const Session& session) {
+        return session.idle_interval_count > max_idle_interval_count;
+      });
       break;
   }
   return std::nullopt;
@@ -85,8 +105,8 @@ bool ObjectState::is_brief_request(const ObjectRequest& request) const {
 ObjectReply ObjectState::open_session(const ObjectRequest& request) {
   const auto opening = decode<SessionOpening>(request.operations.get_view());
   if (!opening.members.empty()) {
-    std::erase_if(sessions_, [&](const auto& entry) {
-      const NodeId owner{static_cast<std::uint32_t>(entry.first >> session_owner_shift)};
+    close_sessions([&](SessionId id, const Session& /*session*/) {
+      const NodeId owner{static_cast<std::uint32_t>(id >> session_owner_shift)};
       return owner != NodeId::none && !std::ranges::binary_search(opening.members, owner);
     });
   }
@@ -109,9 +129,10 @@ std::optional<ObjectReply> ObjectState::apply_session_batch(const ObjectRequest&
     const std::uint64_t needed_count =
         request.sequence - std::min(request.lowest_outstanding, request.sequence);
     if (replies.size() > needed_count) {
+      reply_bytes_ -= count_bytes(std::span(replies).first(replies.size() - needed_count));
       replies.erase(replies.begin(), replies.end() - static_cast<std::ptrdiff_t>(needed_count));
     }
-    replies.push_back(execute_batch(request));
+    reply_bytes_ += replies.emplace_back(execute_batch(request)).size();
     ++session.last_sequence;
   }
   if (request.sequence <= session.last_sequence &&
@@ -158,7 +179,7 @@ void ObjectState::restore_piece(BytesView piece) {
     unrestored_session_count_ = header.session_count;
   } else if (*unrestored_session_count_ > 0) {
     for (Decoder decoder(piece); !decoder.get_remainder().empty(); --*unrestored_session_count_) {
-      sessions_.insert(decoder.read<SessionEntry>());
+      reply_bytes_ += count_bytes(sessions_.insert(decoder.read<SessionEntry>()).first->second.replies);
     }
   } else {
     store_.restore_piece(piece);

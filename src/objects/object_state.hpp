@@ -31,6 +31,8 @@ class ObjectState {
   [[nodiscard]] const ObjectStore& get_store() const { return store_; }
   [[nodiscard]] ObjectStore& get_store() { return store_; }
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
+  /// Of the replies that the sessions keep, which may hold large values.
+  [[nodiscard]] std::uint64_t get_reply_bytes() const { return reply_bytes_; }
 
   struct Session {
     std::uint64_t last_sequence = 0;
@@ -39,6 +41,8 @@ class ObjectState {
   };
 
  private:
+  template <typename Predicate>
+  void close_sessions(const Predicate& is_closed);
   ObjectReply open_session(const ObjectRequest& request);
   std::optional<ObjectReply> apply_session_batch(const ObjectRequest& request);
   SharedBytes execute_batch(const ObjectRequest& request);
@@ -46,6 +50,7 @@ class ObjectState {
   ObjectStore store_;
   std::map<SessionId, Session> sessions_;
   SessionId last_session_ = 0;
+  std::uint64_t reply_bytes_ = 0;
   std::optional<std::uint64_t> unrestored_session_count_;
 };
 

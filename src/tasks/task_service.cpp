@@ -297,6 +297,10 @@ TaskService::QueuedCheckpoint& TaskService::collect_checkpoint(std::vector<Trans
     proposals.push_back(std::move(batch));
   }
   std::ranges::copy(proposals, std::back_inserter(checkpoint.progress.deferred_updates));
+  std::size_t update_bytes = 0;
+  for (const Bytes& batch : checkpoint.progress.deferred_updates) {
+    update_bytes += batch.size();
+  }
   auto pending_updates = start_compaction(context_.get_environment().get_executor(),
                                           std::exchange(checkpoint.progress.deferred_updates, {}));
   own_statistics_.merge(checkpoint.progress.statistics);
@@ -309,7 +313,15 @@ TaskService::QueuedCheckpoint& TaskService::collect_checkpoint(std::vector<Trans
                        .collection_time = context_.get_time(),
                        .spawn_ticket = spawn_ticket,
                        .speculation_ticket = speculation_.get_ticket(),
-                       .proposals = std::move(proposals)});
+                       .proposals = std::move(proposals),
+                       .has_large_updates = update_bytes >= piece_bytes});
+}
+
+bool TaskService::poll_update_backlog() {
+  return std::ranges::any_of(pending_checkpoints_, [this](const QueuedCheckpoint& pending) {
+    return pending.has_large_updates &&
+           context_.is_due(pending.collection_time + context_.get_settings().checkpoint_interval);
+  });
 }
 
 std::vector<ShardId> TaskService::list_pending_targets() const {

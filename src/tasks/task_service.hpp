@@ -61,6 +61,10 @@ class TaskService {
   /// Whether a checkpoint is not yet in the log: it is large, or waits for key records or speculative chunks.
   [[nodiscard]] bool has_pending_checkpoint() const { return !pending_checkpoints_.empty(); }
 
+  /// Whether the workers must pause, because their deferred updates would pile up behind a stalled
+  /// checkpoint.
+  bool poll_update_backlog();
+
   /// Returns the shards for which those checkpoints have transfers.
   [[nodiscard]] std::vector<ShardId> list_pending_targets() const;
 
@@ -102,6 +106,7 @@ class TaskService {
     SpawnTracker::Ticket spawn_ticket = 0;
     Speculation::Ticket speculation_ticket = 0;
     std::vector<Bytes> proposals;  ///< A copy of those in the checkpoint, for the case that it is dropped.
+    bool has_large_updates = false;
     bool is_sent_speculatively = false;
   };
 

@@ -44,8 +44,8 @@ class Strand {
 
   /// `executor` must outlive the operations.
   explicit Strand(Executor& executor);
-  Strand(Strand&&) = default;
-  Strand& operator=(Strand&&) = default;
+  Strand(Strand&&) noexcept = default;
+  Strand& operator=(Strand&&) noexcept = default;
 
   /// `operation` is destroyed on the executor. If it throws, the later operations are discarded, and
   /// has_finished() and run_completions() rethrow the exception.
