@@ -35,4 +35,9 @@ One host, with a relay on a TUN device that delays each packet by 1 ms, MTU 1,50
 
 So the reads take a fifth of their packets. The price is the last two columns: a held read counts as a stall, during which running threads release their tasks.
 
+That price is real where packets are cheap. In a quieter minute, 4 × 3 reached 93.8% and 95.4% before, and 92.8% and 94.5% with batches, which halved all packets. So batches pay only if a packet costs more than about
+50 µs at both ends together. With stalls counted from 300 ms instead of 20, publishing fell by a point and waiting for objects rose by about as much, so that was not changed.
+
+Two runs as 6 × 2 with a crash, a leave and a pause of 3 s passed the program's own check of the accumulators.
+
 The simulator's workers have no spare threads, so it never holds a read, and was not used.
