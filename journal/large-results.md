@@ -163,6 +163,8 @@ one partition at a time, so that transfers and merges overlap. Huge pages were a
 | The buckets are zeroed while the entries are grouped | 4.4, 4.5, 8.5 s at load 58 | |
 | Partitions in which few keys repeat only append | 5.6, 6.9, 6.3 s against 6.6, 7.2, 5.8 s, alternately at load 90 | 5.8 GiB. With 3 × 10^7 keys, 20 CPU seconds for 25. With 10^7 keys that repeat six times, 32 and 33 for 36 and 34. |
 
+On an idle EPYC with 32 vCPUs, the version with all steps took 4.07 and 3.78 s. Later runs on the shared host took 5.7 to 8.8 s, and their profile shows about four cores for all nodes together.
+
 A profile after the first step had 0.8 s of last merges, 1.5 s of encoding and transfer, 1.5 s for one thread that zeroed 0.5 GB of buckets in pages that the
 virtual machine had never used, 2.5 s of building nodes, and 0.4 s in the program's own loop. Linking the nodes of a `std::unordered_map` is serial, at about 25 ns
 each, so 1.7 s of that is a floor. Grouping needs the bucket count, which only `reserve` reveals: an allocator that throws reports it without the zeroing.
@@ -188,7 +190,7 @@ request for a checkpoint every 100 ns per byte of its *smallest* encoding, so ev
 grows faster than the allowed rate: each wait makes the next delta larger. A publication during a long task used to put the result into the task's chunk, and now detaches it too.
 
 With tasks of 276 µs on 3 × 32 sleeping workers, publications took 1.5% of the time in the steady state. The rest of the loss is at the start and the end, where each of about 10,000
-handovers of a chunk passes over 32 MB. So a worker now runs for as long as that takes before it shares.
+handovers of a chunk passes over 32 MB. So a worker now runs for as long as that takes before it shares. Applying that also after it takes a chunk gave 7,877 publications for 9,955, and 18.4 s for 21.8, in one run each.
 
 A node with several replicas has three to four totals, and as many deltas in transit. That misses (2 W + 8) copies below about five workers. Merging one huge result at a time
 and the changes above took 4 × 1 from 23 copies to 16.
@@ -211,4 +213,9 @@ mapped one with `makecontext`. A new thread would not do: the crash handler and 
 ## Rounds with large outputs
 
 200 rounds with results of 16 kB as 4 × 1, alternately at load 58: 1.43, 1.06 and 1.02 s, against 1.33, 1.19 and 0.99 s for version 0.1.0. With no map, 0.62, 0.56 and 0.45 against 0.48,
-0.49 and 0.39 s. So the commit of the output is not the cause of the difference in large-values.md, and nothing was changed for it.
+0.49 and 0.39 s. So the commit of the output is not the cause of the difference in large-values.md, and nothing was changed for it. With the later work on short rounds, at load 30: 0.75, 0.72 and 0.88 s, against 0.90, 0.99 and 1.00 s.
+
+## Lists of witnesses
+
+10^7 vectors of eight numbers, 650 MB, as 4 × 2: 5.6 and 5.1 s to done. Decoding the parts in parallel, and exempting such types from the one-at-a-time merges, gave 5.7 and 3.9 s, which is within the noise; at load 158 it took 7 and 17 s.
+The tasks end long before the checkpoints do. A profile then has 1.2 s in which one thread encodes a shard's list into a growing string, since a type with its own `combine` is opaque to the library. That was not changed.
