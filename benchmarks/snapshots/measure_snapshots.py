@@ -10,7 +10,6 @@ import os
 import random
 import signal
 import sys
-import tempfile
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -20,6 +19,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/cluster"))
 from cluster import Cluster  # noqa: E402
 from processes import Process, wait_until  # noqa: E402
 from state_search import StateSearch  # noqa: E402
+from temporary_cluster import open_temporary_cluster  # noqa: E402
 
 MEGABYTE = 10**6
 SMALL_VALUE_SIZE = 2
@@ -175,22 +175,14 @@ CASES: dict[str, Callable[[Cluster, float], None]] = {
 
 
 def main() -> None:
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case", choices=CASES)
     parser.add_argument("--scale", type=float, default=1, help="Multiplies the size of the table")
     arguments = parser.parse_args()
     print(CASES[arguments.case].__doc__)
-    with tempfile.TemporaryDirectory(prefix="lifeline-snapshots-") as directory:
-        cluster = Cluster(Path(directory))
-        try:
-            CASES[arguments.case](cluster, arguments.scale)
-            print("the result is exact")
-        except AssertionError:
-            print(cluster.format_diagnostics())
-            raise
-        finally:
-            cluster.kill_processes()
+    with open_temporary_cluster("lifeline-snapshots-") as cluster:
+        CASES[arguments.case](cluster, arguments.scale)
+        print("the result is exact")
 
 
 if __name__ == "__main__":

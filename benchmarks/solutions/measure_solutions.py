@@ -12,7 +12,6 @@ import resource
 import signal
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 import zlib
@@ -24,6 +23,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/cluster"))
 
 from cluster import Cluster  # noqa: E402
 from processes import BIN_DIRECTORY, Process  # noqa: E402
+from temporary_cluster import open_temporary_cluster  # noqa: E402
 
 PROGRAM = "structure-search"
 SEGMENT_SIZE = 32 << 20
@@ -145,7 +145,6 @@ def measure_faults(cluster: Cluster, path: Path, options: argparse.Namespace) ->
 
 
 def main() -> None:
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     cases = {"speed": measure_speed, "faults": measure_faults}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case", choices=cases)
@@ -155,17 +154,10 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3, help="For `speed`; the first files are compared")
     parser.add_argument("--seed", type=int, default=1, help="For `faults`")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="lifeline-solutions-") as directory:
-        cluster = Cluster(Path(directory))
+    with open_temporary_cluster("lifeline-solutions-") as cluster:
         cluster.program = PROGRAM
         (cluster.directory / "output").mkdir()
-        try:
-            cases[options.case](cluster, cluster.directory / "output" / "structures.jsonl", options)
-        except AssertionError:
-            print(cluster.format_diagnostics())
-            raise
-        finally:
-            cluster.kill_processes()
+        cases[options.case](cluster, cluster.directory / "output" / "structures.jsonl", options)
 
 
 if __name__ == "__main__":
