@@ -195,6 +195,7 @@ void MemberStack::poll_layers(Report report) {
   flusher_.poll();
   workers_.set_pause_cause(find_pause_cause(context_.get_view(), solutions_,
                                             tasks_.poll_update_backlog() || flusher_.is_backlogged(), keys_));
+  objects_.set_speculating(tasks_.is_speculating());
   objects_.poll(report, [this] { return workers_.get_load().is_saturated; });
   splitter_.poll();
   replication_.poll();

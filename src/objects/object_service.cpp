@@ -130,6 +130,10 @@ void ObjectService::process_calls() {
   std::vector<CallPointer> calls = gateway_.take_calls();
   std::ranges::move(calls, std::back_inserter(calls_));
   for (; !calls_.empty() && !call_budget_.is_exhausted(context_); calls_.pop_front()) {
+    if (is_speculating_ && calls_.front()->opcode == Opcode::provisional_update) {
+      context_.trace_branch("provisional_update_held");
+      break;
+    }
     call_budget_.add_bytes(calls_.front()->argument.size() + bytes_per_call);
     submit_call(std::move(calls_.front()));
   }

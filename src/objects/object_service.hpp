@@ -35,6 +35,10 @@ class ObjectService final : private RequestSender {
   /// Adds what this layer needs from the coordinator to `report`. ReadBatcher describes `has_other_work`.
   void poll(Report& report, const std::function<bool()>& has_other_work);
 
+  /// R38: while the workers run chunks that another node may repeat without a rollback of this one, their
+  /// provisional updates stay here. The calls behind one wait too, which keeps their order.
+  void set_speculating(bool is_speculating) { is_speculating_ = is_speculating; }
+
   /// Returns the routes. If the pool does not exist, they are empty, and the next report requests it.
   const RoutingTable& request_routes();
 
@@ -72,6 +76,7 @@ class ObjectService final : private RequestSender {
   std::optional<std::uint64_t> phase_index_;
   std::deque<CallPointer> calls_;    ///< Bounded by the workers' CallWindow.
   std::deque<ObjectReply> replies_;  ///< Bounded by the batches that the router has sent.
+  bool is_speculating_ = false;
   PollBudget call_budget_;
   PollBudget reply_budget_;
   std::set<Address> clients_;

@@ -2,7 +2,8 @@
 // *speculatively* until the channel delivers the committed copy (journal/speculative-steals.md).
 //
 // R38: a checkpoint is appended only after its shard has received every speculative chunk that the workers
-// had at its collection. So no committed state depends on a transfer that may never commit.
+// had at its collection. So no committed state depends on a transfer that may never commit. Until then no
+// provisional update leaves the node, since it could prune the repeated tasks of a crashed victim.
 //
 // R39: if the sender's term ends and the chunks do not arrive, the thief asks for a new term of its own
 // shard. That view rolls its workers back, discards their provisional bounds (R28), and ends its own

@@ -58,6 +58,9 @@ class TaskService {
   /// Whether the workers run and can exchange chunks with other nodes.
   [[nodiscard]] bool is_working() const { return is_phase_begun_ && !is_stopping_; }
 
+  /// Whether the workers have chunks whose transfer may not be committed.
+  [[nodiscard]] bool is_speculating() const { return speculation_.has_unconfirmed_chunks(); }
+
   /// Whether a checkpoint is not yet in the log: it is large, or waits for key records or speculative chunks.
   [[nodiscard]] bool has_pending_checkpoint() const { return !pending_checkpoints_.empty(); }
 

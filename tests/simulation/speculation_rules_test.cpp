@@ -52,12 +52,20 @@ class SpeculationRules : public Scenario {
 
   Epoch get_term(const Process& process) { return get_config(get_task_shard(process)).term; }
 
+  std::int64_t get_observed_bound() {
+    return tolerant.bound.get_cached_bound(get_coordinator().get_objects());
+  }
+
   void expect_exact_end() {
     drops_requests = false;
     EXPECT_EQ(finish_run(), RunStatus::finished);
     EXPECT_EQ(count_fencings(), 0);
   }
 
+  /// Above every solution of the model search.
+  static constexpr std::int64_t best_value = 1'000'000;
+
+  const ModelOptimization tolerant = ModelReferences().optimizations[1];
   Process* victim = nullptr;
   Process* thief = nullptr;
   Process* second_thief = nullptr;
@@ -119,17 +127,24 @@ TEST_P(SpeculationRules, R39LostTransferRollsBackTheThiefAndItsThief) {
   expect_exact_end();
 }
 
-TEST_P(SpeculationRules, R39RollbackDiscardsTheProvisionalBound) {
-  constexpr std::int64_t value = 1'000'000;
-  const ModelOptimization optimization = ModelReferences().optimizations[1];
-  const auto get_bound = [&] { return optimization.bound.get_cached_bound(get_coordinator().get_objects()); };
+TEST_P(SpeculationRules, R38ProvisionalBoundSpreadsOnlyAfterTheDelivery) {
   block_commits();
   request_work(*thief, *victim);
-  ASSERT_TRUE(thief->get_objects().visit_solution(optimization, value));
-  wait_until([&] { return get_bound() == value - 1; }, 50ms);
+  ASSERT_TRUE(thief->get_objects().visit_solution(tolerant, best_value));
+  get_cluster().run_for(400ms);
+  EXPECT_LT(get_observed_bound(), best_value - 1);
+  wait_until([&] { return get_observed_bound() >= best_value - 1; }, 500ms);
+  expect_exact_end();
+}
+
+TEST_P(SpeculationRules, R39RollbackDiscardsAnEarlierProvisionalBound) {
+  ASSERT_TRUE(thief->get_objects().visit_solution(tolerant, best_value));
+  wait_until([&] { return get_observed_bound() == best_value - 1; }, 50ms);
+  block_commits();
+  request_work(*thief, *victim);
   get_faults().crash_processes({victim}, CloseMode::reset);
-  wait_until([&] { return get_bound() < value - 1; }, 3s);
-  EXPECT_TRUE(get_coordinator().get_objects().visit_solution(optimization, value));
+  wait_until([&] { return get_observed_bound() < best_value - 1; }, 3s);
+  EXPECT_TRUE(get_coordinator().get_objects().visit_solution(tolerant, best_value));
   expect_exact_end();
 }
 
