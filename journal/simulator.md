@@ -206,3 +206,6 @@ A seed means another history on every build, so that the old seeds pass today sh
 | 703869, `liveness` | **A restart could hang.** In a later round with a large input, a joiner had to download that input before its admission. Only the root shard has it, and that was unloaded. So nobody was admitted until the founder had loaded it, or ever, if the founder lacked the memory. A joiner now gets the input afterwards in that case. |
 | 710571, `liveness` | A fault of the checker. The deletion of 17 shards freed the memory of a small node, which then rightly got a replica. A deletion now counts as a change of size. |
 | 711060, `false straggler` | Four of eight nodes had slow links, and a healthy one found its own link slow. See stragglers.md. |
+
+After speculative transfers, 6,000 seeds passed, and of 12,000 more two failed: 911796 (speculative-steals.md), and 911466, another false straggler. Seed 2943 showed that a deletion also changes the even share of
+replicas on nodes of any size, so the check for moving replicas now counts from any deletion.

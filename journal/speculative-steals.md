@@ -48,3 +48,7 @@ One scenario of a saturated link dropped the slow node's own pings, and reached 
 **A hole found by rereading.** A checkpoint takes the node's proposals, so that no progress commits without the witness of a bound that it used (R11). A rollback drops the queued checkpoints, but a
 skeleton's bound is not provisional, and stays in the node. Its later progress could have committed without that witness. The next checkpoint now takes the proposals of the dropped ones. The random
 simulation could not find this, since all of its records are provisional.
+
+**A wrong optimum.** Of 12,000 fresh seeds, 911796 at 1f1a5fc failed `optimum`. R28 assumes that the view which lets other nodes repeat a task also discards that task's bound. With speculation these are two views: the
+victim was evicted at 5.15 s, and the bound was discarded at 5.70 s, by a rollback further down the chain. In between it could prune the repeated task. I had checked only that the bound is discarded at all. A node now
+keeps its provisional updates until its chunks are confirmed, normally for less than a round trip. Its own workers still use them, since their progress is held too. That cause is inferred from the trace; the scenario shows the hold.

@@ -97,3 +97,5 @@ With `10s churn every=10s`, T3L reaches 84.8%. That is 96% of the static run, bu
 | Geometric, depth 14, as 4 × 4: seconds | 1.24, 1.37, 1.88 | 0.98, 1.43, 1.47 |
 | `golomb_ruler 11` as 4 × 2: millions of tasks, four runs | 17.7 to 18.3 | 18.0 to 18.2 |
 | 33 tasks, 32 of 1 s, as 16 × 1; as 4 × 4: seconds, against a limit of 2 | | 2.35; 2.08 |
+
+**Measured** on an idle host with 32 vCPUs, at a0af672: T3L with 2 µs tasks as 32 × 1 waited 2.9% of the time (one run), against 7.2% before. T3XXL as 16 × 1 took 5.23 and 5.39 s, and MPI 6.06 and 5.90 s without its start.
