@@ -21,7 +21,8 @@ BulkThreads::BulkThreads(const TransportOptions& options, const TransportCounter
     : thread_count_(options.bulk_thread_count),
       min_tick_byte_count_(
           static_cast<std::uint64_t>(options.min_bulk_bytes_per_second * to_seconds(tick_period))),
-      counters_(counters) {}
+      counters_(counters),
+      takes_single_stream_(options.posts_single_stream) {}
 
 BulkThreads::Pool::Pool(std::size_t thread_count) {
   try {
@@ -39,8 +40,15 @@ std::uint64_t BulkThreads::get_tick_byte_count() const {
   return counters_.sent_bytes + counters_.received_bytes - byte_count_before_tick_;
 }
 
-bool BulkThreads::is_worthwhile(std::size_t size) const {
-  return size >= min_operation_size && thread_count_ > 0 &&
+bool BulkThreads::choose_bulk_thread(const void* stream, std::size_t size) {
+  if (size < min_operation_size || thread_count_ == 0) {
+    return false;
+  }
+  if (last_stream_ != stream && last_stream_ != nullptr) {
+    shared_tick_count_ = 2;
+  }
+  last_stream_ = stream;
+  return (shared_tick_count_ > 0 || takes_single_stream_) &&
          std::max(previous_tick_byte_count_, get_tick_byte_count()) >= min_tick_byte_count_;
 }
 
@@ -59,6 +67,7 @@ bool BulkThreads::post_operation(int descriptor, std::function<void(int descript
 }
 
 void BulkThreads::on_tick() {
+  shared_tick_count_ = std::max(shared_tick_count_ - 1, 0);
   previous_tick_byte_count_ = get_tick_byte_count();
   byte_count_before_tick_ += previous_tick_byte_count_;
 }

@@ -18,8 +18,9 @@ class BulkThreads {
  public:
   BulkThreads(const TransportOptions& options, const TransportCounters& counters, Duration tick_period);
 
-  /// Whether a read or write of about `size` bytes should be posted.
-  [[nodiscard]] bool is_worthwhile(std::size_t size) const;
+  /// Records that a read or write of about `size` bytes is due, and returns whether it should be posted.
+  /// `stream` identifies its connection and direction.
+  bool choose_bulk_thread(const void* stream, std::size_t size);
 
   /// Calls `operation` on one of the threads, with a duplicate of `descriptor`, so that the caller may close
   /// its own. Returns false if the process is out of descriptors or threads.
@@ -44,7 +45,10 @@ class BulkThreads {
   const TransportCounters& counters_;
   std::uint64_t byte_count_before_tick_ = 0;
   std::uint64_t previous_tick_byte_count_ = 0;
-  std::optional<Pool> pool_;  ///< Started by the first operation.
+  const bool takes_single_stream_;
+  const void* last_stream_ = nullptr;  ///< Of the latest large operation.
+  int shared_tick_count_ = 0;  ///< Positive if the stream has changed in this tick or the previous one.
+  std::optional<Pool> pool_;   ///< Started by the first operation.
 };
 
 }  // namespace lifeline::detail

@@ -63,7 +63,7 @@ void Connection::wait_for_input() {
 }
 
 bool Connection::start_bulk_read() {
-  return was_established_ && context_.bulk_threads.is_worthwhile(last_read_size_) &&
+  return was_established_ && context_.bulk_threads.choose_bulk_thread(&reader_, last_read_size_) &&
          start_bulk_operation<FrameBatch>(
              [this](int descriptor) { return reader_.value().read_batch(descriptor, max_bulk_turn_size); },
              &Connection::on_bulk_read);
@@ -230,7 +230,7 @@ void Connection::write() {
   if (!pending_frames_.empty()) {
     writer_.append_record(std::exchange(pending_frames_, {}));
   }
-  is_writing_in_bulk_ = context_.bulk_threads.is_worthwhile(queued_size) &&
+  is_writing_in_bulk_ = context_.bulk_threads.choose_bulk_thread(&writer_, queued_size) &&
                         start_bulk_operation<WriteOutcome>(
                             [this, queue = queue_](int descriptor) {
                               return writer_.write_socket(descriptor, queue.get(), max_bulk_turn_size);

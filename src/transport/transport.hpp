@@ -50,6 +50,10 @@ struct TransportOptions {
   /// receives at least `min_bulk_bytes_per_second` in all. They start at their first use.
   std::size_t bulk_thread_count = 0;
   double min_bulk_bytes_per_second = 200e6;
+
+  /// Uses them also while only one connection carries much data, in one direction. That frees the network
+  /// thread, but the stream gets a quarter slower (journal/transport.md). Tests turn it on.
+  bool posts_single_stream = false;
 };
 
 /// Each callback is optional, runs on the thread of the io_context and never from inside send() or flush().

@@ -178,6 +178,16 @@ TEST_F(Delivery, BulkThreadsMoveLargeMessagesOnlyAboveTheMinimumRate) {
   }
 }
 
+TEST_F(Delivery, BulkThreadsAreUsedOnlyForSeveralStreams) {
+  options_.posts_single_stream = false;
+  TestProcess& sender = add_node();
+  TestProcess& receiver = add_node();
+  ASSERT_TRUE(deliver_message(sender, receiver, make_pattern(5'000'000)));
+  EXPECT_EQ(sender.get_counters().bulk_operation_count, 0);
+  ASSERT_TRUE(deliver_message(sender, add_node(), make_pattern(5'000'000)));
+  EXPECT_GT(sender.get_counters().bulk_operation_count, 0);
+}
+
 /// Two nodes send numbered messages in both lanes while a seeded schedule decides which of them runs.
 class RandomSchedule : public LoopbackTest, public testing::WithParamInterface<unsigned> {
  protected:

@@ -60,7 +60,8 @@ class LoopbackTest : public testing::Test {
                             .stall_timeout = std::chrono::seconds(60),
                             .idle_timeout = std::chrono::seconds(60),
                             .bulk_thread_count = 2,
-                            .min_bulk_bytes_per_second = 0};
+                            .min_bulk_bytes_per_second = 0,
+                            .posts_single_stream = true};
   asio::io_context raw_io_context_;
 
  private:
