@@ -83,6 +83,9 @@ fast echo between them otherwise ends it within three samples. It fails with the
 In seed 711060 a healthy node lost the echoes of a link test. The test added one peer for each sample until it had asked all, and then waited for ever, so the link looked slower with
 each sample. A running test now sends each of its peers an empty echo for each sample, which follows the large one on the same lane. That replaces the cancellation of old tests.
 
+Seed 911466 (at 1f1a5fc, **simulated**) is still open. Four of 20 nodes had links of 5 kB/s and seven were isolated. A healthy node was evicted, and took its late echoes for the cause. By
+reading, a neighbor that has not replied counts as one with a fast link. Requiring replies would miss the node whose own link delays them.
+
 ## CPU tests spread on an overloaded host (R51)
 
 Twice a paused node was not evicted in 6 s, while nearly all nodes logged stalls of 0.75 to 2.6 s. A burst of 200 joiners had the same stalls and a false eviction. My first guess was a

@@ -5,6 +5,8 @@ quickly, and only holders of the token may get in. All figures are from `transpo
 32-vCPU KVM guest (AMD EPYC, family 26, Debian 12, OpenSSL 3.0) that ran other builds at the same time (load 10 to
 35). Runs of one variant differ by up to 50%, so variants were alternated and all runs are given.
 
+The sections up to "Descriptors" describe the first version, which used OpenSSL's records. The later ones replace parts of it.
+
 ## Result
 
 | Measurement | Raw TCP with epoll | Transport |
@@ -127,3 +129,81 @@ a lookup. The choice of the local address also takes the first seed that resolve
 
 The limit of 256 connections without the token ignored the descriptor limit. With a hard limit of 256, they left one descriptor for all files, and snapshots failed. Sockets now
 leave 128 descriptors, or half of a lower limit, and connections without the token get a quarter of the rest.
+
+## What a small message costs in a job
+
+All figures from here on are from the same host at load averages of 30 to 140, so CPU times are better evidence than wall times, and both are noisy.
+
+T3L with tasks of 1 µs as 16 × 1 used about 120 µs of network-thread time for each data packet, both ends together. Raw TCP needs 10 µs in a loop on one core, and 16 to 35 between two. The profile is flat. I
+attribute the difference to cold caches, but have no counters that show it.
+
+| Share | Part |
+|---|---|
+| 40% | The kernel: `send` 16, of which 8 wake the receiver; `epoll_wait` 7; entry 4; `recv` 3 |
+| 25% | The protocol layers, the poll and the transport's own code; no function above 0.5% |
+| 14% | The C library, half of it in the allocator |
+| 11% | OpenSSL, of which the cipher is 2 |
+| 3% | Asio |
+
+Each data packet came with 2.5 calls of `epoll_wait`, one of `epoll_ctl`, and 0.38 bare acknowledgements. With 200 members the profile was as flat: `View::find_member` led with 1.2%.
+
+Three changes follow: records, acknowledgements, and a poll inside the handler that woke an idle loop, which saves one `epoll_wait`. Their CPU time was only measured together, on T3 with tasks of 5 µs as 16 × 1, alternately:
+
+| | Before | After |
+|---|---|---|
+| µs of the network threads for each data packet | 106, 111, 115 | 107, 96, 103 |
+| Packets for each data packet | 1.24, 1.24, 1.26 | 1.15, 1.14, 1.15 |
+
+**The goal of half is missed.** I had expected a quarter. Not built: an own `epoll` loop, which by the profile would save 6% more; and a poll of only the layers that an event affects, which would give up the rule that each poll
+derives everything from the state.
+
+## Acknowledgements
+
+On the test machines a packet costs about 250 µs, with or without data. Linux holds an acknowledgement back only while it thinks that replies follow, and stops after one timer expires. I expected `TCP_QUICKACK` to be enough. A trace of the
+empty packets showed that half came from `recv`: emptying the socket after a second small segment sends one in any mode. So the network thread now reads with `MSG_PEEK`, replies, and then discards the bytes.
+
+| Bare acknowledgements for each data packet, without handshakes; one run each | Plain read | `MSG_PEEK` |
+|---|---|---|
+| The kernel's choice | 0.24 | 0.17 |
+| `TCP_QUICKACK` off after each send | | 0.12 |
+| Off at the two ticks after traffic | | **0.12, chosen**: no system call for each send |
+| Both | 0.18 | 0.11 |
+
+A tight loop of round trips has no such packets, and pays for the additional system call. The dialer also holds back the last packet of the TCP handshake for its ClientHello.
+
+## Own records
+
+| | `SSL_read` and `SSL_write` | AES-GCM through EVP |
+|---|---|---|
+| Encrypt and decrypt 64 bytes, µs | 1.4, 2.2, 2.6, 2.4 | 0.6, 0.7, 0.8, 0.8 |
+| The same for 1 MiB, µs of CPU time | 630 to 1,220 | 890 to 1,070 |
+| Heap of an idle connection | 16.5 kB | 5.4 kB |
+| Reads and writes on two threads | No: one `SSL` object serves both directions | Yes |
+
+The gain is in small records and memory; bulk data is bound by the cipher. With `SSL` objects on bulk threads, a connection could run only one operation at a time, so a ping would wait for a read of 1 MiB before it is even encrypted.
+That was not built. Kernel TLS could not be tried, since this kernel lacks the module, and it would need OpenSSL's records as a fallback. It also encrypts inside `send`, so on the calling thread.
+
+The handshake stays OpenSSL's, and the keys come from its exporter. Sizes are authenticated by GCM's tag. Both ends replace the key after 2^20 records; OpenSSL's records had kept one key for the whole connection.
+
+## Bulk threads
+
+A thread that owns sockets would add a handover to every small message. So the network thread keeps them, and lends one direction of a connection to a bulk thread for up to 1 MiB. The send queue has a lock, so a control message still overtakes after
+at most 64 KiB. The thread gets a duplicate of the descriptor, and a connection can close at any time. A write may consume the error of a reset, so the end of the stream is judged only after a running write has returned (R30).
+
+| µs for each MiB, six runs at a load of 90 to 125 | Wall | CPU of both ends | CPU of the sender's network thread |
+|---|---|---|---|
+| Messages of 32 KiB to 8 peers, no bulk threads | 1,450 to 2,150 | 1,420 to 2,090 | 690 to 1,040 |
+| The same with four | 990 to 2,130 | 1,450 to 2,060 | 106 to 170 |
+| One stream of 1 MiB messages, no bulk threads | 1,410 to 2,140 | 1,380 to 1,990 | 760 to 1,080 |
+| The same with four | 2,170 to 2,670 | 1,830 to 3,040 | 180 to 260 |
+
+At a load of 30 the eight peers took 380 and 450 µs, so 2.3 and 2.7 GB/s, and the single stream was 26% and 37% slower than before. It gains no parallelism, and wake-ups were 18% of the profile. Letting the bulk thread wait 0.5 ms for its socket
+saved about a tenth of the CPU time and no wall time, and was dropped. A single stream now stays on the network thread, and remains limited by one core's cipher: OpenSSL 3.0 reached 2.2 GB/s here.
+
+The lock and the handovers raise a pipelined request of 64 bytes from 0.35 to 0.47 µs of CPU time to 0.55 to 0.65.
+
+## Join bursts again
+
+A joiner in a burst of 50 among 100 members causes 12 dials and 320 packets. Pings cause 7.4 of the dials, further contacts 1.6, and sentinels 1.5. A joiner now asks no further contact for 200 ms after a member has answered; that gain was not measured.
+With 250 µs for each message and a round trip of 1.4 ms, 500 joiners among 500 members are busy after at most 109 ms (**simulated**, without process start and contact probes), of which 48 ms precede the admission. The rest is mostly handshakes.
+Not built: the dial-back probe on the existing connection, which would save one handshake before the admission.
