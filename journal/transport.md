@@ -200,7 +200,8 @@ at most 64 KiB. The thread gets a duplicate of the descriptor, and a connection 
 At a load of 30 the eight peers took 380 and 450 µs, so 2.3 and 2.7 GB/s, and the single stream was 26% and 37% slower than before. It gains no parallelism, and wake-ups were 18% of the profile. Letting the bulk thread wait 0.5 ms for its socket
 saved about a tenth of the CPU time and no wall time, and was dropped. A single stream now stays on the network thread, and remains limited by one core's cipher: OpenSSL 3.0 reached 2.2 GB/s here.
 
-The lock and the handovers raise a pipelined request of 64 bytes from 0.35 to 0.47 µs of CPU time to 0.55 to 0.65.
+A pipelined request of 64 bytes first rose from 0.35 to 0.47 µs of CPU time to 0.55 to 0.65, and a single stream stayed slower. Small messages now do not count toward the rate, and bulk data is not read with `MSG_PEEK`. In three
+alternating runs both were then level with the old version: 0.33 to 0.56 µs against 0.45 to 0.51, and 1,320 to 1,710 µs for each MiB against 1,730 to 1,920.
 
 ## Join bursts again
 

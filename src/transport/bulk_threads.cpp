@@ -14,13 +14,17 @@ namespace {
 /// Less data costs about as much as its handover.
 constexpr std::size_t min_operation_size = 16 * 1024;
 
+/// This much of each message does not count toward the rate, since handing it over costs as much as
+/// encrypting that.
+constexpr std::size_t uncounted_message_size = 256;
+
 }  // namespace
 
 BulkThreads::BulkThreads(const TransportOptions& options, const TransportCounters& counters,
                          Duration tick_period)
     : thread_count_(options.bulk_thread_count),
       min_tick_byte_count_(
-          static_cast<std::uint64_t>(options.min_bulk_bytes_per_second * to_seconds(tick_period))),
+          static_cast<std::int64_t>(options.min_bulk_bytes_per_second * to_seconds(tick_period))),
       counters_(counters),
       takes_single_stream_(options.posts_single_stream) {}
 
@@ -36,8 +40,10 @@ BulkThreads::Pool::Pool(std::size_t thread_count) {
   }
 }
 
-std::uint64_t BulkThreads::get_tick_byte_count() const {
-  return counters_.sent_bytes + counters_.received_bytes - byte_count_before_tick_;
+std::int64_t BulkThreads::get_tick_byte_count() const {
+  const std::uint64_t message_count = counters_.sent_message_count + counters_.received_message_count;
+  return static_cast<std::int64_t>(counters_.sent_bytes + counters_.received_bytes) -
+         static_cast<std::int64_t>(message_count * uncounted_message_size) - byte_count_before_tick_;
 }
 
 bool BulkThreads::choose_bulk_thread(const void* stream, std::size_t size) {

@@ -38,13 +38,13 @@ class BulkThreads {
     asio::executor_work_guard<asio::io_context::executor_type> work_guard{io_context.get_executor()};
   };
 
-  [[nodiscard]] std::uint64_t get_tick_byte_count() const;
+  [[nodiscard]] std::int64_t get_tick_byte_count() const;
 
   const std::size_t thread_count_;
-  const std::uint64_t min_tick_byte_count_;
+  const std::int64_t min_tick_byte_count_;
   const TransportCounters& counters_;
-  std::uint64_t byte_count_before_tick_ = 0;
-  std::uint64_t previous_tick_byte_count_ = 0;
+  std::int64_t byte_count_before_tick_ = 0;
+  std::int64_t previous_tick_byte_count_ = 0;
   const bool takes_single_stream_;
   const void* last_stream_ = nullptr;  ///< Of the latest large operation.
   int shared_tick_count_ = 0;  ///< Positive if the stream has changed in this tick or the previous one.

@@ -42,7 +42,8 @@ void Connection::on_readable() {
   // Emptying the socket can make the kernel send an acknowledgement, which a reply would carry for free. So
   // the bytes stay there until they are handled. Those of a handshake do not, since a close would then be a
   // reset.
-  const bool keeps_bytes = was_established_;
+  // Bulk data does not either, since it would keep the receive window closed.
+  const bool keeps_bytes = was_established_ && last_read_size_ < max_record_size;
   const ReceivedBytes received = receive_bytes(socket_.native_handle(), keeps_bytes ? MSG_PEEK : 0);
   record_input(received.bytes.size());
   if (!received.bytes.empty()) {
