@@ -209,3 +209,6 @@ A seed means another history on every build, so that the old seeds pass today sh
 
 After speculative transfers, 6,000 seeds passed, and of 12,000 more two failed: 911796 (speculative-steals.md), and 911466, another false straggler. Seed 2943 showed that a deletion also changes the even share of
 replicas on nodes of any size, so the check for moving replicas now counts from any deletion.
+
+Of 20,000 further seeds, 1014532 failed `exact result`: a phase with a single task ended without its result (R37). The tree's root was the primary of two shards without a result, and their merged
+results encoded the identity, which is not empty. Empty results now stay empty.

@@ -114,6 +114,10 @@ PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Sum
     total.provisional_read = std::max(total.provisional_read, summary.provisional_read);
   }
   omit_large_results(total);
+  // R37: an empty result means that no task has completed, and an accumulator would encode its identity.
+  if (std::ranges::all_of(total.results, &SharedBytes::empty)) {
+    total.results.resize(std::min<std::size_t>(total.results.size(), 1));
+  }
   if (total.results.size() <= 1) {
     return make_ready_value(std::move(total));
   }
