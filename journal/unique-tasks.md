@@ -31,6 +31,11 @@ An exhaustive model of three shards gave the rules. Two of them became simpler.
 shards, a sender for the records of a shard without an owner, a case in deletion, and a format. Waiting needs one ticket. It costs a steal one more round trip while records are in flight,
 and while a partition is unavailable no node with records for it can commit or give work away. The bounded window stops the closure then anyway.
 
+**That last guess was wrong for searches with few keys.** The promise check, with two keyed spawns in every 16th task, reached 65.9% efficiency, and joiners waited up to 6.8 s: some node
+was silent 43% of the time, and each silence stopped every steal in the job. Now a checkpoint whose acknowledgements are 50 ms late stores its records as *chunks* with a reserved sequence number.
+Chunks already move, drain, block idleness and go into snapshots, so none of the four costs above arose. Above 1 MiB the checkpoint still waits, since a saturated closure would send
+everything twice. The same record then reached 88.1%, on a host with a load average above 100.
+
 **Batches are valid for a stream id, not for one epoch (R43).** A closure of 10^8 keys makes about 50 views, mostly for sizes, and each would repeat all windows. The model's counterexample to
 "valid for the round" is a late batch of a leaver whose tasks were rolled back, so the receiver also requires that the sender still has its task shard. A thief that rolls back keeps its shard, but
 also keeps its unacknowledged records, and is not idle until they are acknowledged.

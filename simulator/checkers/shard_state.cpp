@@ -4,6 +4,7 @@
 #include "keys/key_machine.hpp"
 #include "lifeline/detail/codec.hpp"
 #include "model/model_keys.hpp"
+#include "tasks/record_keeper.hpp"
 #include "tasks/task_machine.hpp"
 
 namespace lifeline::detail::simulator {
@@ -18,6 +19,9 @@ TaskSum sum_ranges(const std::vector<TaskRange>& ranges) {
 }
 
 TaskSum sum_chunk(const Chunk& chunk, const Workload& workload) {
+  if (is_record_chunk(chunk)) {
+    return {};  // The tasks of a key count from the commit of its winner.
+  }
   // The sequence number of a root chunk is the index of its phase.
   return sum_ranges(list_chunk_tasks(workload, chunk.bytes.get_view(), chunk.id.sequence));
 }

@@ -67,13 +67,39 @@ void KeySender::restart_flights() {
 
 SpawnTracker::Ticket KeySender::collect_records() {
   for (RecordBlock& block : workers_.take_key_records()) {
-    queued_bytes_ += block.bytes.size();
-    unacknowledged_bytes_ += block.bytes.size();
-    queued_blocks_.push_back(std::move(block));
-    ++collected_count_;
-    context_.wake_at(context_.get_time());
+    add_records(std::move(block));
   }
   return collected_count_;
+}
+
+SpawnTracker::Ticket KeySender::add_records(RecordBlock block) {
+  queued_bytes_ += block.bytes.size();
+  unacknowledged_bytes_ += block.bytes.size();
+  queued_blocks_.push_back(std::move(block));
+  context_.wake_at(context_.get_time());
+  return ++collected_count_;
+}
+
+std::optional<RecordBlocks> KeySender::list_unacknowledged_records(Ticket after, Ticket last,
+                                                                   std::size_t max_bytes) const {
+  RecordBlocks selected_blocks;
+  std::size_t byte_count = 0;
+  Ticket ticket = acknowledged_count_;
+  const auto select_block = [&](const RecordBlock& block) {
+    if (++ticket > after && ticket <= last) {
+      byte_count += block.bytes.size();
+      selected_blocks.push_back(block);
+    }
+    return byte_count <= max_bytes;
+  };
+  const auto select_flight = [&](const Flight& flight) {
+    return std::ranges::all_of(flight.blocks, select_block);
+  };
+  if (!std::ranges::all_of(flights_, select_flight) || !std::ranges::all_of(queued_blocks_, select_block)) {
+    return std::nullopt;
+  }
+  check_invariant(ticket == collected_count_, "each ticket after the acknowledged ones has a block");
+  return selected_blocks;
 }
 
 void KeySender::poll(Report& report) {

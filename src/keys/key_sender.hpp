@@ -28,6 +28,9 @@ class KeySender {
 
   // SpawnTracker describes these.
   Ticket collect_records();
+  Ticket add_records(RecordBlock block);
+  [[nodiscard]] std::optional<RecordBlocks> list_unacknowledged_records(Ticket after, Ticket last,
+                                                                        std::size_t max_bytes) const;
   [[nodiscard]] bool is_acknowledged(Ticket ticket) const { return ticket <= acknowledged_count_; }
 
   [[nodiscard]] bool is_empty() const { return flights_.empty() && queued_blocks_.empty(); }

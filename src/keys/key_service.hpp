@@ -20,6 +20,11 @@ class KeyService final : public SpawnTracker {
   void poll(Report& report);
 
   Ticket collect_records() override { return sender_.collect_records(); }
+  Ticket add_records(RecordBlock block) override { return sender_.add_records(std::move(block)); }
+  [[nodiscard]] std::optional<RecordBlocks> list_unacknowledged_records(
+      Ticket after, Ticket last, std::size_t max_bytes) const override {
+    return sender_.list_unacknowledged_records(after, last, max_bytes);
+  }
   [[nodiscard]] bool is_acknowledged(Ticket ticket) const override { return sender_.is_acknowledged(ticket); }
   [[nodiscard]] bool is_idle() const override;
   [[nodiscard]] TransferCounters sum_counters() const override;

@@ -5,6 +5,7 @@
 
 #include "objects/worker_access.hpp"
 #include "os/system.hpp"
+#include "tasks/record_keeper.hpp"
 #include "tasks/task_machine.hpp"
 
 namespace lifeline::detail {
@@ -63,7 +64,9 @@ std::optional<double> ProgressSampler::request_estimate(const Node& node) {
     TreeSample sample{.phase = *phase};
     for (const auto& [id, chunk] :
          static_cast<const TaskMachine&>(replica->second->get_machine()).get_chunks()) {
-      sample.chunks.push_back(chunk.bytes);
+      if (!is_record_chunk(chunk)) {
+        sample.chunks.push_back(chunk.bytes);
+      }
     }
     const Estimate estimate{self.process.nonce, self.id, view->phase.index, task_count};
     is_running_ = thread_.post_operation(

@@ -35,6 +35,7 @@ TaskService::TaskService(MemberContext& context, Messenger& messenger, Replicati
       objects_(objects),
       phase_values_(phase_values),
       spawns_(spawns),
+      record_keeper_(context, spawns),
       drainer_(context, replication),
       speculation_(context) {
   messenger.register_handler(this, &TaskService::on_speculative_transfer);
@@ -81,8 +82,11 @@ void TaskService::begin_worker_phase(const std::optional<Phase>& phase) {
   TaskMachine& machine = get_task_machine(*active_);
   machine.take_arrivals();
   workers_.begin_phase(*phase);
-  if (const auto chunks = std::views::values(machine.get_chunks()); !chunks.empty()) {
-    workers_.add_chunks({chunks.begin(), chunks.end()});
+  const auto all_chunks = std::views::values(machine.get_chunks());
+  std::vector<Chunk> chunks(all_chunks.begin(), all_chunks.end());
+  record_keeper_.adopt_record_chunks(chunks);
+  if (!chunks.empty()) {
+    workers_.add_chunks(std::move(chunks));
   }
 }
 
@@ -95,6 +99,7 @@ void TaskService::deactivate_shard() {
     std::ranges::move(dropped.proposals, std::back_inserter(dropped_proposals_));
   }
   speculation_.clear();
+  record_keeper_.clear();
   unpublished_worker_ns_ = 0;
   if (const auto entry = replicas_.find(own_shard_); entry != replicas_.end()) {
     static_cast<TaskMachine&>(entry->second->get_machine()).set_arrival_recording(false);
@@ -115,6 +120,7 @@ std::vector<Supply> TaskService::poll(Report& report) {
   }
   if (is_phase_begun_) {
     receive_arrivals();
+    record_keeper_.remove_acknowledged_chunks(*active_);
     append_pending_checkpoints();
     if (!has_pending_checkpoint()) {
       poll_checkpoint();
@@ -151,6 +157,7 @@ void TaskService::receive_arrivals() {
     has_transfer_in_phase_ |= arrival.source != ShardId::none;
     received_transfer_count_ += arrival.source != ShardId::none ? 1 : 0;
     speculation_.confirm_chunks(arrival.chunks);
+    record_keeper_.adopt_record_chunks(arrival.chunks);
     if (!arrival.chunks.empty()) {
       const ShardConfig* source = context_.get_view().find_shard(arrival.source);
       supplies_.push_back({.sender = source == nullptr ? NodeId::none : source->owner});
@@ -173,7 +180,7 @@ void TaskService::start_phase() {
 }
 
 void TaskService::poll_checkpoint() {
-  if (get_task_machine(*active_).get_chunks().empty()) {
+  if (get_task_machine(*active_).get_chunks().size() == record_keeper_.get_chunk_count()) {
     publication_time_ = checkpoint_deadline_ = never;
     has_final_checkpoint_ = is_stopping_ && !speculation_.has_unconfirmed_chunks();
     return;
@@ -344,7 +351,7 @@ bool TaskService::append_checkpoint(QueuedCheckpoint& pending) {
     context_.trace_branch("checkpoint_awaits_delivery");
     return false;
   }
-  if (!spawns_.is_acknowledged(pending.spawn_ticket) ||
+  if (!record_keeper_.secure_records(*active_, pending.spawn_ticket, pending.collection_time) ||
       !pending.checkpoint.append_entries(context_, *active_)) {
     return false;
   }

@@ -8,6 +8,7 @@
 #include "replication/replication.hpp"
 #include "tasks/pending_checkpoint.hpp"
 #include "tasks/phase_values.hpp"
+#include "tasks/record_keeper.hpp"
 #include "tasks/shard_drainer.hpp"
 #include "tasks/solution_service.hpp"
 #include "tasks/spawn_tracker.hpp"
@@ -140,6 +141,7 @@ class TaskService {
   PhaseValues& phase_values_;
   SpawnTracker& spawns_;
   SpawnTracker::Ticket spawn_ticket_ = 0;  ///< Of the latest checkpoint.
+  RecordKeeper record_keeper_;
   ShardDrainer drainer_;
   Speculation speculation_;
   ShardId own_shard_ = ShardId::none;

@@ -100,28 +100,31 @@ TEST_P(KeyRules, R41NoRecordIsAcknowledgedOrRunBeforeItsCommit) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(KeyRules, R42ATaskWhoseRecordsAreLostIsRepeated) {
+TEST_P(KeyRules, R42RecordsOfCommittedTasksSurviveTheirSender) {
   get_settings().job.checkpoint_interval = 100ms;
+  get_settings().workload.key_fanout = 1;  // No other task replaces a lost record.
   start_closure();
-  Process& sender = get_other_node();
-  block_packets(
-      [source = sender.get_endpoint()](const Packet& packet) {
-        return packet.source == source && packet.get_type() == MessageType::key_data;
-      },
-      1s);
-  const auto count_committed_tasks = [&] {
-    return get_shards().get_committed_state(get_task_shard(sender)).completed_tasks.count;
-  };
-  wait_for_packet([source = sender.get_endpoint()](const Packet& packet) {
+  Process& sender = get_cluster().get_process(NodeId{1});
+  const auto is_record_of_sender = [source = sender.get_endpoint()](const Packet& packet) {
     return packet.source == source && packet.get_type() == MessageType::key_data;
-  });
+  };
+  block_packets(is_record_of_sender, 10s);
+  wait_for_branch("key_records_kept");
   get_cluster().run_for(20ms);
-  const std::uint64_t task_count = count_committed_tasks();
-  get_cluster().run_for(500ms);
-  EXPECT_EQ(count_committed_tasks(), task_count);
   get_faults().crash_processes({&sender}, CloseMode::reset);
   EXPECT_EQ(finish_run(), RunStatus::finished);
-  EXPECT_GT(get_cluster().get_work_context().executed_task_count, get_settings().workload.count_tasks());
+  EXPECT_GT(count_branch("key_records_adopted"), 0);
+}
+
+TEST_P(KeyRules, R42UnacknowledgedRecordsKeepNoJoinerWaiting) {
+  get_settings().job.checkpoint_interval = 100ms;
+  start_closure(20s);
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::key_receipt; }, 1500ms);
+  get_cluster().run_for(500ms);
+  const Process& joiner = get_cluster().start_process({});
+  get_cluster().run_for(800ms);
+  EXPECT_GT(get_shards().get_committed_state(get_task_shard(joiner)).completed_tasks.count, 0);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(KeyRules, R42NoRoundEndsWhileRecordsAreInTransit) {
