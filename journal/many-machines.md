@@ -79,3 +79,18 @@ A member that stays for such a node would hold its allocation after every silent
 process cannot complete a handshake. But its kernel accepts data on the existing ones. So its neighbors keep those open, and write the
 result to them before they exit. That covers a pause of any length, but no partition. The node still waits for the join timeout when
 all contacts refuse, because a job with fixed ports can restart at those addresses.
+
+## Deep trees, closures and slow nodes (commits dfac245 and a0af672)
+
+About 177 core-hours. docs/performance.md has the figures of `deep_tree.toml` and `slow_nodes.toml`.
+
+- **T3L.** The simulator had predicted 84.7% after scaling, and three runs gave 83.9% to 85.0%. Waiting fell from 21% to 7.5%, but preemption rose from 3.8% to 6.1%, since a node now gets 80 steal
+  requests per second instead of 39. The rest of the gap to a bushy tree is split between those two. A file update reached the machines during the third run of 0.1.0, which lies between its other two.
+- **Reference traffic** went from 86.1% to 89.4% with batched reads: preemption fell from 12.5% to 8.0%, and waiting and publishing rose from 0.5% to 2.2%. A bushy tree without references reaches 96.5% on these
+  machines, so 95% needs nearly all of the remaining packets to go. An earlier series with 12 nodes and no client had given 88.2% to 88.6% for the old design, and 97.5% without reads on four eight-core
+  machines; on one host with the same wait per read, 93.0% to 96.5%. The static run's logs were collected 10 s before its end, so its figure comes from its timeline.
+- **A node behind 1 Mbit/s** was evicted as silent 37 times in 170 s. It rejoined every 3 to 4 s, because only a node that left as a straggler backed off.
+- **Closures** (dfac245, before partitions could split) ran at 0.28 M keys per second and core on 6 machines, and 0.23 M on 12. With 24 machines, 1.2 × 10^9 keys were unfinished after 60 s. The links carried
+  45 to 165 MB/s when all sent at once, and workers were 3% busy.
+- **Announced leaves lost shards.** The puzzle with 1.8 × 10^9 positions held 2.4 GB per node. Under a change every 10 s, twelve leavers missed their notice, and the two leaves of half of the nodes each restarted the run.
+- The statistics showed 85% of that closure's time as repeated work: a publication overwrote the time that a worker had been paused for its partitions.

@@ -11,6 +11,14 @@ namespace {
 constexpr std::memory_order relaxed = std::memory_order_relaxed;
 constexpr std::uint32_t max_shares_per_worker = 63;
 
+PauseCause find_pause_cause(const ChunkPool& pool) {
+  if (pool.get_solution_size() >= max_solution_backlog_size) {
+    return PauseCause::output_backlog;
+  }
+  return pool.get_key_record_size() >= max_key_record_backlog_size ? PauseCause::object_backlog
+                                                                   : PauseCause::none;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(std::uint32_t worker_count, Time start_time)
@@ -99,9 +107,7 @@ RecordBlocks Scheduler::take_key_records() {
 }
 
 void Scheduler::update_backlog() {
-  store_if_changed(requests_.is_backlog_full_,
-                   chunk_pool_.get_solution_size() >= max_solution_backlog_size ||
-                       chunk_pool_.get_key_record_size() >= max_key_record_backlog_size);
+  store_if_changed(requests_.pool_pause_cause_, find_pause_cause(chunk_pool_));
   store_if_changed(requests_.has_key_records_, chunk_pool_.get_key_record_size() > 0);
 }
 

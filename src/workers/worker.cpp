@@ -321,8 +321,9 @@ void Worker::publish_bag(NextStep next_step) {
   if (service_) {
     WorkStatistics& statistics = publication.statistics;
     publication.deferred_updates = service_->take_deferred_updates();
-    statistics.object_wait_worker_ns = std::min(service_->take_wait_ns(), statistics.busy_worker_ns);
-    statistics.busy_worker_ns -= statistics.object_wait_worker_ns;
+    const std::uint64_t wait_ns = std::min(service_->take_wait_ns(), statistics.busy_worker_ns);
+    statistics.object_wait_worker_ns += wait_ns;
+    statistics.busy_worker_ns -= wait_ns;
   }
 
   // The thread that gets the permit may preempt this one, which is no cost of the publication.

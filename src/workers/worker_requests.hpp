@@ -44,7 +44,8 @@ class WorkerRequests {
   [[nodiscard]] const std::atomic<bool>& get_halt_flag() const { return is_halted_; }
 
   [[nodiscard]] PauseCause get_pause_cause() const {
-    return is_backlog_full_.load(relaxed) ? PauseCause::output_backlog : pause_cause_.load(relaxed);
+    const PauseCause pool_cause = pool_pause_cause_.load(relaxed);
+    return pool_cause != PauseCause::none ? pool_cause : pause_cause_.load(relaxed);
   }
   void set_pause_cause(PauseCause cause) { pause_cause_.store(cause, relaxed); }
 
@@ -122,7 +123,7 @@ class WorkerRequests {
   std::atomic<std::uint32_t> surplus_count_ = 0;  ///< That of RunPermits, less the recent claims.
   std::atomic<WorkerClock::time_point> stall_time_ = WorkerClock::time_point::max();
   std::atomic<PauseCause> pause_cause_ = PauseCause::none;
-  std::atomic<bool> is_backlog_full_ = false;  ///< Of the solutions or key records in the chunk pool.
+  std::atomic<PauseCause> pool_pause_cause_ = PauseCause::none;  ///< A backlog in the chunk pool.
   std::atomic<bool> has_key_records_ = false;
   std::atomic<std::uint64_t> low_watermark_ = 0;
   std::atomic<std::uint32_t> used_thread_count_ = 0;  ///< No later element of `threads_` has had a bag.

@@ -150,6 +150,17 @@ def test_report_blames_scarce_tasks_on_waiting_and_not_on_joining(cluster):
     assert waiting > 50 > joining
 
 
+def test_pause_for_key_partitions_is_not_reported_as_repeated_work(cluster):
+    """Eight workers spawn keys faster than two partition servers insert and replicate them."""
+    cluster.program = "closure-benchmark"
+    cluster.start_launcher("--nodes", 2, "--workers", 4, 10_000_000).assert_exit_code(0)
+    statistics = cluster.wait_for_result()["statistics"]
+    assert statistics["object_wait_worker_seconds"] > 0
+    assert statistics["output_wait_worker_seconds"] == 0
+    page = read_report(cluster, "--job-dir", cluster.job_directory)
+    assert float(page.fields["repeated_work"].rstrip("%")) < 25
+
+
 def test_report_is_self_contained_and_keeps_text_as_text(cluster):
     text = write_report_with_markup(cluster).read_text()
     assert_text_stays_text(Page(text))
