@@ -135,7 +135,7 @@ void MembershipChecker::check_outcome(const View& view) const {
 
 void MembershipChecker::on_branch(const Process& process, std::string_view branch) {
   // A verdict at an eviction is checked then, since it is announced only after the next join.
-  if (branch == "saturation_explains_eviction") {
+  if (branch == "saturation_explains_eviction" || branch == "eviction_makes_straggler") {
     unannounced_stragglers_.insert(process.get_index());
   } else if (branch != "straggler_detected" || unannounced_stragglers_.erase(process.get_index()) > 0) {
     return;

@@ -57,6 +57,8 @@ struct JobSettings {
   /// How long an outage of a node, and a broken link, count when an endpoint of a broken link is chosen.
   [[nodiscard]] constexpr Duration get_outage_history_duration() const { return lease * 3; }
   [[nodiscard]] constexpr Duration get_link_history_duration() const { return lease * 30; }
+  /// A membership that an eviction ends sooner than this has mostly stalled its neighbors.
+  [[nodiscard]] constexpr Duration get_short_membership_duration() const { return lease * 5 / 2; }
   /// The range of the delay before a node that is evicted for a broken link joins again.
   [[nodiscard]] constexpr Duration get_min_rejoin_delay() const { return lease / 2; }
   [[nodiscard]] constexpr Duration get_max_rejoin_delay() const { return lease * 4; }

@@ -18,7 +18,7 @@ void JoinRelay::on_join_request(const Sender& sender, JoinRequest request) {
     messenger_.reply(sender, JoinValues{.phase_index = view.phase.index, .values = std::move(values)});
   } else if (view.has_ended() || view.find_process(request.process.nonce) != nullptr) {
     send_acceptance(sender.address);
-  } else {
+  } else if (!request.is_admitted) {
     track_joins({request.process});
     joins_.at(request.process.nonce).contact_source = sender.address;
     reporter_.relay_report({.joins = {std::move(request.process)}});

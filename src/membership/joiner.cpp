@@ -67,7 +67,8 @@ Time Joiner::poll() {
   return next_request_time_;
 }
 
-void Joiner::send_request(const Address& address) {
+void Joiner::send_request(const Address& address, bool is_admitted) {
+  request_.is_admitted = is_admitted;
   send_message(environment_, address, {.run_id = run_id_}, request_);
 }
 
@@ -121,8 +122,9 @@ void Joiner::on_message(const Address& source, BytesView message) {
                    Rejection{.cause = Rejection::Cause::joining, .nonce = request_.process.nonce});
     }
     if (now >= next_neighbor_request_time_) {
-      send_request(source);
-      next_neighbor_request_time_ = next_request_time_ = now + retry_interval;
+      send_request(source, true);
+      next_neighbor_request_time_ = now + retry_interval;
+      next_request_time_ = std::max(next_request_time_, next_neighbor_request_time_);
     }
   }
 }

@@ -50,7 +50,7 @@ class Joiner {
 
  private:
   void on_join_acceptance(JoinAcceptance acceptance);
-  void send_request(const Address& address);
+  void send_request(const Address& address, bool is_admitted = false);
 
   Environment& environment_;
   JoinRequest request_;

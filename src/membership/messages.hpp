@@ -21,6 +21,9 @@ struct JoinRequest {
   ProcessInfo process;
   std::set<ValueId> held_values;
   std::optional<std::uint64_t> first_phase_index;  ///< Of the first JoinValues that the process has received.
+  /// The process has had a message for a new id, and only asks for its view. The request then starts no join,
+  /// so it cannot admit the process again after an eviction.
+  bool is_admitted = false;
 };
 
 /// Answers the JoinRequest of a process that must download a large value first.

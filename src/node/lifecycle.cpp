@@ -17,6 +17,9 @@ constexpr Duration admission_timeout = std::chrono::seconds(1);
 constexpr Duration min_straggler_delay = std::chrono::minutes(1);
 constexpr Duration max_straggler_delay = std::chrono::minutes(16);
 
+/// Fewer could be unrelated faults.
+constexpr std::uint32_t max_short_membership_count = 3;
+
 constexpr Duration preferred_handover_time = std::chrono::seconds(5);
 
 constexpr const char* evacuation_cause = "every node has left";
@@ -105,6 +108,7 @@ void Node::Lifecycle::start_member(ViewPointer view) {
     member_->get_membership().get_detector().disable_first_contact_allowance();
   }
   environment_.log_event("joined", {});
+  join_time_ = get_time();
   if (std::exchange(must_report_straggler_, false) || get_time() < straggler_return_time_) {
     member_->declare_straggler(straggler_cause_);
   }
@@ -299,7 +303,7 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
   std::ranges::sample(addresses, std::back_inserter(contacts), rejoin_contact_count, random_);
 
   const StragglerDetector& straggler_detector = member.get_straggler_detector();
-  const std::optional<std::string> eviction_cause = straggler_detector.find_eviction_cause();
+  const std::optional<std::string> eviction_cause = find_eviction_cause(member);
   must_report_straggler_ = eviction_cause && !last_view_->is_straggler(last_id_);
   straggler_cause_ = straggler_detector.get_cause().value_or(eviction_cause.value_or(straggler_cause_));
   suspects_broken_link_ = !detector.has_recent_outage() && !member.is_straggler();
@@ -311,6 +315,20 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
   join_values_ = {values_.store->open_value(last_view_->phase.input)};
   member_.reset();
   start_joiner(std::move(contacts), delay);
+}
+
+/// Returns why the eviction that has just ended `member` makes this node a straggler, if it does. A link can
+/// be so slow that each membership ends before any measurement.
+std::optional<std::string> Node::Lifecycle::find_eviction_cause(MemberStack& member) {
+  const bool is_short =
+      get_time() - join_time_ < member.get_context().get_settings().get_short_membership_duration();
+  short_membership_count_ = is_short && !member.is_straggler() ? short_membership_count_ + 1 : 0;
+  if (short_membership_count_ >= max_short_membership_count &&
+      member.get_membership().get_detector().was_isolated(last_id_)) {
+    environment_.trace_branch("eviction_makes_straggler");
+    return "it was evicted soon after each of its latest joins";
+  }
+  return member.get_straggler_detector().find_eviction_cause();
 }
 
 Duration Node::Lifecycle::choose_rejoin_delay(MemberStack& member) {

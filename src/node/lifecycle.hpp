@@ -31,6 +31,7 @@ class Node::Lifecycle {
   Time poll_leave();
   [[nodiscard]] Time get_finish_deadline() const;
   void on_removed(MemberStack& member);
+  std::optional<std::string> find_eviction_cause(MemberStack& member);
   Duration choose_rejoin_delay(MemberStack& member);
   Duration choose_straggler_delay();
   void finish_run(ExitReason reason, std::string message);
@@ -54,6 +55,8 @@ class Node::Lifecycle {
   Time join_deadline_ = never;
   Time leave_start_time_ = never;
   Time linger_deadline_ = never;
+  Time join_time_{};
+  std::uint32_t short_membership_count_ = 0;  ///< Consecutive.
   Time last_fence_time_ = never;
   Duration rejoin_delay_{};
   /// Until `straggler_return_time_`, the node reports this as soon as it is a member. That happens if it

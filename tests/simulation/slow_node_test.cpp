@@ -23,6 +23,16 @@ class SlowNode : public Scenario {
     EXPECT_EQ(get_view().crash_count, 0);
   }
 
+  /// Returns the next join request, changed into one that starts a join.
+  Packet wait_for_join_request() {
+    Packet packet =
+        wait_for_packet([](const Packet& sent) { return sent.get_type() == MessageType::join_request; });
+    JoinRequest request = read_message<JoinRequest>(packet).value();
+    request.is_admitted = false;
+    packet.message = encode(read_header(packet), request);
+    return packet;
+  }
+
   void expect_fencing_count(std::uint32_t count) {
     EXPECT_EQ(finish_run(), RunStatus::finished);
     EXPECT_EQ(count_fencings(), count);
@@ -80,8 +90,7 @@ TEST_P(SlowNode, NodeWhoseSaturatedLinkGetsItEvictedIsListedAndStaysAway) {
 TEST_P(SlowNode, DelayedJoinRequestDoesNotEndTheBackoff) {
   start_run(5, 20s);
   Process& slow = get_cluster().start_process();
-  const Packet request =
-      wait_for_packet([](const Packet& packet) { return packet.get_type() == MessageType::join_request; });
+  const Packet request = wait_for_join_request();
   get_faults().throttle_workers({&slow}, 4s, 0.01);
   wait_until([&] { return slow.get_history().fencing_count == 1; });
   get_cluster().get_network().send_packet(request);
@@ -89,6 +98,41 @@ TEST_P(SlowNode, DelayedJoinRequestDoesNotEndTheBackoff) {
   EXPECT_EQ(slow.get_id(), NodeId::none);
   EXPECT_EQ(get_view().stragglers.size(), 1);
   expect_fencing_count(2);
+}
+
+TEST_P(SlowNode, RequestsThatALinkDelaysDoNotAdmitAStragglerAgainAndAgain) {
+  start_run(5, 50s);
+  Process& slow = get_cluster().start_process();
+  get_cluster().get_network().add_interceptor([&](Packet& packet) {
+    if (packet.source == slow.get_endpoint() && packet.get_type() == MessageType::join_request) {
+      packet.extra_delay = 600ms;
+    }
+  });
+  const Packet request = wait_for_join_request();
+  get_faults().throttle_workers({&slow}, 35s, 0.01);
+  wait_until([&] { return slow.get_history().fencing_count == 1; });
+  get_cluster().get_network().send_packet(request);
+  get_cluster().run_for(5s);
+  const NodeId last_id = get_view().last_node_id;
+  get_cluster().run_for(20s);
+  EXPECT_EQ(get_view().last_node_id, last_id);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(SlowNode, NodeThatIsEvictedSoonAfterEachJoinStaysAway) {
+  start_run(6, 50s);
+  Process& slow = *get_non_voters().front();
+  get_faults().block_packets({.matches =
+                                  [&](const Packet& packet) {
+                                    return packet.source == slow.get_endpoint() &&
+                                           packet.get_type() != MessageType::join_request;
+                                  }},
+                             {&slow}, 45s);
+  wait_until([&] { return slow.get_history().straggler_count > 0 && slow.get_id() == NodeId::none; }, 25s);
+  const NodeId last_id = get_view().last_node_id;
+  get_cluster().run_for(20s);
+  EXPECT_EQ(get_view().last_node_id, last_id);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(SlowNode, NodeThatIsCutOffDuringALinkTestReturnsAtOnce) {
