@@ -118,3 +118,16 @@ With two nodes there is no third link to compare with, and no way to tell which 
 
 Behind 10 Mbit/s, with table values of 10 kB, the second node now leaves like a fifth one does. A second node whose workers stay busy remains, even if it slows the first.
 
+
+## A link of 1 Mbit/s on real machines
+
+With one member at a time at 1 Mbit/s, there were 37 evictions in 170 s. The logs show two causes.
+
+- One node was admitted 17 times during its backoff of 60 s. A delayed join request admitted it, the first ping made it send another request and ended its delay, and the link delayed those in turn. A request that follows a ping
+  now only fetches the view and starts no join, and a ping no longer shortens the delay. Requests from before the verdict can still admit it once each.
+- Another node was evicted seven times, 1 to 4 s after each join, before any comparison could finish. Three such memberships in a row now count as the verdict, if no peer answered it for half a lease in the last one. That
+  condition keeps the endpoint of one broken link on its shorter backoff. Two in a row could, by estimate, be unrelated faults of a promise check.
+
+Each has a scenario. The run on real machines was not repeated.
+
+Seed 39 with `--large-results` (at f3d8202, **simulated**) has a false straggler while the coordinator stalls for up to 0.7 s at a time. It is not traced.
