@@ -1,6 +1,7 @@
 #include "keys/key_sender.hpp"
 
 #include "keys/record_queue.hpp"
+#include "topology/copy_order.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {
@@ -33,6 +34,7 @@ KeySender::KeySender(MemberContext& context, Messenger& messenger, FailureDetect
 void KeySender::on_view() {
   const View& view = context_.get_view();
   const Member& self = *view.find_member(context_.get_self());
+  is_paused_ = !find_rescue_nodes(view).empty();
   full_flight_bytes_ =
       std::clamp(view.members.size() * record_block_size, min_full_flight_bytes, max_full_flight_bytes);
   window_bytes_ =
@@ -109,6 +111,12 @@ void KeySender::poll(Report& report) {
   }
   if (stream_id_.routing_epoch == 0) {
     report.needs_key_pool = true;
+    return;
+  }
+  // R53: every flight crosses the links of the rescue copies, and each of those changes a primary, which
+  // repeats all flights.
+  if (is_paused_) {
+    context_.trace_branch("key_flights_paused");
     return;
   }
   while (is_flight_due()) {

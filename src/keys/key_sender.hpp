@@ -77,6 +77,7 @@ class KeySender {
   std::size_t full_flight_bytes_ = 0;
   std::size_t window_bytes_ = 1;
   Time partial_flight_time_{};  ///< The earliest start of a flight that is not full.
+  bool is_paused_ = false;
 };
 
 }  // namespace lifeline::detail

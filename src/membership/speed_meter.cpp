@@ -135,6 +135,10 @@ void SpeedMeter::start_cpu_test() {
 }
 
 void SpeedMeter::start_link_test(std::vector<NodeId> peers) {
+  if (are_link_tests_paused_) {
+    link_test_.reset();
+    return;
+  }
   if (!link_test_) {
     if (!peers.empty()) {
       link_test_ = send_echoes(std::move(peers), test_echo_bytes, take_reading());

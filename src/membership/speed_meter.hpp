@@ -46,6 +46,9 @@ class SpeedMeter {
   /// fail.
   void start_link_test(std::vector<NodeId> peers);
 
+  /// While `are_paused`, start_link_test() only ends a running test.
+  void pause_link_tests(bool are_paused) { are_link_tests_paused_ = are_paused; }
+
  private:
   struct Reading {
     Time time{};
@@ -75,6 +78,7 @@ class SpeedMeter {
   Reading sample_start_;
   std::optional<Echoes> small_echo_;
   std::optional<Echoes> link_test_;
+  bool are_link_tests_paused_ = false;
 };
 
 }  // namespace lifeline::detail

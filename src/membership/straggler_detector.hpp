@@ -36,6 +36,9 @@ class StragglerDetector {
 
   void poll();
 
+  /// R53: a rescue copy saturates links, and the tests that this causes would compete with it.
+  void pause_link_tests(bool are_paused) { meter_.pause_link_tests(are_paused); }
+
   /// Has a value, for good, once this node is a straggler.
   [[nodiscard]] const std::optional<std::string>& get_cause() const { return cause_; }
 

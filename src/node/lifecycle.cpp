@@ -5,6 +5,8 @@
 
 #include "objects/object_names.hpp"
 
+#include "topology/copy_order.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -256,6 +258,13 @@ Time Node::Lifecycle::poll_leave() {
   const Time handover_time = leave_start_time_ + options_.leave_timeout * 3 / 4;
   const Time end_time = leave_start_time_ + options_.leave_timeout * 19 / 20;
   const Time deadline = leave_start_time_ + options_.leave_timeout;
+  // R52: the staying replicas complete the remaining copies. An exit is detected at once, and a kill may not
+  // be.
+  if (now >= end_time && !view.are_all_leaving() && is_dispensable(view, member_->get_context().get_self())) {
+    environment_.trace_branch("left_before_last_copy");
+    finish_run(ExitReason::left, {});
+    return never;
+  }
   if (now >= deadline) {
     finish_run(ExitReason::leave_timeout, "the handover was incomplete at the leave timeout");
     return never;

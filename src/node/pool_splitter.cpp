@@ -47,7 +47,9 @@ void PoolSplitter::on_view() {
 void PoolSplitter::poll() {
   std::erase_if(due_shards_, [this](ShardId id) {
     Primary* primary = replication_.find_serving_primary(id);
-    if (primary == nullptr || primary->is_congested() || !primary->get_replica().get_machine().can_split()) {
+    // R53: the child would need a copy of its own.
+    if (primary == nullptr || primary->is_congested() || primary->is_throttled() ||
+        !primary->get_replica().get_machine().can_split()) {
       return false;
     }
     context_.trace_branch("shard_sealed");

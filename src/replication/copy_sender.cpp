@@ -28,7 +28,11 @@ void CopySender::read_piece() {
 
 void CopySender::poll(MemberContext& context, Messenger& messenger, std::size_t window_piece_count,
                       PollBudget& budget) {
-  while (capture_ && pieces_.size() < window_piece_count && byte_count_ < window_piece_count * piece_bytes &&
+  // The window opens gradually. The next notice of a reclaim may cancel this copy (R52), and a more urgent
+  // one would queue behind its pieces.
+  const std::size_t window_bytes =
+      std::min(window_piece_count * piece_bytes, piece_bytes + (acknowledged_byte_count_ / 4));
+  while (capture_ && pieces_.size() < window_piece_count && byte_count_ < window_bytes &&
          !budget.is_exhausted(context) && context.retry_unless_ready(capture_->is_ready())) {
     const std::size_t previous_byte_count = byte_count_;
     read_piece();
@@ -59,6 +63,7 @@ std::size_t CopySender::on_receipt(const MemberContext& context, const StreamRec
     pieces_.pop_front();
   }
   byte_count_ -= acknowledged_bytes;
+  acknowledged_byte_count_ += acknowledged_bytes;
   return acknowledged_bytes;
 }
 

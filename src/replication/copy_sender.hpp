@@ -33,6 +33,7 @@ class CopySender {
   std::shared_ptr<const HeldCapture> held_capture_;
   std::deque<CapturePiece> pieces_;  ///< Read and not acknowledged.
   std::size_t byte_count_ = 0;       ///< Of `pieces_`.
+  std::size_t acknowledged_byte_count_ = 0;
   SendWindow window_;
 };
 

@@ -9,6 +9,11 @@ constexpr std::size_t window_bytes = 8 * piece_bytes;
 constexpr std::size_t max_pending_operation_bytes = std::size_t{16} << 20U;
 constexpr Duration short_deferral_time = std::chrono::milliseconds(1);
 
+/// Equals 31 kB/s, so the dozen replicas of a pool on one node receive under 0.4 MB/s.
+constexpr Duration throttled_time_per_byte = std::chrono::microseconds(32);
+/// Requests within this time at that rate are not delayed.
+constexpr Duration throttled_burst_time = std::chrono::milliseconds(100);
+
 std::int64_t get_earned_credit(std::uint64_t acknowledged_bytes) {
   return static_cast<std::int64_t>(acknowledged_bytes / 2);
 }
@@ -107,7 +112,20 @@ void Primary::call_after_commit(std::function<void()> callback) {
   }
 }
 
+void Primary::count_request(std::size_t byte_count) {
+  request_bytes_ += byte_count + bytes_per_request;
+  if (is_throttled_) {
+    throttle_time_ = std::max(throttle_time_, context_.get_time()) +
+                     static_cast<Duration::rep>(byte_count) * throttled_time_per_byte;
+  }
+}
+
 bool Primary::is_congested() const {
+  if (is_throttled_ && throttle_time_ > context_.get_time() &&
+      !context_.is_due(throttle_time_ - throttled_burst_time)) {
+    context_.trace_branch("request_throttled");
+    return true;
+  }
   // has_finished() makes the end of the operations cause a poll.
   return replica_.get_split_state().is_sealed || callbacks_.size() >= max_callback_count ||
          (strand_ != nullptr && strand_->get_pending_bytes() >= max_pending_operation_bytes &&

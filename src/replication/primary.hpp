@@ -41,9 +41,13 @@ class Primary {
   /// its operations so far. Drops it if the term ends first.
   void call_after_commit(std::function<void()> callback);
 
-  /// Whether requests of other shards and nodes must be put off, because the shard is sealed, or too many
-  /// callbacks or operations are pending.
+  /// Whether requests of other shards and nodes must be put off, because the shard is sealed, too many
+  /// callbacks or operations are pending, or it is throttled and has exceeded its rate.
   [[nodiscard]] bool is_congested() const;
+
+  /// R53: a throttled shard shares a link with a rescue copy, and accepts requests only at a low byte rate.
+  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
+  [[nodiscard]] bool is_throttled() const { return is_throttled_; }
 
   /// Whether the machine has applied the entries that this replica received as a follower.
   [[nodiscard]] bool has_applied_earlier_terms() const { return has_finished(first_ticket_); }
@@ -67,7 +71,7 @@ class Primary {
   void poll(std::size_t copy_window_piece_count, PollBudget& copy_budget);
 
   /// Counts toward ShardConfig::request_bytes_per_second, as each appended entry does.
-  void count_request(std::size_t byte_count) { request_bytes_ += byte_count + bytes_per_request; }
+  void count_request(std::size_t byte_count);
   [[nodiscard]] std::uint64_t get_request_bytes() const { return request_bytes_; }
 
   void add_promotions(std::vector<Promotion>& promotions) const;
@@ -124,6 +128,8 @@ class Primary {
   std::deque<CommitCallback> callbacks_;
   std::uint64_t request_bytes_ = 0;
   bool is_serving_ = false;
+  bool is_throttled_ = false;
+  Time throttle_time_{};  ///< When the throttled requests so far would have ended at the permitted rate.
   Time sync_time_{};
   LogIndex last_effective_index_ = 0;  ///< Only acknowledgements follow.
   LogIndex released_index_ = 0;        ///< Entries up to here are sent as soon as a follower's window allows.

@@ -1,5 +1,7 @@
 #include "replication/replication.hpp"
 
+#include "topology/copy_order.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -34,6 +36,7 @@ void Replication::on_view() {
   });
   followers_.on_view();
   primaries_by_kind_ = {};
+  const std::set<NodeId> rescue_nodes = find_rescue_nodes(view);
   for (const ShardConfig& config : view.shards) {
     if (config.get_primary() != context_.get_self()) {
       continue;
@@ -42,8 +45,10 @@ void Replication::on_view() {
     if (shard.primary.get_config().version != config.version) {
       shard.primary.apply_config(config);
     }
-    shard.staying_replica_count = static_cast<std::size_t>(
-        std::ranges::count_if(config.replicas, [&](NodeId id) { return !view.find_member(id)->is_leaving; }));
+    shard.staying_replica_count = count_staying_replicas(view, config);
+    shard.primary.set_throttled(
+        config.kind != ShardKind::tasks &&
+        std::ranges::any_of(config.replicas, [&](NodeId id) { return rescue_nodes.contains(id); }));
     primaries_by_kind_.at(to_number(config.kind)).push_back(&shard.primary);
   }
 }

@@ -8,6 +8,7 @@
 #include <tuple>
 #include <unordered_map>
 
+#include "topology/copy_order.hpp"
 #include "topology/failure_domains.hpp"
 #include "topology/load_ranking.hpp"
 #include "topology/memory_usage.hpp"
@@ -496,8 +497,12 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
       if (!keeps_replicas) {
         hand_over_shard(shard, target, domains, requests.retained_leavers);
       }
-      list_surplus_backups_first(shard, target, domains);
     }
+  }
+  // A shard whose copies wait has kept its surplus replicas, and gets its learners from a later plan.
+  order_copies(view, replica_count, !keeps_replicas);
+  for (std::size_t index = 0; index < view.shards.size(); ++index) {
+    list_surplus_backups_first(view.shards[index], targets[index], domains);
   }
 }
 

@@ -10,10 +10,11 @@ namespace lifeline::detail {
 /// include the owner, in distinct failure domains. A set keeps its members unless one leaves, shares a domain
 /// needlessly or holds far more replicas than the mean. Missing members become learners, and surplus replicas
 /// are dropped once no learner remains. A task shard also replaces `requests.silent_nodes`, because a victim
-/// commits each transfer on all of its replicas.
+/// commits each transfer on all of its replicas. Large shards get their learners in the order of
+/// order_copies().
 ///
 /// While View::is_evacuating(), no replica is dropped and no primary changes. The same holds for the replicas
-/// and primaries of `requests.retained_leavers`.
+/// and primaries of `requests.retained_leavers`, except that another leaver may take over a rescue copy.
 ///
 /// A shard from id `first_new_shard` on is empty, so its whole target set is in sync at once. That set
 /// includes a member up to `requests.last_established_id`, so that a batch of faulty joiners cannot lose a

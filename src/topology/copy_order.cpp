@@ -1,0 +1,176 @@
+#include "topology/copy_order.hpp"
+
+#include <algorithm>
+#include <map>
+#include <span>
+#include <tuple>
+
+namespace lifeline::detail {
+namespace {
+
+/// The copy of a smaller shard takes about as long as the view that would order it.
+constexpr std::uint64_t min_ordered_bytes = std::uint64_t{1} << 20U;
+
+bool has_large_copy(const ShardConfig& shard) {
+  return !shard.learners.empty() && shard.memory_bytes >= min_ordered_bytes;
+}
+
+Epoch get_start_epoch(const ShardConfig& shard) {
+  return std::ranges::min(shard.learners, {}, &Learner::since).since;
+}
+
+/// Admits copies in order of their level: the number of staying replicas and learners that precede them.
+class CopyScheduler {
+ public:
+  explicit CopyScheduler(Epoch epoch) : epoch_(epoch) {}
+
+  /// Precedes all admissions, for each shard without a staying replica.
+  void add_demand(const ShardConfig& shard) {
+    for (const NodeId id : shard.replicas) {
+      links_[id].unrescued_bytes += shard.memory_bytes;
+    }
+  }
+
+  /// Leaves `shard` one learner, or none if each possible sender is busy with other rescue copies.
+  void admit_rescue_copy(ShardConfig& shard, bool may_change_primary) {
+    const bool is_pinned =
+        !may_change_primary || (shard.kind == ShardKind::tasks && shard.owner != NodeId::none);
+    const bool is_running = get_start_epoch(shard) < epoch_;
+    // A new copy prefers the sender that the other rescue copies need least.
+    const auto sender = std::ranges::min_element(
+        shard.replicas.begin(), is_pinned ? shard.replicas.begin() + 1 : shard.replicas.end(), {},
+        [&](NodeId id) {
+          return std::tuple(is_busy(id, shard), !is_running || id != shard.get_primary(),
+                            links_[id].rescue_bytes, links_[id].unrescued_bytes);
+        });
+    if (is_busy(*sender, shard)) {
+      shard.learners.clear();
+      return;
+    }
+    if (sender != shard.replicas.begin()) {
+      std::rotate(shard.replicas.begin(), sender, sender + 1);
+      for (Learner& learner : shard.learners) {
+        learner.since = epoch_;  // A new primary restarts its copies.
+      }
+    }
+    select_learner(shard, 0);
+    shard.learners.resize(1);
+    links_[shard.get_primary()].rescue_bytes += shard.memory_bytes;
+    reserve_links(shard, shard.learners.front(), 0);
+  }
+
+  /// Decides on one of the learners from `index` on. If its copy must wait, so do those of the others.
+  void admit_copy(ShardConfig& shard, std::size_t index, std::size_t level) {
+    select_learner(shard, index);
+    const Learner learner = shard.learners[index];
+    const std::size_t link_level = std::min(get_level(shard.get_primary()), get_level(learner.node));
+    // A cancellation discards the progress of a copy, which only a rescue copy justifies.
+    if (link_level == 0 || (link_level < level && learner.since == epoch_)) {
+      shard.learners.resize(index);
+    } else {
+      reserve_links(shard, learner, level);
+    }
+  }
+
+ private:
+  struct Link {
+    std::size_t level = SIZE_MAX;  ///< Of the most urgent copy that the node sends or receives.
+    std::uint64_t incoming_bytes = 0;
+    std::uint64_t rescue_bytes = 0;     ///< Of the rescue copies that the node sends.
+    std::uint64_t unrescued_bytes = 0;  ///< Of the node's replicas whose shards have no staying one.
+  };
+
+  std::size_t get_level(NodeId node) { return links_[node].level; }
+
+  /// A sender takes up to a quarter of its work at once. Many shards then need few views, and the last ones
+  /// go to the replica that is idle first.
+  bool is_busy(NodeId sender, const ShardConfig& shard) {
+    const Link& link = links_[sender];
+    return link.rescue_bytes > 0 && link.rescue_bytes + shard.memory_bytes > link.unrescued_bytes / 4;
+  }
+
+  /// Moves the best of the learners from `index` on to `index`: the oldest, or else the least busy.
+  void select_learner(ShardConfig& shard, std::size_t index) {
+    const std::span<Learner> learners = std::span(shard.learners).subspan(index);
+    std::swap(learners.front(), *std::ranges::min_element(learners, {}, [&](const Learner& learner) {
+                return std::tuple(learner.since, links_[learner.node].incoming_bytes,
+                                  learner.node != shard.owner, learner.node);
+              }));
+  }
+
+  void reserve_links(const ShardConfig& shard, const Learner& learner, std::size_t level) {
+    for (const NodeId node : {shard.get_primary(), learner.node}) {
+      links_[node].level = std::min(links_[node].level, level);
+    }
+    links_[learner.node].incoming_bytes += shard.memory_bytes;
+  }
+
+  Epoch epoch_;
+  std::map<NodeId, Link> links_;
+};
+
+}  // namespace
+
+std::size_t count_staying_replicas(const View& view, const ShardConfig& shard) {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(shard.replicas, [&](NodeId id) { return !view.find_member(id)->is_leaving; }));
+}
+
+bool is_dispensable(const View& view, NodeId leaver) {
+  return !view.is_voter(leaver) && std::ranges::all_of(view.shards, [&](const ShardConfig& shard) {
+    return !shard.has_replica(leaver) ||
+           (shard.get_primary() != leaver && count_staying_replicas(view, shard) > 0);
+  });
+}
+
+void order_copies(View& view, std::size_t replica_count, bool may_change_primaries) {
+  struct CopiedShard {
+    ShardConfig* shard;
+    std::size_t staying_count;
+    std::size_t admitted_count = 0;
+  };
+  std::vector<CopiedShard> shards;
+  for (ShardConfig& shard : view.shards) {
+    if (has_large_copy(shard)) {
+      shards.push_back({.shard = &shard, .staying_count = count_staying_replicas(view, shard)});
+    }
+  }
+  // Running copies come first, so that they keep their senders.
+  std::ranges::stable_sort(shards, {},
+                           [](const CopiedShard& entry) { return get_start_epoch(*entry.shard); });
+  CopyScheduler scheduler(view.epoch);
+  for (const CopiedShard& entry : shards) {
+    if (entry.staying_count == 0) {
+      scheduler.add_demand(*entry.shard);
+    }
+  }
+  // The last level has all copies that only move a replica.
+  for (std::size_t level = 0; level <= replica_count; ++level) {
+    for (auto& [shard, staying_count, admitted_count] : shards) {
+      for (; admitted_count < shard->learners.size() &&
+             std::min(staying_count + admitted_count, replica_count) == level;
+           ++admitted_count) {
+        if (level > 0) {
+          scheduler.admit_copy(*shard, admitted_count, level);
+        } else {
+          scheduler.admit_rescue_copy(*shard, may_change_primaries);
+        }
+      }
+    }
+  }
+  for (const CopiedShard& entry : shards) {
+    std::ranges::sort(entry.shard->learners, {}, &Learner::node);
+  }
+}
+
+std::set<NodeId> find_rescue_nodes(const View& view) {
+  std::set<NodeId> nodes;
+  for (const ShardConfig& shard : view.shards) {
+    if (has_large_copy(shard) && count_staying_replicas(view, shard) == 0) {
+      nodes.insert({shard.get_primary(), shard.learners.front().node});
+    }
+  }
+  return nodes;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <set>
+
+#include "membership/view.hpp"
+
+namespace lifeline::detail {
+
+/// R52: removes the learners of large shards whose copies must wait for more urgent ones on the same nodes.
+/// The fewer staying replicas precede a copy, the more urgent it is.
+///
+/// A *rescue copy* is the first copy of a large shard without a staying replica. A node sends few at a time,
+/// and they cancel the other large copies of both of their ends. If `may_change_primaries`, any idle replica
+/// becomes the primary to send one.
+void order_copies(View& view, std::size_t replica_count, bool may_change_primaries);
+
+/// Returns the senders and receivers of the rescue copies of `view`.
+std::set<NodeId> find_rescue_nodes(const View& view);
+
+std::size_t count_staying_replicas(const View& view, const ShardConfig& shard);
+
+/// Whether the exit of `leaver` only lowers redundancy: it has no vote and no primary, and each of its shards
+/// has a staying replica.
+bool is_dispensable(const View& view, NodeId leaver);
+
+}  // namespace lifeline::detail

@@ -1,0 +1,88 @@
+// The named scenarios of rules R52 and R53: leaves whose state exceeds what the links carry within a notice.
+#include <gmock/gmock.h>
+
+#include "objects/messages.hpp"
+#include "scenario.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+class HandoverOrder : public Scenario {
+ protected:
+  static constexpr std::uint32_t node_count = 8;
+  static constexpr std::uint32_t shard_count = 32;
+  static constexpr std::size_t value_size = std::size_t{64} << 10U;
+  static constexpr int value_count = 4096;
+
+  /// Each node holds 96 MiB of replicas, which is 17 s of its link's time.
+  void start_large_run() {
+    get_settings().workload.uses_objects = true;
+    get_settings().job.object_shard_count = shard_count;
+    start_run(node_count, 30s);
+    while (next_key_ < value_count) {
+      const CallPointer call = insert_value();
+      wait_until([&] { return call->is_done != 0; });
+    }
+    get_cluster().run_for(2s);
+    get_faults().limit_links(get_cluster().get_live_processes(), 12s, 6e6);
+  }
+
+  CallPointer insert_value() {
+    CallPointer call =
+        make_call(make_entry_key(make_address("table"), encode(next_key_++)),
+                  get_type_id<Register<std::int64_t>>(), Opcode::get_or_insert, Bytes(value_size, 'x'));
+    get_objects().get_client().submit_call(call);
+    return call;
+  }
+
+  /// Reclaims half of the nodes, among them all replicas of the first object shard.
+  ProcessList reclaim_half() {
+    std::vector<NodeId> nodes =
+        std::ranges::find(get_view().shards, ShardKind::objects, &ShardConfig::kind)->replicas;
+    for (const Member& member : get_view().members) {
+      if (nodes.size() < node_count / 2 && std::ranges::count(nodes, member.id) == 0) {
+        nodes.push_back(member.id);
+      }
+    }
+    ProcessList leavers = get_processes(nodes);
+    get_faults().reclaim_processes(leavers);
+    return leavers;
+  }
+
+  void expect_complete_handover(const ProcessList& leavers) {
+    for (const Process* leaver : leavers) {
+      EXPECT_EQ(leaver->get_history().exit.value_or(NodeExit{}).reason, ExitReason::left);
+    }
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+  }
+
+ private:
+  int next_key_ = 0;
+};
+
+TEST_P(HandoverOrder, R52ShardsWithoutAStayingReplicaAreCopiedFirst) {
+  start_large_run();
+  const ProcessList leavers = reclaim_half();
+  get_cluster().run_for(11s);
+  ASSERT_FALSE(get_view().has_ended());
+  EXPECT_GT(count_branch("left_before_last_copy"), 0);
+  expect_complete_handover(leavers);
+}
+
+TEST_P(HandoverOrder, R53WritesDoNotStarveTheFirstCopies) {
+  start_large_run();
+  const ProcessList leavers = reclaim_half();
+  for (int count = 0; count < 1100; ++count) {
+    insert_value();
+    get_cluster().run_for(10ms);
+  }
+  ASSERT_FALSE(get_view().has_ended());
+  EXPECT_GT(count_branch("request_throttled"), 0);
+  expect_complete_handover(leavers);
+}
+
+// One seed, because a run holds about 1 GB.
+INSTANTIATE_TEST_SUITE_P(Seeds, HandoverOrder, testing::Values(1));
+
+}  // namespace
+}  // namespace lifeline::detail::simulator
