@@ -30,6 +30,7 @@ def test_fenced_node_sees_no_entry_of_its_abandoned_task(cluster):
     assert (cluster.directory / "inserted").exists()
 
 
+@pytest.mark.sanitizer
 def test_count_is_exact_through_a_crash_and_a_leave(cluster):
     cluster.program = PROGRAM
     nodes = cluster.start_nodes(5, "--task-count", 4000, "--sleep-us", 2000)

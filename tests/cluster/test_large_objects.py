@@ -35,3 +35,10 @@ def test_shards_split_and_spread_when_the_job_grows(cluster):
     wait_until(lambda: workload.measure_imbalance() <= 1.25, "an even placement")
     workload.suspend_job()
     workload.resume_and_finish_job(2)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("name", ["histogram", "accumulators"])
+def test_objects_on_the_executor_are_exact_through_a_copy_and_a_restore(cluster, name):
+    """The executor applies every deferred update, and captures a shard that has a large accumulator."""
+    ObjectWorkload(cluster, ["--workload", name, "--keys", 40_000]).run_all_stages()

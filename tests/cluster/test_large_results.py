@@ -107,6 +107,17 @@ def test_large_result_is_exact_after_a_leave_and_a_crash(cluster, kind, item_cou
     assert len(cluster.list_evicted_nodes()) <= 1
 
 
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("kind", ["top-k", "witnesses"])
+def test_result_that_several_workers_combine_in_memory_is_exact(cluster, kind):
+    """Above 256 KiB, workers add to their node's partial sums, and the executor encodes and merges those."""
+    arguments = ["--item-count", 2**16, "--items-per-task", 2**9]
+    expected_result = select_result_kind(cluster, kind, *arguments)
+    options = ["--task-us", 50_000, "--sleep", "--checkpoint-interval-ms", 50]
+    cluster.start_nodes(2, *arguments, *options, worker_count=3)
+    cluster.assert_finished(expected_result)
+
+
 def test_array_result_and_tasks_that_exceed_the_stack_limit(cluster):
     arguments = ["--item-count", 4096, "--items-per-task", 512]
     expected_result = select_result_kind(cluster, "array", *arguments)

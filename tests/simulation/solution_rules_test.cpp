@@ -3,6 +3,7 @@
 #include "core/check.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
+#include "superseded_run.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -47,7 +48,7 @@ class SolutionRules : public Scenario {
       successor.get_cluster().start_process();
     }
     ASSERT_EQ(successor.finish_run(), RunStatus::finished);
-    get_cluster().run_for(200ms);
+    SupersededRun(get_simulation()).finish_run();
     successor.check_solution_file();
   }
 
@@ -71,6 +72,7 @@ TEST_P(SolutionRules, NodesWriteAtTheSameTime) {
 }
 
 TEST_P(SolutionRules, DeposedWritersRepeatTheBytesOfTheirSuccessors) {
+  get_settings().job.snapshot_interval = 500ms;
   start_run(5, 25s);
   for (Process* writer : ProcessList(get_cluster().get_live_processes())) {
     wait_until([&] { return get_files().count_open_writes() >= 3; });
