@@ -15,6 +15,10 @@ looked like a relaxation, the earlier form was run against the new code. Added t
 | `TaskRules.R7RetransmittedTransferTo...` | Duplicates were counted from before the leave, so one that the old primary ignored would pass. | **Weakened, restored.** They count from the change of the primary. |
 | `transport_test` | The fixture set `sentinel_count` to 0, unlike every node. | **Weakened, restored.** Only the two tests that need a peer without sentinels set it. |
 | `test_node_with_another_or_no_copy_is_refused` | The words `--table` and `differs` could occur anywhere in the output. | **Weakened, restored.** The output must have one of the two sentences that name the file. |
+| Five transport tests with messages of 5 to 64 MB | The fixture sent every large read and write to a bulk thread, which a node does only above 200 MB/s. | **Weakened, restored.** `LargeDelivery` and `FullWindow` run with and without bulk threads. |
+| `SolutionRules.R26LateWrite...`, `R26TakeoverThatIgnoresIntentsIsCaught` | The superseded run continued for 200 ms, not until it is fenced or 5 s have passed. | **Weakened, restored.** The earlier form passes. |
+| `SolutionRules.DeposedWriter...` | Pauses every writer in turn, but took no periodic snapshots any more. | **Weakened, restored.** It takes one every 500 ms again. |
+| Liveness checker, placement after a deletion or a change of a pool | A deleted shard, the creation of the key pool, and a new size or request rate of a pool shard restart the deadline of 2 s, also with unlimited memory. | **Looser, kept.** Placement now depends on these. Without the exemption for pools, 3 of 2,000 seeds fail; without that for deletions, none of them does, but seed 2943 did (simulated). A move alone still restarts nothing: a size is reported only after a large change, and a move resets the shard's rate meter. |
 
 ## Obsolete with their mechanism
 
@@ -31,6 +35,9 @@ looked like a relaxation, the earlier form was run against the new code. Added t
 | `TaskRules.R8LeaveAndCrashDoNotWaitForLongTasks`; the checker's deadline for a leaver | The exit may take 5 s, not 200 ms; the deadline grows by the longest task, up to half the notice | A leaver now finishes its running tasks, by design. The handover of everything else keeps the 200 ms in that scenario, but random seeds bound only the exit. |
 | `GlobalRefs.RecordKeeps...IgnoresNan`; `Results.PrintAsValidJson` | NaN is refused; moved to `json_test.cpp` and `numbers_test.cpp` | The old expectations were the faults. |
 | `LatestRunIsFoundByNumber`, `DamagedFilesCountAsAbsent...`, `FallsBackFromADamagedSnapshot...`, `test_start_from_the_root_tasks_is_distinguishable` | Stray runs are ignored, and damage stops the job | Stricter (R25). A shard of another snapshot is now found by its loader, which the test asserts. |
+| `TaskMachine.ShardHasSolutionsUntilTheRootHasWrittenThem`; the solution counters in `RestoresEveryKind...` | The root shard holds no lines any more | `R33ShardKeepsSolutions...` also requires a receipt of the current run. The upgrade still keeps all 4 bytes. |
+| `Tls.UnrelatedErrorOfTheThreadDoesNotFailAPartialRecord` | Tests a handshake | Only the handshake reads OpenSSL's error queue. `RecordsMayArriveInPiecesOfAnySize` tests partial records. |
+| `SpeculationRules.R39RollbackDiscardsTheProvisionalBound` | The bound precedes the steal | A bound from a speculative chunk no longer spreads, which `R38ProvisionalBoundSpreadsOnlyAfterTheDelivery` asserts. The limits of 50 ms and 3 s are unchanged. |
 
 ## As strict
 
@@ -50,3 +57,15 @@ looked like a relaxation, the earlier form was run against the new code. Added t
 | `ObjectStore.HashesAreStable` | Two ids moved to `type_id_test.cpp` | As strict: the same numbers. |
 | Checksums in test searches; `object_history.hpp` | `WrappingSum`; `read_uncommitted` and raw updates | As strict: the same values and histories. |
 | Tests that damage a snapshot; the fuzz properties | File names and types of format 2 | As strict. |
+| `skeletons_test.cpp` | Typed tests, for children and for moves | As strict: each keeps its assertions and its earlier space. |
+| `search_driver.hpp` | Splits every bag, also one of a single task, and drops an empty share | Stricter. The earlier form did not assert that a share has tasks, and `StateWithOnlyLeavesCanBeSplitAfterEveryTask` does. |
+| `TableEntriesStayUntilTheTableIsDestroyed` | A round ends between `destroy` and the next read | As strict. Only set-up code may destroy, so no task of the same round can follow. `test_caches.py` checks remembered entries across real rounds. |
+| `Tls.ModifiedRecordIsRejected`, `RecordIsEncrypted...`; `MessagesOfOneTurnShareARecord` | The new record format | Stricter: every byte is modified, and a reflection is refused. The size on the wire is still exact. |
+| `solution_file_test.cpp` | Opens and writes separately; the saved file has a range without a receipt | Stricter. The schedules of overlapping writers keep their counts. |
+| `chunk_ledger_test.cpp`, `conservation_test.cpp` | Now `chunk_pool_test.cpp`; a withdrawal returns the chunks | As strict. The bytes of a withdrawn chunk must also equal the committed ones. |
+| `SlowNode.NodeWhoseSaturatedLink...` lets pings pass; `ObjectRules` accepts the reader as a learner; `Retirement.ResultMoveStartsAgain...` waits for the new primary | Only the set-up differs | As strict: the assertions and limits are unchanged. The earlier forms of the first two pass as well. |
+| `SlowNode.LargeAnswerToARepeatedRequest...` | Counts only answers equal to the first | As strict. The case with a loss shows that a repeated answer has the same bytes. |
+| Checker `false straggler` | Checks a verdict of saturation when it is made, not when it is announced | As strict: each verdict is checked once. Only the scenario that sets `copy_time` is exempt. |
+| Checker `conservation` | Adds the tasks of stored keys; the child of a split may be ahead of a sender that has not forked | As strict for every shard that is no such child. |
+| Random simulation, keys and executors | One seed in five spawns half of its tasks by key; jobs are delayed; pools split | The limits and the seed count are unchanged. Keyed tasks use no objects and emit no solutions. |
+| `test_quiet_nodes_replace_a_stray_result_file`, `test_joiner_behind_a_slow_link_leaves`, the promise check, `test_archives_define_no_symbol...` | More cases and assertions | Stricter. |

@@ -54,8 +54,8 @@ class LivenessChecker final : public Observer {
   std::vector<Member> members_;
   std::map<ShardId, std::uint64_t> shard_sizes_;
   std::map<ShardId, Time> retirement_times_;  ///< Plus the time for which the deletion had to wait.
-  /// The run loads a snapshot, or its leavers or workers wait for one.
   bool has_key_pool_ = false;
+  /// The run loads a snapshot, or its leavers or workers wait for one.
   bool is_waiting_for_disk_ = false;
   bool lacks_memory_ = false;  ///< A restore waits for more nodes.
   Time disk_wait_end_time_{};

@@ -22,3 +22,6 @@ lifeline_add_layer(runtime
     timeline_recorder.cpp
     tool_server.cpp
   DEPENDS lifeline_client)
+if(LIFELINE_SANITIZERS)
+  set_source_files_properties(run_session.cpp PROPERTIES COMPILE_DEFINITIONS LIFELINE_HAS_SANITIZER)
+endif()

@@ -21,6 +21,15 @@ constexpr Duration close_timeout = std::chrono::milliseconds(250);
 /// For the copies of a large result that tools have asked for: 10 MB/s.
 constexpr Duration close_timeout_per_result_byte = std::chrono::nanoseconds(100);
 
+/// A program with a sanitizer never reaches the default rate, so its bulk threads would go unchecked.
+double choose_min_bulk_rate() {
+#ifdef LIFELINE_HAS_SANITIZER
+  return 100e3;
+#else
+  return TransportOptions().min_bulk_bytes_per_second;
+#endif
+}
+
 /// A bulk thread encrypts 1 to 2 GB/s, and one worker seldom sends and receives over a quarter of that.
 std::size_t choose_bulk_thread_count() {
   constexpr std::size_t max_thread_count = 8;
@@ -55,7 +64,8 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
       transport_(loop_.get_io_context(),
                  {.token = options_.token,
                   .stall_timeout = context.get_settings().job.get_connection_stall_timeout(),
-                  .bulk_thread_count = choose_bulk_thread_count()},
+                  .bulk_thread_count = choose_bulk_thread_count(),
+                  .min_bulk_bytes_per_second = choose_min_bulk_rate()},
                  make_transport_callbacks()),
       address_(
           start_listening(transport_, context.get_settings(), options_.contacts, options_.previous_address)),

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using Delivery = LoopbackTest;
+using LargeDelivery = WithBulkThreadCount<Delivery>;
+INSTANTIATE_TEST_SUITE_P(BulkThreads, LargeDelivery, testing::Values(0, 2));
 
 TEST_F(Delivery, OneConnectionServesBothDirections) {
   TestProcess& first = add_node();
@@ -23,7 +25,7 @@ TEST_F(Delivery, OneConnectionServesBothDirections) {
   EXPECT_EQ(second.get_counters().received_bytes, first.get_counters().sent_bytes);
 }
 
-TEST_F(Delivery, PreservesMessagesOfEverySize) {
+TEST_P(LargeDelivery, PreservesMessagesOfEverySize) {
   TestProcess& sender = add_node();
   TestProcess& receiver = add_node();
   constexpr std::size_t largest_unfragmented = max_record_size - frame_header_size;
@@ -79,7 +81,7 @@ TEST_F(Delivery, ClientsGetDistinctAddressesAndTheirOwnReplies) {
   EXPECT_THAT(second.failures, ElementsAre("lost " + node.address));
 }
 
-TEST_F(Delivery, ControlOvertakesALargeDataMessage) {
+TEST_P(LargeDelivery, ControlOvertakesALargeDataMessage) {
   TestProcess& sender = add_node();
   TestProcess& receiver = add_node();
   ASSERT_TRUE(deliver_message(sender, receiver));
@@ -141,7 +143,7 @@ TEST_F(Delivery, IdleClientStaysConnected) {
   EXPECT_TRUE(deliver_message(node, client));
 }
 
-TEST_F(Delivery, CloseDeliversTheQueueAndLeavesNoWork) {
+TEST_P(LargeDelivery, CloseDeliversTheQueueAndLeavesNoWork) {
   TestProcess& sender = add_node();
   TestProcess& receiver = add_node();
   sender.transport->send(receiver.address, make_pattern(5'000'000), Lane::data);

@@ -23,6 +23,9 @@ class Failure : public LoopbackTest {
   }
 };
 
+using FullWindow = WithBulkThreadCount<Failure>;
+INSTANTIATE_TEST_SUITE_P(BulkThreads, FullWindow, testing::Values(0, 2));
+
 TEST_F(Failure, ListenNamesTheAddressThatItCannotUse) {
   const TestProcess& node = add_node();
   EXPECT_THAT([&] { add_node(node.address); },
@@ -155,7 +158,7 @@ TEST_F(Failure, HandshakeWithAPausedPeerTimesOut) {
   EXPECT_EQ(wait_for_failure(node), "unreachable " + paused.address);
 }
 
-TEST_F(Failure, PausedReceiverWithAFullWindowIsNotAStall) {
+TEST_P(FullWindow, PausedReceiverWithAFullWindowIsNotAStall) {
   options_.stall_timeout = 500ms;
   TestProcess& sender = add_node();
   TestProcess& receiver = add_node();
@@ -169,7 +172,7 @@ TEST_F(Failure, PausedReceiverWithAFullWindowIsNotAStall) {
   EXPECT_THAT(sender.failures, IsEmpty());
 }
 
-TEST_F(Failure, PeerThatNeverReadsIsReleased) {
+TEST_P(FullWindow, PeerThatNeverReadsIsReleased) {
   TestProcess& receiver = add_node();
   options_.idle_timeout = 50ms;
   options_.handshake_timeout = 1s;

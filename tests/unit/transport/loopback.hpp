@@ -69,6 +69,13 @@ class LoopbackTest : public testing::Test {
   std::list<asio::ip::tcp::socket> raw_sockets_;
 };
 
+/// For large messages, which take another path with bulk threads. The parameter is their count.
+template <typename Fixture>
+class WithBulkThreadCount : public Fixture, public testing::WithParamInterface<std::size_t> {
+ protected:
+  WithBulkThreadCount() { this->options_.bulk_thread_count = this->GetParam(); }
+};
+
 Address get_address(const asio::ip::tcp::endpoint& endpoint);
 
 /// Returns `size` bytes that depend on their position.
