@@ -25,6 +25,10 @@ void SupersededRun::advance_time(Duration duration) {
   // A real writer that has lost its file fails the run, which ends nothing else.
   const bool is_fenced =
       cluster.run_until([&] { return files.has_fenced_run(cluster.get_run_number()); }, duration);
+  if (is_fenced) {
+    constexpr Duration max_write_duration = 200ms;
+    cluster.run_for(max_write_duration);  // The writes that other nodes have begun still reach the file.
+  }
   remaining_time_ = is_fenced ? 0s : remaining_time_ - duration;
 }
 

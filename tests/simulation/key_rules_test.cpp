@@ -3,6 +3,7 @@
 
 #include "core/check.hpp"
 #include "keys/key_routing.hpp"
+#include "lifeline/detail/record_buffer.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
 
@@ -114,6 +115,36 @@ TEST_P(KeyRules, R42RecordsOfCommittedTasksSurviveTheirSender) {
   get_faults().crash_processes({&sender}, CloseMode::reset);
   EXPECT_EQ(finish_run(), RunStatus::finished);
   EXPECT_GT(count_branch("key_records_adopted"), 0);
+}
+
+TEST_P(KeyRules, R42ATaskWhoseRecordsAreTooLargeToKeepIsRepeated) {
+  get_settings().job.checkpoint_interval = 100ms;
+  start_closure();
+  Process& sender = get_other_node();
+  const auto is_record_of_sender = [source = sender.get_endpoint()](const Packet& packet) {
+    return packet.source == source && packet.get_type() == MessageType::key_data;
+  };
+  block_packets(is_record_of_sender, 1s);
+  auto& intercept_records = get_cluster().get_work_context().intercept_key_records;
+  intercept_records = [](RecordBlocks& blocks) {
+    if (!blocks.empty()) {
+      RecordBuffer buffer;
+      buffer.add_record(std::uint64_t{0}, make_key_cost(INT_MAX), Bytes(1'100'000, '\0'));  // Dominated.
+      std::ranges::move(buffer.take_blocks(), std::back_inserter(blocks));
+    }
+  };
+  const auto count_committed_tasks = [&] {
+    return get_shards().get_committed_state(get_task_shard(sender)).completed_tasks.count;
+  };
+  wait_for_packet(is_record_of_sender);
+  intercept_records = {};
+  get_cluster().run_for(20ms);
+  const std::uint64_t task_count = count_committed_tasks();
+  get_cluster().run_for(500ms);
+  EXPECT_EQ(count_committed_tasks(), task_count);
+  get_faults().crash_processes({&sender}, CloseMode::reset);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_GT(get_cluster().get_work_context().executed_task_count, get_settings().workload.count_tasks());
 }
 
 TEST_P(KeyRules, R42UnacknowledgedRecordsKeepNoJoinerWaiting) {
