@@ -16,7 +16,8 @@ looked like a relaxation, the earlier form was run against the new code. Added t
 | `transport_test` | The fixture set `sentinel_count` to 0, unlike every node. | **Weakened, restored.** Only the two tests that need a peer without sentinels set it. |
 | `test_node_with_another_or_no_copy_is_refused` | The words `--table` and `differs` could occur anywhere in the output. | **Weakened, restored.** The output must have one of the two sentences that name the file. |
 | Five transport tests with messages of 5 to 64 MB | The fixture sent every large read and write to a bulk thread, which a node does only above 200 MB/s. | **Weakened, restored.** `LargeDelivery` and `FullWindow` run with and without bulk threads. |
-| `SolutionRules.R26LateWrite...`, `R26TakeoverThatIgnoresIntentsIsCaught` | The superseded run continued for 200 ms, not until it is fenced or 5 s have passed. | **Weakened, restored.** The earlier form passes. |
+| `SupersededRun`, in random seeds and `SolutionRules.R26...` | None, but every node now writes. The scenarios alone changed to a fixed 200 ms. | **Weakened, restored.** The run stopped at its first fenced operation, often before another node's late write arrived: a takeover that ignores intents went unnoticed in 11 of 24 seeds (simulated). Open writes now finish, all 24 catch it, and the scenarios use `SupersededRun` again. |
+| `KeyRules.R42ATaskWhoseRecordsAreLostIsRepeated` | Replaced by two scenarios in which the shard keeps the records | **Weakened, restored.** Above 1 MiB a checkpoint still waits, and no R42 scenario failed without that wait. `R42ATaskWhoseRecordsAreTooLargeToKeepIsRepeated` has the old assertions, and fails without it. |
 | `SolutionRules.DeposedWriter...` | Pauses every writer in turn, but took no periodic snapshots any more. | **Weakened, restored.** It takes one every 500 ms again. |
 | Liveness checker, placement after a deletion or a change of a pool | A deleted shard, the creation of the key pool, and a new size or request rate of a pool shard restart the deadline of 2 s, also with unlimited memory. | **Looser, kept.** Placement now depends on these. Without the exemption for pools, 3 of 2,000 seeds fail; without that for deletions, none of them does, but seed 2943 did (simulated). A move alone still restarts nothing: a size is reported only after a large change, and a move resets the shard's rate meter. |
 
@@ -69,3 +70,4 @@ looked like a relaxation, the earlier form was run against the new code. Added t
 | Checker `conservation` | Adds the tasks of stored keys; the child of a split may be ahead of a sender that has not forked | As strict for every shard that is no such child. |
 | Random simulation, keys and executors | One seed in five spawns half of its tasks by key; jobs are delayed; pools split | The limits and the seed count are unchanged. Keyed tasks use no objects and emit no solutions. |
 | `test_quiet_nodes_replace_a_stray_result_file`, `test_joiner_behind_a_slow_link_leaves`, the promise check, `test_archives_define_no_symbol...` | More cases and assertions | Stricter. |
+| `SlowNode.DelayedJoinRequestDoesNotEndTheBackoff` | The repeated request is changed into one that starts a join | As strict: the assertions are unchanged. |
