@@ -88,7 +88,8 @@ std::optional<RecordBlocks> KeySender::list_unacknowledged_records(Ticket after,
   std::size_t byte_count = 0;
   Ticket ticket = acknowledged_count_;
   const auto select_block = [&](const RecordBlock& block) {
-    if (++ticket > after && ticket <= last) {
+    ++ticket;
+    if (ticket > after && ticket <= last) {
       byte_count += block.bytes.size();
       selected_blocks.push_back(block);
     }
