@@ -479,3 +479,67 @@ Not tested: a crash that takes billions of descendants, gigabytes of state, slow
 On 18a556a, `test_rejecting_firewall_is_no_crash[True]` failed once, at a load average of 13; it had passed in the earlier runs of the suite. One of five
 nodes answered with TCP resets for 1 s. It was evicted with the cause "its process has exited", although it was alive, and joined again 10 ms later.
 refused-connections.md has the cause and the fix.
+
+## The check of speculative steals, keys and pools (2027-01-08)
+
+Made by a model that wrote none of the code, on 3c7f072 (A), f3d8202 (B), 4f25617 (C), 3a029c0 (D), a0467cc (E) and ce76bf4 (F), which has the final protocol. The host's 32 cores were shared with builds and
+tests, at load averages of 30 to 170, so **no timing here is from an idle machine**. Most builds had a temporary patch that logged the names of `trace_branch`, to show which paths the faults reached.
+
+### Findings
+
+| | Fault | Reproduction | Cause | State at F |
+|---|---|---|---|---|
+| 1 | **Promise 1: solutions were lost**, in up to 16 of 100 rounds, also without a restart. | On A, seeds 9071 to 9074 and 9076. Each task proposes to a record of its own and prunes with a tolerance; nodes join, pause and crash. | A thief's provisional bound pruned the repeated tasks of a crashed victim (speculative-steals.md). The simulator had found it shortly before. | Fixed by f2d3ece. All five seeds pass on B, four were repeated on D, and 9071 on E and F. |
+| 2 | Promise 5: 82.6% efficiency on 24 nodes. | B, seed 9102 below. | Probably the checkpoints that waited for the key partitions of a silent node. | Gone since ac9dd56: 87.4% on C, and 91.9% on D and E. |
+| 3 | Promise 4: a node that was paused for 4.9 s was not evicted. Clients waited for up to 5.8 s, and four leaves took 8 s. | C, seed 9102. It did not occur with that seed on B, D or E. | **Inferred:** CPU starvation. Views took up to 0.9 s each, from 6 s before the pause. A concurrent job of f29c8e5 slowed a hundredfold in the same 15 s, but it had the same seed. The job needs 3 cores, and its nodes share one autogroup. | Not traced, like finding 7 above |
+| 4 | Promise 5: 84.5% on 8 nodes, with some node silent for 56% of the time. | D, seed 9103. | The silent nodes' own time; the others had 92.7%. | Open, and within the limit that guarantees.md states |
+| 5 | The resource check: a node's memory grew by 4.3 MiB in 50 s, against a limit of 4. | E, seed 9104. | **Not traced.** The workload now stores keys. In a record of 174 s, the two long-lived nodes ended at the same size, 20.5 and 20.7 MiB, and were flat in the last quarter. | Open; needs a soak |
+
+The first 43 records, all on A, missed finding 1, although they had bounds with the witness in the result, and hundreds of rollbacks of thieves. They pruned without a tolerance and had 32 records, so a tie survived and few
+tasks proposed. `promise_search.cpp` has one such task in thousands. With one in every task, each run of a minute failed.
+
+### Records of `tools/promises`
+
+Promises 1 to 3 held in all of them, and promise 4 except in finding 3. No joiner needed more than 1.9 s.
+
+| Commit, seed | Nodes | Silent | Efficiency | Client operations | Failed |
+|---|---|---|---|---|---|
+| B, 9101 | 8 | 21% | 89.1% | 19,301 | None |
+| B, 9102 | 24 | 50% | **82.6%** | 21,340 | Finding 2 |
+| C, 9102 | 24 | 44% | 87.4% | 18,180 | Finding 3 |
+| D, 9102 | 24 | 52% | 91.9% | 20,420 | None |
+| D, 9103 | 8 | 56% | **84.5%** | 22,350 | Finding 4 |
+| D, 9101 | 8 | 23% | 92.7% | 17,658 | None |
+| E, 9102 | 24 | 53% | 91.9% | 22,484 | None |
+| E, 9104 | 8 | 38% | 88.4% | 22,820 | Finding 5 |
+| E, 9105 | 8, one worker each | 51% | 92.7% | 77,732 | None |
+
+### Records of further programs
+
+Python programs recomputed each round and each solution line. Those of the first three rows also rejected the result of a changed problem, except that of the knapsack, whose optimum stayed the same.
+
+| Program | What it combines |
+|---|---|
+| A graph | Skewed trees, `spawn_unique` and `spawn_if_better` with short and long keys, `Cache`, bounds, claims, accumulators, `emit`, a `DenseHistogram` of up to 4 million bins, a large `TopK`, and tables that set-up code destroys. Tasks read the clients' counters, and each read is checked against the acknowledged increments. |
+| A closure | Up to 16 million keys of 8 bytes in a round |
+| Move spaces | An enumeration with and without `get_key`, and a knapsack with `get_cost` |
+| One record for each task | Also priorities, blocking updates, keyed tasks of 80 MB, keys of 24 MB, and 1.5 million spawns from one task |
+| The second program of the previous check | Large rounds and results, faults just before `result.json`, and jobs that 0.1.0 suspended |
+
+The faults were those of the previous check, plus partitions, links of 200 Mbit/s, crashes during a doubling of the node count, and crashes, leaves and suspensions while another node was paused. Jobs had up to 90 nodes.
+
+| Commit | Records | Wrong | Starts | Kills | Notices | Pauses | Partitions | Runs | Client operations |
+|---|---|---|---|---|---|---|---|---|---|
+| A | 52 | **5** | 5,324 | 1,808 | 2,172 | 427 | 49 | 349 | 90,227 |
+| B | 17 | 0 | 1,967 | 637 | 949 | 236 | 32 | 109 | 17,453 |
+| D | 32 | 0 | 3,218 | 1,207 | 1,140 | 425 | 64 | 235 | 50,237 |
+| E | 15 | 0 | 1,230 | 303 | 585 | 138 | 10 | 64 | 34,438 |
+| F | 9 | 0 | 860 | 226 | 441 | 94 | 13 | 47 | 21,192 |
+
+At least 1,541 processes asked for a rollback (R39), 1,201 split a shard, 101 copied an outbox for a child (R49), and 420 adopted kept key records (R42). One driver reported exit code 75 as a fault (B, 9084): it
+started the replacements after a shortened leave timeout, so the suspension was right, as was the result. The longest time from the last task to `result.json` was 3.3 s, except for 9.0 s after four of six nodes were killed.
+
+When all nodes left on slow storage, the final snapshot was saved in 11 of 11 runs on A, D and E, with 3 to 16 nodes. Clients were answered for at most 0.11 s after the notice. Nine jobs of the released solvers and examples
+that 0.1.0 had suspended or lost were resumed by A, and seven by D, each with the sequential answer.
+
+Not tested: gigabytes of state or results, a burst of 200 joiners, `Decision`, keyed spawns from a `Bag`, nodes with `--seed`, several machines, and a soak.
