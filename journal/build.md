@@ -33,3 +33,16 @@ is now the order of `src/CMakeLists.txt`.
 ASan reported a handler allocated by `new` and released by `free`. Asio 1.22 tests a libstdc++ macro for
 `aligned_alloc` before including any standard header, so the result depends on each file's include order.
 `ASIO_DISABLE_STD_ALIGNED_ALLOC` makes all files agree.
+
+## Compile time
+
+With 509 translation units, CI nears its 20 minutes. A typical file of a layer takes 8 to 17 s, half of which is parsing and instantiation.
+
+| Option, on three files | CPU seconds | Verdict |
+|---|---|---|
+| Unchanged | 11.8, 15.4, 7.9 | |
+| A precompiled header of the standard library and fmt | 11.3, 15.2, 8.8 | No gain |
+| fmt as a compiled library | 8.4, 13.3, 8.1 | Not built: under its private name it needs explicit instantiations, which differ between versions of fmt. |
+| Both | 6.9, 8.8, 6.0 | The next step if CI exceeds its limit |
+
+The simulation tests took over 10 minutes under TSan on a loaded host, where one neared its timeout. A simulation has one thread, so they now run only under ASan and in the release build.

@@ -94,3 +94,12 @@ About 177 core-hours. docs/performance.md has the figures of `deep_tree.toml` an
   45 to 165 MB/s when all sent at once, and workers were 3% busy.
 - **Announced leaves lost shards.** The puzzle with 1.8 × 10^9 positions held 2.4 GB per node. Under a change every 10 s, twelve leavers missed their notice, and the two leaves of half of the nodes each restarted the run.
 - The statistics showed 85% of that closure's time as repeated work: a publication overwrote the time that a worker had been paused for its partitions.
+
+### After the fixes (commit ce76bf4)
+
+About 43 core-hours.
+
+- With the copy order of handover-order.md, both puzzle runs ended exactly in their first run. Leavers still use their whole notice, and 20 of 82 were killed at its end, although they should exit at 95% of it.
+  Progress nearly stops for 15 to 30 s after the largest leave. Joiners waited up to 3.6 s. In the run with a change every 10 s, the founder was evicted as silent 3 s after the start. None of these is traced.
+- 6 × 10^8 keys on 12 machines did not finish within that run's limit of 60 s. It had taken 55 s at dfac245.
+- The slow links caused 17 evictions instead of 37, all of the slow nodes. The efficiency did not change, since the slow node's own cores are most of the loss.
