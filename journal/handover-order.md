@@ -49,3 +49,7 @@ echoes and windows do not shrink with the scenario, so at 50 MB/s that delay sho
 - A running copy keeps its sender, even if another replica is idle and a waiting shard has no other. That cost one round of three in the first seed.
 - One shard has one sender, so a shard above the link rate times the notice is lost.
 - Second and third copies are not protected from application traffic, and a shard commits at most half of its copy's rate meanwhile.
+
+## The early exit needs a large copy
+
+`test_missed_leave_deadline_is_a_crash` failed: a leaver whose backups were paused exited with code 0, because silent replicas counted as staying. The early exit now applies only while a large copy of one of its shards is in progress.

@@ -389,9 +389,11 @@ std::optional<ResultDocument> JobDirectory::read_result() const {
 
 ResultDocument JobDirectory::record_result(ResultDocument document) const {
   const auto read_existing = [this] {
+    // The size comes first: a file that another writer creates after the read is no foreign one.
+    std::error_code error;
+    const bool has_content = std::filesystem::file_size(get_result_path(), error) > 0 && !error;
     std::optional<ResultDocument> result = read_result();
-    if (std::error_code error;
-        !result && std::filesystem::file_size(get_result_path(), error) > 0 && !error) {
+    if (!result && has_content) {
       link_unless_present(get_result_path(),
                           path_ / replaced_result_name);  // It may be another job's only copy.
     }

@@ -117,10 +117,15 @@ std::size_t count_staying_replicas(const View& view, const ShardConfig& shard) {
 }
 
 bool is_dispensable(const View& view, NodeId leaver) {
-  return !view.is_voter(leaver) && std::ranges::all_of(view.shards, [&](const ShardConfig& shard) {
-    return !shard.has_replica(leaver) ||
-           (shard.get_primary() != leaver && count_staying_replicas(view, shard) > 0);
-  });
+  const auto awaits_large_copy = [&](const ShardConfig& shard) {
+    return shard.has_replica(leaver) && has_large_copy(shard);
+  };
+  // Without a large copy, only a silent replica can have delayed the handover, and that one may not stay.
+  return std::ranges::any_of(view.shards, awaits_large_copy) && !view.is_voter(leaver) &&
+         std::ranges::all_of(view.shards, [&](const ShardConfig& shard) {
+           return !shard.has_replica(leaver) ||
+                  (shard.get_primary() != leaver && count_staying_replicas(view, shard) > 0);
+         });
 }
 
 void order_copies(View& view, std::size_t replica_count, bool may_change_primaries) {

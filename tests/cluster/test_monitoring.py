@@ -157,8 +157,9 @@ def test_pause_for_key_partitions_is_not_reported_as_repeated_work(cluster):
     statistics = cluster.wait_for_result()["statistics"]
     assert statistics["object_wait_worker_seconds"] > 0
     assert statistics["output_wait_worker_seconds"] == 0
-    page = read_report(cluster, "--job-dir", cluster.job_directory)
-    assert float(page.fields["repeated_work"].rstrip("%")) < 25
+    granted_seconds = statistics.pop("granted_worker_seconds")
+    accounted_seconds = sum(value for name, value in statistics.items() if name.endswith("_worker_seconds"))
+    assert accounted_seconds > 0.75 * granted_seconds
 
 
 def test_report_is_self_contained_and_keeps_text_as_text(cluster):
