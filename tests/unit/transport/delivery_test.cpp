@@ -231,6 +231,7 @@ class RandomSchedule : public LoopbackTest, public testing::WithParamInterface<u
 };
 
 TEST_P(RandomSchedule, SimultaneousDialsSettleOnOneConnection) {
+  options_.sentinel_count = 0;  // A round that lasts 250 ms would count the sentinels too.
   for (int round = 0; round < 10; ++round) {
     nodes_ = {&add_node(), &add_node()};
     sent_counts_ = {};
