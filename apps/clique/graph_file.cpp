@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/find.hpp>
 
 #include "clique/dimacs.hpp"
@@ -79,13 +80,17 @@ Graph number_vertices(std::vector<Edge> edges, const LineReader& reader) {
 bool has_count_header(const std::vector<Edge>& pairs, std::size_t line_number) {
   const auto [vertex_count, edge_count] = pairs.front();
   Vertex max_label = 0;
+  bool has_edge = false;
   for (const auto& [first, second] : std::span(pairs).subspan(1)) {
     max_label = std::max({max_label, first, second});
+    has_edge |= first != second;
   }
   if (edge_count != pairs.size() - 1 || max_label > vertex_count) {
     return false;
   }
-  if (edge_count <= max_label) {
+  // Counts must match the labels, from 0 or from 1, and must be no plausible edge.
+  const bool matches_labels = pairs.size() == 1 || (has_edge && vertex_count - max_label <= 1);
+  if (!matches_labels || edge_count <= max_label) {
     throw_line_error(
         line_number,
         fmt::format("`{} {}` can be an edge or `vertex_count edge_count`; delete the line if it holds "
@@ -95,9 +100,24 @@ bool has_count_header(const std::vector<Edge>& pairs, std::size_t line_number) {
   return true;
 }
 
+[[noreturn]] void throw_index_column_error(std::size_t line_number) {
+  throw_line_error(line_number,
+                   "the lines below have 3 fields, and this line does not show that they are `vertex vertex "
+                   "weight`; if the first column numbers the rows, save the file without it");
+}
+
+/// Whether the current line, which names the columns, can stand for `vertex vertex weight`.
+bool names_weighted_edge(const LineReader& reader) {
+  return reader.get_field_count() >= 3 && !reader.has_empty_first_cell() &&
+         std::ranges::none_of(std::array{"target", "to", "dst", "destination"}, [&](std::string_view name) {
+           return reader.get_field_count() == 3 && reader.has_keyword(2, name);
+         });
+}
+
 /// Starts at the first line with an edge. Fields after the two vertices are ignored.
 Graph read_edge_list(LineReader& reader) {
   const std::size_t first_line_number = reader.get_line_number();
+  const std::size_t first_field_count = reader.get_field_count();
   std::vector<Edge> edges;
   std::size_t field_count = 0;
   do {
@@ -113,6 +133,8 @@ Graph read_edge_list(LineReader& reader) {
   } while (reader.read_line());
   if (has_count_header(edges, first_line_number)) {
     edges.erase(edges.begin());
+  } else if (first_field_count < field_count) {
+    throw_index_column_error(first_line_number);
   }
   return number_vertices(std::move(edges), reader);
 }
@@ -133,9 +155,15 @@ Graph parse_graph(std::string_view contents) {
   if (!reader.read_line() || starts_dimacs(reader)) {
     return parse_dimacs(contents);
   }
-  const bool has_column_names = reader.get_field_count() >= 2 && !reader.is_number(0) && !reader.is_number(1);
-  if (has_column_names && !reader.read_line()) {
-    reader.throw_error("the file ends after the column names of an edge list");
+  if (reader.get_field_count() >= 2 && !reader.is_number(0) && !reader.is_number(1)) {
+    const std::size_t line_number = reader.get_line_number();
+    const bool allows_weights = names_weighted_edge(reader);
+    if (!reader.read_line()) {
+      reader.throw_error("the file ends after the column names of an edge list");
+    }
+    if (reader.get_field_count() == 3 && !allows_weights) {
+      throw_index_column_error(line_number);
+    }
   }
   return read_edge_list(reader);
 }

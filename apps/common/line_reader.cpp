@@ -145,6 +145,8 @@ bool LineReader::read_line() {
     }
     line = line.substr(0, std::min({line.find('#'), line.find('%'), line.find("//")}));
 
+    const std::size_t start_index = line.find_first_not_of(" \"");
+    has_empty_first_cell_ = start_index != std::string_view::npos && is_separator(line[start_index]);
     fields_.clear();
     for (const auto* start = line.begin();
          (start = std::find_if_not(start, line.end(), is_separator)) != line.end();

@@ -60,6 +60,8 @@ class LineReader {
   [[nodiscard]] bool is_number(std::size_t index) const {
     return convert_decimal(fields_[index]).has_value();
   }
+  /// Whether a comma, a semicolon or a tab precedes the first field.
+  [[nodiscard]] bool has_empty_first_cell() const { return has_empty_first_cell_; }
   [[nodiscard]] bool has_keyword(std::size_t index, std::string_view keyword) const;
 
   /// Accepts any notation of an integer, such as 1000, 1000.0 or 1e3. `name` names the field in errors.
@@ -80,6 +82,7 @@ class LineReader {
   std::size_t line_number_;
   std::vector<std::string_view> fields_;
   bool has_c_comments_ = true;
+  bool has_empty_first_cell_ = false;
 };
 
 [[noreturn]] void throw_line_error(std::size_t line_number, std::string_view message);

@@ -24,14 +24,14 @@ struct ScaledNumber {
   bool is_exact = true;
 };
 
-/// Returns `number` * 10^decimal_count, rounded toward zero. Its magnitude is exact up to max_total_strength,
-/// and otherwise only exceeds that.
+/// Returns `number` * 10^decimal_count, rounded toward zero. Its magnitude is exact up to twice
+/// max_total_strength, and otherwise only exceeds that.
 ScaledNumber scale_decimal(Decimal number, int decimal_count) {
   const int exponent = number.exponent + decimal_count;
   if (exponent < 0) {
     return {number.significand / get_power_of_ten(std::min(-exponent, 38)), number.significand == 0};
   }
-  constexpr Int128 limit = Int128{max_total_strength} + 1;
+  constexpr Int128 limit = 2 * (Int128{max_total_strength} + 1);
   return {std::clamp(number.significand, -limit, limit) * get_power_of_ten(std::min(exponent, 19))};
 }
 
@@ -124,7 +124,8 @@ Energy parse_energy(std::string_view text, int decimal_count) {
   }
   const ScaledNumber scaled = scale_decimal(*number, decimal_count);
   const Int128 floor = scaled.value - (!scaled.is_exact && number->significand < 0 ? 1 : 0);
-  return static_cast<Energy>(std::clamp<Int128>(floor, -max_total_strength - 1, max_total_strength));
+  // A window is a difference of two energies.
+  return static_cast<Energy>(std::clamp<Int128>(floor, -max_total_strength - 1, 2 * max_total_strength));
 }
 
 std::string format_energy(Energy energy, int decimal_count) {

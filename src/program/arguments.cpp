@@ -1,29 +1,25 @@
 #include "lifeline/arguments.hpp"
+#include "os/files.hpp"
 #include "os/system.hpp"
 #include "program/parsed_files.hpp"
 
 #include <fmt/format.h>
 
-#include <cerrno>
 #include <filesystem>
-#include <fstream>
-#include <sstream>
+#include <new>
 #include <system_error>
 
 namespace lifeline {
 namespace {
 
-std::string read_file(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  if (!file) {
-    throw InputError("cannot open the file: " + std::generic_category().message(errno));
+std::string read_input_file(const std::filesystem::path& path) {
+  try {
+    return detail::read_file(path);
+  } catch (const std::system_error& error) {
+    throw InputError(error.code() == std::errc::is_a_directory
+                         ? "expected a file, got a directory"
+                         : "cannot read the file: " + error.code().message());
   }
-  if (std::filesystem::is_directory(path)) {
-    throw InputError("expected a file, got a directory");
-  }
-  std::ostringstream contents;
-  contents << file.rdbuf();
-  return std::move(contents).str();
 }
 
 thread_local std::vector<detail::MappedFileInfo> parsed_files;
@@ -59,7 +55,7 @@ void Arguments::add_file(std::string name, std::string help,
                          std::function<void(std::string_view contents, std::string_view path)> parse_file) {
   Parser parse_path = [name, parse = std::move(parse_file)](std::string_view path) {
     try {
-      const std::string contents = read_file(path);
+      const std::string contents = read_input_file(path);
       parse(contents, path);
       parsed_files.push_back({.argument = name,
                               .path = std::filesystem::absolute(path).lexically_normal(),
@@ -67,6 +63,8 @@ void Arguments::add_file(std::string name, std::string help,
                               .fingerprint = detail::compute_fingerprint(contents)});
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}: {}", path, error.what()));
+    } catch (const std::bad_alloc&) {
+      throw InputError(fmt::format("{}: the file does not fit in the memory of this process", path));
     }
   };
   add_parser(std::move(name), std::move(help), std::move(parse_path));

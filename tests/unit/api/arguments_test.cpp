@@ -49,13 +49,19 @@ TEST_F(ArgumentsTest, ErrorsNameTheArgument) {
   expect_error({"8", {}, {}, "/"}, "--input: /: expected a file, got a directory");
 }
 
+TEST_F(ArgumentsTest, ReportsAFailedRead) {
+  // The file opens, and its first page is not mapped.
+  expect_error({"8", {}, {}, "/proc/self/mem"},
+               "--input: /proc/self/mem: cannot read the file: Input/output error");
+}
+
 TEST_F(ArgumentsTest, PassesTheContentsOfAFile) {
   const std::string path = testing::TempDir() + "lifeline-arguments-" + std::to_string(getpid());
   std::ofstream(path) << "42";
   arguments.parse_values({"8", {}, {}, path});
   EXPECT_EQ(seed, 42);
   std::filesystem::remove(path);
-  expect_error({"8", {}, {}, path}, "--input: " + path + ": cannot open the file: No such file or directory");
+  expect_error({"8", {}, {}, path}, "--input: " + path + ": cannot read the file: No such file or directory");
 }
 
 }  // namespace

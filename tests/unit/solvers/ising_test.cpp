@@ -198,7 +198,22 @@ TEST(Ising, ReportsTheErrorOfCouplingsWithTooManyDigits) {
 TEST(Ising, RoundsOptionValuesDown) {
   EXPECT_EQ(parse_energy("1.259", 2), 125);
   EXPECT_EQ(parse_energy("-1.251", 2), -126);
-  EXPECT_EQ(parse_energy("1e300", 2), max_total_strength);
+  EXPECT_EQ(parse_energy("1e300", 2), 2 * max_total_strength);
+}
+
+TEST(Ising, ListsEveryStateOfAWindowThatSpansAllEnergies) {
+  const auto count_states = [](std::string_view text, std::string_view window) {
+    Problem problem{.instance = parse_instance(text)};
+    problem.options.window = parse_energy(window, problem.instance.decimal_count);
+    problem.validate();
+    const Search search = std::get<Search>(problem.make_search());
+    return std::get<WindowReport>(search.report(lifeline::testing::run_in_order(search).result))
+        .solutions.size();
+  };
+  EXPECT_EQ(count_states("2 1\n1 2 3.141592653589793116", "6"), 1);
+  EXPECT_EQ(count_states("2 1\n1 2 3.141592653589793116", "7"), 2);
+  EXPECT_EQ(count_states("2 1\n1 2 4611686018427387903", "9223372036854775805"), 1);
+  EXPECT_EQ(count_states("2 1\n1 2 4611686018427387903", "9223372036854775806"), 2);
 }
 
 TEST(Ising, RefusesTooManyInterconnectedSpins) {

@@ -152,6 +152,28 @@ TEST(Parsers, ReadEdgeListsAndKeepTheirVertexNumbers) {
               ::testing::UnorderedElementsAre(0xFFFFFFFFU, 3'999'999'999U));
 }
 
+TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {
+  const std::string rows = "0,101,102\n1,101,103\n2,102,103\n";
+  for (const std::string header : {",source,target\n", "\"\",\"source\",\"target\"\n", "source target\n",
+                                   "\tFrom Node\tTo Node\n", "id,source,target\n", ",0,1\n"}) {
+    EXPECT_THAT(std::bind_front(normalize_graph, header + rows),
+                ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
+        << header;
+  }
+  for (const std::string header : {"source,target,weight\n", "From Node,To Node,Edge Weight\n"}) {
+    EXPECT_EQ(clique::parse_graph(header + rows), clique::parse_graph(rows)) << header;
+  }
+}
+
+TEST(Parsers, TakeTheFirstLineForCountsOnlyIfTheyMatchTheVertices) {
+  for (const char* text : {"5 2\n1 1\n0 0\n", "2 2\n1 1\n0 0\n", "9 3\n0 1\n0 2\n1 2\n"}) {
+    EXPECT_THAT(std::bind_front(normalize_graph, text),
+                ThrowsMessage<InputError>(HasSubstr("can be an edge")))
+        << text;
+  }
+  EXPECT_EQ(clique::parse_graph("3 3\n0 1\n0 2\n1 2\n"), clique::parse_graph("0 1\n0 2\n1 2\n"));
+}
+
 TEST(Parsers, NameCompressionAndWideEncodings) {
   for (const auto& [normalize, clean_text] : clean_files) {
     for (const auto& [text, cause] : {std::pair("\x1F\x8B\x08\x00"s, "gzip"),
