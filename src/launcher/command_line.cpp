@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
+#include <span>
 #include <sstream>
 #include <utility>
 
@@ -18,6 +20,35 @@ namespace {
 int report_error(std::string_view message, ExitCode exit_code) {
   print_diagnostic(message);
   return to_number(exit_code);
+}
+
+/// CLI11 takes `--name=` for `--name`, whose value would then be the next word. Returns the words after the
+/// program's name in reverse order, as CLI::App::parse expects them.
+std::vector<std::string> split_empty_values(const CLI::App& application, int argc, const char* const* argv) {
+  std::vector<std::string> words;
+  const CLI::App* command = &application;
+  bool is_value = false;
+  bool has_options_ended = false;
+  for (const std::string word : std::span(argv, argc).subspan(std::min(argc, 1))) {
+    words.push_back(word);
+    if (std::exchange(is_value, false) || has_options_ended) {
+      continue;
+    }
+    has_options_ended = word == "--";
+    const auto subcommands = command->get_subcommands(
+        [&word](const CLI::App* subcommand) { return subcommand->check_name(word); });
+    command = subcommands.empty() ? command : subcommands.front();
+    const bool has_empty_value = word.starts_with("--") && word.ends_with('=');
+    const std::string name = word.substr(0, word.size() - (has_empty_value ? 1 : 0));
+    const CLI::Option* const option = name.starts_with('-') ? command->get_option_no_throw(name) : nullptr;
+    if (option != nullptr && option->get_items_expected_min() > 0) {
+      is_value = !has_empty_value;
+      words.back() = name;
+      words.resize(words.size() + (has_empty_value ? 1 : 0));
+    }
+  }
+  std::ranges::reverse(words);
+  return words;
 }
 
 }  // namespace
@@ -95,7 +126,8 @@ int run_command_line(CLI::App& application, int argc, const char* const* argv,
   return run_reporting_errors([&]() -> int {
     try {
       application.require_subcommand(0, 1);
-      application.parse(argc, argv);
+      application.name(argc > 0 && application.get_name().empty() ? argv[0] : application.get_name());
+      application.parse(split_empty_values(application, argc, argv));
       if (application.get_subcommands().empty()) {
         return report_missing_subcommand();
       }

@@ -63,8 +63,10 @@ std::string add_runtime_prefix(const std::string& word) {
 
 std::vector<std::string> remove_runtime_prefixes(const CLI::App& command, std::vector<std::string> words) {
   for (std::string& word : std::ranges::subrange(words.begin(), std::ranges::find(words, "--"))) {
-    if (word.starts_with(runtime_prefix)) {
-      const std::size_t name_size = std::min(word.find('='), word.size());
+    const std::size_t name_size = std::min(word.find('='), word.size());
+    // The prefix is part of some names, such as --lifeline-graph.
+    if (word.starts_with(runtime_prefix) &&
+        command.get_option_no_throw(word.substr(0, name_size)) == nullptr) {
       const std::string name = "--" + word.substr(runtime_prefix.size(), name_size - runtime_prefix.size());
       word.replace(0, name_size, get_runtime_name(command, name));
     }
