@@ -186,6 +186,13 @@ class BranchAndBound {
     }
 
     void visit(const State& state) {
+      // States that their keys have admitted have no parent at which a stopped search could drop them.
+      if constexpr (detail::HasKeys<Space>) {
+        update_threshold();
+        if (!threshold_) {
+          return;
+        }
+      }
       const auto value = detail::convert_exactly<std::optional<Value>>(space_.get_value(state));
       if (value && is_relevant(*value)) [[unlikely]] {
         propose_solution({*value, space_.get_witness(state)});

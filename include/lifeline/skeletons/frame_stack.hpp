@@ -127,6 +127,7 @@ class FrameStack {
       }
     }
     size_ = kept_count;
+    drop_free_slots();
     if (share.size_ > 0 && share.frames_[0].is_visited) {
       std::uint16_t& batch_size = share.frames_[0].batch_size;
       batch_size = std::min<std::uint16_t>(4 * batch_size, max_batch_size);
@@ -141,6 +142,7 @@ class FrameStack {
     for (std::size_t index = 0; index < count; ++index) {
       top.push_frame(std::move(frames_[size_ + index]));
     }
+    drop_free_slots();
     return top;
   }
 
@@ -202,6 +204,12 @@ class FrameStack {
       add_slot();
     }
     return frames_.data() + size_ - 1;
+  }
+
+  /// A free slot becomes the `child` of user code, so it must not hold a moved-from state.
+  void drop_free_slots() {
+    running_state_ = nullptr;
+    frames_.erase(frames_.begin() + static_cast<std::ptrdiff_t>(size_), frames_.end());
   }
 
   [[gnu::noinline]] void add_slot() { frames_.emplace_back(); }

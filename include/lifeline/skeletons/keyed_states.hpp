@@ -76,7 +76,7 @@ struct KeyedVisitor {
   bool make_any_child(State& parent, State& child) {
     if (parent.kind == State::Kind::start) {
       parent.kind = State::Kind::finished_start;
-      child.state = std::move(parent.state);
+      child.state = parent.state;  // A copy, since the start frame stays on the stack, and can be encoded.
       return true;
     }
     return parent.kind == State::Kind::state && visitor.make_next_child(parent.state, child.state);

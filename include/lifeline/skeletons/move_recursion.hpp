@@ -13,10 +13,16 @@ namespace lifeline::detail {
 template <typename T>
 concept FitsInRegisters = std::is_trivially_copyable_v<T> && sizeof(T) <= 16;
 
-/// MoveRecursion passes such a state by value. In memory, a vectorized load of fields that were just stored
-/// one by one would stall. A serializable state has no pointer to itself.
-template <typename State>
-concept RegisterState = FitsInRegisters<State> && std::copyable<State> && Serializable<State>;
+/// An undo record that cannot point into the state.
+template <typename Record, typename State>
+concept PointerFreeRecord = std::is_arithmetic_v<Record> || std::is_enum_v<Record> ||
+                            std::is_empty_v<Record> || std::same_as<Record, State>;
+
+/// MoveRecursion passes the state of such a space by value. In memory, a vectorized load of fields that were
+/// just stored one by one would stall. A serializable state has no pointer to itself.
+template <typename Space, typename State = typename Space::State>
+concept HasRegisterState = FitsInRegisters<State> && std::copyable<State> && Serializable<State> &&
+                           PointerFreeRecord<UndoRecordOf<Space>, State>;
 
 /// A level of an interrupted MoveRecursion.
 template <typename Space, typename Bound>
@@ -85,18 +91,18 @@ class MoveRecursion {
       return remaining_count;
     }
     remaining_count = search_level(state, remaining_count, bound, cursor, move);
-    if constexpr (RegisterState<State>) {
+    if constexpr (HasRegisterState<Space>) {
       state = returned_state_;
     }
     return remaining_count;
   }
 
   /// The only call of the recursion that is not inlined.
-  std::uint64_t search_level(std::conditional_t<RegisterState<State>, State, State&> state,
+  std::uint64_t search_level(std::conditional_t<HasRegisterState<Space>, State, State&> state,
                              std::uint64_t remaining_count, Bound bound, Parameter<Cursor> cursor,
                              Parameter<Move> move) {
     remaining_count = search_children(state, remaining_count, bound, cursor, move);
-    if constexpr (RegisterState<State>) {
+    if constexpr (HasRegisterState<Space>) {
       returned_state_ = state;
     }
     return remaining_count;
@@ -134,7 +140,7 @@ class MoveRecursion {
     return interrupted;
   }
 
-  std::conditional_t<RegisterState<State>, State, std::monostate> returned_state_{};
+  std::conditional_t<HasRegisterState<Space>, State, std::monostate> returned_state_{};
   const Space* space_;
   Visitor visitor_;
   const std::atomic<std::uint32_t>* signal_;

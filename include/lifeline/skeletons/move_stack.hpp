@@ -79,9 +79,9 @@ class MoveStack {
     return task_count;
   }
 
-  /// During process(), or after it has thrown. The current value of a RegisterState is not in memory.
+  /// During process(), or after it has thrown. With HasRegisterState, the current state is not in memory.
   [[nodiscard]] const typename Space::State* get_running_task() const {
-    return applied_path_ && !RegisterState<typename Space::State> ? &applied_path_->get_state() : nullptr;
+    return applied_path_ && !HasRegisterState<Space> ? &applied_path_->get_state() : nullptr;
   }
 
   /// Returns the path to the state that runs next. Requires a bag that is not empty.

@@ -1,4 +1,5 @@
 lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cpp moves_test.cpp keys_test.cpp
+                  user_state_test.cpp
                   DEPENDS lifeline_program)
 
 # The link option makes the processor flush subnormal numbers to zero.
