@@ -12,6 +12,8 @@
 #include <optional>
 #include <string>
 
+#include "os/kernel_file.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -41,7 +43,7 @@ constexpr std::int64_t max_limit_bytes = std::int64_t{1} << 60U;
 
 /// Returns the number after the word `key`, or the first number if `key` is empty.
 std::optional<std::int64_t> read_number(const fs::path& path, std::string_view key = {}) {
-  std::ifstream file(path);
+  std::ifstream file = open_kernel_file(path);
   for (std::string word; word != key && file >> word;) {
   }
   std::int64_t number = 0;
@@ -64,7 +66,7 @@ std::int64_t read_group_available_bytes(const fs::path& directory, const Control
 std::int64_t get_resident_bytes() {
   std::int64_t virtual_page_count = 0;
   std::int64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  open_kernel_file("/proc/self/statm") >> virtual_page_count >> resident_page_count;
   return resident_page_count * ::sysconf(_SC_PAGESIZE);
 }
 
@@ -78,7 +80,7 @@ std::int64_t read_available_bytes(const fs::path& root) {
     available_bytes =
         std::min(available_bytes, static_cast<std::int64_t>(limit.rlim_cur) - get_resident_bytes());
   }
-  std::ifstream groups(root / "proc/self/cgroup");
+  std::ifstream groups = open_kernel_file(root / "proc/self/cgroup");
   // Each line is ID:CONTROLLERS:PATH, and commas separate controllers that are mounted together.
   for (std::string id, controllers, group_path; std::getline(groups, id, ':') &&
                                                 std::getline(groups, controllers, ':') &&

@@ -8,11 +8,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
 #include <span>
 #include <system_error>
 
 #include "os/elf_file.hpp"
+#include "os/kernel_file.hpp"
 #include "os/system.hpp"
 
 namespace lifeline::detail {
@@ -36,7 +36,7 @@ std::size_t choose_unlimited_stack_size() {
   constexpr std::size_t other_thread_count = 16;
   const auto physical_bytes = static_cast<std::size_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
   int overcommit_mode = 0;
-  std::ifstream("/proc/sys/vm/overcommit_memory") >> overcommit_mode;
+  open_kernel_file("/proc/sys/vm/overcommit_memory") >> overcommit_mode;
   const std::size_t address_space_bytes =
       std::min({get_soft_limit(RLIMIT_AS), get_soft_limit(RLIMIT_DATA),
                 overcommit_mode == strict_overcommit_mode ? physical_bytes : SIZE_MAX});

@@ -73,6 +73,9 @@ std::optional<double> estimate_task_count(const Program& program, const TreeSamp
       origin = {.phase = &sample.phase, .chunk = parent.bytes, .max_task_count = 1};
       const std::unique_ptr<WorkerBag> bag = program.make_bag(sample.phase, sample.service);
       bag->load_chunk(parent.bytes.get_view());
+      if (bag->is_empty()) {
+        continue;
+      }
       std::vector<EncodedBag> parts;
       bag->split_shares(max_share_count, parts);
       if (parts.empty()) {

@@ -4,9 +4,9 @@
 #include <unistd.h>
 
 #include <filesystem>
-#include <fstream>
 #include <vector>
 
+#include "os/kernel_file.hpp"
 #include "os/system.hpp"
 
 namespace lifeline::detail {
@@ -35,7 +35,7 @@ ResourceUsage CpuMeter::read_usage() {
   for (const pid_t id : sample_threads()) {
     Duration::rep running_ns = 0;
     Duration::rep runnable_ns = 0;
-    if (std::ifstream(fmt::format("/proc/self/task/{}/schedstat", id)) >> running_ns >> runnable_ns) {
+    if (open_kernel_file(fmt::format("/proc/self/task/{}/schedstat", id)) >> running_ns >> runnable_ns) {
       times[id] = {.running = Duration(running_ns), .runnable = Duration(runnable_ns)};
       if (const auto last = last_times_.find(id); last != last_times_.end()) {
         usage_.all_threads += times[id] - last->second;

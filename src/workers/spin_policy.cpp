@@ -5,6 +5,8 @@
 #include <fstream>
 #include <thread>
 
+#include "os/kernel_file.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -16,7 +18,7 @@ std::uint32_t count_allowed_cores() {
 }
 
 std::uint32_t count_runnable_threads() {
-  std::ifstream file("/proc/loadavg");
+  std::ifstream file = open_kernel_file("/proc/loadavg");
   double load_average = 0;
   std::uint32_t thread_count = 0;
   file >> load_average >> load_average >> load_average >> thread_count;

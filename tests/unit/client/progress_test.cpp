@@ -45,6 +45,31 @@ class TreeSamplerTest : public testing::Test {
   std::mt19937_64 random_generator{1};  // NOLINT(cert-msc32-c, cert-msc51-cpp)
 };
 
+struct EmptyRootSearch {
+  using Result = std::uint64_t;
+
+  struct Bag {
+    std::uint32_t task_count = 0;
+
+    [[nodiscard]] std::size_t size() const { return task_count; }
+    static std::uint64_t process(const EmptyRootSearch& /*search*/,
+                                 BagContext<EmptyRootSearch>& /*context*/) {
+      throw std::logic_error("`process` was called on an empty bag");
+    }
+    static Bag split() { return {}; }
+    void merge(Bag other) { task_count += other.task_count; }
+  };
+
+  static Bag make_root_bag() { return {}; }
+};
+
+TEST_F(TreeSamplerTest, ProcessesNoEmptyBag) {
+  program = make_program<EmptyRootSearch>();
+  program->load_problem(program->parse_problem({}));
+  chunk = {};
+  EXPECT_EQ(estimate_with_population(8, SIZE_MAX), 0);
+}
+
 TEST_F(TreeSamplerTest, IsExactIfThePopulationHoldsEveryGeneration) {
   EXPECT_EQ(estimate_with_population(1'000'000, SIZE_MAX), exact_count);
 }

@@ -25,6 +25,18 @@ TEST_F(AvailableMemoryTest, IsThatOfTheMachineWithoutAControlGroup) {
   EXPECT_EQ(read_available_bytes(root.get_path()), 100 * 1024);
 }
 
+TEST_F(AvailableMemoryTest, IgnoresTheDigitGroupingOfTheGlobalLocale) {
+  struct SpaceGrouping : std::numpunct<char> {
+    [[nodiscard]] char do_thousands_sep() const override { return ' '; }
+    [[nodiscard]] std::string do_grouping() const override { return "\3"; }
+  };
+  const std::locale previous_locale =
+      std::locale::global(std::locale(std::locale::classic(), new SpaceGrouping()));
+  EXPECT_EQ(read_available_bytes(root.get_path()), 100 * 1024);
+  EXPECT_GT(get_resident_bytes(), 0);
+  std::locale::global(previous_locale);
+}
+
 TEST_F(AvailableMemoryTest, FollowsTheLimitOfAnAncestorInVersion2) {
   write_file("proc/self/cgroup", "0::/job/step\n");
   write_file("sys/fs/cgroup/job/step/memory.max", "max\n");
