@@ -15,6 +15,9 @@ struct MappedFile;
 
 /// Throws std::runtime_error if a mapped file was written to since it was mapped.
 void check_mapped_files();
+
+/// Also reads the files whose modification time can miss a write.
+void verify_mapped_files();
 }  // namespace detail
 
 /// A read-only file that each node maps into its memory, for inputs that are too large to send. It is a field

@@ -3,8 +3,12 @@
 #include <cstdint>
 #include <stdexcept>
 #include <string>
+#include <string_view>
 
 namespace lifeline::detail {
+
+/// Starts the cause of a job that has failed because a mapped file was written to.
+inline constexpr std::string_view changed_file_prefix = "input_file_changed: ";
 
 /// A file that the problem names by its fingerprint, and that each node maps for itself.
 struct MappedFileInfo {

@@ -18,6 +18,7 @@
 #include <mutex>
 #include <utility>
 
+#include "os/signals.hpp"
 #include "os/system.hpp"
 
 namespace lifeline::detail {
@@ -37,6 +38,14 @@ constexpr int peek_options = WEXITED | WNOHANG | WNOWAIT | __WALL;
 std::atomic<bool> has_adopted_orphans = false;
 std::atomic<unsigned> stopped_thread_count = 0;
 std::span<const pid_t> inherited_pids;
+bool has_inherited_automatic_reaping = false;
+
+/// The kernel then keeps neither a zombie nor the resource usage of a child that has ended.
+bool are_children_reaped_automatically() {
+  struct sigaction action{};
+  ::sigaction(SIGCHLD, nullptr, &action);
+  return action.sa_handler == SIG_IGN || (action.sa_flags & SA_NOCLDWAIT) != 0;
+}
 
 bool has_child(idtype_t selector, pid_t pid = 0) {
   siginfo_t information{};
@@ -110,6 +119,7 @@ void stop_other_threads() {
 [[gnu::constructor(101)]] void record_inherited_children() {
   static const auto* const pids = new std::vector(list_children());
   inherited_pids = *pids;
+  has_inherited_automatic_reaping = are_children_reaped_automatically();
 }
 
 }  // namespace
@@ -117,6 +127,9 @@ void stop_other_threads() {
 void adopt_orphans() {
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   has_adopted_orphans = true;
+  if (has_inherited_automatic_reaping && are_children_reaped_automatically()) {
+    replace_signal_action(SIGCHLD, {});
+  }
 }
 
 void reap_orphans(Time now) {
@@ -141,6 +154,9 @@ std::vector<pid_t> list_children() {
 }
 
 bool has_descendants() {
+  if (are_children_reaped_automatically()) {
+    return true;
+  }
   if (inherited_pids.empty()) {
     return has_child(P_ALL);
   }

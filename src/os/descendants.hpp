@@ -11,7 +11,8 @@
 
 namespace lifeline::detail {
 
-/// Makes the orphaned descendants of this process its children, so that they can be found.
+/// Makes the orphaned descendants of this process its children, so that they can be found. Restores the
+/// default action of SIGCHLD if the process has inherited SIG_IGN.
 void adopt_orphans();
 
 /// Reaps the adopted processes that have ended some seconds ago. For the main thread, which is their parent.
@@ -19,7 +20,8 @@ void reap_orphans(Time now);
 
 std::vector<pid_t> list_children();
 
-/// Whether a descendant exists, also as a zombie. Thread-safe.
+/// Whether a descendant exists, also as a zombie. Always true while SIGCHLD is ignored, since a child then
+/// leaves no trace. Thread-safe.
 bool has_descendants();
 
 /// Returns a number that grows whenever the process reaps a child, and is 0 before the first.

@@ -1,9 +1,11 @@
 #include <algorithm>
+#include <atomic>
 #include <future>
 #include <mutex>
 #include <utility>
 
 #include "lifeline/detail/search_program.hpp"
+#include "os/reclaim_delay.hpp"
 #include "os/thread_pool.hpp"
 #include "program/pending_future.hpp"
 #include "wire/user_code.hpp"
@@ -171,9 +173,22 @@ void run_in_background(std::function<void()> job) {
 }
 
 PendingValue<PhaseOutcome> compute_in_background(std::function<PhaseOutcome()> compute_outcome) {
-  auto [job, future] = package_job(std::move(compute_outcome));
+  const auto release_time = std::make_shared<std::atomic<Time>>(never);
+  auto [job, future] = package_job<PhaseOutcome>([compute = std::move(compute_outcome), release_time] {
+    // An exception can also come from the output of a killed child process.
+    try {
+      PhaseOutcome outcome = compute();
+      *release_time = get_release_time();
+      return outcome;
+    } catch (...) {
+      *release_time = get_release_time();
+      throw;
+    }
+  });
   get_thread_pool().post_job(std::move(job));
-  return make_pending_value(future.share(), initial_wait_duration);
+  return [release_time, poll_outcome = make_pending_value(future.share(), initial_wait_duration)] {
+    return is_released(*release_time) ? poll_outcome() : std::nullopt;
+  };
 }
 
 }  // namespace lifeline::detail

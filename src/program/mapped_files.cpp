@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -28,6 +30,10 @@ constexpr std::size_t block_size = std::size_t{256} << 10U;
 constexpr std::size_t segment_size = std::size_t{16} << 20U;
 
 constexpr Duration watch_interval = std::chrono::milliseconds(500);
+/// The watcher waits this many times the duration of a pass over the contents before the next pass.
+constexpr int rehash_interval_factor = 100;
+
+enum class Comparison : std::uint8_t { status, contents };
 
 [[noreturn]] void throw_last_error() {
   throw std::system_error(errno, std::generic_category());
@@ -41,6 +47,9 @@ class OpenFile {
     if (!S_ISREG(status_.st_mode)) {
       throw InputError("expected a regular file, which each node maps");
     }
+    // A write through a mapping sets the modification time only if its page is clean. A file system that
+    // cannot flush has no dirty pages.
+    ::fdatasync(descriptor_.get_number());
     const auto size = static_cast<std::size_t>(status_.st_size);
     file_.info = {.argument = argument,
                   .path = std::filesystem::absolute(path).string(),
@@ -65,6 +74,17 @@ class OpenFile {
     const struct stat status = read_status();
     return status.st_size != status_.st_size || status.st_mtim.tv_sec != status_.st_mtim.tv_sec ||
            status.st_mtim.tv_nsec != status_.st_mtim.tv_nsec;
+  }
+
+  /// A file system in memory sets no modification time for a write through a mapping.
+  [[nodiscard]] bool has_untimed_change() const {
+    struct statfs status{};
+    if (::fstatfs(descriptor_.get_number(), &status) != 0) {
+      throw_last_error();
+    }
+    const bool is_in_memory =
+        status.f_type == TMPFS_MAGIC || status.f_type == RAMFS_MAGIC || status.f_type == HUGETLBFS_MAGIC;
+    return is_in_memory && read_fingerprint(file_.info.size) != file_.info.fingerprint;
   }
 
  private:
@@ -147,17 +167,27 @@ const MappedFile* find_file(std::string MappedFileInfo::* field, std::string_vie
   return nullptr;
 }
 
-std::optional<std::string> describe_changed_file() {
+std::optional<std::string> describe_changed_file(Comparison comparison) {
   for (const OpenFile* file : FileRegistry::get_instance().list_files()) {
     const std::string& path = file->get_file().info.path;
+    bool has_changed = false;
     try {
-      if (file->has_changed()) {
-        return fmt::format("input_file_changed: {} was written to while the job had it mapped", path);
-      }
+      has_changed = file->has_changed() || (comparison == Comparison::contents && file->has_untimed_change());
+    } catch (const InputError&) {  // The file has become shorter.
+      has_changed = true;
     } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): an outage of the disk is no change.
+    }
+    if (has_changed) {
+      return fmt::format("{}{} was written to while the job had it mapped", changed_file_prefix, path);
     }
   }
   return std::nullopt;
+}
+
+void throw_if_changed(Comparison comparison) {
+  if (const std::optional<std::string> cause = describe_changed_file(comparison)) {
+    throw std::runtime_error(*cause);
+  }
 }
 
 }  // namespace
@@ -205,9 +235,11 @@ void map_job_files(const std::vector<MappedFileInfo>& files) {
 }
 
 void check_mapped_files() {
-  if (const std::optional<std::string> cause = describe_changed_file()) {
-    throw std::runtime_error(*cause);
-  }
+  throw_if_changed(Comparison::status);
+}
+
+void verify_mapped_files() {
+  throw_if_changed(Comparison::contents);
 }
 
 void watch_mapped_files(std::function<void(std::string cause)> on_change) {
@@ -218,9 +250,14 @@ void watch_mapped_files(std::function<void(std::string cause)> on_change) {
   std::call_once(start_flag, [&on_change] {
     std::thread([report_change = std::move(on_change)] {
       std::optional<std::string> cause;
-      while (!cause) {
+      for (Time rehash_time{}; !cause;) {
         std::this_thread::sleep_for(watch_interval);
-        cause = describe_changed_file();
+        const Time start_time = get_monotonic_time();
+        const bool is_rehash_due = start_time >= rehash_time;
+        cause = describe_changed_file(is_rehash_due ? Comparison::contents : Comparison::status);
+        if (is_rehash_due) {
+          rehash_time = start_time + rehash_interval_factor * (get_monotonic_time() - start_time);
+        }
       }
       report_change(*cause);
     }).detach();

@@ -218,6 +218,9 @@ ExitCode report_result(const ResultDocument& document, bool is_json) {
 }
 
 std::string describe_task_exception(std::string_view message) {
+  if (message.starts_with(changed_file_prefix)) {  // The worker's own check has thrown.
+    return std::string(message);
+  }
   return fmt::format("a task threw an exception: {}", message);
 }
 

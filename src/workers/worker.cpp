@@ -4,6 +4,8 @@
 #include <thread>
 #include <utility>
 
+#include "lifeline/input_file.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -100,6 +102,7 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
   }
   std::optional<RunningTask> running_task;
   try {
+    check_mapped_files();
     running_task = bag_->isolate_running_task(released_bags_);
   } catch (...) {  // Nothing has changed yet. The worker reports the error when it encodes these tasks.
     running_task.reset();
@@ -302,6 +305,7 @@ Publication Worker::start_publication() {
 }
 
 void Worker::publish_bag(NextStep next_step) {
+  check_mapped_files();  // Nothing that tasks have computed from a changed file may count.
   const bool has_split = claimed_share_count_ > 0;
   std::optional<Chunk> held_chunk;
   if (is_idle_step(next_step)) {

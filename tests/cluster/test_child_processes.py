@@ -108,3 +108,30 @@ def test_inherited_child_neither_delays_the_result_nor_is_killed(cluster, log_pa
     assert cluster.read_result()["statistics"]["elapsed_seconds"] < 1
     assert len(node.list_session_pids()) == 1
     cluster.kill_processes()
+
+
+@pytest.mark.parametrize(
+    "arguments, command_prefix",
+    [
+        (["report"], []),
+        (["throwing-report"], []),
+        (["set-up"], []),
+        (["task", "--ignore-sigchld"], []),
+        (["task"], ["env", "--ignore-signal=CHLD"]),
+    ],
+)
+def test_output_of_a_child_that_ends_before_the_notice_does_not_count(cluster, arguments, command_prefix):
+    """The first child gives no output, and its node gets the notice 0.2 s later. Later children work."""
+    cluster.program = "child-output-search"
+    cluster.command_prefix = command_prefix
+    command = "mkdir first || exec echo 1; echo $PPID > first/pid.new; mv first/pid.new first/pid"
+    founder = cluster.start_node(*arguments, command, worker_count=0)
+    cluster.wait_for_stable_members([founder, *cluster.start_nodes(2, worker_count=0)])
+    cluster.start_node(worker_count=1)
+    pid_path = cluster.directory / "first" / "pid"
+    wait_until(pid_path.exists, "the first child process")
+    time.sleep(0.2)
+    cluster.signal_nodes([cluster.get_node({"pid": int(pid_path.read_text())})], signal.SIGTERM)
+    cluster.start_node(worker_count=1)
+    document = cluster.wait_for_result()
+    assert (document["state"], document["result"]) == ("finished", 1)

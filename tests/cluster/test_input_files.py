@@ -2,10 +2,12 @@
 
 import array
 import json
+import mmap
 import os
 import re
 import shutil
 import signal
+import tempfile
 
 import pytest
 
@@ -119,6 +121,35 @@ def test_write_to_the_mapped_file_fails_the_job(cluster, table, task_count):
     document = cluster.wait_for_result()
     assert document["state"] == "failed"
     assert f"input_file_changed: {table}" in document["error"]
+
+
+def test_write_to_the_copy_of_a_node_fails_the_job_before_the_periodic_check(cluster, table):
+    """The node with the copy runs all tasks within the interval of that check, and does not report."""
+    arguments = ["--task-count", 10]
+    founder = cluster.start_node("--table", table, *arguments, worker_count=0)
+    cluster.wait_for_stable_members([founder, *cluster.start_nodes(2, worker_count=0)])
+    local_copy = shutil.copy(table, cluster.directory / "copy.bin")
+    cluster.signal_nodes(cluster.nodes, signal.SIGSTOP)
+    cluster.start_node("--table", local_copy, *arguments, worker_count=1).wait_for_event("listening")
+    with open(local_copy, "r+b") as file:
+        file.write(bytes(8 * ENTRY_COUNT))
+    cluster.signal_nodes(cluster.nodes, signal.SIGCONT)
+    assert cluster.wait_for_result()["error"].startswith(f"input_file_changed: {local_copy}")
+
+
+@pytest.mark.parametrize("directory", ["/dev/shm", None])
+def test_write_through_a_mapping_fails_the_job(cluster, table, directory):
+    """The pages are writable before the job starts, so the later write needs no page fault."""
+    with tempfile.NamedTemporaryFile(dir=directory) as file:
+        os.ftruncate(file.fileno(), 8 * ENTRY_COUNT)
+        with mmap.mmap(file.fileno(), 0) as contents:
+            contents[:] = table.read_bytes()
+            os.utime(file.fileno(), (1, 1))
+            cluster.start_node("--table", file.name, worker_count=0).wait_for_event("joined")
+            contents[-1] = 1
+            cluster.start_node(worker_count=1)
+            assert f"input_file_changed: {file.name}" in cluster.wait_for_result()["error"]
+    cluster.kill_processes()
 
 
 def test_unusable_files_are_input_errors(cluster, table):

@@ -79,13 +79,19 @@ struct SearchPhases {
     return result;
   }
 
+  static PhaseOutcome make_final_outcome(const auto& report) {
+    PhaseOutcome outcome{.output = SharedBytes(format_json(report))};
+    verify_mapped_files();
+    return outcome;
+  }
+
   static PhaseOutcome report_result(const Search& search, const Round& round, const Result& result) {
     if constexpr (requires { search.report(round, result); }) {
-      return {.output = SharedBytes(format_json(search.report(round, result)))};
+      return make_final_outcome(search.report(round, result));
     } else if constexpr (requires { search.report(result); }) {
-      return {.output = SharedBytes(format_json(search.report(result)))};
+      return make_final_outcome(search.report(result));
     } else {
-      return {.output = SharedBytes(format_json(result))};
+      return make_final_outcome(result);
     }
   }
 
@@ -115,9 +121,9 @@ struct SearchPhases {
       }
     }
     if constexpr (requires { search.report(round, result, context); }) {
-      return {.output = SharedBytes(format_json(search.report(round, result, context)))};
+      return make_final_outcome(search.report(round, result, context));
     } else if constexpr (HasSetUpReport<Search>) {
-      return {.output = SharedBytes(format_json(search.report(result, context)))};
+      return make_final_outcome(search.report(result, context));
     } else {
       return report_result(search, round, result);
     }
@@ -135,6 +141,7 @@ struct SearchPhases {
         SetupContext context(nullptr);
         PhaseOutcome outcome = continue_after_round(search, phase.input.get_view(), parts, context);
         if (!outcome.is_final) {
+          check_mapped_files();
           outcome.output =
               SharedBytes(encode(CompletedRound{outcome.output.get_view(), encode(ResultKind::set_up)}));
         }
