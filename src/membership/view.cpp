@@ -42,6 +42,15 @@ void update_shards(View& view, const ViewDelta& delta) {
   }
 }
 
+/// Whether the run would lose its quorum or a shard if its leavers exited now.
+bool depends_on_leavers(const View& view) {
+  const auto is_staying = [&](NodeId id) { return !view.find_member(id)->is_leaving; };
+  return std::ranges::count_if(view.voters, is_staying) * 2 <= std::ssize(view.voters) ||
+         std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
+           return !shard.is_unloaded && std::ranges::none_of(shard.replicas, is_staying);
+         });
+}
+
 void update_snapshots(View& next, const View& view) {
   const RecoveryState& recovery = next.recovery;
   SnapshotOrigin& origin = next.snapshot_origin;
@@ -230,6 +239,7 @@ View apply_delta(const View& view, const ViewDelta& delta) {
           (next.outcome.state != RunState::finished || next.outcome.text.size() <= max_inline_value_size),
       "a view holds no round or result above max_inline_value_size");
   next.recovery = delta.recovery.value_or(view.recovery);
+  next.is_vacating = next.are_all_leaving() || (view.is_vacating && depends_on_leavers(next));
   update_snapshots(next, view);
   return next;
 }

@@ -211,6 +211,8 @@ struct View {
   SnapshotOrigin snapshot_origin;
   /// While needs_evacuation(): the first snapshot that was not settled when that began. Otherwise 0.
   SnapshotId evacuation_snapshot = 0;
+  /// R79: all members are leaving, or were, and the run still needs leavers for a shard or for its quorum.
+  bool is_vacating = false;
   std::vector<Straggler> stragglers;  ///< The latest ones that have not joined again.
   std::uint32_t crash_count = 0;      ///< Members that were removed without having announced a leave.
 
@@ -262,7 +264,7 @@ struct View {
   }
 
   /// Whether the next snapshot is a final one.
-  [[nodiscard]] bool is_stopping() const { return recovery.suspension || are_all_leaving(); }
+  [[nodiscard]] bool is_stopping() const { return recovery.suspension || is_vacating; }
 
   /// R21: whether so few members stay that they could not save the job in time, if their notice came next.
   [[nodiscard]] bool needs_evacuation() const;

@@ -276,13 +276,15 @@ Time Node::Lifecycle::poll_leave() {
   add_recovery_request({.overdue_snapshot = view.is_evacuating() ? view.evacuation_snapshot : 0});
   if (view.are_all_leaving()) {
     add_recovery_request(make_evacuation_request());
-    if (now >= end_time && !requests_.end) {
-      requests_.end = EndRequest{.state = RunState::suspended,
-                                 .cause = view.has_final_snapshot()
-                                              ? evacuation_cause
-                                              : "every node has left before a final snapshot was saved",
-                                 .may_continue = true};
-    }
+  }
+  // R79: a replacement that has not taken over by now resumes the job from the final snapshot.
+  if (now >= end_time && !requests_.end &&
+      (view.are_all_leaving() || (view.is_vacating && view.has_final_snapshot()))) {
+    requests_.end = EndRequest{.state = RunState::suspended,
+                               .cause = view.has_final_snapshot()
+                                            ? evacuation_cause
+                                            : "every node has left before a final snapshot was saved",
+                               .may_continue = true};
   }
   if (requests_ != previous_requests) {
     return now;

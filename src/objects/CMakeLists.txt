@@ -12,6 +12,7 @@ lifeline_add_layer(objects
     deferred_updates.cpp
     gateway.cpp
     home_service.cpp
+    majority_guard.cpp
     node_bound.cpp
     node_caches.cpp
     object_access.cpp

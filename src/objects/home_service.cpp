@@ -42,6 +42,12 @@ Bytes encode_opening(ObjectRequest request, NodeId owner, const ObjectMachine& m
 
 }  // namespace
 
+// R78, R79: no snapshot could save the effect of a client's request, or none before its holders exit.
+void HomeService::on_view() {
+  const View& view = context_.get_view();
+  are_clients_held_ = view.has_unloaded_shard() || view.is_vacating;
+}
+
 void HomeService::on_request(Requester requester, ObjectRequest request) {
   const bool is_permitted = !requester.is_monitor || request.kind == ObjectRequest::Kind::read_only ||
                             request.kind == ObjectRequest::Kind::probe;
@@ -60,6 +66,11 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   // R20: the next run would take back the effect of a request that follows the final capture.
   if (requester.epoch > view.epoch || (view.snapshot_origin.is_final && !requester.is_monitor)) {
     return false;
+  }
+  if (is_client && !requester.is_monitor && are_clients_held_) {
+    context_.trace_branch("client_request_held");
+    // The wait has no bound, and the client sends further probes.
+    return request.kind == ObjectRequest::Kind::probe;
   }
   if (!is_client &&
       (request.phase_index != view.phase.index || view.find_member(requester.node) == nullptr)) {
@@ -123,15 +134,19 @@ void HomeService::send_reply(const Requester& requester, ObjectReply reply) {
   } else if (requester.is_monitor) {
     messenger_.reply(Sender{.address = requester.address}, reply);
   } else if (client_replies_.size() < max_client_reply_count) {
-    client_replies_.emplace_back(requester.address, std::move(reply));
+    client_replies_.push_back({requester.address, std::move(reply), context_.get_time()});
     release_client_replies();
   }
 }
 
 /// Every reply to an external client, other than a monitor, leaves through this function.
 void HomeService::release_client_replies() {
-  for (; !client_replies_.empty() && hooks_.permits_client_reply(); client_replies_.pop_front()) {
-    const auto& [address, reply] = client_replies_.front();
+  for (; !client_replies_.empty(); client_replies_.pop_front()) {
+    const auto& [address, reply, commit_time] = client_replies_.front();
+    // A minority requests no marker, which would block the restart although no client was answered.
+    if (!majority_guard_.permits_reply(commit_time) || !hooks_.permits_client_reply()) {
+      return;
+    }
     messenger_.reply(Sender{.address = address}, reply);
   }
 }

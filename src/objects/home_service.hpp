@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "objects/majority_guard.hpp"
 #include "objects/object_machine.hpp"
 #include "replication/poll_budget.hpp"
 #include "replication/replication.hpp"
@@ -34,7 +35,10 @@ class HomeService {
         messenger_(messenger),
         replication_(replication),
         table_(table),
-        hooks_(std::move(hooks)) {}
+        hooks_(std::move(hooks)),
+        majority_guard_(context, messenger) {}
+
+  void on_view();
 
   /// Queues the request for the next poll.
   void on_request(Requester requester, ObjectRequest request);
@@ -58,6 +62,13 @@ class HomeService {
     ObjectRequest request;
   };
 
+  /// Committed. It waits for the restart marker and the MajorityGuard.
+  struct ClientReply {
+    Address address;
+    ObjectReply reply;
+    Time commit_time{};
+  };
+
   /// Returns false if the request must wait for a view, or for its primary to serve.
   bool try_request(const QueuedRequest& queued);
   void execute_request(Primary& primary, const Requester& requester, const ObjectRequest& request);
@@ -70,9 +81,11 @@ class HomeService {
   Replication& replication_;
   const RoutingTable& table_;
   Hooks hooks_;
+  MajorityGuard majority_guard_;
+  bool are_clients_held_ = false;
   std::vector<QueuedRequest> requests_;
   std::size_t request_byte_count_ = 0;
-  std::deque<std::pair<Address, ObjectReply>> client_replies_;  ///< Committed; they wait for the marker.
+  std::deque<ClientReply> client_replies_;
   PollBudget budget_;
   bool is_applying_earlier_terms_ = false;
   Time expiry_time_ = never;

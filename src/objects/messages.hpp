@@ -72,6 +72,19 @@ struct TermConfirmation {
   std::uint64_t request_id = 0;
 };
 
+/// Asks a voter whether the sender is still a member. See MajorityGuard.
+struct MembershipQuery {
+  static constexpr MessageType type = MessageType::membership_query;
+  static constexpr Lane lane = Lane::control;
+  Time send_time{};
+};
+
+struct MembershipConfirmation {
+  static constexpr MessageType type = MessageType::membership_confirmation;
+  static constexpr Lane lane = Lane::control;
+  Time query_time{};
+};
+
 /// The only message of an external client. It subscribes the client to the recipient's ClientRoutes.
 struct ClientRequest {
   static constexpr MessageType type = MessageType::client_request;

@@ -48,6 +48,7 @@ void ObjectService::on_view(const TreePosition& tree) {
     router_.begin_phase(view.phase.index);
   }
   router_.set_routes(make_routing_table(view, context_.get_settings().object_shard_count));
+  home_.on_view();
   bounds_.on_view(tree);
   constants_.on_view(tree.parent);
   for (const Address& client : clients_) {

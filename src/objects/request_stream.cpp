@@ -97,8 +97,9 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
   for (Batch& batch : batches_) {
     const bool is_new = batch.request.request_id == 0;
     if (is_new && !number_batch(batch)) {
-      if (opening_request_id_ == 0 || is_new_term || is_probe_due) {
+      if (opening_request_id_ == 0 || is_new_term || opening_preceding_id_ < answered_probe_id_) {
         opening_request_id_ = opening_request_id_ == 0 ? ++last_request_id_ : opening_request_id_;
+        opening_preceding_id_ = last_request_id_;
         sender.send_request(route, {.kind = Kind::open_session,
                                     .shard_index = shard_index_,
                                     .request_id = opening_request_id_,

@@ -91,6 +91,7 @@ class RequestStream {
   std::uint64_t last_request_id_ = 0;
   SessionId session_ = 0;
   std::uint64_t opening_request_id_ = 0;
+  std::uint64_t opening_preceding_id_ = 0;  ///< Like Batch::preceding_id.
   std::uint64_t answered_probe_id_ = 0;
   std::uint64_t last_sequence_ = 0;
   Epoch term_ = 0;

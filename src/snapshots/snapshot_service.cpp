@@ -149,7 +149,7 @@ void SnapshotService::watch_store() {
 bool SnapshotService::must_replace_running_snapshot() const {
   const View& view = context_.get_view();
   return is_stopping_ && can_save_ && coordinator_.is_active() && !view.snapshot_origin.is_final &&
-         manifest_snapshot_ < view.recovery.started_snapshot && view.are_all_leaving() &&
+         manifest_snapshot_ < view.recovery.started_snapshot && view.is_vacating &&
          coordinator_.get_notices().has_time_for_new_snapshot(context_.get_time());
 }
 

@@ -77,6 +77,8 @@ enum class MessageType : std::uint8_t {
   chunk_reply,
   term_query,
   term_confirmation,
+  membership_query,
+  membership_confirmation,
   // Types from here on belong to the runtime and its tools. They have no MessageHeader, and the protocol node
   // never sees them.
   first_runtime_type = 128,
