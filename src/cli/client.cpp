@@ -67,6 +67,7 @@ class ClientPipeline {
         has_changed_.notify_all();
       }
       if (is_complete_) {
+        connection_.run_handlers(false);  // Acknowledges the last large replies.
         return !has_lost_job_;
       }
     }

@@ -109,7 +109,10 @@ Client::Client(const ClientOptions& options) : executor_(std::make_unique<Execut
   detail::check_registered_types();
 }
 
-Client::~Client() = default;
+// The last large replies may be unacknowledged.
+Client::~Client() {
+  executor_->flush_calls();
+}
 
 void Client::flush_operations() {
   executor_->flush_calls();

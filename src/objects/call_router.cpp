@@ -122,9 +122,7 @@ void CallRouter::broadcast_call(const CallPointer& call) {
 
 void CallRouter::on_result(const CallPointer& call, OperationResult result) {
   ++result_count_;
-  if (result.status == CallStatus::reply_full) {
-    push_call(call);
-  } else if (result.status == CallStatus::has_home && call->key.address.home_index == 0) {
+  if (result.status == CallStatus::has_home && call->key.address.home_index == 0) {
     const auto home_index = decode<std::uint32_t>(result.bytes);
     if (home_indices_.emplace(call->key.address, home_index).second &&
         bindings_.try_emplace(call->key.address).second) {
@@ -211,7 +209,7 @@ Time CallRouter::poll(Time now) {
   }
   if (std::exchange(may_have_calls_, false)) {
     for (std::size_t index = 0; index < table_.routes.size(); ++index) {
-      if (!streams_[index].is_idle()) {
+      if (!streams_[index].is_idle() || streams_[index].needs_acknowledgement()) {
         may_have_calls_ = true;
         wake_time = std::min(wake_time, streams_[index].poll(now, table_.routes[index], settings_, sender_));
       }

@@ -11,6 +11,7 @@ namespace {
 // Senders repeat what these limits drop.
 constexpr std::size_t max_request_byte_count = std::size_t{256} << 20U;
 constexpr std::size_t max_client_reply_count = 4096;
+constexpr std::size_t max_client_reply_byte_count = std::size_t{64} << 20U;
 
 ObjectMachine& get_machine(const Primary& primary) {
   return static_cast<ObjectMachine&>(primary.get_replica().get_machine());
@@ -20,13 +21,19 @@ std::size_t get_size(const ObjectRequest& request) {
   return 1024 + request.operations.size();
 }
 
-bool is_well_formed(const ObjectRequest& request) {
+/// Returns whether `request` needs a trial, or nothing if it is malformed.
+std::optional<bool> inspect_request(const ObjectRequest& request) {
+  bool has_user_code = false;
   try {
-    visit_operations(request.operations.get_view(), [](const Operation& /*operation*/) {});
+    visit_operations(request.operations.get_view(),
+                     [&](const Operation& operation) { has_user_code |= needs_trial(operation.opcode); });
   } catch (const DecodeError&) {
-    return false;
+    return std::nullopt;
   }
-  return request.kind < ObjectRequest::Kind::expire_sessions;
+  if (request.kind >= ObjectRequest::Kind::expire_sessions || !request.failed_indices.empty()) {
+    return std::nullopt;
+  }
+  return has_user_code && request.kind == ObjectRequest::Kind::in_session;
 }
 
 /// Closes the sessions of departed nodes too, so that the session count follows the member count at any rate
@@ -51,16 +58,17 @@ void HomeService::on_view() {
 void HomeService::on_request(Requester requester, ObjectRequest request) {
   const bool is_permitted = !requester.is_monitor || request.kind == ObjectRequest::Kind::read_only ||
                             request.kind == ObjectRequest::Kind::probe;
-  if (!is_permitted || !is_well_formed(request) || request_byte_count_ >= max_request_byte_count) {
+  const std::optional<bool> is_tried = inspect_request(request);
+  if (!is_permitted || !is_tried || request_byte_count_ >= max_request_byte_count) {
     messenger_.count_rejection();
     return;
   }
   request_byte_count_ += get_size(request);
-  requests_.push_back({.requester = std::move(requester), .request = std::move(request)});
+  requests_.push_back({.requester = std::move(requester), .request = std::move(request), .trial_id = *is_tried ? ++last_trial_id_ : 0});
 }
 
 bool HomeService::try_request(const QueuedRequest& queued) {
-  const auto& [requester, request] = queued;
+  const auto& [requester, request, trial_id] = queued;
   const View& view = context_.get_view();
   const bool is_client = requester.node == NodeId::none;
   // R20: the next run would take back the effect of a request that follows the final capture.
@@ -78,10 +86,17 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   } else if (request.shard_index < table_.routes.size() &&
              table_.routes[request.shard_index].primary == context_.get_self()) {
     Primary* primary = replication_.find_serving_primary(table_.routes[request.shard_index].shard);
-    if (primary == nullptr || primary->is_congested()) {
+    if (primary == nullptr || primary->is_congested() || tried_shard_indices_.contains(request.shard_index)) {
       return false;
     }
-    execute_request(*primary, requester, request);
+    std::optional<std::vector<std::uint32_t>> failed_indices = poll_trial(*primary, queued);
+    if (!failed_indices) {
+      tried_shard_indices_.insert(request.shard_index);
+      return false;
+    }
+    ObjectRequest tried_request = request;
+    tried_request.failed_indices = std::move(*failed_indices);
+    execute_request(*primary, requester, tried_request);
   } else if (is_client) {
     messenger_.count_rejection();
     hooks_.send_routes(requester.address);
@@ -90,6 +105,27 @@ bool HomeService::try_request(const QueuedRequest& queued) {
         {.id = requester.node, .epoch = requester.epoch, .address = requester.address});
   }
   return true;
+}
+
+// R83: whether an allocation fails depends on the process, so the primary decides that for all replicas.
+std::optional<std::vector<std::uint32_t>> HomeService::poll_trial(Primary& primary,
+                                                                  const QueuedRequest& queued) {
+  std::vector<std::uint32_t> failed_indices;
+  if (queued.trial_id != 0) {
+    ObjectMachine& machine = get_machine(primary);
+    ShardTrial& current = trials_[queued.request.shard_index];
+    if (const Epoch term = primary.get_config().term; current.id != queued.trial_id || current.term != term) {
+      current = {.id = queued.trial_id, .term = term, .trial = machine.start_trial(queued.request)};
+    }
+    if (!machine.has_finished(current.trial)) {
+      return std::nullopt;
+    }
+    failed_indices = *current.trial.failed_indices;
+  }
+  if (queued.request.kind == ObjectRequest::Kind::in_session) {
+    trials_.erase(queued.request.shard_index);
+  }
+  return failed_indices;
 }
 
 void HomeService::execute_request(Primary& primary, const Requester& requester,
@@ -133,7 +169,8 @@ void HomeService::send_reply(const Requester& requester, ObjectReply reply) {
     messenger_.send(requester.node, reply);
   } else if (requester.is_monitor) {
     messenger_.reply(Sender{.address = requester.address}, reply);
-  } else if (client_replies_.size() < max_client_reply_count) {
+  } else if (client_replies_.size() < max_client_reply_count && client_reply_byte_count_ < max_client_reply_byte_count) {
+    client_reply_byte_count_ += reply.results.size();
     client_replies_.push_back({requester.address, std::move(reply), context_.get_time()});
     release_client_replies();
   }
@@ -147,12 +184,14 @@ void HomeService::release_client_replies() {
     if (!majority_guard_.permits_reply(commit_time) || !hooks_.permits_client_reply()) {
       return;
     }
+    client_reply_byte_count_ -= reply.results.size();
     messenger_.reply(Sender{.address = address}, reply);
   }
 }
 
 std::optional<std::string> HomeService::poll() {
   release_client_replies();
+  tried_shard_indices_.clear();
   std::erase_if(requests_, [this](const QueuedRequest& queued) {
     if (budget_.is_exhausted(context_) || !try_request(queued)) {
       return false;

@@ -2,6 +2,8 @@
 
 #include <deque>
 #include <functional>
+#include <map>
+#include <set>
 #include <vector>
 
 #include "objects/majority_guard.hpp"
@@ -60,6 +62,14 @@ class HomeService {
   struct QueuedRequest {
     Requester requester;
     ObjectRequest request;
+    std::uint64_t trial_id = 0;  ///< Unique, or 0 if the request needs no trial.
+  };
+
+  /// It is valid until its shard executes another session's batch, or begins another term.
+  struct ShardTrial {
+    std::uint64_t id = 0;
+    Epoch term = 0;
+    ObjectMachine::Trial trial;
   };
 
   /// Committed. It waits for the restart marker and the MajorityGuard.
@@ -71,6 +81,8 @@ class HomeService {
 
   /// Returns false if the request must wait for a view, or for its primary to serve.
   bool try_request(const QueuedRequest& queued);
+  /// Returns ObjectRequest::failed_indices, or nothing while the trial runs.
+  std::optional<std::vector<std::uint32_t>> poll_trial(Primary& primary, const QueuedRequest& queued);
   void execute_request(Primary& primary, const Requester& requester, const ObjectRequest& request);
   void send_reply(const Requester& requester, ObjectReply reply);
   void release_client_replies();
@@ -85,7 +97,11 @@ class HomeService {
   bool are_clients_held_ = false;
   std::vector<QueuedRequest> requests_;
   std::size_t request_byte_count_ = 0;
+  std::map<std::uint32_t, ShardTrial> trials_;  ///< By shard index.
+  std::set<std::uint32_t> tried_shard_indices_;  ///< In this poll, their later requests wait for a trial.
+  std::uint64_t last_trial_id_ = 0;
   std::deque<ClientReply> client_replies_;
+  std::size_t client_reply_byte_count_ = 0;
   PollBudget budget_;
   bool is_applying_earlier_terms_ = false;
   Time expiry_time_ = never;

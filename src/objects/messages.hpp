@@ -17,11 +17,11 @@ inline constexpr unsigned session_owner_shift = 40;
 
 /// A batch of operations for one shard. Every kind but `read_only` and `probe` is a command of the shard's
 /// log. A `probe` has no operations. Its reply follows those to all earlier requests that the primary has
-/// received.
+/// received. An `acknowledgement` has neither operations nor a reply, and only states `lowest_outstanding`.
 struct ObjectRequest {
   static constexpr MessageType type = MessageType::object_request;
   static constexpr Lane lane = Lane::data;
-  enum class Kind : std::uint8_t { read_only, open_session, in_session, probe, expire_sessions };
+  enum class Kind : std::uint8_t { read_only, open_session, in_session, probe, acknowledgement, expire_sessions };
 
   Kind kind = Kind::read_only;
   std::uint32_t shard_index = 0;  ///< In the RoutingTable.
@@ -35,6 +35,8 @@ struct ObjectRequest {
   /// shard.
   Epoch queried_version = 0;
   SharedBytes operations;
+  /// R83: set by the primary. The indices, in order, of the operations that could not allocate their memory.
+  std::vector<std::uint32_t> failed_indices;
 };
 
 /// The primary puts this into the `operations` of an `open_session` command.
@@ -51,8 +53,18 @@ struct ObjectReply {
   bool is_probe = false;
   bool is_session_unknown = false;
   bool needs_confirmations = false;  ///< The results are valid only once every queried backup has confirmed.
-  SharedBytes results;  ///< An OperationResult per operation, none after a split, or the new SessionId.
+  /// An OperationResult per operation, none after a split, or the new SessionId. If `reply_full` precedes the
+  /// results, they are those of a prefix of the batch, and the sender must repeat the other operations (R81).
+  SharedBytes results;
 };
+
+inline bool is_partial_reply(BytesView results) {
+  return !results.empty() && Decoder(results).read<CallStatus>() == CallStatus::reply_full;
+}
+
+/// A sender that has nothing else to send acknowledges replies from this size on, so that its session frees
+/// them.
+inline constexpr std::size_t large_reply_size = 4096;
 
 /// Replaces the primary's barrier, so that a read takes one round trip. The first primary to serve in a later
 /// term is a replica of the queried version, and has installed that term. So if every replica is still in

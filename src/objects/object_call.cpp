@@ -24,7 +24,7 @@ constexpr std::array status_texts{
                "be equal in the job, its clients and its earlier builds"},
     StatusText{"unknown_operation", "the job's program does not contain this operation"},
     StatusText{"operation_failed", "the operation has changed nothing"},
-    StatusText{"too_large", "an object or argument exceeds 16 MiB; use a Table or a Constant"},
+    StatusText{"too_large", "an object or argument exceeds 16 MiB, or a result 64 MiB; use a Table or a Constant"},
     StatusText{"nondeterministic_set_up",
                "set-up code ran again after a crash or leave, and made different calls"},
     StatusText{"unknown_node", "the chosen home is not a member, or is leaving"},

@@ -98,6 +98,15 @@ ObjectMachine::Result<std::optional<ObjectReply>> ObjectMachine::execute_request
   return reply;
 }
 
+ObjectMachine::Trial ObjectMachine::start_trial(ObjectRequest request) {
+  auto indices = std::make_shared<std::vector<std::uint32_t>>();
+  const std::size_t byte_count = request.operations.size();
+  run_operation(is_never_brief, byte_count, [indices, request = std::move(request)](Shared& shared) {
+    *indices = shared.state.run_trial(request);
+  });
+  return {.failed_indices = indices, .ticket = strand_.get_last_ticket()};
+}
+
 void ObjectMachine::apply_delivery(ShardId /*source*/, BytesView payload, ChannelWriter& /*channels*/) {
   run_operation(is_never_brief, payload.size(), [batch = SharedBytes::retain_range(payload)](Shared& shared) {
     shared.state.get_store().apply_deferred_updates(unpack_updates(batch.get_view()));

@@ -37,6 +37,15 @@ class ObjectMachine final : public ShardMachine {
   /// A request that is not a command of the log must be of kind `read_only`.
   Result<std::optional<ObjectReply>> execute_request(ObjectRequest request);
 
+  struct Trial {
+    Result<std::vector<std::uint32_t>> failed_indices;
+    Strand::Ticket ticket = 0;
+  };
+
+  /// Starts ObjectState::run_trial behind the pending operations.
+  Trial start_trial(ObjectRequest request);
+  [[nodiscard]] bool has_finished(const Trial& trial) const { return strand_.has_finished(trial.ticket); }
+
   /// Returns null if no watched record has changed since the last call.
   Result<std::vector<BoundUpdate>> take_bound_updates();
 

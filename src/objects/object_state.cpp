@@ -1,6 +1,7 @@
 #include "objects/object_state.hpp"
 
 #include <algorithm>
+#include <set>
 #include <span>
 #include <utility>
 
@@ -14,8 +15,11 @@ constexpr std::uint32_t format_version = 1;
 constexpr int max_idle_interval_count = session_lease_count / expiry_interval_lease_count;
 static_assert(max_idle_interval_count < UINT8_MAX);
 
-/// Once a reply has this size, the remaining reads of the batch are returned to the sender.
+/// R81: once a reply has this size, the remaining operations of the batch are returned to the sender.
 constexpr std::size_t max_reply_size = std::size_t{2} << 20U;
+
+/// R82: while the sessions keep this much, a batch ends at `large_reply_size`, and no larger result is kept.
+constexpr std::uint64_t max_kept_reply_bytes = std::uint64_t{32} << 20U;
 
 struct CaptureHeader {
   std::uint32_t version = format_version;
@@ -64,6 +68,16 @@ ObjectReply make_reply(const ObjectRequest& request, SharedBytes results) {
       .shard_index = request.shard_index, .request_id = request.request_id, .results = std::move(results)};
 }
 
+SharedBytes make_partial_results(BytesView results) {
+  return SharedBytes(encode(OperationResult{CallStatus::reply_full}).append(results));
+}
+
+/// R81: whether the next batch of `session` was sent before its sender knew that it must repeat operations.
+bool follows_partial_reply(const ObjectState::Session& session, const ObjectRequest& request) {
+  return request.lowest_outstanding < request.sequence && !session.replies.empty() &&
+         is_partial_reply(session.replies.back().get_view());
+}
+
 }  // namespace
 
 template <typename Predicate>
@@ -78,12 +92,17 @@ void ObjectState::close_sessions(const Predicate& is_closed) {
 std::optional<ObjectReply> ObjectState::execute_request(const ObjectRequest& request) {
   switch (request.kind) {
     case ObjectRequest::Kind::read_only:
-      return make_reply(request, execute_batch(request));
+      return make_reply(request, execute_batch(request).sent);
     case ObjectRequest::Kind::open_session:
       return open_session(request);
     case ObjectRequest::Kind::in_session:
       return apply_session_batch(request);
     case ObjectRequest::Kind::probe:
+      break;
+    case ObjectRequest::Kind::acknowledgement:
+      if (const auto entry = sessions_.find(request.session); entry != sessions_.end()) {
+        release_replies(entry->second, request.lowest_outstanding);
+      }
       break;
     case ObjectRequest::Kind::expire_sessions:
       for (auto& [id, session] : sessions_) {
@@ -126,14 +145,13 @@ std::optional<ObjectReply> ObjectState::apply_session_batch(const ObjectRequest&
   std::vector<SharedBytes>& replies = session.replies;
   session.idle_interval_count = 0;
   if (request.sequence == session.last_sequence + 1) {
-    const std::uint64_t needed_count =
-        request.sequence - std::min(request.lowest_outstanding, request.sequence);
-    if (replies.size() > needed_count) {
-      reply_bytes_ -= count_bytes(std::span(replies).first(replies.size() - needed_count));
-      replies.erase(replies.begin(), replies.end() - static_cast<std::ptrdiff_t>(needed_count));
-    }
-    reply_bytes_ += replies.emplace_back(execute_batch(request)).size();
+    release_replies(session, request.lowest_outstanding);
+    BatchResults results = follows_partial_reply(session, request)
+                               ? BatchResults{make_partial_results({}), make_partial_results({})}
+                               : execute_batch(request);
+    reply_bytes_ += replies.emplace_back(std::move(results.kept)).size();
     ++session.last_sequence;
+    return make_reply(request, std::move(results.sent));
   }
   if (request.sequence <= session.last_sequence &&
       session.last_sequence - request.sequence < replies.size()) {
@@ -142,25 +160,91 @@ std::optional<ObjectReply> ObjectState::apply_session_batch(const ObjectRequest&
   return std::nullopt;
 }
 
-SharedBytes ObjectState::execute_batch(const ObjectRequest& request) {
+void ObjectState::release_replies(Session& session, std::uint64_t sequence) {
+  std::vector<SharedBytes>& replies = session.replies;
+  const std::uint64_t needed_count = session.last_sequence + 1 - std::min(sequence, session.last_sequence + 1);
+  if (replies.size() > needed_count) {
+    reply_bytes_ -= count_bytes(std::span(replies).first(replies.size() - needed_count));
+    replies.erase(replies.begin(), replies.end() - static_cast<std::ptrdiff_t>(needed_count));
+  }
+}
+
+ObjectState::BatchResults ObjectState::execute_batch(const ObjectRequest& request) {
   if (request.range_depth != store_.get_range().depth) {
     return {};
   }
+  const bool is_read_only = request.kind == ObjectRequest::Kind::read_only;
+  const bool is_over_budget = !is_read_only && reply_bytes_ >= max_kept_reply_bytes;
   Bytes results;
   Encoder encoder(results);
-  const bool is_read_only = request.kind == ObjectRequest::Kind::read_only;
+  std::optional<SharedBytes> kept_results;
+  bool is_partial = false;
+  std::uint32_t index = 0;
   store_.prefetch_objects(request.operations.get_view());
-  visit_operations(request.operations.get_view(), [&](const Operation& operation) {
-    const bool is_read = operation.opcode == Opcode::read || operation.opcode == Opcode::read_constant;
-    if (is_read && results.size() >= max_reply_size) {
-      encoder.write(OperationResult{CallStatus::reply_full});
-    } else if (operation.set_up_step != 0 && !is_read_only) {
-      encoder.write(store_.execute_set_up_step(operation, request.phase_index));
+  visit_operations(request.operations.get_view(), [&](Operation operation) {
+    is_partial |= results.size() >= (is_over_budget ? large_reply_size : max_reply_size);
+    if (is_partial) {
+      return;
+    }
+    operation.has_failed_trial = std::ranges::binary_search(request.failed_indices, index++);
+    OperationResult result;
+    if (is_read_only) {
+      result = store_.execute_unreplicated(operation, true);
+    } else if (operation.set_up_step != 0) {
+      result = store_.execute_set_up_step(operation, request.phase_index);
     } else {
-      encoder.write(store_.execute_operation(operation, is_read_only));
+      operation.max_update_result_size = is_over_budget ? large_reply_size : SIZE_MAX;
+      result = store_.execute_operation(operation);
+    }
+    is_partial = result.status == CallStatus::reply_full;
+    if (is_over_budget && result.bytes.size() > large_reply_size) {
+      kept_results = make_partial_results(results);
+    }
+    if (!is_partial) {
+      encoder.write(result);
     }
   });
-  return SharedBytes(std::move(results));
+  const SharedBytes sent = is_partial ? make_partial_results(results) : SharedBytes(std::move(results));
+  return {.sent = sent, .kept = kept_results.value_or(sent)};
+}
+
+std::vector<std::uint32_t> ObjectState::run_trial(const ObjectRequest& request) const {
+  std::vector<std::uint32_t> failed_indices;
+  // User code never runs on a state that the request itself would not meet.
+  const auto entry = sessions_.find(request.session);
+  if (entry == sessions_.end() || request.sequence != entry->second.last_sequence + 1 ||
+      follows_partial_reply(entry->second, request) || request.range_depth != store_.get_range().depth) {
+    return failed_indices;
+  }
+  ObjectStore copies;
+  std::set<ObjectKey> keys;
+  const auto get_key = [](const Operation& operation) {
+    return ObjectKey{remove_home(operation.key.address), operation.key.group};
+  };
+  visit_operations(request.operations.get_view(), [&](const Operation& operation) {
+    if (needs_trial(operation.opcode)) {
+      keys.insert(get_key(operation));
+    }
+  });
+  std::set<ObjectKey> copied_keys;
+  std::size_t result_bytes = 0;
+  std::uint32_t next_index = 0;
+  visit_operations(request.operations.get_view(), [&](const Operation& operation) {
+    const std::uint32_t index = next_index++;
+    if (result_bytes >= max_reply_size || !keys.contains(get_key(operation)) ||
+        (operation.set_up_step != 0 && !store_.is_new_set_up_step(operation, request.phase_index))) {
+      return;
+    }
+    if (copied_keys.insert(get_key(operation)).second) {
+      store_.copy_for_trial(operation, copies);
+    }
+    const OperationResult result = copies.execute_unreplicated(operation);
+    result_bytes += result.bytes.size();
+    if (result.status == allocation_failure.status && result.bytes == allocation_failure.bytes) {
+      failed_indices.push_back(index);
+    }
+  });
+  return failed_indices;
 }
 
 std::unique_ptr<StateCapture> ObjectState::capture_state() {

@@ -22,6 +22,10 @@ class ObjectState {
   /// Returns the reply; nothing if `request` is ahead of its session's sequence, or obsolete.
   std::optional<ObjectReply> execute_request(const ObjectRequest& request);
 
+  /// R83: runs the user code of an `in_session` request on copies of its objects, and returns its
+  /// ObjectRequest::failed_indices. The request must be the next one that changes these objects.
+  [[nodiscard]] std::vector<std::uint32_t> run_trial(const ObjectRequest& request) const;
+
   /// Whether `request` takes microseconds, and runs no user code.
   [[nodiscard]] bool is_brief_request(const ObjectRequest& request) const;
 
@@ -41,11 +45,18 @@ class ObjectState {
   };
 
  private:
+  struct BatchResults {
+    SharedBytes sent;
+    SharedBytes kept;  ///< Answers a repeated request. It may lack a last result that is harmless to repeat.
+  };
+
   template <typename Predicate>
   void close_sessions(const Predicate& is_closed);
   ObjectReply open_session(const ObjectRequest& request);
   std::optional<ObjectReply> apply_session_batch(const ObjectRequest& request);
-  SharedBytes execute_batch(const ObjectRequest& request);
+  /// Frees the replies to the batches before `sequence`.
+  void release_replies(Session& session, std::uint64_t sequence);
+  BatchResults execute_batch(const ObjectRequest& request);
 
   ObjectStore store_;
   std::map<SessionId, Session> sessions_;

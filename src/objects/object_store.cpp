@@ -220,6 +220,9 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
   if (operation.key.address.id_high == 0 || is_hidden_group(operation.key.group)) {
     return {CallStatus::null_reference};
   }
+  if (operation.has_failed_trial) {
+    return allocation_failure;
+  }
   if (operation.opcode == Opcode::find_references) {
     const std::optional<ReferenceScan> scan = try_decode<ReferenceScan>(operation.argument);
     encode_accumulators();
@@ -260,13 +263,29 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
     }
     return execute_update(operation, object);
   } catch (const std::bad_alloc&) {
-    throw;  // It may affect this replica only, so it cannot be a result.
+    throw;
   } catch (const std::exception& error) {
     result_ = error.what();
   } catch (...) {
     result_ = "the exception is not derived from std::exception";
   }
   return {CallStatus::operation_failed, result_};
+}
+
+OperationResult ObjectStore::execute_unreplicated(const Operation& operation, bool is_read_only) {
+  try {
+    return execute_operation(operation, is_read_only);
+  } catch (const std::bad_alloc&) {
+    return allocation_failure;
+  }
+}
+
+void ObjectStore::copy_for_trial(const Operation& operation, ObjectStore& target) const {
+  const bool is_decoded = operation.opcode == Opcode::combine &&
+                          find_object({.address = operation.key.address, .group = budget_group});
+  if (const std::optional<StoredObject> object = find_object(operation.key); object && !is_decoded) {
+    target.put_object(operation.key, object->type, object->state);
+  }
 }
 
 CallStatus ObjectStore::create_object(const Operation& operation, const StoredObject* object) {
@@ -288,6 +307,9 @@ OperationResult ObjectStore::execute_update(const Operation& operation, const St
       result_ = object->state;
       Decoder argument(operation.argument);
       const bool is_equal = are_states_equal(operation.type, argument.read<BytesView>(), result_);
+      if (is_equal && result_.size() > operation.max_update_result_size) {
+        return {CallStatus::reply_full};
+      }
       return {is_equal ? store(argument.get_remainder()) : CallStatus::ok, result_};
     }
     case Opcode::get_or_insert:
@@ -346,9 +368,19 @@ OperationResult ObjectStore::execute_registered(const Operation& operation, cons
   new_state_.clear();
   result_.clear();
   const BytesView state = object != nullptr ? object->state : BytesView();
-  if (const UserCodeScope scope;
-      !function(object != nullptr ? &state : nullptr, operation.argument, new_state_, result_)) {
+  const bool is_update = [&] {
+    const UserCodeScope scope;
+    return function(object != nullptr ? &state : nullptr, operation.argument, new_state_, result_);
+  }();
+  if (operation.opcode >= Opcode::first_user_opcode && result_.size() > max_result_size) {
+    Bytes().swap(result_);
+    return {CallStatus::too_large};
+  }
+  if (!is_update) {
     return {CallStatus::ok, result_};
+  }
+  if (result_.size() > operation.max_update_result_size) {
+    return {CallStatus::reply_full};
   }
   const CallStatus status =
       is_read_only ? CallStatus::read_only : store_state(operation.key, type, new_state_);
@@ -382,6 +414,15 @@ std::uint64_t ObjectStore::hash_set_up_step(const ObjectAddress& address, Opcode
   return mix_hash(mix_hash(hash_bytes(argument), address.id_high), to_number(opcode));
 }
 
+ObjectKey ObjectStore::make_step_key(std::uint64_t set_up_step) {
+  return {.address = make_address(encode(set_up_step)), .group = set_up_group};
+}
+
+bool ObjectStore::is_new_set_up_step(const Operation& operation, std::uint64_t phase_index) const {
+  return phase_index > summary_.set_up_phase_index ||
+         (phase_index == summary_.set_up_phase_index && !find_object(make_step_key(operation.set_up_step)));
+}
+
 OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std::uint64_t phase_index) {
   if (phase_index < summary_.set_up_phase_index) {
     return {CallStatus::cancelled};
@@ -389,7 +430,7 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
   if (std::exchange(summary_.set_up_phase_index, phase_index) != phase_index) {
     destroy_group(set_up_group);
   }
-  const ObjectKey step{.address = make_address(encode(operation.set_up_step)), .group = set_up_group};
+  const ObjectKey step = make_step_key(operation.set_up_step);
   const std::uint64_t operation_hash =
       hash_set_up_step(operation.key.address, operation.opcode, operation.argument);
   if (const std::optional<StoredObject> record = find_object(step)) {
@@ -435,7 +476,7 @@ std::uint64_t ObjectStore::get_object_count() const {
 
 std::optional<std::string> ObjectStore::read_display_value() {
   const OperationResult result =
-      execute_operation({{.key = {.address = get_display_address()}, .opcode = Opcode::describe}, {}}, true);
+      execute_unreplicated({{.key = {.address = get_display_address()}, .opcode = Opcode::describe}, {}}, true);
   has_display_change_ = false;
   if (result.status != CallStatus::ok) {
     return std::nullopt;

@@ -23,8 +23,16 @@ class ObjectStore {
   ObjectStore(const ObjectStore&) = delete;
   ObjectStore& operator=(const ObjectStore&) = delete;
 
-  /// The result is valid until the next call. With `is_read_only`, the state does not change.
+  /// The result is valid until the next call. With `is_read_only`, the state does not change. Throws
+  /// std::bad_alloc, which may affect one replica only and so cannot be a result.
   OperationResult execute_operation(const Operation& operation, bool is_read_only = false);
+
+  /// For an operation that no other replica executes. Returns `allocation_failure` instead of throwing.
+  OperationResult execute_unreplicated(const Operation& operation, bool is_read_only = false);
+
+  /// Gives `target` the object on which `operation` would run. A decoded accumulator is too costly to copy,
+  /// so an operand is tried on the default value.
+  void copy_for_trial(const Operation& operation, ObjectStore& target) const;
 
   /// Overlaps the cache misses of the operations of `batch`.
   void prefetch_objects(BytesView batch) const;
@@ -34,6 +42,9 @@ class ObjectStore {
 
   /// Executes a step of the set-up code of phase `phase_index` once, and then repeats its result.
   OperationResult execute_set_up_step(const Operation& operation, std::uint64_t phase_index);
+
+  /// Whether execute_set_up_step() would execute `operation`.
+  [[nodiscard]] bool is_new_set_up_step(const Operation& operation, std::uint64_t phase_index) const;
 
   /// Applies a batch of deferred updates. They have no caller, so an error is kept for get_failure().
   void apply_deferred_updates(BytesView batch);
@@ -84,6 +95,7 @@ class ObjectStore {
 
   static bool is_hidden_group(std::uint64_t group) { return group != 0 && group % 2 == 0; }
 
+  static ObjectKey make_step_key(std::uint64_t set_up_step);
   static std::uint64_t hash_set_up_step(const ObjectAddress& address, Opcode opcode, BytesView argument);
 
   struct Summary {

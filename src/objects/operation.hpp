@@ -15,8 +15,15 @@ struct OperationHeader {
 };
 static_assert(is_raw<OperationHeader>());
 
+/// Bounds the result of a user's operation, which every replica builds and keeps.
+inline constexpr std::size_t max_result_size = 4 * max_object_size;
+
 struct Operation : OperationHeader {
   BytesView argument;
+  /// R82: an update with a larger result changes nothing and returns `reply_full`, unless it is harmless to
+  /// repeat.
+  std::size_t max_update_result_size = SIZE_MAX;
+  bool has_failed_trial = false;  ///< R83: the operation is not executed, and returns `allocation_failure`.
 };
 
 void append_operation(Bytes& batch, OperationHeader header, BytesView argument);
@@ -36,6 +43,13 @@ struct OperationResult {
   CallStatus status = CallStatus::ok;
   BytesView bytes;
 };
+
+inline constexpr OperationResult allocation_failure{CallStatus::operation_failed, "std::bad_alloc"};
+
+/// Whether an update with `opcode` runs the user's code on an operand of its caller.
+inline bool needs_trial(Opcode opcode) {
+  return opcode == Opcode::combine || opcode >= Opcode::first_user_opcode;
+}
 
 inline bool is_success(CallStatus status) {
   return status == CallStatus::ok || status == CallStatus::became_provisional ||

@@ -45,6 +45,7 @@ void RequestStream::form_batch(const StreamSettings& settings) {
       append_operation(operations, make_operation(*entry.call), entry.call->argument);
     }
   }
+  batch.is_ordered = settings.is_monitor;
   batch.request = {.kind = needs_session ? Kind::in_session : Kind::read_only,
                    .shard_index = shard_index_,
                    .range_depth = range_.depth,
@@ -65,7 +66,22 @@ bool RequestStream::number_batch(Batch& batch) {
   return true;
 }
 
+// A shard that lacks room for a result may execute nothing for a long time, so such retries are spaced.
+void RequestStream::requeue_refused_calls(Time now, Duration retry_interval) {
+  if (refused_calls_.empty() || !batches_.empty() || has_shard_split_ ||
+      (!has_new_result_ && now < requeue_time_ + retry_interval)) {
+    return;
+  }
+  queue_.insert(queue_.begin(), refused_calls_.begin(), refused_calls_.end());
+  refused_calls_.clear();
+  has_new_result_ = false;
+  requeue_time_ = now;
+}
+
 std::uint64_t RequestStream::get_lowest_outstanding() const {
+  if (!refused_calls_.empty()) {
+    return 0;  // R81: the shard must keep the partial reply, because of which it refuses the later batches.
+  }
   const auto batch =
       std::ranges::find(batches_, Kind::in_session, [](const Batch& other) { return other.request.kind; });
   return batch == batches_.end() ? 0 : batch->request.sequence;
@@ -82,12 +98,21 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
     progress_time_ = now;
     probe_time_ = now + retry_interval;
   }
+  requeue_refused_calls(now, retry_interval);
   while (!queue_.empty() && batches_.size() < max_batch_count && refused_calls_.empty() &&
          route.range == range_) {
     form_batch(settings);
   }
   if (route.primary == NodeId::none) {
     return never;
+  }
+  if (needs_acknowledgement()) {
+    unacknowledged_bytes_ = 0;
+    sender.send_request(route, {.kind = Kind::acknowledgement,
+                                .shard_index = shard_index_,
+                                .session = session_,
+                                .lowest_outstanding = last_sequence_ + 1,
+                                .phase_index = settings.phase_index});
   }
   const bool is_new_version = std::exchange(version_, route.version) != route.version;
   const bool is_probe_due = now >= probe_time_;
@@ -111,7 +136,10 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
     const bool is_lost = batch.preceding_id < answered_probe_id_;
     if (is_new || (!batch.results && (is_new_term || has_outdated_query || is_lost))) {
       batch.request.lowest_outstanding = get_lowest_outstanding();
-      session_use_time_ = batch.request.kind == Kind::in_session ? now : session_use_time_;
+      if (batch.request.kind == Kind::in_session) {
+        session_use_time_ = now;
+        unacknowledged_bytes_ = batch.request.lowest_outstanding == 0 ? unacknowledged_bytes_ : 0;
+      }
       if (batch.unconfirmed_results && !has_outdated_query) {
         query_resume_time_ = now + (settings.lease * query_pause_lease_count);
       }
@@ -190,32 +218,34 @@ void RequestStream::complete_batches(const ResultHandler& on_result) {
   while (!batches_.empty() && batches_.front().results) {
     const Batch answered = std::move(batches_.front());
     batches_.pop_front();
-    Decoder decoder(answered.results->get_view());
-    OperationResult result;
+    has_shard_split_ |= answered.results->empty();
+    unacknowledged_bytes_ += answered.request.kind == Kind::in_session ? answered.results->size() : 0;
+    const BytesView results =
+        answered.is_ordered && !refused_calls_.empty() ? BytesView() : answered.results->get_view();
+    Decoder decoder(results);
+    if (is_partial_reply(results)) {
+      decoder.read<OperationResult>();
+    }
+    std::optional<OperationResult> result;
     for (const Entry& entry : answered.entries) {
-      if (answered.results->empty()) {
-        refused_calls_.push_back(entry.call);
-        continue;
+      if (!entry.is_combined) {
+        result = decoder.get_remainder().empty() ? std::nullopt : std::optional(decoder.read<OperationResult>());
       }
-      result = entry.is_combined ? result : decoder.read<OperationResult>();
-      on_result(entry.call, result);
+      if (result) {
+        has_new_result_ = true;
+        on_result(entry.call, *result);
+      } else {
+        refused_calls_.push_back(entry.call);
+      }
     }
   }
 }
 
 void RequestStream::on_unknown_session(const StreamSettings& settings, const ResultHandler& on_result) {
-  session_ = 0;
-  if (settings.is_client) {
-    std::vector<CallPointer> calls;
-    take_calls(calls, true);
-    for (const CallPointer& call : calls) {
-      on_result(call, {CallStatus::unknown_session});
-    }
-  }
-  for (Batch& batch : batches_) {
-    if (batch.request.kind == Kind::in_session && !batch.results) {
-      batch.request.request_id = 0;
-    }
+  std::vector<CallPointer> calls;
+  take_calls(calls, true);
+  for (CallPointer& call : calls) {
+    settings.is_client ? on_result(call, {CallStatus::unknown_session}) : push_call(std::move(call));
   }
 }
 
@@ -232,6 +262,7 @@ void RequestStream::take_calls(std::vector<CallPointer>& calls, bool ends_sessio
   }
   std::ranges::move(refused_calls_, std::back_inserter(calls));
   refused_calls_.clear();
+  has_shard_split_ = false;
   for (; !batches_.empty(); batches_.pop_front()) {
     Batch& batch = batches_.front();
     for (Entry& entry : batch.entries) {

@@ -33,6 +33,9 @@ struct StreamSettings {
 ///
 /// A timeout sends only a probe. A batch is sent again to a new primary, or if the reply to a later probe
 /// arrives before its own. So a slow connection is never loaded with duplicates.
+///
+/// After a split or a partial reply, the shard refuses the batches that are already on their way. Their calls
+/// are sent again, in order, once all of them are answered.
 class RequestStream {
  public:
   /// Receives each answered call.
@@ -42,6 +45,11 @@ class RequestStream {
 
   void push_call(CallPointer call) { queue_.push_back(std::move(call)); }
   [[nodiscard]] bool is_idle() const { return queue_.empty() && batches_.empty() && refused_calls_.empty(); }
+
+  /// Whether the session keeps large replies that no later batch will release (R82).
+  [[nodiscard]] bool needs_acknowledgement() const {
+    return unacknowledged_bytes_ >= large_reply_size && session_ != 0 && is_idle();
+  }
 
   /// The range for which the calls were routed. While the route has another, no new batch is sent.
   [[nodiscard]] const HashRange& get_range() const { return range_; }
@@ -71,6 +79,7 @@ class RequestStream {
     ObjectRequest request;           ///< Its id is 0 until it is sent.
     std::uint64_t preceding_id = 0;  ///< Probes with higher ids were sent after its latest transmission.
     std::vector<Entry> entries;
+    bool is_ordered = false;  ///< Its results are void if an earlier call was refused.
     std::optional<SharedBytes> results;
     std::optional<SharedBytes> unconfirmed_results;
     std::vector<NodeId> unconfirmed_backups;
@@ -79,13 +88,18 @@ class RequestStream {
   void form_batch(const StreamSettings& settings);
   void send_batch(Batch& batch, bool queries_backups, const Route& route, RequestSender& sender);
   void complete_batches(const ResultHandler& on_result);
+  void requeue_refused_calls(Time now, Duration retry_interval);
   bool number_batch(Batch& batch);
   [[nodiscard]] std::uint64_t get_lowest_outstanding() const;
   void on_unknown_session(const StreamSettings& settings, const ResultHandler& on_result);
 
   std::uint32_t shard_index_;
   HashRange range_;
-  std::vector<CallPointer> refused_calls_;  ///< The shard had split. They precede those of `batches_`.
+  std::vector<CallPointer> refused_calls_;  ///< They were not executed, and precede those of `batches_`.
+  bool has_shard_split_ = false;            ///< The refused calls wait for change_range().
+  bool has_new_result_ = false;             ///< Since calls were last requeued.
+  Time requeue_time_{};
+  std::size_t unacknowledged_bytes_ = 0;
   std::deque<CallPointer> queue_;
   std::deque<Batch> batches_;
   std::uint64_t last_request_id_ = 0;

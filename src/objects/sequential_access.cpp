@@ -28,7 +28,7 @@ void SequentialAccess::restart_worker(std::uint64_t phase_index) {
 void SequentialAccess::execute_calls() {
   for (const CallPointer& call : get_gateway().take_calls()) {
     on_call(*call);
-    const OperationResult result = store_.execute_operation(make_operation(*call));
+    const OperationResult result = store_.execute_unreplicated(make_operation(*call));
     complete_call(*call, result.status, result.bytes);
     if (call->opcode == Opcode::watch) {
       get_gateway().merge_bound(

@@ -90,7 +90,7 @@ enum class CallStatus : std::uint8_t {
   null_reference,
   // The router handles these.
   has_home,    ///< The result is the home index of the object.
-  reply_full,  ///< The read was not executed.
+  reply_full,  ///< The operation was not executed.
   // A caller sees `ok` for these. The object has the value that was stored or read, and it is provisional.
   became_provisional,
   still_provisional,
