@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include <utility>
 
 #include "lifeline/detail/codec.hpp"
 #include "lifeline/detail/json.hpp"
@@ -45,10 +46,24 @@ std::string format_json_if_printable(const T& value) {
 }
 
 template <typename Operation, typename State>
-concept ReadOnlyOperation = requires(Operation operation, const State& state) { operation.apply(state); };
+using ReturnTypeOf = decltype(std::declval<Operation&>().apply(std::declval<State&>()));
 
 template <typename Operation, typename State>
-using ResultOf = std::remove_cvref_t<decltype(std::declval<Operation&>().apply(std::declval<State&>()))>;
+using ResultOf = std::remove_cvref_t<ReturnTypeOf<Operation, State>>;
+
+template <typename Operation, typename... Pointers>
+concept HasApplyOfType = (requires { static_cast<Pointers>(&Operation::apply); } || ...);
+
+/// Whether some overload or instantiation of `apply` takes a `State&`, as one with `auto&` or `auto&&` does.
+template <typename Operation, typename State, typename Result = ReturnTypeOf<Operation, State>>
+concept TakesMutableState =
+    HasApplyOfType<Operation, Result (*)(State&), Result (Operation::*)(State&),
+                   Result (Operation::*)(State&) const, Result (Operation::*)(State&)&,
+                   Result (Operation::*)(State&) const&>;
+
+template <typename Operation, typename State>
+concept ReadOnlyOperation = !TakesMutableState<Operation, State> &&
+                            requires(Operation operation, const State& state) { operation.apply(state); };
 
 template <typename Operation>
 consteval Opcode get_opcode() {
@@ -100,10 +115,12 @@ void verify_idempotence(State& state, BytesView encoded_state, BytesView argumen
 template <typename State, typename Operation>
 bool run_operation(const BytesView* encoded_state, BytesView argument, Bytes& new_state, Bytes& result) {
   State state = encoded_state == nullptr ? State{} : decode<State>(*encoded_state);
-  apply_operation<Operation>(state, argument, result);
   if constexpr (ReadOnlyOperation<Operation, State>) {
+    // The state is discarded, so a change of it must not compile.
+    apply_operation<Operation>(std::as_const(state), argument, result);
     return false;
   } else {
+    apply_operation<Operation>(state, argument, result);
     Encoder(new_state).write(state);
     if constexpr (is_specialization<Operation, VerifiedOperation>) {
       if (encoded_state == nullptr || new_state != *encoded_state) {
