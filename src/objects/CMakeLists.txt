@@ -25,6 +25,7 @@ lifeline_add_layer(objects
     object_store.cpp
     object_store_accumulators.cpp
     object_store_marks.cpp
+    object_store_references.cpp
     object_table.cpp
     operation.cpp
     packed_updates.cpp

@@ -7,7 +7,8 @@ namespace lifeline::detail {
 namespace {
 
 bool is_broadcast(const Call& call) {
-  return call.opcode == Opcode::destroy_group || call.opcode == Opcode::find_references;
+  return call.opcode == Opcode::destroy_group || call.opcode == Opcode::find_references ||
+         call.opcode == Opcode::track_references || call.opcode == Opcode::take_tracked_references;
 }
 
 }  // namespace

@@ -75,18 +75,29 @@ std::set<ConstantId> ConstantCollector::scan_all_objects(std::set<ConstantId> id
   std::set<ConstantId> found_ids;
   registry_.object_size = 0;
   ReferenceScan scan{.ids = std::move(ids)};
+  call_all_shards(Opcode::track_references, encode(scan.ids));
   for (std::optional<ScanPosition> start = ScanPosition{}; start;) {
     scan.start = *std::exchange(start, std::nullopt);
-    Future<BytesView> results = caller_.start_call<BytesView>(
-        make_call({.address = make_address({})}, 0, Opcode::find_references, encode(scan)), &get_call_result);
-    for (Decoder decoder(results.get_result()); !decoder.get_remainder().empty();) {
+    const Bytes results = call_all_shards(Opcode::find_references, encode(scan));
+    for (Decoder decoder(results); !decoder.get_remainder().empty();) {
       auto result = decoder.read<ReferenceScanResult>();
       found_ids.merge(result.found_ids);
       registry_.object_size += result.scanned_size;
       start = result.end && (!start || *result.end < *start) ? result.end : start;
     }
   }
+  const Bytes results = call_all_shards(Opcode::take_tracked_references, encode(scan.ids));
+  for (Decoder decoder(results); !decoder.get_remainder().empty();) {
+    found_ids.merge(decoder.read<std::set<ConstantId>>());
+  }
   return found_ids;
+}
+
+Bytes ConstantCollector::call_all_shards(Opcode opcode, Bytes argument) {
+  return caller_
+      .start_call<Bytes>(make_call({.address = make_address({})}, 0, opcode, std::move(argument)),
+                         [](const Call& call) { return Bytes(get_call_result(call)); })
+      .get_result();
 }
 
 void ConstantCollector::add_constant(ConstantHandle handle, BytesView bytes) {

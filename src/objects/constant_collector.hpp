@@ -13,7 +13,8 @@ namespace lifeline::detail {
 /// Between rounds no task exists, so a reference can be only in the completed round and its result, in an
 /// object, or in a constant that is itself referenced. The collection precedes the set-up code, and happens
 /// once for each phase: repeated set-up code gets the recorded results of its calls, and with them references
-/// that its first run may have overwritten since.
+/// that its first run may have overwritten since. Clients can move a reference while the objects are scanned,
+/// so the shards also report those that reached them meanwhile (R85).
 class ConstantCollector {
  public:
   /// Collects unless an earlier run of the set-up code of `phase` has. The calls of `caller` are no set-up
@@ -46,6 +47,8 @@ class ConstantCollector {
   void remove_reachable_ids(std::set<ConstantId> roots, std::set<ConstantId>& candidates) const;
   /// Returns those of `ids` to which an object refers.
   std::set<ConstantId> scan_all_objects(std::set<ConstantId> ids);
+  /// Returns the concatenated results.
+  Bytes call_all_shards(Opcode opcode, Bytes argument);
   Bytes call_registry(Opcode opcode, Bytes argument = {});
 
   Caller caller_;

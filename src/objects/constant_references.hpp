@@ -52,6 +52,13 @@ struct ReferenceScanResult {
   std::optional<ScanPosition> end;  ///< Present if the shard has unscanned objects from there on.
 };
 
+/// R85: the state of a shard between Opcode::track_references and Opcode::take_tracked_references. The argument
+/// of both is a set of ids.
+struct TrackedReferences {
+  std::set<ConstantId> ids;
+  std::set<ConstantId> found_ids;
+};
+
 /// Scans a bounded part of `groups`, except `skipped_group` and the objects that store constants.
 ReferenceScanResult scan_objects(const std::map<std::uint64_t, ObjectTable>& groups,
                                  std::uint64_t skipped_group, const ReferenceScan& scan);

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "membership/messenger.hpp"
-#include "objects/constant_references.hpp"
 #include "wire/hash.hpp"
 #include "wire/user_code.hpp"
 
@@ -127,6 +126,9 @@ void ObjectStore::modify_table(std::uint64_t group, const Function& modify) {
   ObjectTable& table = entry->second;
   const TableSize previous_size = is_new ? TableSize{} : table.get_size();
   modify(table);
+  if (group == set_up_group) {
+    tracking_finder_.reset();
+  }
   size_.replace_part(previous_size, table.get_size());
   hidden_object_count_ +=
       is_hidden_group(group) ? table.get_size().object_count - previous_size.object_count : 0;
@@ -228,6 +230,12 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
     encode_accumulators();
     result_ = scan ? encode(scan_objects(groups_, set_up_group, *scan)) : Bytes();
     return {scan ? CallStatus::ok : CallStatus::unknown_operation, result_};
+  }
+  if (!is_read_only) {
+    if (operation.opcode == Opcode::track_references || operation.opcode == Opcode::take_tracked_references) {
+      return execute_tracking_operation(operation);
+    }
+    record_references(operation.argument);
   }
   if (const auto entry = accumulators_.find(remove_home(operation.key.address));
       entry != accumulators_.end() && operation.opcode != Opcode::combine) {
@@ -407,6 +415,7 @@ void ObjectStore::destroy_group(std::uint64_t group) {
     size_.replace_part(entry.mapped().get_size(), {});
     hidden_object_count_ -= is_hidden_group(group) ? entry.mapped().get_size().object_count : 0;
     dispose_value(dispose_, std::move(entry.mapped()));
+    tracking_finder_.reset();
   }
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "lifeline/detail/object_types.hpp"
+#include "objects/constant_references.hpp"
 #include "objects/object_table.hpp"
 #include "objects/provisional_update.hpp"
 #include "replication/shard_machine.hpp"
@@ -135,6 +136,11 @@ class ObjectStore {
   void encode_accumulators();
   void erase_accumulator(const ObjectAddress& address);
 
+  static ObjectKey get_tracking_key();
+  [[nodiscard]] std::optional<TrackedReferences> find_tracked_references() const;
+  OperationResult execute_tracking_operation(const Operation& operation);
+  void record_references(BytesView argument);
+
   [[nodiscard]] std::optional<ProvisionalMark> find_mark(const ObjectAddress& address) const;
   [[nodiscard]] CallStatus get_read_status(const ObjectKey& key) const;
   void store_mark(const ObjectAddress& address, const ProvisionalMark& mark);
@@ -157,6 +163,8 @@ class ObjectStore {
   std::uint64_t decoded_bytes_ = 0;
   std::set<ObjectAddress> changed_records_;
   bool has_display_change_ = false;
+  /// For the tracked ids that are not found yet; null outside a scan. Absent after a change of `set_up_group`.
+  std::optional<std::unique_ptr<ReferenceFinder>> tracking_finder_;
   Bytes new_state_;
   Bytes result_;
   bool has_restored_summary_ = false;

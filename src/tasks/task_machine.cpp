@@ -40,9 +40,9 @@ void TaskMachine::apply_command(BytesView command, ChannelWriter& channels) {
     summary_.started_phase_count = checkpoint.phase_index + 1;
     receive_chunks(ShardId::none, {Chunk{.id = {.origin = 0, .sequence = checkpoint.phase_index}}});
   }
-  if (checkpoint.has_spawned_keys) {
-    // R44: this is a completed transfer, which a wave must notice even if it has already visited the
-    // partitions.
+  if (checkpoint.has_spawned_keys || !checkpoint.flush.payloads.empty()) {
+    // R44, R84: this is a completed transfer, which a wave must notice even if it has already visited the
+    // partitions or the homes.
     summary_.totals.counters.merge({.sent_count = 1, .received_count = 1});
   }
   Progress& progress = checkpoint.progress;

@@ -60,6 +60,8 @@ enum class Opcode : std::uint32_t {
   confirm_value = 12,          ///< A task that stored this value in a register has committed.
   note_provisional_read = 13,  ///< A task that read a provisional value has committed.
   find_references = 14,        ///< Returns the constants to which the objects of all shards refer.
+  track_references = 15,       ///< All shards begin to record which of these constants any argument names.
+  take_tracked_references = 16,  ///< Ends that, and returns the recorded ones.
   // The object's type registers these.
   describe = 32,   ///< Returns the JSON members that `lifeline client` prints.
   get_bound = 33,  ///< Returns the value of a record.
