@@ -52,8 +52,8 @@ struct ReferenceScanResult {
   std::optional<ScanPosition> end;  ///< Present if the shard has unscanned objects from there on.
 };
 
-/// R85: the state of a shard between Opcode::track_references and Opcode::take_tracked_references. The argument
-/// of both is a set of ids.
+/// R85: the state of a shard between Opcode::track_references and Opcode::take_tracked_references. The
+/// argument of both is a set of ids.
 struct TrackedReferences {
   std::set<ConstantId> ids;
   std::set<ConstantId> found_ids;

@@ -64,7 +64,9 @@ void HomeService::on_request(Requester requester, ObjectRequest request) {
     return;
   }
   request_byte_count_ += get_size(request);
-  requests_.push_back({.requester = std::move(requester), .request = std::move(request), .trial_id = *is_tried ? ++last_trial_id_ : 0});
+  requests_.push_back({.requester = std::move(requester),
+                       .request = std::move(request),
+                       .trial_id = *is_tried ? ++last_trial_id_ : 0});
 }
 
 bool HomeService::try_request(const QueuedRequest& queued) {
@@ -169,7 +171,8 @@ void HomeService::send_reply(const Requester& requester, ObjectReply reply) {
     messenger_.send(requester.node, reply);
   } else if (requester.is_monitor) {
     messenger_.reply(Sender{.address = requester.address}, reply);
-  } else if (client_replies_.size() < max_client_reply_count && client_reply_byte_count_ < max_client_reply_byte_count) {
+  } else if (client_replies_.size() < max_client_reply_count &&
+             client_reply_byte_count_ < max_client_reply_byte_count) {
     client_reply_byte_count_ += reply.results.size();
     client_replies_.push_back({requester.address, std::move(reply), context_.get_time()});
     release_client_replies();

@@ -97,7 +97,7 @@ class HomeService {
   bool are_clients_held_ = false;
   std::vector<QueuedRequest> requests_;
   std::size_t request_byte_count_ = 0;
-  std::map<std::uint32_t, ShardTrial> trials_;  ///< By shard index.
+  std::map<std::uint32_t, ShardTrial> trials_;   ///< By shard index.
   std::set<std::uint32_t> tried_shard_indices_;  ///< In this poll, their later requests wait for a trial.
   std::uint64_t last_trial_id_ = 0;
   std::deque<ClientReply> client_replies_;

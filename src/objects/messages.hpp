@@ -21,7 +21,14 @@ inline constexpr unsigned session_owner_shift = 40;
 struct ObjectRequest {
   static constexpr MessageType type = MessageType::object_request;
   static constexpr Lane lane = Lane::data;
-  enum class Kind : std::uint8_t { read_only, open_session, in_session, probe, acknowledgement, expire_sessions };
+  enum class Kind : std::uint8_t {
+    read_only,
+    open_session,
+    in_session,
+    probe,
+    acknowledgement,
+    expire_sessions
+  };
 
   Kind kind = Kind::read_only;
   std::uint32_t shard_index = 0;  ///< In the RoutingTable.

@@ -162,7 +162,8 @@ std::optional<ObjectReply> ObjectState::apply_session_batch(const ObjectRequest&
 
 void ObjectState::release_replies(Session& session, std::uint64_t sequence) {
   std::vector<SharedBytes>& replies = session.replies;
-  const std::uint64_t needed_count = session.last_sequence + 1 - std::min(sequence, session.last_sequence + 1);
+  const std::uint64_t needed_count =
+      session.last_sequence + 1 - std::min(sequence, session.last_sequence + 1);
   if (replies.size() > needed_count) {
     reply_bytes_ -= count_bytes(std::span(replies).first(replies.size() - needed_count));
     replies.erase(replies.begin(), replies.end() - static_cast<std::ptrdiff_t>(needed_count));

@@ -484,8 +484,8 @@ std::uint64_t ObjectStore::get_object_count() const {
 }
 
 std::optional<std::string> ObjectStore::read_display_value() {
-  const OperationResult result =
-      execute_unreplicated({{.key = {.address = get_display_address()}, .opcode = Opcode::describe}, {}}, true);
+  const OperationResult result = execute_unreplicated(
+      {{.key = {.address = get_display_address()}, .opcode = Opcode::describe}, {}}, true);
   has_display_change_ = false;
   if (result.status != CallStatus::ok) {
     return std::nullopt;

@@ -163,7 +163,8 @@ class ObjectStore {
   std::uint64_t decoded_bytes_ = 0;
   std::set<ObjectAddress> changed_records_;
   bool has_display_change_ = false;
-  /// For the tracked ids that are not found yet; null outside a scan. Absent after a change of `set_up_group`.
+  /// For the tracked ids that are not found yet; null outside a scan. Absent after a change of
+  /// `set_up_group`.
   std::optional<std::unique_ptr<ReferenceFinder>> tracking_finder_;
   Bytes new_state_;
   Bytes result_;

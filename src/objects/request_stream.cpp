@@ -229,7 +229,8 @@ void RequestStream::complete_batches(const ResultHandler& on_result) {
     std::optional<OperationResult> result;
     for (const Entry& entry : answered.entries) {
       if (!entry.is_combined) {
-        result = decoder.get_remainder().empty() ? std::nullopt : std::optional(decoder.read<OperationResult>());
+        result =
+            decoder.get_remainder().empty() ? std::nullopt : std::optional(decoder.read<OperationResult>());
       }
       if (result) {
         has_new_result_ = true;

@@ -54,13 +54,13 @@ enum class Opcode : std::uint32_t {
   get_or_insert = 6,
   destroy = 7,
   destroy_group = 8,
-  bind = 9,                    ///< Assigns a home index to an unused id. Returns the id's home index.
-  watch = 10,                  ///< Returns the committed record. The home then announces every change.
-  provisional_update = 11,     ///< Wraps a task's update of a record or a register.
-  confirm_value = 12,          ///< A task that stored this value in a register has committed.
-  note_provisional_read = 13,  ///< A task that read a provisional value has committed.
-  find_references = 14,        ///< Returns the constants to which the objects of all shards refer.
-  track_references = 15,       ///< All shards begin to record which of these constants any argument names.
+  bind = 9,                      ///< Assigns a home index to an unused id. Returns the id's home index.
+  watch = 10,                    ///< Returns the committed record. The home then announces every change.
+  provisional_update = 11,       ///< Wraps a task's update of a record or a register.
+  confirm_value = 12,            ///< A task that stored this value in a register has committed.
+  note_provisional_read = 13,    ///< A task that read a provisional value has committed.
+  find_references = 14,          ///< Returns the constants to which the objects of all shards refer.
+  track_references = 15,         ///< All shards begin to record which of these constants any argument names.
   take_tracked_references = 16,  ///< Ends that, and returns the recorded ones.
   // The object's type registers these.
   describe = 32,   ///< Returns the JSON members that `lifeline client` prints.

@@ -55,10 +55,11 @@ class GlobalRef<Accumulator<T>> : public detail::ObjectRef<Accumulator<T>, T> {
       detail::add_exactly<T>(value, detail::Exact<T>(arguments...));
     } else {
       // The other constructors of a container take a bucket count, a comparator or an allocator.
-      static_assert(!(detail::SetLike<T> || detail::MapLike<T>) ||
-                        (sizeof...(Arguments) == 1 && (std::is_convertible_v<Arguments, T> && ...)),
-                    "lifeline: `add` of an Accumulator of a set or map takes a container of that type, not an "
-                    "element, as in `add(context, std::set{42})`");
+      static_assert(
+          !(detail::SetLike<T> || detail::MapLike<T>) ||
+              (sizeof...(Arguments) == 1 && (std::is_convertible_v<Arguments, T> && ...)),
+          "lifeline: `add` of an Accumulator of a set or map takes a container of that type, not an "
+          "element, as in `add(context, std::set{42})`");
       lifeline::combine(value, T(std::forward<Arguments>(arguments)...));
     }
   }

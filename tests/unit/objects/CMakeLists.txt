@@ -1,11 +1,12 @@
 lifeline_add_test(objects_test
   SOURCES cache_test.cpp call_router_test.cpp global_ref_test.cpp history_checker_test.cpp object_machine_test.cpp
-          type_id_test.cpp
+          large_replies_test.cpp operation_forms_test.cpp type_id_test.cpp
   DEPENDS lifeline_simulation)
 
 foreach(mistake IN ITEMS WRITE FETCH_ADD COMPARE_EXCHANGE APPLY)
   lifeline_add_mistake_test(${mistake}_IN_TASK "a task may run twice after a crash[^\n]*Use `add`")
 endforeach()
 lifeline_add_mistake_test(PREVIOUS_VALUE_IN_TASK "in a task, update_min and update_max return no value")
+lifeline_add_mistake_test(ELEMENT_OF_SET_ACCUMULATOR "takes a container of that type, not an element")
 lifeline_add_mistake_test(DESTROY_IN_TASK "only set-up code can")
 lifeline_add_mistake_test(CACHED_BOUND_IN_SET_UP "only tasks have local copies")

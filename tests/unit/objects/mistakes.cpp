@@ -1,5 +1,6 @@
 // Each macro selects a use of a global reference that must not compile.
 #include <lifeline/lifeline.hpp>
+#include <unordered_set>
 
 struct Counter {
   static constexpr std::string_view name = "counter";
@@ -38,6 +39,8 @@ struct Search {
     lifeline::GlobalRef<Counter>("counter").apply(context, Increment{});
 #elif defined(PREVIOUS_VALUE_IN_TASK)
     context.add(integer.update_min(context, 1) > 1 ? 1 : 0);
+#elif defined(ELEMENT_OF_SET_ACCUMULATOR)
+    lifeline::GlobalRef<lifeline::Accumulator<std::unordered_set<int>>>("items").add(context, 42);
 #elif defined(DESTROY_IN_TASK)
     integer.destroy(context);
 #endif

@@ -40,9 +40,13 @@ class ConstantCollection : public testing::Test {
 
   static void do_nothing(SetupContext& /*context*/) {}
 
+  /// Stands for other callers, whose operations reach the store between those of set-up code.
+  std::function<void(const Call&, ObjectStore&)> before_call = [](const Call&, ObjectStore&) {};
+
  private:
   void execute_calls() {
     for (const CallPointer& call : gateway_->take_calls()) {
+      before_call(*call, store_);
       const Operation operation = make_operation(*call);
       const OperationResult result = call->set_up_step != 0
                                          ? store_.execute_set_up_step(operation, phase_index_)
@@ -91,6 +95,48 @@ TEST_F(ConstantCollection, KeepsWhatAnyEntryOfALargeTableHolds) {
   run_set_up(2, do_nothing);
   EXPECT_FALSE(exists(dropped));
   EXPECT_TRUE(std::ranges::all_of(held, [this](const TextRef& constant) { return exists(constant); }));
+}
+
+TEST_F(ConstantCollection, KeepsWhatAClientMovesToAnObjectThatIsAlreadyScanned) {
+  const GlobalRef<Register<TextRef>> source("source");
+  TextRef moved;
+  TextRef dropped;
+  run_set_up(0, [&](SetupContext& context) {
+    moved = {context, std::string("moved")};
+    dropped = {context, std::string("dropped")};
+    std::ignore = source.create(context, moved);
+    for (int key = 0; key < 100'000; ++key) {
+      std::ignore = GlobalRef<Register<int>>("filler", key).create(context, key);
+    }
+  });
+  int scan_count = 0;
+  before_call = [&](const Call& call, ObjectStore& store) {
+    if (call.opcode == Opcode::find_references && ++scan_count == 2) {
+      const TypeId type = get_type_id<Register<TextRef>>();
+      // The scan begins with the lowest id.
+      store.execute_operation(
+          {{.key = {.address = {.id_high = 1}}, .type = type, .opcode = Opcode::create}, encode(moved)});
+      store.execute_operation(
+          {{.key = {.address = make_address("source")}, .type = type, .opcode = Opcode::write},
+           encode(TextRef())});
+    }
+  };
+  run_set_up(2, do_nothing);
+  EXPECT_GT(scan_count, 2);
+  EXPECT_TRUE(exists(moved));
+  EXPECT_FALSE(exists(dropped));
+}
+
+TEST_F(ConstantCollection, KeepsAllCandidatesIfAShardIsNewerThanTheScan) {
+  TextRef candidate;
+  run_set_up(0, [&](SetupContext& context) { candidate = {context, std::string("candidate")}; });
+  before_call = [](const Call& call, ObjectStore& store) {
+    if (call.opcode == Opcode::take_tracked_references) {
+      store.execute_operation(make_operation(call));  // The store then has no record, like a new shard.
+    }
+  };
+  run_set_up(2, do_nothing);
+  EXPECT_TRUE(exists(candidate));
 }
 
 TEST_F(ConstantCollection, RepeatedSetUpCodeKeepsWhatItsFirstRunStoredOrOverwrote) {
