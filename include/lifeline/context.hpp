@@ -85,7 +85,7 @@ class Context : public TaskEnvironment<Search> {
 
   /// Combines `partial_result` into the result.
   void add(detail::Addend<Result, Result> partial_result) {
-    if constexpr (detail::Integer<Result>) {
+    if constexpr (detail::Number<Result>) {
       detail::add_exactly<Result>(get_result(), partial_result);
     } else {
       lifeline::combine(get_result(), std::move(partial_result));

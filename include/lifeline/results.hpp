@@ -64,17 +64,11 @@ consteval bool is_combinable() {
   }
 }
 
-/// Whether `left` precedes `right`, which contains no NaN. Throws for a `left` that would break the order.
+/// Whether `left` precedes `right`, which contains no NaN. Throws for a `left` that contains one. The check
+/// comes first, because the outcome of a comparison with a NaN depends on `Compare` and on compiler options.
 template <typename Compare, typename T>
 [[gnu::always_inline]] inline bool precedes_checked(const T& left, const T& right, const char* role) {
-  if constexpr (std::is_floating_point_v<T>) {
-    check_comparable(left, role);
-  } else if constexpr (may_contain_float<T>) {
-    if (Compare()(right, left)) {  // No NaN has decided this, and most values need no further check.
-      return false;
-    }
-    check_comparable(left, role);
-  }
+  check_comparable(left, role);
   return Compare()(left, right);
 }
 
@@ -121,10 +115,10 @@ void combine(T& target, const std::type_identity_t<T>& source) {
 }
 
 /// Adds a number of another type, which `target` must be able to hold.
-template <detail::Integer T, detail::Number Source>
+template <detail::Number T, detail::Number Source>
   requires(!std::is_same_v<T, Source>)
 void combine(T& target, Source source) {
-  detail::add_exactly(target, detail::convert_exactly<T>(source));
+  detail::add_exactly<T>(target, detail::Addend<T>(source));
 }
 
 /// A number that is combined by addition. Throws std::overflow_error.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <new>
+#include <thread>
 
 #include "lifeline/detail/cache_store.hpp"
 
@@ -61,32 +62,45 @@ void WordStore::grow_if_loaded(Word generation, Word hash) {
     return;
   }
   if (mask < max_mask_ && mask == mask_.load(std::memory_order_relaxed)) {
-    mask_.store((2 * mask) + 1, std::memory_order_relaxed);
+    mask_.store((2 * mask) + 1, std::memory_order_release);
     for (std::size_t index = 0; index < bucket_count; ++index) {
-      split_bucket(generation, get_bucket_at(index, slot_size_));
+      split_bucket(get_bucket_at(index, slot_size_));
     }
+    split_mask_.store((2 * mask) + 1, std::memory_order_release);
   }
   is_growing_ = false;
 }
 
-/// Moves the entries that now belong to another bucket, unless a newer value has been stored there.
-void WordStore::split_bucket(Word generation, Bucket bucket) {
-  if (!bucket.try_lock(generation)) {
-    return;
-  }
+/// Moves the entries that now belong to another bucket. That one is still empty, because every insertion
+/// splits this one first.
+void WordStore::split_bucket(Bucket bucket) {
+  bucket.lock();
+  const Word mask = mask_.load(std::memory_order_acquire);
   for (Word flags = bucket.load_word(tags_index) & high_bits; flags != 0; flags &= flags - 1) {
     const std::size_t slot = get_first_slot(flags);
     const std::span<const Word> entry(bucket.words + bucket.get_offset(slot), slot_size_);
-    const std::span<const Word> key = entry.first(key_size_);
-    const Word hash = hash_key(key);
-    if (const Bucket target = get_bucket(hash, slot_size_); target.words != bucket.words) {
-      if (target.find_key(hash, key) == 0 || target.load_word(generation_index) != generation) {
-        insert_entry(generation, key, entry.subspan(key_size_));
-      }
+    const Word hash = hash_key(entry.first(key_size_));
+    if (const Bucket target = get_bucket(hash, mask, slot_size_); target.words != bucket.words) {
+      target.lock();
+      target.store_word(generation_index, bucket.load_word(generation_index));
+      target.store_tag(slot, get_tag(hash));
+      target.store_words(target.get_offset(slot), entry);
+      target.unlock();
       bucket.store_tag(slot, 0);
     }
   }
   bucket.unlock();
+}
+
+/// The holder of the lock may have lost its core.
+void WordStore::wait_for_lock(Bucket bucket) {
+  for (int attempt = 0; !bucket.try_lock();) {
+    if (attempt < max_attempt_count) {
+      ++attempt;
+    } else {
+      std::this_thread::yield();
+    }
+  }
 }
 
 }  // namespace lifeline::detail

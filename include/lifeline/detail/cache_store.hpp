@@ -26,8 +26,9 @@ class ByteStore : public CacheStore {
   virtual void insert_entry(std::uint64_t generation, BytesView key, BytesView value) = 0;
 };
 
-/// For keys and values of constant size: buckets of eight entries, each under a sequence lock. No operation
-/// waits for another thread. The buckets in use double in place, up to the limit.
+/// For keys and values of constant size: buckets of eight entries, each under a sequence lock. A lookup
+/// waits for no thread. An insertion waits for the lock of its bucket, since it may have to replace a value.
+/// The buckets in use double in place, up to the limit.
 class WordStore final : public CacheStore {
  public:
   using Word = std::uint64_t;
@@ -41,7 +42,8 @@ class WordStore final : public CacheStore {
   [[gnu::always_inline]] bool find_entry(Word generation, std::span<const Word, KeySize> key,
                                          std::span<Word, ValueSize> value) const {
     const Word hash = hash_key(key);
-    const Bucket bucket = get_bucket(hash, key.size() + value.size());
+    // Relaxed: a lookup in any bucket is valid, and at worst a miss.
+    const Bucket bucket = get_bucket(hash, mask_.load(std::memory_order_relaxed), key.size() + value.size());
     // The slot's address depends on the tags, so its cache miss would otherwise follow theirs.
     __builtin_prefetch(bucket.words + words_per_cache_line);
     __builtin_prefetch(bucket.words + (2 * words_per_cache_line));
@@ -66,9 +68,14 @@ class WordStore final : public CacheStore {
   [[gnu::always_inline]] void insert_entry(Word generation, std::span<const Word, KeySize> key,
                                            std::span<const Word, ValueSize> value) {
     const Word hash = hash_key(key);
-    const Bucket bucket = get_bucket(hash, key.size() + value.size());
-    if (!bucket.try_lock(generation)) [[unlikely]] {
-      return;
+    const Bucket bucket = lock_bucket(hash, key.size() + value.size());
+    if (const Word bucket_generation = bucket.load_word(generation_index); bucket_generation != generation)
+        [[unlikely]] {
+      if (bucket_generation > generation) {
+        return bucket.unlock();
+      }
+      bucket.store_word(tags_index, 0);
+      bucket.store_word(generation_index, generation);
     }
     std::size_t offset = bucket.find_key(hash, key);
     bool is_full = false;
@@ -145,26 +152,17 @@ class WordStore final : public CacheStore {
       return 0;
     }
 
-    /// Empties a bucket of an earlier generation. Fails for one of a later generation, or one that stays
-    /// locked.
-    [[nodiscard, gnu::always_inline]] bool try_lock(Word generation) const {
-      for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
-        Word version = load_word(version_index);
-        const Word bucket_generation = load_word(generation_index);
-        if (bucket_generation > generation) {
-          return false;
-        }
-        if (version % 2 == 0 && std::atomic_ref(words[version_index])
-                                    .compare_exchange_strong(version, version + 1, std::memory_order_acquire))
-            [[likely]] {
-          if (bucket_generation != generation) {
-            store_word(tags_index, 0);
-            store_word(generation_index, generation);
-          }
-          return true;
-        }
+    [[nodiscard, gnu::always_inline]] bool try_lock() const {
+      Word version = load_word(version_index);
+      return version % 2 == 0 &&
+             std::atomic_ref(words[version_index])
+                 .compare_exchange_strong(version, version + 1, std::memory_order_acquire);
+    }
+
+    [[gnu::always_inline]] void lock() const {
+      if (!try_lock()) [[unlikely]] {
+        wait_for_lock(*this);
       }
-      return false;
     }
 
     void unlock() const { store_word(version_index, load_word(version_index) + 1); }
@@ -186,15 +184,33 @@ class WordStore final : public CacheStore {
     return {words_ + (index * (header_size + (slot_count * slot_size))), slot_size};
   }
 
-  /// Relaxed: a lookup in any bucket is valid, and at worst a miss.
-  [[nodiscard]] Bucket get_bucket(Word hash, std::size_t slot_size) const {
-    const Word group = hash & mask_.load(std::memory_order_relaxed);
-    return get_bucket_at((group * group_size_) + (((hash >> 32U) * group_size_) >> 32U), slot_size);
+  [[nodiscard]] Bucket get_bucket(Word hash, Word mask, std::size_t slot_size) const {
+    return get_bucket_at(((hash & mask) * group_size_) + (((hash >> 32U) * group_size_) >> 32U), slot_size);
   }
+
+  /// Returns the only bucket that can hold the key of `hash`, locked. So no older value of it stays
+  /// elsewhere.
+  [[nodiscard, gnu::always_inline]] Bucket lock_bucket(Word hash, std::size_t slot_size) {
+    while (true) {
+      const Word mask = mask_.load(std::memory_order_acquire);
+      if (mask != split_mask_.load(std::memory_order_acquire)) [[unlikely]] {
+        split_bucket(get_bucket(hash, mask / 2, slot_size));
+      }
+      const Bucket bucket = get_bucket(hash, mask, slot_size);
+      bucket.lock();
+      // Relaxed: a thread that has split this bucket for a later mask has held its lock.
+      if (mask_.load(std::memory_order_relaxed) == mask) [[likely]] {
+        return bucket;
+      }
+      bucket.unlock();
+    }
+  }
+
+  [[gnu::cold]] static void wait_for_lock(Bucket bucket);
 
   /// Doubles the buckets if a sample of them, which `hash` chooses, is full enough.
   void grow_if_loaded(Word generation, Word hash);
-  void split_bucket(Word generation, Bucket bucket);
+  void split_bucket(Bucket bucket);
 
   Word* words_ = nullptr;
   std::size_t mapped_bytes_ = 0;
@@ -204,6 +220,7 @@ class WordStore final : public CacheStore {
   Word group_size_ = 0;
   Word max_mask_ = 0;
   std::atomic<Word> mask_ = 0;
+  std::atomic<Word> split_mask_ = 0;  ///< The last `mask_` for which all buckets have been split.
   std::atomic<bool> is_growing_ = false;
 };
 

@@ -124,11 +124,20 @@ consteval bool is_in_namespace_std() {
 template <typename T>
 concept StandardRandomEngine = requires(T engine) { engine.discard(engine()); } && is_in_namespace_std<T>();
 
+/// GCC evaluates a bit cast only for a literal type.
+template <typename T>
+inline constexpr bool can_try_bit_cast =
+#ifdef __clang__
+    true;
+#else
+    __is_literal_type(T);
+#endif
+
 /// Requires a trivially copyable T. An alignment of 1 can result from packing, so it counts only where the
-/// bit cast cannot be tried.
+/// bit cast cannot be tried. hidden_pointers.hpp covers what this overlooks.
 template <typename T>
 concept PointerFree =
-    (alignof(T) < alignof(void*) && (alignof(T) > 1 || !__is_literal_type(T))) || sizeof(T) < sizeof(void*) ||
+    (alignof(T) < alignof(void*) && (alignof(T) > 1 || !can_try_bit_cast<T>)) || sizeof(T) < sizeof(void*) ||
     StandardRandomEngine<T> || (ConstantFromBytes<T> && !HasPointerArray<T>);
 
 }  // namespace lifeline::detail

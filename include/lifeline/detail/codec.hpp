@@ -10,8 +10,10 @@
 #include <span>
 #include <stdexcept>
 
+#include "lifeline/detail/bucket_layout.hpp"
 #include "lifeline/detail/bytes.hpp"
 #include "lifeline/detail/encoding.hpp"
+#include "lifeline/detail/hidden_pointers.hpp"
 #include "lifeline/detail/key_form.hpp"
 
 namespace lifeline::detail {
@@ -23,16 +25,13 @@ class DecodeError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// Precedes the length of an unordered container that is not empty, with the following BucketLayout. No
-/// length has this encoding, so a container without a layout, as in a key or in a snapshot of version 1, is
-/// valid too.
-inline constexpr BytesView bucket_layout_marker("\x80\x00", 2);
+/// The size of the largest type that the program decodes, if that is large. The stacks have room for the
+/// runtime's temporary copies of it.
+inline std::size_t max_decoded_type_size = 0;  // NOLINT(*-avoid-non-const-global-variables)
 
-/// Inserting the elements in reverse order into the same buckets reproduces the order of iteration.
-struct BucketLayout {
-  std::uint32_t bucket_count = 0;
-  float max_load_factor = 0;
-};
+template <std::size_t Size>
+inline const bool type_size_registration =
+    (max_decoded_type_size = std::max(max_decoded_type_size, Size)) > 0;
 
 /// Names a type of the program whose encoding differs from that of version 1, if there is one.
 inline const char* changed_encoding_name = nullptr;  // NOLINT(*-avoid-non-const-global-variables)
@@ -51,7 +50,6 @@ template <typename T>
 concept InsertableRange = requires(T value) { value.insert(value.end(), std::move(*value.begin())); } &&
                           std::ranges::sized_range<T>;
 
-/// The parts of a raw type are not decoded one by one, so this visits them.
 template <typename T>
 void detect_changed_encoding() {
   if constexpr (get_encoding<T>() == Encoding::aggregate || get_encoding<T>() == Encoding::opaque) {
@@ -59,8 +57,21 @@ void detect_changed_encoding() {
       static_cast<void>(&changed_encoding_registration<T>);
     }
   }
-  if constexpr (is_raw<T>()) {
-    []<typename... Parts>(TypeList<Parts...>) { (detect_changed_encoding<Parts>(), ...); }(list_parts<T>());
+}
+
+/// Applies the checks and registrations of a decoded type. It does nothing at run time.
+template <typename T>
+void register_decoded_type() {
+  constexpr std::size_t min_registered_size = 4096;
+  if constexpr (sizeof(T) >= min_registered_size) {
+    static_cast<void>(&type_size_registration<sizeof(T)>);
+  }
+  if constexpr (get_encoding<T>() == Encoding::opaque && !is_pointer_free<T>) {
+    reject_hidden_pointers<T>();
+  }
+  detect_changed_encoding<T>();
+  if constexpr (is_raw<T>()) {  // Its parts are not decoded one by one.
+    []<typename... Parts>(TypeList<Parts...>) { (register_decoded_type<Parts>(), ...); }(list_parts<T>());
   }
 }
 
@@ -91,8 +102,12 @@ class Encoder {
   static Encoder make_key_encoder(Bytes& output, const char* role) {
     Encoder encoder(output);
     encoder.key_role_ = role;
+    encoder.omits_layouts_ = true;
     return encoder;
   }
+
+  /// Omits the buckets and the order of unordered containers, and keeps every other difference.
+  static Encoder make_content_encoder(Bytes& output) { return make_key_encoder(output, nullptr); }
 
   void write_raw(const void* data, std::size_t size) {
     output_->append(static_cast<const char*>(data), size);
@@ -187,9 +202,8 @@ class Encoder {
 
   template <typename T>
   void write_leaf(const T& value) {
-    T copy = value;
-    prepare_leaf(copy, key_role_);
-    write_raw(&copy, ExtendedFloat<T> ? extended_float_size : sizeof(T));
+    output_->append(leaf_size<T>, '\0');
+    copy_leaf(output_->data() + output_->size() - leaf_size<T>, value, key_role_);
   }
 
   template <typename Element>
@@ -203,12 +217,12 @@ class Encoder {
 
   template <typename Container>
   void write_unordered_container(const Container& container) {
-    if (key_role_ != nullptr || container.empty()) {
+    if (omits_layouts_ || is_default_layout(container)) {
       return write_sorted_elements(container);
     }
     check_container_keys(container);
     output_->append(bucket_layout_marker);
-    write(BucketLayout{static_cast<std::uint32_t>(container.bucket_count()), container.max_load_factor()});
+    write(get_bucket_layout(container));
     write_length(container.size());
     std::vector<const typename Container::value_type*> elements;
     elements.reserve(container.size());
@@ -245,6 +259,7 @@ class Encoder {
   Bytes* output_;
   Splices* splices_;
   const char* key_role_ = nullptr;  ///< Null unless this is a key encoder.
+  bool omits_layouts_ = false;
 };
 
 /// Reads values from a byte string. Throws DecodeError on malformed input.
@@ -293,7 +308,7 @@ class Decoder {
   /// Reads `count` values that Encoder::write_array wrote.
   template <typename T>
   void read_array(T* values, std::size_t count) {
-    detect_changed_encoding<T>();
+    register_decoded_type<T>();
     if constexpr (is_raw<T>()) {
       read_bytes(values, count * sizeof(T));
     } else {
@@ -306,9 +321,11 @@ class Decoder {
   template <typename T>
   void read_into(T& value) {  // NOLINT(readability-function-cognitive-complexity): one case per Encoding.
     constexpr Encoding encoding = get_encoding<T>();
-    detect_changed_encoding<T>();
-    if constexpr (is_raw<T>() || encoding == Encoding::opaque) {
+    register_decoded_type<T>();
+    if constexpr (is_raw<T>()) {
       read_bytes(&value, sizeof(T));
+    } else if constexpr (encoding == Encoding::opaque) {
+      read_class_bytes(value);
     } else if constexpr (encoding == Encoding::serializer) {
       Serializer<T>::decode(*this, value);
     } else if constexpr (encoding == Encoding::member) {
@@ -387,6 +404,15 @@ class Decoder {
     }
   }
 
+  /// Another field can lie in the tail padding of `value`, or at the address of an empty class.
+  template <typename T>
+  void read_class_bytes(T& value) {
+    const BytesView bytes = read_raw(sizeof(T));
+    if constexpr (!std::is_empty_v<T>) {
+      std::memcpy(static_cast<void*>(std::addressof(value)), bytes.data(), std::min(data_size<T>, sizeof(T)));
+    }
+  }
+
   template <typename Container>
   void read_elements(Container& container) {
     using Element = std::ranges::range_value_t<Container>;
@@ -413,23 +439,22 @@ class Decoder {
   template <typename Container>
   void read_unordered_container(Container& container) {
     const std::optional<BucketLayout> layout = read_bucket_layout();
+    static_cast<ContainerBase<Container>&>(container) = ContainerBase<Container>();
     if (!layout) {
       return read_elements(container);
     }
-    container = Container();
-    if (layout->max_load_factor != container.max_load_factor()) {
-      container.max_load_factor(layout->max_load_factor);
-    }
-    container.rehash(layout->bucket_count);
+    const std::size_t element_count = read_element_count(1);
     bool is_reproduced = true;
-    for (std::size_t remaining = read_element_count(1); remaining > 0; --remaining) {
-      const auto* const element = &*container.insert(container.begin(), read_entry<Container>());
-      if (element != &*container.begin()) {  // libstdc++ inserts after an equal key.
-        auto node = container.extract(container.begin());
-        container.insert(container.begin(), std::move(node));
+    restore_bucket_layout(container, *layout, element_count, [&] {
+      for (std::size_t index = 0; index < element_count; ++index) {
+        const auto* const element = &*container.insert(container.begin(), read_entry<Container>());
+        if (element != &*container.begin()) {  // libstdc++ inserts after an equal key.
+          auto node = container.extract(container.begin());
+          container.insert(container.begin(), std::move(node));
+        }
+        is_reproduced = is_reproduced && element == &*container.begin();
       }
-      is_reproduced = is_reproduced && element == &*container.begin();
-    }
+    });
     if (!is_reproduced || container.bucket_count() != layout->bucket_count) {
       throw DecodeError(
           "the order of an unordered container cannot be reproduced; its hash function must give the same "
@@ -475,14 +500,40 @@ Bytes encode_key(const T& key, const char* role) {
   return bytes;
 }
 
+/// Returns an encoding for comparisons, which does not depend on the history of an unordered container.
+template <typename T>
+Bytes encode_contents(const T& value) {
+  Bytes bytes;
+  Encoder::make_content_encoder(bytes).write(value);
+  return bytes;
+}
+
+/// Requires a type that may contain a floating-point number. It encodes only what it cannot traverse.
+template <typename T>
+void check_parts_comparable(const T& value, const char* role) {
+  constexpr Encoding encoding = get_encoding<T>();
+  if constexpr (encoding == Encoding::tuple) {
+    std::apply([&](const auto&... elements) { (detail::check_comparable(elements, role), ...); }, value);
+  } else if constexpr (encoding == Encoding::aggregate) {
+    std::apply([&](const auto&... fields) { (detail::check_comparable(fields, role), ...); },
+               tie_fields(value));
+  } else if constexpr (encoding == Encoding::fixed_array || encoding == Encoding::container) {
+    for (const auto& element : value) {
+      detail::check_comparable(element, role);
+    }
+  } else {
+    Bytes bytes;
+    Encoder::make_key_encoder(bytes, role).write(value);
+  }
+}
+
 /// Throws std::domain_error, which names `role`, if `value` contains a NaN.
 template <typename T>
 void check_comparable(const T& value, const char* role) {
   if constexpr (std::is_floating_point_v<T>) {
     normalize_float(value, role);
   } else if constexpr (requires { requires Serializable<T> && may_contain_float<T>; }) {
-    Bytes bytes;
-    Encoder::make_key_encoder(bytes, role).write(value);
+    check_parts_comparable(value, role);
   }
 }
 

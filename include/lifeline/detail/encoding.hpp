@@ -21,6 +21,7 @@
 #include "lifeline/detail/class_traits.hpp"
 #include "lifeline/detail/fields.hpp"
 #include "lifeline/detail/numbers.hpp"
+#include "lifeline/detail/padding.hpp"
 
 namespace lifeline {
 
@@ -70,16 +71,6 @@ concept PointerLike =
     std::ranges::view<T> || std::input_iterator<T> || is_specialization<T, std::reference_wrapper> ||
     is_specialization<T, std::unique_ptr> || is_specialization<T, std::shared_ptr> ||
     is_specialization<T, std::weak_ptr> || is_specialization<T, std::function>;
-
-#if __has_builtin(__builtin_clear_padding)
-inline constexpr bool can_clear_padding = true;
-void clear_padding(auto& value) {
-  __builtin_clear_padding(&value);
-}
-#else
-inline constexpr bool can_clear_padding = false;
-void clear_padding(auto& /*value*/) {}
-#endif
 
 template <typename T>
 concept InheritsPartialEncode =

@@ -62,11 +62,18 @@ bool is_representable(Source value) {
   }
 }
 
-enum class Narrowing : std::uint8_t { fail, wrap };
+template <Number T, Number Source>
+[[noreturn, gnu::noinline, gnu::cold]] void throw_addend_error(Source addend) {
+  throw std::overflow_error("the addend " + format_decimal(addend) + " overflows the " +
+                            describe_number_type<T>() + "; use a wider type");
+}
+
+/// `round` is for the addend of a floating-point sum, and throws std::overflow_error if it becomes infinite.
+enum class Narrowing : std::uint8_t { fail, wrap, round };
 
 template <Number T, Narrowing Mode, Number Source>
 [[gnu::always_inline]] inline T convert_number(Source value) {
-  static_assert(Integer<Source> || (!Integer<T> && sizeof(T) >= sizeof(Source)),
+  static_assert(Integer<Source> || Mode == Narrowing::round || (!Integer<T> && sizeof(T) >= sizeof(Source)),
                 "lifeline: this floating-point value would be rounded to an integer or to a narrower type; "
                 "declare the receiving type as `double`, or round with an explicit cast");
   T converted = static_cast<T>(value);  // NOLINT(bugprone-signed-char-misuse): an int8_t is a number.
@@ -79,6 +86,10 @@ template <Number T, Narrowing Mode, Number Source>
     }
     if (!is_exact) [[unlikely]] {
       throw_conversion_error<T>(value);
+    }
+  } else if constexpr (Mode == Narrowing::round && sizeof(Source) > sizeof(T)) {
+    if (!is_finite(converted) && is_finite(value)) [[unlikely]] {
+      throw_addend_error<T>(value);
     }
   }
   return converted;
@@ -157,8 +168,8 @@ class Exact<Tuple<Elements...>> {
 
 // NOLINTEND(google-explicit-constructor, hicpp-explicit-conversions, *-forwarding-reference-overload)
 
-/// A floating-point sum rounds in any case, so it accepts every addend.
+/// A floating-point sum rounds in any case, so it accepts every addend within its range.
 template <typename T, typename Plain = const T&, Narrowing Mode = Narrowing::fail>
-using Addend = std::conditional_t<Integer<T>, Exact<T, Mode>, Plain>;
+using Addend = std::conditional_t<Number<T>, Exact<T, Integer<T> ? Mode : Narrowing::round>, Plain>;
 
 }  // namespace lifeline::detail

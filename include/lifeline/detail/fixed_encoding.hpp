@@ -56,9 +56,7 @@ template <FixedSize T>
     std::apply([&](const auto&... fields) { ((output = write_fixed(output, fields, key_role)), ...); },
                tie_fields(value));
   } else {
-    T copy = value;
-    prepare_leaf(copy, key_role);
-    std::memcpy(output, &copy, sizeof(T));
+    copy_leaf(output, value, key_role);
     output += sizeof(T);
   }
   return output;

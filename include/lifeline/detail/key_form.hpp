@@ -68,15 +68,38 @@ inline constexpr bool has_key_form = !contains_type<T>([]<typename Part>() {
   }
 });
 
+/// With -ffinite-math-only, `operator==` can take a NaN for equal to itself. So this looks for the 32-bit
+/// word with the sign of a NaN that arithmetic produces, and asks `operator==` whether it is the sign of a
+/// number.
+template <ComparableBytes T>
+bool has_default_nan(const T& value) {
+  for (std::size_t offset = 0; offset + 4 <= sizeof(T); offset += 4) {
+    std::uint32_t word = 0;
+    std::memcpy(&word, reinterpret_cast<const char*>(std::addressof(value)) + offset, 4);
+    if ((word & 0x7FFFFFFFU) == 0x7FF80000U || (word & 0x7FFFFFFFU) == 0x7FC00000U) [[unlikely]] {
+      const auto replace_word = [&](std::uint32_t new_word) {
+        T copy = value;
+        new_word = hide_from_optimizer(new_word);
+        std::memcpy(reinterpret_cast<char*>(std::addressof(copy)) + offset, &new_word, 4);
+        return copy;
+      };
+      if (replace_word(0) == replace_word(0x80000000U) && !(replace_word(0) == replace_word(0x40000000U))) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 /// Clears each 32-bit word of `value` that can be the sign of a zero, unless the value then compares unequal.
 template <ComparableBytes T>
 void normalize_class(T& value, const char* role) {
   const T original = value;
-  if (!(value == original)) {
+  if (!(value == original) || (__FINITE_MATH_ONLY__ && has_default_nan(value))) {
     throw_nan_error(role);
   }
-  clear_padding(value);
   std::byte* const bytes = std::as_writable_bytes(std::span(&value, 1)).data();
+  clear_padding<T>(bytes);
   for (std::size_t offset = 0; offset + 4 <= sizeof(T); offset += 4) {
     std::uint32_t word = 0;
     std::memcpy(&word, bytes + offset, 4);
@@ -104,15 +127,30 @@ void normalize_leaf(T& value, const char* role) {
   }
 }
 
-/// Makes the bytes of `value` its encoding, or its key form unless `key_role` is null.
+/// The size of the encoding of a type that has no parts.
 template <typename T>
-void prepare_leaf(T& value, [[maybe_unused]] const char* key_role) {
+inline constexpr std::size_t leaf_size = ExtendedFloat<T> ? extended_float_size : sizeof(T);
+
+/// Writes the `leaf_size` bytes of the encoding of `value`, or of its key form unless `key_role` is null.
+template <typename T>
+[[gnu::always_inline]] inline void copy_leaf(char* output, const T& value,
+                                             [[maybe_unused]] const char* key_role) {
   if constexpr (is_float_leaf<T>) {
     if (key_role != nullptr) {
-      normalize_leaf(value, key_role);
+      T copy = value;
+      normalize_leaf(copy, key_role);
+      std::memcpy(output, std::addressof(copy), leaf_size<T>);
+    } else {
+      std::memcpy(output, std::addressof(value), leaf_size<T>);
     }
+  } else if constexpr (std::is_empty_v<T>) {
+    *output = 0;  // Its address can be that of another field.
+  } else {
+    std::memcpy(output, std::addressof(value), leaf_size<T>);
   }
-  clear_padding(value);
+  if constexpr (get_encoding<T>() == Encoding::opaque && !std::is_empty_v<T>) {
+    clear_padding<T>(output);
+  }
 }
 
 }  // namespace lifeline::detail

@@ -3,7 +3,6 @@
 
 #include <array>
 #include <atomic>
-#include <bit>
 #include <cstddef>
 #include <memory>
 #include <utility>
@@ -94,7 +93,7 @@ using BoundCell = std::atomic<std::uint64_t>;
 
 using ConstantDecoder = std::shared_ptr<const void> (*)(BytesView);
 
-/// Its address is even, and differs for each `Kind`.
+/// Its address differs for each `Kind`.
 template <typename Kind>
 inline std::uint16_t type_tag = 0;  // NOLINT(*-avoid-non-const-global-variables): linkers merge constants.
 
@@ -125,11 +124,11 @@ class ObjectAccess : public WorkerService, public CallExecutor {
   /// `load` returns an address that stays valid until the phase ends.
   template <typename Kind, typename Loader>
   const void* get_local_copy(const ObjectAddress& address, Loader load) {
-    // References of different types to one address must not share a copy.
-    const std::uint64_t tag = address.id_high + std::bit_cast<std::uintptr_t>(&type_tag<Kind>);
     CacheLine& line = cache_[address.id_low % cache_line_count];
-    if (line.tag != tag) [[unlikely]] {
-      line = {.tag = tag, .copy = load()};
+    // References of different types to one address must not share a copy.
+    if (line.id_high != address.id_high || line.id_low != address.id_low || line.type != &type_tag<Kind>)
+        [[unlikely]] {
+      line = {.id_high = address.id_high, .id_low = address.id_low, .type = &type_tag<Kind>, .copy = load()};
     }
     return line.copy;
   }
@@ -156,7 +155,9 @@ class ObjectAccess : public WorkerService, public CallExecutor {
   static constexpr std::size_t cache_line_count = 64;
 
   struct CacheLine {
-    std::uint64_t tag = 0;  ///< Matches no address: the `id_high` of a null one is 0, and the others are odd.
+    std::uint64_t id_high = 0;
+    std::uint32_t id_low = 0;
+    const void* type = nullptr;  ///< Null in an unused line.
     const void* copy = nullptr;
   };
 

@@ -99,6 +99,9 @@ template <typename Value, typename Witness, bool IsMaximum>
 inline constexpr bool detail::holds_witness<Record<Value, Witness, IsMaximum>> = !std::is_empty_v<Witness>;
 
 template <typename Value, typename Witness, bool IsMaximum>
+inline constexpr bool detail::is_combined<Record<Value, Witness, IsMaximum>> = true;
+
+template <typename Value, typename Witness, bool IsMaximum>
 class GlobalRef<Record<Value, Witness, IsMaximum>>
     : public detail::ObjectRef<Record<Value, Witness, IsMaximum>, Record<Value, Witness, IsMaximum>> {
   using State = Record<Value, Witness, IsMaximum>;

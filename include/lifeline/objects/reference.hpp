@@ -96,6 +96,10 @@ class NamedRef {
 template <typename Kind>
 inline constexpr bool holds_witness = false;
 
+/// Whether updates reach an object through `combine`, which expects a state that it could have produced.
+template <typename Kind>
+inline constexpr bool is_combined = false;
+
 /// A reference to one object. If `IsImplicit`, an object that was never created has the state `State{}`.
 template <typename Kind, typename State, bool IsImplicit = true>
 class ObjectRef : public NamedRef {
@@ -117,6 +121,9 @@ class ObjectRef : public NamedRef {
 
   Future<Ref> create_async(Caller caller, ExactParameter<State> state, Home home = {}) const {
     CallPointer call = make_object_call(Opcode::create, encode<State>(state));
+    if constexpr (is_combined<Kind> && may_contain_float<State>) {  // Throws for a NaN, as an update would.
+      lifeline::combine(*std::make_unique<State>(), decode<State>(call->argument));
+    }
     call->home_node_id = home.node_id;
     return caller.start_call<Ref>(std::move(call), [](const Call& completed) {
       if (completed.status != CallStatus::already_exists) {

@@ -97,12 +97,12 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
   }
 
  private:
-  /// A home identifies an entry by this hash of its table and its key too.
-  using EntryId = std::array<std::uint64_t, 2>;
+  /// A home identifies an entry by its table and this hash of its key too.
+  using EntryId = std::array<std::uint64_t, 3>;
   using EntryCache = detail::TypedCache<EntryId, Value>;
 
   static EntryId get_entry_id(const detail::ObjectKey& key) {
-    return {key.address.id_high, key.address.id_low};
+    return {key.group, key.address.id_high, key.address.id_low};
   }
 
   /// All tables of one type share a cache, so that a family of any size has one limit.

@@ -52,7 +52,7 @@ class UndoVerifier {
     if constexpr (ComparableState<State>) {
       return state;
     } else {
-      return encode(state);
+      return encode_contents(state);
     }
   }
 

@@ -127,13 +127,11 @@ void check_order_is_reproduced(const std::vector<Element>& elements, std::uint8_
   original.insert(elements.begin(), elements.end());
   auto copy = decode<Container>(encode(original));
   RC_ASSERT(list_elements(copy) == list_elements(original));
-  if (!elements.empty()) {
-    for (const Element& element : *rc::gen::arbitrary<std::vector<Element>>()) {
-      original.insert(element);
-      copy.insert(element);
-    }
-    RC_ASSERT(list_elements(copy) == list_elements(original));
+  for (const Element& element : *rc::gen::arbitrary<std::vector<Element>>()) {
+    original.insert(element);
+    copy.insert(element);
   }
+  RC_ASSERT(list_elements(copy) == list_elements(original));
 }
 
 RC_GTEST_PROP(Codec, ReproducesTheOrderOfAnUnorderedSet,

@@ -16,6 +16,16 @@ struct Search {
       Cursor() : position(nullptr) {}
       const int* position;
     } cursor;
+#elif defined(POINTER_ARRAY_IN_TASK)
+    class Range {
+      const int* bounds_[2] = {};
+      char step_ = 1;
+    } range;
+#elif defined(PACKED_POINTER_IN_TASK)
+    struct __attribute__((packed)) Cursor {
+      Cursor() : position(nullptr) {}
+      const int* position;
+    } cursor;
 #elif defined(DERIVED_CONTAINER_IN_TASK)
     struct Path : std::vector<int> {
       int length;

@@ -78,6 +78,64 @@ TYPED_TEST(Floats, SumThatBecomesInfiniteIsAnOverflow) {
   EXPECT_EQ(format_json(sum), R"("Infinity")");
 }
 
+TEST(Numbers, AddendBeyondTheRangeOfAFloatIsAnOverflow) {
+  const auto throws_for_addend = ThrowsMessage<std::overflow_error>(HasSubstr("1e+39"));
+  Sum<float> sum;
+  EXPECT_THAT([&] { sum.add(1e39); }, throws_for_addend);
+  EXPECT_THAT([&] { combine(sum.value, -1e39); }, throws_for_addend);
+  EXPECT_THAT([] { DenseHistogram<float>().add(0, 1e39); }, throws_for_addend);
+  EXPECT_THROW(sum.add(~UInt128{0}), std::overflow_error);
+  EXPECT_THROW(Sum<double>().add(std::numeric_limits<long double>::max()), std::overflow_error);
+  sum.add(0.1);
+  EXPECT_EQ(sum.value, 0.1F);
+  sum.add(get_extreme_value<double>(true));
+  EXPECT_EQ(format_json(sum), R"("Infinity")");
+}
+
+/// `make_value` wraps a number. The NaN follows another value, in both orders.
+template <typename T>
+void expect_nan_is_refused_after_a_value(const auto& make_value) {
+  const T value = make_value(1.0);
+  const T nan = make_value(FloatBits<double>::make_value(0x7FF8000000000000U));
+  const auto expect_refusal = [&](auto result) {
+    result.add(value);
+    EXPECT_THAT([&] { result.add(nan); }, throws_for_nan());
+  };
+  expect_refusal(Minimum<T>());
+  expect_refusal(Maximum<T>());
+  expect_refusal(TopK<T, 1>());
+  expect_refusal(TopK<T, 1, std::less<>>());
+}
+
+template <typename Number>
+class Energy {
+ public:
+  constexpr Energy() = default;
+  explicit Energy(double value, int label = 0) : value_(static_cast<Number>(value)), label_(label) {}
+  auto operator<=>(const Energy&) const = default;
+
+ private:
+  Number value_ = 0;
+  int label_ = 0;
+};
+
+template <typename T>
+void expect_nan_in_class_is_refused() {
+  if constexpr (Serializable<T>) {
+    expect_nan_is_refused_after_a_value<T>([](double value) { return T(value); });
+    EXPECT_NO_THROW(Minimum<T>().add(T(1, 0x7FC00000)));
+  }
+}
+
+TEST(Numbers, NanInsideALaterValueIsRefused) {
+  expect_nan_is_refused_after_a_value<std::pair<double, int>>(
+      [](double value) { return std::pair(value, 1); });
+  expect_nan_is_refused_after_a_value<std::vector<double>>([](double value) { return std::vector{value}; });
+  expect_nan_is_refused_after_a_value<std::optional<double>>([](double value) { return value; });
+  expect_nan_in_class_is_refused<Energy<double>>();
+  expect_nan_in_class_is_refused<Energy<float>>();
+}
+
 TEST(Numbers, NanInsideAValueOrKeyIsRefused) {
   Maximum<std::pair<double, std::string>> maximum;
   EXPECT_THAT([&] { maximum.add({make_nan(), "witness"}); }, throws_for_nan());

@@ -137,6 +137,70 @@ TEST(NodeCaches, ConcurrentValuesAreWholeAndOfTheOwnExecution) {
   expect_whole_values<std::vector<std::uint64_t>>();
 }
 
+/// Each thread has its own keys, which share buckets with those of the others, while the cache grows or not.
+void expect_latest_values(std::uint64_t max_bytes, std::uint64_t key_count) {
+  const auto gateway = std::make_shared<ObjectGateway>();
+  const auto caches = std::make_shared<NodeCaches>();
+  std::atomic<std::uint64_t> hit_count = 0;
+  std::atomic<std::uint64_t> stale_count = 0;
+  std::vector<std::jthread> threads;
+  for (std::uint64_t thread_index = 0; thread_index < 6; ++thread_index) {
+    threads.emplace_back([&, thread_index] {
+      WorkerAccess access(gateway, caches);
+      access.begin_phase({.execution_number = 1});
+      TaskContext task{&access};
+      const Cache<std::uint64_t, std::uint64_t> cache("cache", max_bytes);
+      std::vector<std::uint64_t> latest_values(key_count);
+      std::uint64_t own_hit_count = 0;
+      for (std::uint64_t value = 1; value < 300'000; ++value) {
+        const std::uint64_t index = value * 0x9E3779B97F4A7C15U % std::min(key_count, (value / 8) + 1);
+        const std::uint64_t key = (index << 8U) | thread_index;
+        if (const std::optional<std::uint64_t> found = cache.find(task, key)) {
+          ++own_hit_count;
+          stale_count += *found != latest_values[index] ? 1 : 0;
+        }
+        cache.insert(task, key, value);
+        latest_values[index] = value;
+      }
+      hit_count += own_hit_count;
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(stale_count, 0U);
+  EXPECT_GT(hit_count, 500'000U);
+}
+
+TEST(NodeCaches, ReplacedValueIsNeverFound) {
+  expect_latest_values(200, 1);
+  expect_latest_values(1U << 26U, 30'000);
+}
+
+/// For a key of 8 bytes, XXH3 only XORs a function of its seed into the key.
+TEST_F(GlobalRefs, TablesWhoseEntriesHaveOneHashRememberDistinctEntries) {
+  const auto get_key_mask = [](const char* name) {
+    const std::uint64_t seed = make_address(name).id_high;
+    return (0xDB979083E96DD4DEU ^ 0x1F67B3B7A4A44072U) +
+           (seed ^ (std::uint64_t{__builtin_bswap32(static_cast<std::uint32_t>(seed))} << 32U));
+  };
+  const std::uint64_t left_key = 1;
+  const std::uint64_t right_key = left_key ^ get_key_mask("left") ^ get_key_mask("right");
+  ASSERT_EQ(make_entry_key(make_address("left"), encode(left_key)).address,
+            make_entry_key(make_address("right"), encode(right_key)).address);
+  using Memo = GlobalRef<Table<std::uint64_t, int>>;
+  EXPECT_EQ(Memo("left").get_or_insert(task, left_key, 1), 1);
+  EXPECT_EQ(Memo("right").find(task, right_key), std::nullopt);
+  EXPECT_EQ(Memo("right").get_or_insert(task, right_key, 2), 2);
+  EXPECT_EQ(Memo("left").find(task, left_key), 1);
+}
+
+TEST_F(GlobalRefs, LocalCopiesOfAddressesThatDifferOnlyInTheLowBitsAreDistinct) {
+  ObjectAccess& access = *TaskCaller(task).access;
+  const std::array<int, 2> copies{};
+  EXPECT_EQ(access.get_local_copy<int>({.id_high = 1, .id_low = 0}, [&] { return &copies[0]; }), &copies[0]);
+  EXPECT_EQ(access.get_local_copy<int>({.id_high = 1, .id_low = 1U << 20U}, [&] { return &copies[1]; }),
+            &copies[1]);
+}
+
 class CountingAccess final : public SequentialAccess {
  public:
   int call_count = 0;

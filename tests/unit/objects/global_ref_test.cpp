@@ -144,6 +144,15 @@ TEST_F(GlobalRefs, CharacterArrayNamesAnObjectWithinItsBounds) {
   EXPECT_THROW(GlobalRef<Register<int>>("x", keys.codes), std::invalid_argument);
 }
 
+TEST_F(GlobalRefs, ObjectThatOrdersItsValuesIsNotCreatedWithANan) {
+  const double nan = std::numeric_limits<double>::quiet_NaN();
+  const GlobalRef<MinimumRecord<double, int>> record("record");
+  EXPECT_THROW(record.create(set_up, {.value = nan}), std::domain_error);
+  record.create(set_up, {.value = 9});
+  record.update(set_up, 1, 0);
+  EXPECT_EQ(record.read(set_up).value, 1);
+}
+
 TEST_F(GlobalRefs, NumbersAreExactOrRefused) {
   constexpr std::int64_t large = std::int64_t{1} << 32U;
   const auto counter = GlobalRef<Register<std::uint8_t>>("counter").create(set_up, 0);
