@@ -39,10 +39,28 @@ std::uint32_t claim_ended_run(const JobOptions& job, const DirectoryState& state
       std::max(state.run_number, state.description ? state.description->run_number : 0) + 1;
   const bool may_be_running =
       state.run_number > 0 && !has_ended && !state.result && !state.has_damaged_result;
+  if (may_be_running) {
+    check_write_access(job.location.directory->get_run_path(state.run_number));  // R64
+  }
   if ((may_be_running && is_run_alive(job, state)) || !job.location.directory->claim_run(run_number)) {
     throw std::runtime_error("the job is running");
   }
   return run_number;
+}
+
+/// Returns the earliest start whose loss the user accepts. That precedes the latest snapshot only after a
+/// founder has reported it.
+SnapshotName find_accepted_point(const JobDirectory& directory, const DirectoryState& state) {
+  const SnapshotCatalog catalog(directory);
+  if (state.description && state.run_end &&
+      (state.run_end->kind == RunEndKind::blocked || state.run_end->kind == RunEndKind::unreadable)) {
+    try {
+      const SnapshotChoice choice = catalog.choose_snapshot(*state.description, state.run_number);
+      return choice.snapshots.empty() ? SnapshotName{} : choice.snapshots.front();
+    } catch (const UnreadableJobError&) {  // NOLINT(bugprone-empty-catch): the next founder reports it.
+    }
+  }
+  return catalog.find_latest_snapshot().value_or(SnapshotName{});
 }
 
 ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
@@ -59,10 +77,12 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
     throw std::runtime_error(describe_job_end(*state.result));
   }
   if (!options.starts_from_root && (state.description || !options.accepts_build)) {
-    SnapshotCatalog(directory).check_directory(state);
+    RecoveryFiles(directory).check_directory(state);
   }
+  const SnapshotName restart_point =
+      options.starts_from_root ? SnapshotName{} : find_accepted_point(directory, state);
   const std::uint32_t run_number = claim_ended_run(job, state, options);
-  RecoveryFiles(directory).write_waiver(run_number);
+  RecoveryFiles(directory).write_waiver(run_number, restart_point);
   if (options.accepts_build || options.starts_from_root) {
     JobDescription description = directory.read_description().value_or(
         JobDescription{.fingerprints = {.problem = directory.find_problem_fingerprint(state)},
@@ -74,8 +94,9 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
     if (options.starts_from_root) {
       description.run_number = run_number;
       description.snapshots.clear();
+      description.first_marker_record_run_number.reset();
     }
-    directory.write_description(description);
+    directory.restrict_to_run(run_number).write_description(description);
   }
   directory.write_run_end(run_number,
                           {.kind = RunEndKind::vacated, .cause = "reopened by `lifeline restart`"});

@@ -13,9 +13,12 @@
 #include <charconv>
 #include <cstdio>
 #include <system_error>
+#include <thread>
 #include <utility>
 
+#include "os/backoff.hpp"
 #include "os/system.hpp"
+#include "wire/forked_descriptors.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -26,48 +29,60 @@ namespace {
                           fmt::format("cannot {} {}", operation, path.string()));
 }
 
+/// NFS reports ESTALE for a file that another machine has replaced since its lookup, and during a failover.
+/// It never proves absence. The last attempt is after about 2 s.
+template <typename Operation>
+auto retry_stale_operation(const Operation& operation) {
+  constexpr unsigned max_attempt_count = 18;
+  Backoff backoff(std::chrono::milliseconds(1), std::chrono::seconds(1));
+  for (unsigned attempt_count = 1;; ++attempt_count) {
+    try {
+      return operation();
+    } catch (const std::system_error& error) {
+      if (error.code().value() != ESTALE || attempt_count == max_attempt_count) {
+        throw;
+      }
+    }
+    std::this_thread::sleep_for(backoff.take_delay());
+  }
+}
+
 /// An NFS client caches the absence of a name until it revalidates the directory, which opening it forces.
 void revalidate_directory(const std::filesystem::path& directory) {
   if (const int number = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); number >= 0) {
     ::close(number);
+  } else if (errno != ENOENT && errno != ENOTDIR && errno != EACCES) {
+    throw_file_error("open", directory);
   }
 }
 
-/// A uniquely named sibling of `target`, which the destructor removes.
-class TemporaryFile {
- public:
-  explicit TemporaryFile(const std::filesystem::path& target)
-      : path_(target.parent_path() /
-              fmt::format(".{}.{:016x}", target.filename().string(), generate_random_number())) {}
-  ~TemporaryFile() { ::unlink(path_.c_str()); }
-  TemporaryFile(const TemporaryFile&) = delete;
-  TemporaryFile& operator=(const TemporaryFile&) = delete;
-
-  void write_contents(std::string_view contents, WriteOptions options) const {
-    const FileDescriptor file(path_, O_WRONLY | O_CREAT | O_EXCL, options.mode);
-    // NFS reports a full disk or quota only when it flushes, which it does on each close().
-    if (!write_fully(file.get_number(), contents) ||
-        (options.is_durable ? ::fsync(file.get_number())
-                            : ::close(::fcntl(file.get_number(), F_DUPFD_CLOEXEC, 0))) != 0) {
-      throw_file_error("write", path_);
-    }
-  }
-
-  void rename_to(const std::filesystem::path& target) const {
-    // On NFS, a retransmitted rename() reports ENOENT although the first request succeeded.
-    if (::rename(path_.c_str(), target.c_str()) != 0 &&
-        (errno != ENOENT || ::access(target.c_str(), F_OK) != 0)) {
-      throw_file_error("replace", target);
-    }
-  }
-
-  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
-};
-
 }  // namespace
+
+TemporaryFile::TemporaryFile(const std::filesystem::path& target, std::string_view prefix)
+    : path_(target.parent_path() /
+            fmt::format("{}{}.{:016x}", prefix, target.filename().string(), generate_random_number())) {}
+
+TemporaryFile::~TemporaryFile() {
+  ::unlink(path_.c_str());
+}
+
+void TemporaryFile::write_contents(std::string_view contents, WriteOptions options) const {
+  const FileDescriptor file(path_, O_WRONLY | O_CREAT | O_EXCL, options.mode);
+  // NFS reports a full disk or quota only when it flushes, which it does on each close().
+  if (!write_fully(file.get_number(), contents) ||
+      (options.is_durable ? ::fsync(file.get_number())
+                          : ::close(::fcntl(file.get_number(), F_DUPFD_CLOEXEC, 0))) != 0) {
+    throw_file_error("write", path_);
+  }
+}
+
+void TemporaryFile::rename_to(const std::filesystem::path& target) const {
+  // On NFS, a retransmitted rename() reports ENOENT although the first request succeeded.
+  if (::rename(path_.c_str(), target.c_str()) != 0 &&
+      (errno != ENOENT || ::access(target.c_str(), F_OK) != 0)) {
+    throw_file_error("replace", target);
+  }
+}
 
 FileDescriptor::FileDescriptor(const std::filesystem::path& path, int flags, mode_t mode)
     : path_(path), number_(::open(path.c_str(), flags | O_CLOEXEC, mode)) {
@@ -141,13 +156,20 @@ void FileDescriptor::sync_data() const {
 }
 
 void FileDescriptor::acquire_shared_lock() const {
+  close_in_forked_children(number_);
   struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
   ::fcntl(number_, F_OFD_SETLK, &lock);
 }
 
 bool FileDescriptor::is_locked_elsewhere() const {
   struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
-  return ::fcntl(number_, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_RDLCK;
+  if (::fcntl(number_, F_OFD_GETLK, &lock) == 0) {
+    return lock.l_type == F_RDLCK;
+  }
+  if (errno != ENOLCK && errno != ENOSYS && errno != EOPNOTSUPP && errno != EINVAL) {
+    throw_file_error("test the lock of", path_);
+  }
+  return false;
 }
 
 bool write_fully(int descriptor, std::string_view bytes) {
@@ -188,9 +210,9 @@ bool is_missing_file_error(const std::system_error& error) {
 
 std::optional<std::string> read_file_if_present(const std::filesystem::path& path) {
   try {
-    return read_file(path);
+    return retry_stale_operation([&] { return read_file(path); });
   } catch (const std::system_error& error) {
-    if (is_missing_file_error(error)) {
+    if (error.code().value() == ENOENT) {
       return std::nullopt;
     }
     throw;
@@ -198,32 +220,49 @@ std::optional<std::string> read_file_if_present(const std::filesystem::path& pat
 }
 
 std::optional<std::string> read_shared_file(const std::filesystem::path& path) {
-  revalidate_directory(path.parent_path());
+  retry_stale_operation([&] { revalidate_directory(path.parent_path()); });
   return read_file_if_present(path);
 }
 
 bool has_shared_file(const std::filesystem::path& path) {
-  revalidate_directory(path.parent_path());
-  return std::filesystem::exists(path);
+  return retry_stale_operation([&] {
+    revalidate_directory(path.parent_path());
+    return std::filesystem::exists(path);
+  });
+}
+
+std::uint64_t read_inode_number(const std::filesystem::path& path) {
+  return retry_stale_operation([&]() -> std::uint64_t {
+    struct stat status{};
+    if (::stat(path.c_str(), &status) != 0 && errno != ENOENT && errno != ENOTDIR) {
+      throw_file_error("find", path);
+    }
+    return status.st_ino;
+  });
 }
 
 std::vector<std::string> list_directory(const std::filesystem::path& directory) {
-  std::vector<std::string> names;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
-       entry.increment(error)) {
-    names.push_back(entry->path().filename());
-  }
-  if (error && !is_missing_file_error(std::system_error(error)) && error.value() != ENOTDIR) {
-    throw_file_error("list", directory, error.value());
-  }
-  return names;
+  return retry_stale_operation([&] {
+    std::vector<std::string> names;
+    std::error_code error;
+    std::filesystem::directory_iterator entry(directory, error);
+    if (error.value() == ENOENT || error.value() == ENOTDIR) {
+      return names;
+    }
+    for (; entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) {
+      throw_file_error("list", directory, error.value());
+    }
+    return names;
+  });
 }
 
-std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& directory,
-                                                 std::string_view prefix) {
+std::vector<std::uint64_t> parse_numbered_names(const std::vector<std::string>& names,
+                                                std::string_view prefix) {
   std::vector<std::uint64_t> numbers;
-  for (const std::string& name : list_directory(directory)) {
+  for (const std::string& name : names) {
     std::uint64_t number = 0;
     if (name.starts_with(prefix)) {
       std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
@@ -233,6 +272,17 @@ std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& di
     }
   }
   return numbers;
+}
+
+std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& directory,
+                                                 std::string_view prefix) {
+  return parse_numbered_names(list_directory(directory), prefix);
+}
+
+void check_write_access(const std::filesystem::path& directory) {
+  constexpr std::size_t block_size = 4096;
+  const TemporaryFile target(directory / "write-test");
+  replace_file(target.get_path(), std::string(block_size, '\n'));
 }
 
 bool create_directory_exclusively(const std::filesystem::path& path, mode_t mode) {
@@ -267,7 +317,7 @@ bool replace_with_link(const std::filesystem::path& path, const std::filesystem:
   const TemporaryFile file(path);
   // The name is unique, so EEXIST comes from a retransmitted request of this call.
   if (::link(source.c_str(), file.get_path().c_str()) != 0 && errno != EEXIST) {
-    if (errno == ENOENT || errno == ESTALE) {
+    if (errno == ENOENT) {
       return false;
     }
     throw_file_error("link", source);
@@ -302,10 +352,13 @@ LivenessFile::~LivenessFile() {
 
 bool LivenessFile::is_abandoned(const std::filesystem::path& path) {
   try {
-    if (FileDescriptor(path, O_RDWR).is_locked_elsewhere()) {
+    if (retry_stale_operation([&] { return FileDescriptor(path, O_RDWR).is_locked_elsewhere(); })) {
       return false;
     }
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): decided below.
+  } catch (const std::system_error& error) {
+    if (error.code().value() != ENOENT) {
+      throw;
+    }
   }
   return has_shared_file(path);  // A live owner removes the name before it releases the lock.
 }

@@ -38,7 +38,8 @@ class FileDescriptor {
   // Both need O_RDWR. With O_RDONLY an NFSv4 server may grant a read delegation, under which a Linux client
   // neither sends its own locks to the server nor asks it for those of other clients.
 
-  /// Takes a shared lock, which ends with this descriptor. Does nothing if the file system has no locks.
+  /// Takes a shared lock, which ends with this descriptor, also after a fork. Does nothing if the file system
+  /// has no locks.
   void acquire_shared_lock() const;
   /// Returns false if the file system has no locks.
   [[nodiscard]] bool is_locked_elsewhere() const;
@@ -54,8 +55,11 @@ bool write_fully(int descriptor, std::string_view bytes);
 /// Reads a file or a pipe to its end. Throws if it holds more than `max_size` bytes.
 std::string read_file(const std::filesystem::path& path, std::size_t max_size = SIZE_MAX);
 
-/// Whether `error` says that a file is absent, also one that another machine has removed.
+/// Whether `error` may come from a file that this or another machine has removed. That is a reason to look
+/// again, and no proof of absence.
 bool is_missing_file_error(const std::system_error& error);
+
+// The functions that report absence do so only after ENOENT. They repeat an operation after ESTALE.
 
 /// Like read_file, but returns nothing if the file is absent. An NFS client may take a new file for absent
 /// until the directory is opened, as by list_directory.
@@ -67,12 +71,22 @@ std::optional<std::string> read_shared_file(const std::filesystem::path& path);
 /// Returns whether `path` exists, also if another machine has just created it.
 bool has_shared_file(const std::filesystem::path& path);
 
+/// Returns 0 if `path` is absent. Unlike a device number, an inode number is the same on all machines.
+std::uint64_t read_inode_number(const std::filesystem::path& path);
+
 /// Returns the names in `directory`, which may be absent.
 std::vector<std::string> list_directory(const std::filesystem::path& directory);
 
-/// Returns each N for which `directory`, which may be absent, has an entry whose name is `prefix` and N.
+/// Returns each N for which one of `names` is `prefix` and N.
+std::vector<std::uint64_t> parse_numbered_names(const std::vector<std::string>& names,
+                                                std::string_view prefix);
+
+/// Applies parse_numbered_names to `directory`, which may be absent.
 std::vector<std::uint64_t> list_numbered_entries(const std::filesystem::path& directory,
                                                  std::string_view prefix);
+
+/// Throws unless replace_file works in `directory`. Leaves no file.
+void check_write_access(const std::filesystem::path& directory);
 
 /// Creates a directory that only its owner can change. Does nothing and returns false if `path` exists.
 bool create_directory_exclusively(const std::filesystem::path& path, mode_t mode = 0755);
@@ -85,6 +99,23 @@ void link_unless_present(const std::filesystem::path& source, const std::filesys
 struct WriteOptions {
   mode_t mode = default_file_mode;  ///< Before the umask.
   bool is_durable = false;          ///< The contents reach the disk before the name appears.
+};
+
+/// A uniquely named sibling of `target`, which the destructor removes. Its name starts with `prefix`.
+class TemporaryFile {
+ public:
+  explicit TemporaryFile(const std::filesystem::path& target, std::string_view prefix = ".");
+  ~TemporaryFile();
+  TemporaryFile(const TemporaryFile&) = delete;
+  TemporaryFile& operator=(const TemporaryFile&) = delete;
+
+  void write_contents(std::string_view contents, WriteOptions options) const;
+  /// Also succeeds if another process has removed this file, and `target` exists.
+  void rename_to(const std::filesystem::path& target) const;
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
 };
 
 /// Creates or replaces `path`. A reader sees either the old or the new contents.

@@ -42,7 +42,8 @@ DirectoryAgent::DirectoryAgent(const JobDirectory& directory, std::uint32_t run_
       joiner_interval_(joiner_backoff_.take_delay()),
       last_pass_time_(get_monotonic_time()) {}
 
-Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, Time now) {
+Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const RunLiveness& liveness,
+                          Time now) {
   const bool is_member = node.get_id() != NodeId::none;
   const ViewPointer view = is_member ? node.get_view() : nullptr;
   if (!is_member) {
@@ -81,18 +82,20 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, Time 
   if (is_writer_) {
     contacts = {.addresses = sample_contacts(*view, random_generator_),
                 .lease_ms = static_cast<std::uint64_t>(node.get_job()->settings.lease / 1ms),
-                .refresh_unix_time_ns = get_unix_time_ns()};
+                .refresh_unix_time_ns = get_unix_time_ns(),
+                .recovery_timeout_ms = node.get_job()->settings.recovery_timeout / 1ms,
+                .lacks_quorum = node.needs_contacts()};
     if (const std::optional<Duration> age = start_watch.get_start_age(now)) {
       contacts->start_age_ms = *age / 1ms;
     }
   }
-  start_pass(std::move(contacts));
+  start_pass(std::move(contacts), !is_member && liveness.needs_write_test());
   return never;
 }
 
-void DirectoryAgent::start_pass(std::optional<RunContacts> contacts) {
+void DirectoryAgent::start_pass(std::optional<RunContacts> contacts, bool needs_write_test) {
   disk_thread_->post_operation([directory = directory_, run_number = run_number_, log = log_,
-                                exchange = exchange_, contacts = std::move(contacts)] {
+                                exchange = exchange_, contacts = std::move(contacts), needs_write_test] {
     const auto report_errors = [&](const auto& operation) {
       try {
         operation();
@@ -105,9 +108,13 @@ void DirectoryAgent::start_pass(std::optional<RunContacts> contacts) {
     if (contacts) {
       report_errors([&] { directory->write_contacts(run_number, *contacts); });
     }
+    const std::optional<WriteTest> write_test =
+        needs_write_test ? std::optional(run_write_test(*directory, run_number)) : std::nullopt;
     std::optional<DirectoryObservation> observation;
     report_errors([&] {
-      observation = {.read_time = get_monotonic_time(), .state = directory->read_unchecked_state()};
+      observation = {.read_time = get_monotonic_time(),
+                     .state = directory->read_unchecked_state(),
+                     .write_test = write_test};
     });
     {
       const std::lock_guard lock(exchange->mutex);

@@ -21,6 +21,7 @@ NodeId get_contact_writer(const View& view);
 struct DirectoryObservation {
   Time read_time{};  ///< Just before the read.
   DirectoryState state;
+  std::optional<WriteTest> write_test;  ///< Precedes the read.
 };
 
 /// The periodic job-directory work of a node in one run: reading the state, and refreshing the contact file.
@@ -32,7 +33,7 @@ class DirectoryAgent {
                  NodeLog& log);
 
   /// Starts a pass if one is due, and returns the time of the next call.
-  Time poll(const Node& node, const StartWatch& start_watch, Time now);
+  Time poll(const Node& node, const StartWatch& start_watch, const RunLiveness& liveness, Time now);
 
   [[nodiscard]] bool is_writer() const { return is_writer_; }
 
@@ -50,7 +51,7 @@ class DirectoryAgent {
     bool has_reported_error = false;  ///< Disk thread only.
   };
 
-  void start_pass(std::optional<RunContacts> contacts);
+  void start_pass(std::optional<RunContacts> contacts, bool needs_write_test);
 
   const JobDirectory* directory_;
   std::uint32_t run_number_;

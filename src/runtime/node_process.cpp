@@ -122,6 +122,9 @@ class NodeProcess {
     const Time read_time = get_monotonic_time();
     const DirectoryState state = directory_.read_state();
     directory_.check_fingerprints(state, context_.get_fingerprints());
+    if (state.has_mixed_run && !state.result && settings_.has_shared_directory()) {
+      RecoveryFiles(directory_).check_directory(state);
+    }
     const bool is_first_read = !std::exchange(has_read_directory_, true);
     if (is_first_read && state.result && !settings_.is_quiet) {
       verify_solution_file(directory_, *state.result, settings_.solution_path);
@@ -154,10 +157,17 @@ class NodeProcess {
              .token = *token,
              .contacts = state.contacts->addresses,
              .is_established = !state.contacts->start_age_ms || state.run_number == marked_run_number_,
-             .has_restart_marker = state.run_number == marked_run_number_});
+             .has_restart_marker = state.run_number == marked_run_number_,
+             .liveness = take_liveness(state.run_number),
+             .lease = std::chrono::milliseconds(state.contacts->lease_ms)});
       }
     }
     return wait_for_founder(state, read_time);
+  }
+
+  RunLiveness take_liveness(std::uint32_t run_number) {
+    const auto observed_run = std::exchange(observed_run_, std::nullopt);
+    return observed_run && observed_run->first == run_number ? observed_run->second : RunLiveness{};
   }
 
   /// The time for which the files are read does not count toward the join timeout.
@@ -196,14 +206,23 @@ class NodeProcess {
       awaited_run_liveness_ = {};
     }
     awaited_run_liveness_.observe_contacts(state.contacts, read_time, get_monotonic_time());
-    const bool has_start_failed = awaited_run_liveness_.has_start_failed(std::nullopt, failed_start_count_);
-    if (has_start_failed || awaited_run_liveness_.is_contact_file_stale()) {
-      failed_start_count_ += has_start_failed ? 1 : 0;
+    const bool is_starting = get_start_timeout(state.contacts, failed_start_count_).has_value();
+    if (is_starting ? awaited_run_liveness_.has_start_failed(failed_start_count_)
+                    : awaited_run_liveness_.is_dead(true, {})) {
+      failed_start_count_ += is_starting ? 1 : 0;
       dead_run_number_ = state.run_number;
       return std::nullopt;
     }
-    if (state.contacts && state.contacts->addresses.empty()) {
-      join_deadline_ = read_time + settings_.join_timeout;  // The founder is loading a snapshot.
+    if (awaited_run_liveness_.needs_write_test()) {
+      awaited_run_liveness_.observe_write_test(run_write_test(directory_, state.run_number));
+    }
+    if (const std::optional<std::string>& error = awaited_run_liveness_.get_write_error()) {
+      return wait_for_directory(fmt::format("cannot be written: {}", *error));
+    }
+    // A founder without addresses is loading a snapshot.
+    if (awaited_run_liveness_.is_silent() || (state.contacts && state.contacts->addresses.empty())) {
+      join_deadline_ =
+          get_extended_join_deadline(join_deadline_, get_monotonic_time(), settings_.join_timeout);
     }
     return wait_for_directory(state.contacts ? "has no token" : "has no contact file");
   }
@@ -225,7 +244,7 @@ class NodeProcess {
     }
     std::optional<Bytes> problem = served_job_ ? Bytes(served_job_->problem.get_view()) : settings_.problem;
     if (problem || state.run_number > 0) {
-      SnapshotCatalog(directory_).check_directory(state);
+      RecoveryFiles(directory_).check_directory(state);
     }
     if (!problem && state.run_number > 0) {
       problem = read_recorded_problem(directory_, state);
@@ -253,7 +272,10 @@ class NodeProcess {
                  .run_number = run_number,
                  .run_nonces = directory_.create_run_nonce(run_number)},
                 state.run_end ? fmt::format("ended ({})", state.run_end->cause) : "does not answer");
+    } catch (const SupersededError&) {
+      return std::nullopt;
     } catch (const UnreadableJobError& error) {
+      directory_.delete_run_nonces(run_number);  // The rest of a transfer may bring a run with this number.
       directory_.write_run_end(run_number, {.kind = RunEndKind::unreadable, .cause = error.what()});
       throw;
     } catch (const std::exception& error) {
@@ -267,8 +289,9 @@ class NodeProcess {
   /// Leaves `session` empty, and stores the reason in the directory, if the run must not start.
   void found_run(std::optional<RunSession>& session, JobDefinition job, std::string_view previous_run_end) {
     const FounderHeartbeat heartbeat(directory_, job.run_number);
+    const JobDirectory directory = directory_.restrict_to_run(job.run_number);
     JobDescription description =
-        directory_.record_job({job.fingerprints, job.start_unix_time_ns}, job.problem.get_view());
+        directory.record_job({job.fingerprints, job.start_unix_time_ns}, job.problem.get_view());
     RestartPoint point = RecoveryFiles(directory_).find_restart_point(description, job.run_number - 1);
     description.solutions = locate_solutions(
         directory_, description.solutions, read_solution_path(context_.get_program(), job.problem.get_view()),
@@ -290,9 +313,9 @@ class NodeProcess {
       directory_.write_run_end(job.run_number, make_blocked_run_end(point.description));
       return;
     }
-    SnapshotCatalog(directory_).record_choice(std::move(description), job.run_number, point);
+    RecoveryFiles(directory_).record_start(std::move(description), job.run_number, point);
     session.emplace(context_, SessionOptions{.run_number = job.run_number,
-                                             .token = directory_.establish_token(settings_.token),
+                                             .token = directory.establish_token(settings_.token),
                                              .previous_address = address_,
                                              .failed_start_count = failed_start_count_});
     if (job.run_number > 1) {
@@ -323,6 +346,7 @@ class NodeProcess {
 
   NextStep serve_run(RunSession& session, std::uint32_t run_number) {
     const SessionEnd end = session.run_node();
+    join_deadline_ = std::max(join_deadline_, end.join_deadline);
     if (end.last_node_id != NodeId::none) {
       context_.get_workers().stop();
       statistics_ = end.statistics;
@@ -371,6 +395,10 @@ class NodeProcess {
       case SessionEnd::Reason::quorum_lost:
         // The run may be alive elsewhere. Start-up joins it if so, and otherwise founds the next.
         context_.log_event("quorum_lost", end.cause);
+        // A run that has answered clients can have no successor, so an earlier verdict gains nothing.
+        if (run_number != 0 && !RecoveryFiles(directory_).has_unsaved_client_operations(run_number)) {
+          observed_run_ = {run_number, end.liveness};
+        }
         return is_leave_requested() ? NextStep(report_error_unless_ended(end.cause, ExitCode::suspended))
                                     : std::nullopt;
       case SessionEnd::Reason::members_exited:
@@ -391,6 +419,9 @@ class NodeProcess {
         [[fallthrough]];
       case SessionEnd::Reason::run_dead:
         dead_run_number_ = run_number;
+        break;
+      case SessionEnd::Reason::join_interrupted:
+        observed_run_ = {run_number, end.liveness};
         break;
       case SessionEnd::Reason::lacks_input_files:
         map_input_files(end.summary.mapped_files);
@@ -548,6 +579,7 @@ class NodeProcess {
   std::uint32_t dead_run_number_ = 0;
   std::uint32_t awaited_run_number_ = 0;
   RunLiveness awaited_run_liveness_;
+  std::optional<std::pair<std::uint32_t, RunLiveness>> observed_run_;  ///< For the next session of that run.
   std::uint32_t marked_run_number_ = 0;  ///< It has answered clients, so it gets the full recovery timeout.
   unsigned failed_start_count_ = 0;
   bool has_read_directory_ = false;

@@ -61,12 +61,14 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
     : context_(&context),
       options_(std::move(options)),
       loop_([this] { return poll(); }),
-      transport_(loop_.get_io_context(),
-                 {.token = options_.token,
-                  .stall_timeout = context.get_settings().job.get_connection_stall_timeout(),
-                  .bulk_thread_count = choose_bulk_thread_count(),
-                  .min_bulk_bytes_per_second = choose_min_bulk_rate()},
-                 make_transport_callbacks()),
+      transport_(
+          loop_.get_io_context(),
+          {.token = options_.token,
+           .stall_timeout = JobSettings{.lease = options_.lease.value_or(context.get_settings().job.lease)}
+                                .get_connection_stall_timeout(),
+           .bulk_thread_count = choose_bulk_thread_count(),
+           .min_bulk_bytes_per_second = choose_min_bulk_rate()},
+          make_transport_callbacks()),
       address_(
           start_listening(transport_, context.get_settings(), options_.contacts, options_.previous_address)),
       snapshot_store_(context.get_directory(), options_.run_number, context.get_fingerprints().problem,
@@ -322,35 +324,48 @@ void RunSession::on_connection_refused(const Address& address) {
 void RunSession::on_observation(const DirectoryObservation& observation, Time now) {
   const DirectoryState& state = observation.state;
   if (state.result || state.run_number > options_.run_number ||
-      (state.run_number == options_.run_number && state.run_end)) {
+      (state.run_number == options_.run_number && (state.run_end || state.has_mixed_run))) {
     end_session(SessionEnd::Reason::superseded);
   } else if (node_.get_id() == NodeId::none) {
-    liveness_.observe_contacts(state.contacts, observation.read_time, now);
-    if (liveness_.has_seen_refresh()) {
-      run_lock_->acquire_lock();  // Only a member refreshes the file.
-      loop_.schedule_poll();
-    }
-    if (state.contacts) {
-      prober_.set_contacts(state.contacts->addresses);
-    }
-    if (liveness_.is_dead(prober_.are_all_contacts_absent(), prober_.get_last_answer_time(),
-                          context_->get_settings().job.recovery_timeout)) {
-      end_session(prober_.are_all_contacts_absent() ? SessionEnd::Reason::run_dead
-                                                    : SessionEnd::Reason::run_silent);
-    } else if (!options_.has_restart_marker && prober_.are_all_contacts_absent() &&
-               run_lock_->has_found_no_holder() &&
-               liveness_.have_members_exited(prober_.get_last_answer_time())) {
-      end_session(SessionEnd::Reason::members_exited);
-    } else if (!options_.is_established &&
-               liveness_.has_start_failed(prober_.get_last_answer_time(), options_.failed_start_count)) {
-      end_session(SessionEnd::Reason::start_failed);
-    }
+    watch_liveness(observation, now);
   } else {
+    liveness_ = {};
     watch_start(state.contacts, now);
-    if (state.contacts && node_.needs_contacts()) {
+    if (!node_.needs_contacts()) {
+      outage_contacts_.reset();
+    } else if (state.contacts) {
+      outage_contacts_ = outage_contacts_.value_or(*state.contacts);
       node_.ping_contacts(state.contacts->addresses);
       loop_.schedule_poll();
     }
+  }
+}
+
+void RunSession::watch_liveness(const DirectoryObservation& observation, Time now) {
+  const std::optional<RunContacts>& contacts = observation.state.contacts;
+  liveness_.observe_contacts(contacts, observation.read_time, now, prober_.get_last_answer_time());
+  if (observation.write_test) {
+    liveness_.observe_write_test(*observation.write_test);
+  }
+  if (liveness_.has_seen_refresh()) {
+    run_lock_->acquire_lock();  // Only a member refreshes the file.
+    loop_.schedule_poll();
+  }
+  if (contacts) {
+    prober_.set_contacts(contacts->addresses);
+  }
+  if (liveness_.is_silent()) {
+    options_.join_deadline =
+        get_extended_join_deadline(options_.join_deadline, now, context_->get_settings().join_timeout);
+  }
+  if (liveness_.is_dead(prober_.are_all_contacts_absent(), context_->get_settings().job.recovery_timeout)) {
+    end_session(prober_.are_all_contacts_absent() ? SessionEnd::Reason::run_dead
+                                                  : SessionEnd::Reason::run_silent);
+  } else if (!options_.has_restart_marker && prober_.are_all_contacts_absent() &&
+             run_lock_->has_found_no_holder() && liveness_.have_members_exited()) {
+    end_session(SessionEnd::Reason::members_exited);
+  } else if (!options_.is_established && liveness_.has_start_failed(options_.failed_start_count)) {
+    end_session(SessionEnd::Reason::start_failed);
   }
 }
 
@@ -389,7 +404,9 @@ Time RunSession::poll() {
   } else if (std::optional<std::string> error = crash_tally_.get_undecided_error(now)) {
     fail_without_view(std::move(*error));
   } else if (const std::optional<NodeExit>& exit = node_.get_exit()) {
-    end_session(get_end_reason(exit->reason), exit->message);
+    const bool is_interrupted = exit->reason == ExitReason::join_timeout && liveness_.is_silent();
+    end_session(is_interrupted ? SessionEnd::Reason::join_interrupted : get_end_reason(exit->reason),
+                exit->message);
   } else if (node_.get_id() == NodeId::none) {
     next_time = std::min(next_time, poll_joining(now));
   } else if (std::exchange(published_epoch_, view->epoch) != view->epoch) {
@@ -408,7 +425,7 @@ Time RunSession::poll() {
     if (const std::optional<DirectoryObservation> observation = directory_agent_->take_observation()) {
       on_observation(*observation, now);
     }
-    next_time = std::min(next_time, directory_agent_->poll(node_, start_watch_, now));
+    next_time = std::min(next_time, directory_agent_->poll(node_, start_watch_, liveness_, now));
   }
   return next_time;
 }
@@ -512,7 +529,10 @@ Time RunSession::poll_joining(Time now) {
                     "give their directory as --job-dir, or use --seed",
                     context_->get_directory().get_path().string()));
   } else if (now >= deadline) {
-    const std::string& failure = prober_.get_last_failure();
+    const std::optional<std::string>& write_error = liveness_.get_write_error();
+    const std::string failure = write_error
+                                    ? fmt::format("the contact file may be out of date: {}", *write_error)
+                                    : prober_.get_last_failure();
     end_session(SessionEnd::Reason::join_timeout,
                 fmt::format("no member admitted this node within --join-timeout-s {:g}{}",
                             to_seconds(context_->get_settings().join_timeout),
@@ -528,7 +548,12 @@ void RunSession::end_session(SessionEnd::Reason reason, std::string cause) {
             .last_node_id = last_node_id_,
             .statistics = collect_statistics(),
             .view = node_.get_view(),
-            .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{}};
+            .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{},
+            .liveness = reason == SessionEnd::Reason::join_interrupted ? liveness_ : RunLiveness{},
+            .join_deadline = options_.contacts.empty() ? Time{} : options_.join_deadline};
+    if (reason == SessionEnd::Reason::quorum_lost) {
+      end_->liveness.record_quorum_loss(outage_contacts_);
+    }
     is_lingering_ = reason == SessionEnd::Reason::run_ended && !node_.get_exit();
     tool_server_.on_view_change();
     update_result_duty();

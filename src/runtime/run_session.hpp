@@ -34,6 +34,8 @@ struct SessionOptions {
   unsigned failed_start_count = 0;          ///< See get_start_timeout.
   bool is_established = false;              ///< The run is known to be past its start. See StartWatch.
   bool has_restart_marker = false;          ///< Then the run is not given up before its full timeout.
+  RunLiveness liveness;                     ///< What an earlier session has observed of this run.
+  std::optional<Duration> lease;            ///< Of the run, if the contact file names it.
 };
 
 struct SessionEnd {
@@ -45,8 +47,9 @@ struct SessionEnd {
     quorum_lost,
     join_refused,
     join_timeout,
+    join_interrupted,   ///< The run fell silent during the join. The next session continues with `liveness`.
     lacks_input_files,  ///< The process must map those of `summary` before it joins.
-    superseded,         ///< There is a stored result, a stored end of this run, or a later run.
+    superseded,         ///< There is a stored result, a stored end of this run, a later run or another job.
     run_dead,           ///< See RunLiveness.
     members_exited,     ///< Like `run_dead`, after the shorter timeout of RunLiveness::have_members_exited.
     run_silent,         ///< Like `run_dead`, but some contacts may only be paused or cut off.
@@ -61,6 +64,8 @@ struct SessionEnd {
   ViewPointer view;  ///< The latest one, if any.
   JobDefinition job;
   RunSummary summary;
+  RunLiveness liveness;
+  Time join_deadline{};  ///< The timeout starts again while the run is silent.
 };
 
 /// One process's part in one run: a protocol Node wired to the network, the workers, the signals and the job
@@ -104,6 +109,7 @@ class RunSession final : private Environment {
   void publish_membership();
   void fail_without_view(std::string error);
   void on_observation(const DirectoryObservation& observation, Time now);
+  void watch_liveness(const DirectoryObservation& observation, Time now);
   void watch_start(const std::optional<RunContacts>& contacts, Time now);
   Time poll();
   Time poll_lingering_node();
@@ -132,7 +138,8 @@ class RunSession final : private Environment {
   SnapshotMonitor snapshot_monitor_{node_, *context_};
   ContactProber prober_;
   std::optional<DirectoryAgent> directory_agent_;
-  RunLiveness liveness_;
+  RunLiveness liveness_ = options_.liveness;
+  std::optional<RunContacts> outage_contacts_;  ///< See RunLiveness::record_quorum_loss.
   StartWatch start_watch_{options_.failed_start_count, options_.is_established};
   Time first_token_rejection_time_ = never;
   std::optional<RunLock> run_lock_;      ///< Present with `directory_agent_`.

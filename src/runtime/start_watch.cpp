@@ -6,12 +6,6 @@
 #include "topology/topology.hpp"
 
 namespace lifeline::detail {
-namespace {
-
-/// A longer time between two observations is a stall of this process or of its disk.
-constexpr Duration max_observation_interval = contact_refresh_interval * 5 / 4;
-
-}  // namespace
 
 void StartWatch::on_view(const View& view, const JobSettings& settings, Time now) {
   if (has_ended_) {

@@ -41,7 +41,10 @@ std::optional<std::string> capture_error(const Operation& operation) {
 class DiskSnapshotStore::Writer {
  public:
   Writer(const JobDirectory& directory, std::uint32_t run_number, std::string problem_fingerprint)
-      : files_(directory), run_number_(run_number), problem_fingerprint_(std::move(problem_fingerprint)) {}
+      : directory_(&directory),
+        files_(directory),
+        run_number_(run_number),
+        problem_fingerprint_(std::move(problem_fingerprint)) {}
 
   void begin_shard(const ShardHeader& header, NodeId writer) {
     const std::filesystem::path snapshot_path =
@@ -55,6 +58,9 @@ class DiskSnapshotStore::Writer {
     shard_ = {
         .snapshot = header.snapshot, .shard = header.shard, .section = {.writer = writer, .offset = size_}};
     attempt_write([&] {
+      if (!file_) {
+        directory_->check_run_is_unmixed(run_number_);  // The file may be that of the other job.
+      }
       if (header.shard == root_shard) {
         files_.get_catalog().delete_failed_snapshots({run_number_, header.snapshot});
       }
@@ -121,7 +127,7 @@ class DiskSnapshotStore::Writer {
       return;
     }
     error_ = capture_error(operation);
-    if (error_) {
+    if (error_ && (file_ || size_ > 0)) {  // Otherwise the file is not this writer's.
       file_.reset();
       std::error_code ignored;
       std::filesystem::resize_file(path_, completed_size_, ignored);
@@ -170,6 +176,7 @@ class DiskSnapshotStore::Writer {
     send_notification();
   }
 
+  const JobDirectory* directory_;
   RecoveryFiles files_;
   std::uint32_t run_number_;
   std::string problem_fingerprint_;

@@ -36,6 +36,12 @@ std::string format_job_description(const JobDescription& description) {
   if (description.has_version_1_names) {
     json["has_version_1_names"] = true;
   }
+  if (description.first_marker_record_run_number) {
+    json["first_run_with_marker_record"] = *description.first_marker_record_run_number;
+  }
+  if (description.directory_inode != 0) {
+    json["directory_inode"] = description.directory_inode;
+  }
   json["checksum"] = compute_checksum(dump_json(json));
   return dump_json(json) + '\n';
 }
@@ -66,6 +72,11 @@ std::optional<JobDescription> parse_job_description(const std::string& text) {
                                .job_directory_inode = solutions.at("job_directory_inode"),
                                .output_directory_inode = solutions.at("output_directory_inode")};
     }
+    if (json.contains("first_run_with_marker_record")) {
+      description.first_marker_record_run_number =
+          json.at("first_run_with_marker_record").get<std::uint32_t>();
+    }
+    description.directory_inode = json.value("directory_inode", std::uint64_t{0});
     return description;
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;

@@ -36,6 +36,10 @@ struct JobDescription {
   std::vector<SnapshotName> snapshots;  ///< The job's saved work, latest first (R25).
   std::optional<SolutionRecord> solutions;
   bool has_version_1_names = false;  ///< As in JobDefinition.
+  /// From this run on, each that has chosen its restart point has a marker or says that it has none (R66).
+  std::optional<std::uint32_t> first_marker_record_run_number;
+  /// Of the job directory when run `run_number` started; 0 if unknown. Another one shows a transfer (R67).
+  std::uint64_t directory_inode = 0;
 };
 
 std::string format_job_description(const JobDescription& description);

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "os/console.hpp"
 #include "os/files.hpp"
@@ -22,6 +23,12 @@ void to_json(nlohmann::json& json, const RunContacts& contacts) {
   if (contacts.start_age_ms) {
     json["start_age_ms"] = *contacts.start_age_ms;
   }
+  if (contacts.recovery_timeout_ms) {
+    json["recovery_timeout_ms"] = *contacts.recovery_timeout_ms;
+  }
+  if (contacts.lacks_quorum) {
+    json["lacks_quorum"] = true;
+  }
 }
 
 void from_json(const nlohmann::json& json, RunContacts& contacts) {
@@ -31,6 +38,10 @@ void from_json(const nlohmann::json& json, RunContacts& contacts) {
   if (json.contains("start_age_ms")) {
     contacts.start_age_ms = json.at("start_age_ms").get<std::uint64_t>();
   }
+  if (json.contains("recovery_timeout_ms")) {
+    contacts.recovery_timeout_ms = json.at("recovery_timeout_ms").get<std::uint64_t>();
+  }
+  contacts.lacks_quorum = json.value("lacks_quorum", false);
 }
 
 // NOLINTNEXTLINE(readability-identifier-naming)
@@ -52,6 +63,7 @@ constexpr const char* run_end_name = "end.json";
 constexpr std::string_view run_prefix = "run-";
 constexpr std::string_view problem_prefix = "problem-";
 constexpr std::string_view nonce_prefix = "nonce-";
+constexpr std::string_view pending_prefix = ".pending-";
 constexpr std::size_t min_stored_token_size = 32;
 constexpr std::size_t max_token_file_size = 4096;
 
@@ -72,14 +84,14 @@ std::string format_record(const Record& record) {
 
 /// Returns what `read_existing` finds at `path`. If the file is absent or damaged, writes `contents` and
 /// returns nothing.
-template <typename Read>
+template <typename Read, typename Replace>
 auto write_unless_intact(const std::filesystem::path& path, std::string_view contents, WriteOptions options,
-                         const Read& read_existing) {
+                         const Read& read_existing, const Replace& replace) {
   auto existing = read_existing();
   if (!existing && !create_file_exclusively(path, contents, options)) {
     existing = read_existing();
     if (!existing) {
-      replace_file(path, contents, options);
+      replace(path, contents, options);
     }
   }
   return existing;
@@ -138,6 +150,51 @@ Fingerprints DirectoryState::get_fingerprints() const {
     return result->fingerprints;
   }
   return description ? description->fingerprints : Fingerprints{};
+}
+
+JobDirectory JobDirectory::restrict_to_run(std::uint32_t run_number) const {
+  JobDirectory directory = *this;
+  directory.writer_run_number_ = run_number;
+  return directory;
+}
+
+void JobDirectory::check_run_is_latest(std::uint32_t run_number) const {
+  // The next run's directory may have been deleted, once job.json names a later one.
+  const std::uint32_t latest_run_number =
+      has_shared_file(get_run_path(run_number + 1)) ? run_number + 1 : read_unchecked_state().run_number;
+  if (latest_run_number > run_number) {
+    throw SupersededError(fmt::format("run {} supersedes this run", latest_run_number));
+  }
+}
+
+void JobDirectory::check_run_is_unmixed(std::uint32_t run_number) const {
+  if (list_run_nonces(run_number).size() > 1) {
+    throw UnreadableJobError(fmt::format(
+        "{} has two files {}*, so it mixes the files of two jobs: one was copied into the directory of the "
+        "other. Nothing was deleted. Copy the job again into an empty directory, and start nodes once the "
+        "copy is complete. To discard the saved work of both, run `lifeline restart --from-root`",
+        get_run_path(run_number).string(), nonce_prefix));
+  }
+}
+
+/// R65: the writer creates its pending file and then looks for a successor. A successor creates its run and
+/// then removes the pending files. So the rename either precedes the successor's reads, or fails.
+void JobDirectory::replace_job_file(const std::filesystem::path& path, std::string_view contents,
+                                    WriteOptions options) const {
+  if (!writer_run_number_) {
+    replace_file(path, contents, options);
+    return;
+  }
+  const TemporaryFile file(path, fmt::format("{}{}-", pending_prefix, *writer_run_number_));
+  try {
+    file.write_contents(contents, options);
+    check_run_is_latest(*writer_run_number_);
+    file.rename_to(path);
+  } catch (const std::system_error&) {
+    check_run_is_latest(*writer_run_number_);
+    throw;
+  }
+  check_run_is_latest(*writer_run_number_);  // rename_to() takes a removed file for a renamed one.
 }
 
 std::filesystem::path JobDirectory::get_description_path() const {
@@ -221,6 +278,7 @@ DirectoryState JobDirectory::read_unchecked_state() const {
     if (contains_name(run_names, run_end_name)) {
       state.run_end = read_record<RunEnd>(run_path / run_end_name);
     }
+    state.has_mixed_run = parse_numbered_names(run_names, nonce_prefix).size() > 1;
     state.contacts = read_record<RunContacts>(run_path / contacts_name);
   }
   const auto is_address = [](const Address& address) { return parse_address(address).has_value(); };
@@ -270,7 +328,8 @@ JobDescription JobDirectory::record_job(const JobDescription& description, Bytes
   restrict_write_access();
   const Fingerprints& given = description.fingerprints;
   const std::optional<JobDescription> existing = write_unless_intact(
-      get_description_path(), format_job_description(description), {}, [this] { return read_description(); });
+      get_description_path(), format_job_description(description), {}, [this] { return read_description(); },
+      [this](const auto&... arguments) { replace_job_file(arguments...); });
   check_fingerprints({.description = existing}, given);
   // The job may have been released for a new build, and its input files may have moved.
   JobDescription job = existing.value_or(description);
@@ -297,7 +356,7 @@ std::optional<JobDescription> JobDirectory::read_description() const {
 
 void JobDirectory::write_description(const JobDescription& description) const {
   const bool is_durable = description.run_number != 1 || !description.snapshots.empty();
-  replace_file(get_description_path(), format_job_description(description), {.is_durable = is_durable});
+  replace_job_file(get_description_path(), format_job_description(description), {.is_durable = is_durable});
   if (is_durable) {
     sync_path(path_);
   }
@@ -321,7 +380,19 @@ std::optional<Bytes> JobDirectory::read_problem(const std::string& fingerprint) 
 }
 
 bool JobDirectory::claim_run(std::uint32_t run_number) const {
-  return create_directory_exclusively(get_run_path(run_number));
+  if (!create_directory_exclusively(get_run_path(run_number))) {
+    return false;
+  }
+  for (const std::string& name : list_directory(path_)) {
+    std::uint32_t writer_run_number = run_number;
+    if (name.starts_with(pending_prefix)) {
+      std::from_chars(name.data() + pending_prefix.size(), name.data() + name.size(), writer_run_number);
+    }
+    if (writer_run_number < run_number) {
+      std::filesystem::remove(path_ / name);
+    }
+  }
+  return true;
 }
 
 std::filesystem::path JobDirectory::get_nonce_path(std::uint32_t run_number, std::uint64_t nonce) const {
@@ -343,6 +414,12 @@ std::vector<std::uint64_t> JobDirectory::list_run_nonces(std::uint32_t run_numbe
   return list_numbered_entries(get_run_path(run_number), nonce_prefix);
 }
 
+void JobDirectory::delete_run_nonces(std::uint32_t run_number) const {
+  for (const std::uint64_t nonce : list_run_nonces(run_number)) {
+    std::filesystem::remove(get_nonce_path(run_number, nonce));
+  }
+}
+
 std::uint64_t JobDirectory::read_run_nonce(std::uint32_t run_number) const {
   const std::vector<std::uint64_t> nonces = list_run_nonces(run_number);
   return nonces.empty() ? 0 : nonces.front();
@@ -358,7 +435,7 @@ std::string JobDirectory::establish_token(const std::optional<std::string>& requ
   std::string token =
       required_token.value_or(stored_token.size() >= min_stored_token_size ? stored_token : generate_token());
   if (token != stored_token) {
-    replace_file(path, token + '\n', {.mode = 0600});
+    replace_job_file(path, token + '\n', {.mode = 0600});
   }
   return token;
 }
@@ -399,8 +476,8 @@ ResultDocument JobDirectory::record_result(ResultDocument document) const {
     }
     return result;
   };
-  std::optional<ResultDocument> existing =
-      write_unless_intact(get_result_path(), document.text, {.is_durable = !is_temporary_}, read_existing);
+  std::optional<ResultDocument> existing = write_unless_intact(
+      get_result_path(), document.text, {.is_durable = !is_temporary_}, read_existing, replace_file);
   if (!existing && !is_temporary_) {
     sync_path(path_);
   }

@@ -6,6 +6,7 @@
 //   run-N/nonce-NUMBER    empty; names the nonce of run N, and its members hold a lock on it
 //   run-N/contacts.json   a sample of the members of run N, rewritten every second
 //   run-N/end.json        present if run N has ended without ending the job
+//   .pending-N-*          a new job.json or token, which a process of run N is about to rename
 //   result.json           present if the job has ended
 //   replaced-result.json  the damaged or foreign file that result.json has replaced
 //
@@ -17,9 +18,11 @@
 
 #include <filesystem>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
+#include "os/files.hpp"
 #include "storage/job_description.hpp"
 #include "storage/result_document.hpp"
 #include "storage/run_end.hpp"
@@ -35,6 +38,8 @@ struct RunContacts {
   std::uint64_t refresh_unix_time_ns = 0;
   /// The run's age, while it has never tolerated a crash and is younger than the recovery timeout.
   std::optional<std::uint64_t> start_age_ms;
+  std::optional<std::uint64_t> recovery_timeout_ms;  ///< Absent if `addresses` is empty, and in old files.
+  bool lacks_quorum = false;  ///< The writer has not heard from a majority of the voters for some time.
 
   friend bool operator==(const RunContacts&, const RunContacts&) = default;
 };
@@ -46,9 +51,21 @@ struct DirectoryState {
   std::optional<JobDescription> description;
   std::optional<ResultDocument> result;
   bool has_damaged_result = false;  ///< Also if result.json belongs to another job than `description`.
+  bool has_mixed_run = false;  ///< The latest run has two nonces. See JobDirectory::check_run_is_unmixed.
 
   /// Those of the result, or else of the description; empty without both.
   [[nodiscard]] Fingerprints get_fingerprints() const;
+};
+
+/// The job has saved work that cannot be read. The message names the files, and says how to go on.
+class UnreadableJobError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+class SupersededError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
 };
 
 /// Every function may block on the file system, and throws std::system_error if it fails. Thread-safe.
@@ -57,6 +74,17 @@ class JobDirectory {
   /// The result in a temporary directory is not synced, because the launcher prints it and deletes it.
   explicit JobDirectory(const std::filesystem::path& path, bool is_temporary = false)
       : path_(std::filesystem::absolute(path)), is_temporary_(is_temporary) {}
+
+  /// Returns this directory for a writer that acts for `run_number`. Its writes of job.json and the token
+  /// throw SupersededError if a later run exists, and take no effect once that run has been claimed (R65).
+  [[nodiscard]] JobDirectory restrict_to_run(std::uint32_t run_number) const;
+
+  /// Throws SupersededError if a run follows `run_number`.
+  void check_run_is_latest(std::uint32_t run_number) const;
+
+  /// Throws UnreadableJobError if the run has two nonces: the files of another run with this number were
+  /// copied into the directory.
+  void check_run_is_unmixed(std::uint32_t run_number) const;
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] bool is_temporary() const { return is_temporary_; }
@@ -100,12 +128,15 @@ class JobDirectory {
   [[nodiscard]] std::optional<Bytes> read_problem(const std::string& fingerprint) const;
   [[nodiscard]] std::filesystem::path get_problem_path(const std::string& fingerprint) const;
 
-  /// Returns true in at most one process for each `run_number`: the founder of that run.
+  /// Returns true in at most one process for each `run_number`: the founder of that run. Revokes the
+  /// pending writes of the earlier runs.
   [[nodiscard]] bool claim_run(std::uint32_t run_number) const;
 
   /// For the founder of `run_number`: stores a new nonce. Returns the nonces of runs 1 to `run_number`.
   [[nodiscard]] std::vector<std::uint64_t> create_run_nonce(std::uint32_t run_number) const;
   [[nodiscard]] std::vector<std::uint64_t> list_run_nonces(std::uint32_t run_number) const;
+  /// For the founder of a run that never starts.
+  void delete_run_nonces(std::uint32_t run_number) const;
   /// Returns 0 if the run has no nonce.
   [[nodiscard]] std::uint64_t read_run_nonce(std::uint32_t run_number) const;
   [[nodiscard]] std::filesystem::path get_nonce_path(std::uint32_t run_number, std::uint64_t nonce) const;
@@ -133,9 +164,13 @@ class JobDirectory {
 
  private:
   void restrict_write_access() const;
+  /// Replaces a file that all runs share, with the fence of restrict_to_run.
+  void replace_job_file(const std::filesystem::path& path, std::string_view contents,
+                        WriteOptions options) const;
 
   std::filesystem::path path_;
   bool is_temporary_;
+  std::optional<std::uint32_t> writer_run_number_;
 };
 
 /// Returns the problem of the job in `directory`, if there is one. Throws std::runtime_error if its file is

@@ -1,10 +1,13 @@
 #include "storage/recovery_files.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
 #include "os/files.hpp"
+#include "os/json_text.hpp"
 #include "storage/snapshot_files.hpp"
 
 namespace lifeline::detail {
@@ -14,10 +17,19 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view marker_prefix = "marker-";
 constexpr std::string_view crash_prefix = "crash-";
+constexpr const char* no_marker_name = "no-marker";
 constexpr const char* waiver_name = "waiver";
 
 std::string_view get_alert_prefix(MemoryConsumer consumer) {
   return consumer == MemoryConsumer::tasks ? "memory-alert-" : "replica-alert-";
+}
+
+/// A run that was claimed and never started has no record. Those that did start, and that job.json no longer
+/// names, were checked by an earlier founder.
+bool must_have_marker_record(const JobDescription& description, std::uint32_t run_number) {
+  return run_number >= description.first_marker_record_run_number.value_or(UINT32_MAX) &&
+         (run_number == description.run_number ||
+          std::ranges::count(description.snapshots, run_number, &SnapshotName::run_number) > 0);
 }
 
 }  // namespace
@@ -44,8 +56,52 @@ std::vector<std::uint64_t> RecoveryFiles::list_numbers(std::uint32_t run_number,
   return numbers;
 }
 
+bool RecoveryFiles::has_waiver(std::uint32_t run_number) const {
+  return has_shared_file(directory_->get_run_path(run_number) / waiver_name);
+}
+
+void RecoveryFiles::write_no_marker(std::uint32_t run_number, bool is_durable) const {
+  const fs::path run_path = directory_->get_run_path(run_number);
+  const FileDescriptor file(run_path / no_marker_name, O_WRONLY | O_CREAT);
+  if (is_durable) {
+    sync_path(run_path);
+  }
+}
+
+std::optional<SnapshotId> RecoveryFiles::read_marker(std::uint32_t run_number, bool must_have_record) const {
+  const fs::path run_path = directory_->get_run_path(run_number);
+  const std::vector<std::string> names = list_directory(run_path);
+  if (const std::vector<SnapshotId> markers = parse_numbered_names(names, marker_prefix); !markers.empty()) {
+    return std::ranges::max(markers);
+  }
+  if (must_have_record && std::ranges::count(names, no_marker_name) == 0) {
+    throw UnreadableJobError(fmt::format(
+        "{} has neither a file {}K nor the file {}, so a restart could take back values that external "
+        "clients wrote or read. Complete the copy or restore the file, and start the job again. `lifeline "
+        "restart` accepts the loss",
+        run_path.string(), marker_prefix, no_marker_name));
+  }
+  return std::nullopt;
+}
+
+void RecoveryFiles::check_directory(const DirectoryState& state) const {
+  catalog_.check_directory(state);
+  for (std::uint32_t run = state.run_number; run > 0 && !has_waiver(run); --run) {
+    directory_->check_run_is_unmixed(run);
+  }
+}
+
+void RecoveryFiles::record_start(JobDescription description, std::uint32_t run_number,
+                                 const SnapshotChoice& choice) const {
+  write_no_marker(run_number, run_number > 1);  // As durable as the description.
+  description.first_marker_record_run_number =
+      description.first_marker_record_run_number.value_or(run_number);
+  catalog_.record_choice(std::move(description), run_number, choice);
+}
+
 void RecoveryFiles::publish_snapshot(std::uint32_t run_number, const SnapshotManifest& manifest,
                                      const std::string& problem_fingerprint) const {
+  directory_->check_run_is_unmixed(run_number);
   directory_->sync_job(problem_fingerprint);
   write_manifest_file(catalog_.get_snapshot_path({run_number, manifest.id}), manifest, problem_fingerprint);
   sync_path(directory_->get_run_path(run_number));
@@ -58,23 +114,26 @@ void RecoveryFiles::write_marker(std::uint32_t run_number, SnapshotId snapshot,
   replace_file(get_marker_path(run_number, snapshot), "", {.is_durable = true});
   sync_path(run_path);
   directory_->sync_job(problem_fingerprint);
-  if (const std::uint32_t latest_run_number = directory_->read_unchecked_state().run_number;
-      latest_run_number > run_number) {
-    throw std::runtime_error(fmt::format("run {} supersedes this run", latest_run_number));
+  directory_->check_run_is_latest(run_number);
+  // R66: only the highest marker of a run matters, and any other record would hide its absence.
+  const std::vector<SnapshotId> markers = list_numbers(run_number, marker_prefix);
+  for (std::size_t index = 1; index < markers.size(); ++index) {
+    fs::remove(get_marker_path(run_number, markers[index]));
   }
-  // Only the highest marker of a run matters.
-  for (const SnapshotId id : list_numbers(run_number, marker_prefix)) {
-    if (id < snapshot) {
-      std::error_code ignored;
-      fs::remove(get_marker_path(run_number, id), ignored);
-    }
-  }
+  fs::remove(run_path / no_marker_name);
+  sync_path(run_path);
 }
 
 bool RecoveryFiles::has_unsaved_client_operations(std::uint32_t run_number) const {
-  const std::vector<SnapshotId> markers = list_numbers(run_number, marker_prefix);
-  const std::vector<SnapshotName> snapshots = catalog_.list_complete_snapshots(run_number);
-  return !markers.empty() && (snapshots.empty() || snapshots.front().id <= markers.front());
+  const std::optional<JobDescription> description = directory_->read_description();
+  try {
+    const std::optional<SnapshotId> marker =
+        read_marker(run_number, description && must_have_marker_record(*description, run_number));
+    const std::vector<SnapshotName> snapshots = catalog_.list_complete_snapshots(run_number);
+    return marker && (snapshots.empty() || snapshots.front().id <= *marker);
+  } catch (const UnreadableJobError&) {
+    return true;
+  }
 }
 
 bool RecoveryFiles::has_snapshot(std::uint32_t last_run_number) const {
@@ -107,12 +166,26 @@ std::set<ProcessNonce> RecoveryFiles::list_memory_crashes(std::uint32_t run_numb
 
 void RecoveryFiles::delete_markers(std::uint32_t run_number) const {
   for (const SnapshotId id : list_numbers(run_number, marker_prefix)) {
+    write_no_marker(run_number, true);
     fs::remove(get_marker_path(run_number, id));
   }
 }
 
-void RecoveryFiles::write_waiver(std::uint32_t run_number) const {
-  replace_file(directory_->get_run_path(run_number) / waiver_name, "");
+std::optional<SnapshotName> RecoveryFiles::read_waiver(std::uint32_t run_number) const {
+  try {
+    const auto json = nlohmann::json::parse(
+        read_shared_file(directory_->get_run_path(run_number) / waiver_name).value_or(""));
+    return SnapshotName{.run_number = json.at("run"), .id = json.at("snapshot")};
+  } catch (const nlohmann::json::exception&) {
+    return std::nullopt;
+  }
+}
+
+void RecoveryFiles::write_waiver(std::uint32_t run_number, SnapshotName restart_point) const {
+  restart_point = std::min(restart_point, read_waiver(run_number).value_or(restart_point));
+  replace_file(
+      directory_->get_run_path(run_number) / waiver_name,
+      dump_json(nlohmann::json{{"run", restart_point.run_number}, {"snapshot", restart_point.id}}) + '\n');
 }
 
 RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description,
@@ -122,8 +195,7 @@ RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description
   if (!point.snapshots.empty()) {
     point.description = describe_snapshot(origin);
   }
-  for (std::uint32_t run = last_run_number;
-       run > 0 && !has_shared_file(directory_->get_run_path(run) / waiver_name); --run) {
+  for (std::uint32_t run = last_run_number; run > 0 && !has_waiver(run); --run) {
     point.state.crashed_processes.merge(list_crashes(run));
     std::set<ProcessNonce> memory_crashes = list_memory_crashes(run, MemoryConsumer::tasks);
     point.has_memory_crash |= !memory_crashes.empty();
@@ -131,8 +203,25 @@ RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description
     if (run >= origin.run_number && !list_memory_crashes(run, MemoryConsumer::replicas).empty()) {
       ++point.exhausted_run_count;
     }
-    const std::vector<SnapshotId> markers = list_numbers(run, marker_prefix);
-    point.loses_client_operations |= !markers.empty() && SnapshotName{run, markers.front()} >= origin;
+  }
+  bool is_waived = false;
+  for (std::uint32_t run = last_run_number; run >= std::max(origin.run_number, 1U); --run) {
+    if (const std::optional<SnapshotName> accepted_point = read_waiver(run);
+        accepted_point && *accepted_point <= origin) {
+      is_waived = run >= description.run_number;
+      break;
+    }
+    const std::optional<SnapshotId> marker = read_marker(run, must_have_marker_record(description, run));
+    point.loses_client_operations |= marker && SnapshotName{run, *marker} >= origin;
+  }
+  if (!point.warnings.empty() && !is_waived &&
+      (point.lacks_listed_snapshot ||
+       description.directory_inode != read_inode_number(directory_->get_path()))) {
+    throw UnreadableJobError(
+        fmt::format("the job directory may be an incomplete copy, and nothing was deleted: {}. Complete the "
+                    "copy or restore "
+                    "the files, and start the job again. To resume from {}, run `lifeline restart`",
+                    fmt::join(point.warnings, "; "), point.description));
   }
   return point;
 }

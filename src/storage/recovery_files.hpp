@@ -2,10 +2,11 @@
 //
 //   run-N/snapshot-K/           see snapshot_catalog.hpp
 //   run-N/marker-K              external clients were answered after the capture of snapshot K
+//   run-N/no-marker             stands in for the marker until there is one, so that a missing one shows
 //   run-N/crash-NONCE           a task crashed that process
 //   run-N/memory-alert-NONCE    tasks are about to exhaust that process's memory; if unlocked, it has died
 //   run-N/replica-alert-NONCE   the same for its replicas
-//   run-N/waiver                the markers and crashes of runs 1 to N no longer prevent a start
+//   run-N/waiver                runs 1 to N prevent no start from the snapshot that it names, or a later one
 #pragma once
 
 #include <filesystem>
@@ -38,15 +39,23 @@ class RecoveryFiles {
   [[nodiscard]] std::filesystem::path get_memory_alert_path(std::uint32_t run_number, ProcessNonce nonce,
                                                             MemoryConsumer consumer) const;
 
+  /// For a process that is about to found a run. Throws UnreadableJobError like
+  /// SnapshotCatalog::check_directory and JobDirectory::check_run_is_unmixed.
+  void check_directory(const DirectoryState& state) const;
+
+  /// Like SnapshotCatalog::record_choice, and records that the run has no marker.
+  void record_start(JobDescription description, std::uint32_t run_number, const SnapshotChoice& choice) const;
+
   /// Makes the snapshot durable, and adds it to the catalog. Throws std::runtime_error
   /// if the file of a shard is missing.
   void publish_snapshot(std::uint32_t run_number, const SnapshotManifest& manifest,
                         const std::string& problem_fingerprint) const;
 
-  /// Throws std::runtime_error if a later run exists once the marker is durable (R13).
+  /// Throws SupersededError if a later run exists once the marker is durable (R13).
   void write_marker(std::uint32_t run_number, SnapshotId snapshot,
                     const std::string& problem_fingerprint) const;
-  /// Returns whether the run has a marker and no later snapshot. Loads nothing, so it trusts each manifest.
+  /// Returns whether the run has a marker and no later snapshot, or its marker may be missing. Loads nothing,
+  /// so it trusts each manifest.
   [[nodiscard]] bool has_unsaved_client_operations(std::uint32_t run_number) const;
   /// Returns whether one of runs 1 to `last_run_number` has a snapshot with a manifest.
   [[nodiscard]] bool has_snapshot(std::uint32_t last_run_number) const;
@@ -55,14 +64,23 @@ class RecoveryFiles {
   [[nodiscard]] std::set<ProcessNonce> list_crashes(std::uint32_t run_number) const;
 
   void delete_markers(std::uint32_t run_number) const;
-  void write_waiver(std::uint32_t run_number) const;
+  /// Accepts a start from `restart_point`, which is {} for the root tasks, or from a later snapshot.
+  void write_waiver(std::uint32_t run_number, SnapshotName restart_point) const;
 
   /// Like SnapshotCatalog::choose_snapshot. The caller must have claimed the next run, so that no earlier one
-  /// can add a marker unseen (R13).
+  /// can add a marker unseen (R13). Also throws UnreadableJobError if a marker (R66) or a later snapshot
+  /// (R67) may still arrive.
   [[nodiscard]] RestartPoint find_restart_point(const JobDescription& description,
                                                 std::uint32_t last_run_number) const;
 
  private:
+  [[nodiscard]] bool has_waiver(std::uint32_t run_number) const;
+  /// Returns nothing if the waiver is absent, damaged, or of a release that named no restart point.
+  [[nodiscard]] std::optional<SnapshotName> read_waiver(std::uint32_t run_number) const;
+  void write_no_marker(std::uint32_t run_number, bool is_durable) const;
+  /// Returns the highest marker of the run. Throws UnreadableJobError if `must_have_record` and the run has
+  /// neither a marker nor the file that says so.
+  [[nodiscard]] std::optional<SnapshotId> read_marker(std::uint32_t run_number, bool must_have_record) const;
   /// Returns the processes of the run that have died during an alert for `consumer`.
   [[nodiscard]] std::set<ProcessNonce> list_memory_crashes(std::uint32_t run_number,
                                                            MemoryConsumer consumer) const;

@@ -18,14 +18,7 @@ struct RunLock::State {
   std::atomic<bool> is_verifying = false;
   std::atomic<bool> has_tested_lock = false;
 
-  /// Returns null if the file cannot be opened.
-  const FileDescriptor* open_file() {
-    try {
-      return file ? &*file : &file.emplace(path, O_RDWR);
-    } catch (const std::system_error&) {
-      return nullptr;
-    }
-  }
+  const FileDescriptor& open_file() { return file ? *file : file.emplace(path, O_RDWR); }
 };
 
 RunLock::RunLock(const JobDirectory& directory, std::uint32_t run_number, BackgroundThread& thread)
@@ -40,8 +33,9 @@ RunLock::~RunLock() {
 void RunLock::acquire_lock() {
   if (!state_->is_verified.exchange(true)) {
     thread_->post_operation([state = state_] {
-      if (const FileDescriptor* file = state->open_file()) {
-        file->acquire_shared_lock();
+      try {
+        state->open_file().acquire_shared_lock();
+      } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): as without shared locks.
       }
     });
   }
@@ -52,12 +46,16 @@ void RunLock::start_verification() {
     return;
   }
   thread_->post_operation([state = state_] {
-    if (const FileDescriptor* file = state->open_file(); file != nullptr && file->is_locked_elsewhere()) {
-      state->is_verified = true;
-      send_notification();
-      file->acquire_shared_lock();
+    try {
+      if (state->open_file().is_locked_elsewhere()) {
+        state->is_verified = true;
+        send_notification();
+        state->open_file().acquire_shared_lock();
+      }
+      state->has_tested_lock = true;
+    } catch (const std::system_error& error) {
+      state->has_tested_lock = error.code().value() == ENOENT;
     }
-    state->has_tested_lock = true;
     state->is_verifying = false;
   });
 }

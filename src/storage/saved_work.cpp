@@ -10,22 +10,6 @@
 namespace lifeline::detail {
 namespace {
 
-std::optional<SnapshotName> find_latest_snapshot(const JobDirectory& directory) {
-  const JobDescription description = directory.read_description().value_or(JobDescription{.run_number = 0});
-  std::optional<SnapshotName> latest;
-  if (!description.snapshots.empty()) {
-    latest = description.snapshots.front();
-  }
-  for (const std::uint32_t run_number : directory.list_run_numbers()) {
-    if (run_number >= description.run_number) {
-      for (const SnapshotName snapshot : SnapshotCatalog(directory).list_complete_snapshots(run_number)) {
-        latest = std::max(latest, std::optional(snapshot));
-      }
-    }
-  }
-  return latest;
-}
-
 std::string describe_contents(const JobDirectory& directory, SnapshotName snapshot) {
   const auto reader = SnapshotReader::open_snapshot(SnapshotCatalog(directory).get_snapshot_path(snapshot));
   if (!reader) {
@@ -48,7 +32,7 @@ std::string describe_contents(const JobDirectory& directory, SnapshotName snapsh
 
 std::string describe_saved_work(const JobDirectory& directory) {
   try {
-    const std::optional<SnapshotName> snapshot = find_latest_snapshot(directory);
+    const std::optional<SnapshotName> snapshot = SnapshotCatalog(directory).find_latest_snapshot();
     return snapshot ? describe_contents(directory, *snapshot) : "no snapshot exists, so no work is saved";
   } catch (const std::exception& error) {
     return fmt::format("the latest snapshot cannot be read ({})", error.what());

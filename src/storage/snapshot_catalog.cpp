@@ -64,9 +64,26 @@ std::optional<SnapshotName> SnapshotCatalog::find_any_snapshot() const {
   return std::nullopt;
 }
 
+std::optional<SnapshotName> SnapshotCatalog::find_latest_snapshot() const {
+  const DirectoryState state = directory_->read_unchecked_state();
+  const JobDescription description = state.description.value_or(JobDescription{.run_number = 0});
+  std::optional<SnapshotName> latest;
+  if (!description.snapshots.empty()) {
+    latest = description.snapshots.front();
+  }
+  for (std::uint32_t run = std::max(description.run_number, 1U); run <= state.run_number; ++run) {
+    for (const SnapshotName snapshot : list_complete_snapshots(run)) {
+      latest = std::max(latest, std::optional(snapshot));
+    }
+  }
+  return latest;
+}
+
 void SnapshotCatalog::check_directory(const DirectoryState& state) const {
   if (state.description) {
-    if (!state.description->snapshots.empty() && state.run_number < state.description->run_number) {
+    const bool has_started =
+        !state.description->snapshots.empty() || state.description->first_marker_record_run_number;
+    if (has_started && state.run_number < state.description->run_number) {
       throw_unreadable_work(fmt::format("{} is missing, although {} names it",
                                         directory_->get_run_path(state.description->run_number).string(),
                                         directory_->get_description_path().string()));
@@ -111,6 +128,7 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
     } catch (const DecodeError& error) {
       cause = error.what();
     }
+    choice.lacks_listed_snapshot |= !has_shared_file(path);
     choice.warnings.push_back(fmt::format("{} is damaged ({}) and stays in {}", describe_snapshot(*candidate),
                                           cause, path.string()));
   }
@@ -127,19 +145,16 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
 
 void SnapshotCatalog::record_choice(JobDescription description, std::uint32_t run_number,
                                     const SnapshotChoice& choice) const {
-  // The first run of most jobs finds its description complete.
-  if (std::exchange(description.run_number, run_number) != run_number || description.solutions) {
-    description.snapshots = choice.snapshots;
-    directory_->write_description(description);
-  }
+  description.run_number = run_number;
+  description.snapshots = choice.snapshots;
+  description.directory_inode = read_inode_number(directory_->get_path());
+  directory_->restrict_to_run(run_number).write_description(description);
   delete_snapshots(choice.failed_snapshots);
 }
 
-/// A successor may be loading any snapshot that it has found. A second nonce shows that the files of another
-/// run with this number were copied into the directory.
+/// A successor may be loading any snapshot that it has found.
 bool SnapshotCatalog::may_delete_snapshots(std::uint32_t run_number) const {
-  return !has_shared_file(directory_->get_run_path(run_number + 1)) &&
-         directory_->list_run_nonces(run_number).size() <= 1;
+  return !has_shared_file(directory_->get_run_path(run_number + 1));
 }
 
 void SnapshotCatalog::add_snapshot(SnapshotName snapshot) const {
@@ -159,7 +174,11 @@ void SnapshotCatalog::add_snapshot(SnapshotName snapshot) const {
       snapshots.begin(), static_cast<std::ptrdiff_t>(std::min(kept_snapshot_count, snapshots.size())));
   if (is_current) {
     description->snapshots.assign(snapshots.begin(), first_displaced);
-    directory_->write_description(*description);
+    try {
+      directory_->restrict_to_run(snapshot.run_number).write_description(*description);
+    } catch (const SupersededError&) {
+      return;
+    }
   }
   delete_snapshots({first_displaced, snapshots.end()});
 }

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <filesystem>
-#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -15,17 +14,12 @@
 
 namespace lifeline::detail {
 
-/// The job has saved work that cannot be read. The message names the files, and says how to go on.
-class UnreadableJobError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
-
 struct SnapshotChoice {
   RestoredState state;
   /// For JobDescription::snapshots. The first is that of `state`; there is none for the root tasks.
   std::vector<SnapshotName> snapshots;
   std::vector<std::string> warnings;           ///< One for each snapshot that was passed over.
+  bool lacks_listed_snapshot = false;          ///< The whole directory of one of those is missing.
   std::vector<SnapshotName> failed_snapshots;  ///< Their run ended before it had completed them.
 };
 
@@ -41,6 +35,9 @@ class SnapshotCatalog {
   /// Returns those of the run that have a manifest, latest first. Loads nothing.
   [[nodiscard]] std::vector<SnapshotName> list_complete_snapshots(std::uint32_t run_number) const;
 
+  /// Returns the one from which a run starts unless it is damaged. Loads nothing.
+  [[nodiscard]] std::optional<SnapshotName> find_latest_snapshot() const;
+
   /// For a process that is about to write to the directory. Throws UnreadableJobError if job.json or a run
   /// is missing beside saved work, as during a transfer of the directory.
   void check_directory(const DirectoryState& state) const;
@@ -51,11 +48,12 @@ class SnapshotCatalog {
                                                std::uint32_t last_run_number) const;
 
   /// Stores `description` for a run that starts from `choice`. The snapshots that it passed over are then no
-  /// part of the job.
+  /// part of the job. Throws SupersededError.
   void record_choice(JobDescription description, std::uint32_t run_number,
                      const SnapshotChoice& choice) const;
 
-  /// Lists a snapshot whose manifest is durable, and deletes those that it displaces.
+  /// Lists a snapshot whose manifest is durable, and deletes those that it displaces. Does nothing in a
+  /// superseded run.
   void add_snapshot(SnapshotName snapshot) const;
 
   /// Deletes the snapshots of the same run before `snapshot` that have no manifest.

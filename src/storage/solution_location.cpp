@@ -1,7 +1,6 @@
 #include "storage/solution_location.hpp"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -20,12 +19,6 @@ std::pair<std::string, BytesView> split_problem(const Program& program, BytesVie
   Decoder decoder(problem);
   std::string path = program.can_emit_solutions() ? decoder.read<std::string>() : "";
   return {std::move(path), decoder.get_remainder()};
-}
-
-/// Returns 0 if `path` is absent. Unlike a device number, an inode number is the same on all machines.
-std::uint64_t read_inode_number(const fs::path& path) {
-  struct stat status{};
-  return ::stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
 bool is_same_file_name(const fs::path& first, const fs::path& second) {

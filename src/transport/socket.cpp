@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/forked_descriptors.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -39,6 +41,7 @@ std::error_code assign_descriptor(Socket& socket, int descriptor) {
   if (descriptor < 0) {
     return get_last_error();
   }
+  close_in_forked_children(descriptor);
   std::error_code error;
   if (socket.assign(descriptor, error)) {
     close(descriptor);

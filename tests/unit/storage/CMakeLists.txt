@@ -3,7 +3,8 @@ lifeline_add_test(storage_test
           result_document_test.cpp run_lock_test.cpp timeline_file_test.cpp
   DEPENDS lifeline_storage)
 
-lifeline_add_test(solution_file_test SOURCES call_scheduler.cpp solution_file_test.cpp DEPENDS lifeline_storage)
+lifeline_add_test(solution_file_test SOURCES call_scheduler.cpp solution_file_test.cpp write_fence_test.cpp
+  DEPENDS lifeline_storage)
 foreach(function open link rename unlink ftruncate pwritev fsync fdatasync)
   target_link_options(solution_file_test PRIVATE "LINKER:--wrap=${function}")
 endforeach()

@@ -18,7 +18,7 @@ class RestartPointTest : public testing::Test {
   void SetUp() override {
     static_cast<void>(directory_.record_job({.fingerprints = {"program", fingerprint_}}, "problem"));
     static_cast<void>(directory_.establish_token(std::nullopt));
-    ASSERT_TRUE(directory_.claim_run(1));
+    found_run(1);
   }
 
   /// Runs `write(store)`, and returns the last error that it caused, or "".
@@ -71,7 +71,7 @@ class RestartPointTest : public testing::Test {
 
   void found_run(std::uint32_t run_number) const {
     ASSERT_TRUE(directory_.claim_run(run_number));
-    files_.get_catalog().record_choice(directory_.read_description().value(), run_number, find_point());
+    files_.record_start(directory_.read_description().value(), run_number, find_point());
   }
 
   [[nodiscard]] std::vector<std::uint64_t> list_snapshot_ids(std::uint32_t run_number) const {
@@ -200,7 +200,7 @@ TEST_F(RestartPointTest, AMarkerBlocksEverySnapshotUpToItsOwn) {
   EXPECT_FALSE(find_point().loses_client_operations);
   fs::remove(get_shard_path(2, 0));
   EXPECT_TRUE(find_point().loses_client_operations);
-  files_.write_waiver(1);
+  files_.write_waiver(1, {1, 1});
   EXPECT_FALSE(find_point().loses_client_operations);
   ASSERT_TRUE(directory_.claim_run(2));
   write_marker(2, 0);
@@ -210,6 +210,68 @@ TEST_F(RestartPointTest, AMarkerBlocksEverySnapshotUpToItsOwn) {
 TEST_F(RestartPointTest, ASupersededRunCannotSetAMarker) {
   ASSERT_TRUE(directory_.claim_run(2));
   EXPECT_THAT(write_marker(1, 0), HasSubstr("run 2 supersedes"));
+}
+
+TEST_F(RestartPointTest, R66MissingMarkerOrMissingRecordOfItsAbsenceBlocksTheStart) {
+  const auto expect_refusal = [this](const char* name) {
+    const fs::path path = directory_.get_path() / name;
+    ASSERT_TRUE(fs::remove(path));
+    EXPECT_THAT([this] { static_cast<void>(find_point()); },
+                testing::ThrowsMessage<UnreadableJobError>(HasSubstr(path.parent_path().string())));
+    replace_file(path, "");
+  };
+  expect_refusal("run-1/no-marker");
+  write_marker(1, 0);
+  expect_refusal("run-1/marker-0");
+  save_snapshot(1, 1);
+  write_marker(1, 1);
+  write_marker(1, 0);  // From a stalled writer.
+  expect_refusal("run-1/marker-1");
+  save_snapshot(1, 2);
+  ASSERT_TRUE(directory_.claim_run(2));  // Its founder is lost.
+  found_run(3);
+  EXPECT_FALSE(find_point().loses_client_operations);
+  write_marker(3, 0);
+  expect_refusal("run-3/marker-0");
+  files_.delete_markers(3);
+  EXPECT_FALSE(find_point().loses_client_operations || files_.has_unsaved_client_operations(3));
+  fs::remove(directory_.get_run_path(3) / "no-marker");
+  EXPECT_TRUE(files_.has_unsaved_client_operations(3));
+  files_.write_waiver(3, {1, 2});
+  EXPECT_EQ(find_restored_piece(), "1.2");
+}
+
+TEST_F(RestartPointTest, R67CopyFallsBackToAnEarlierSnapshotOnlyAfterAWaiver) {
+  save_snapshot(1, 1);
+  save_snapshot(1, 2);
+  fs::resize_file(get_shard_path(2, 1), 1);
+  const TemporaryDirectory copy("lifeline-test-");
+  fs::copy(directory_.get_path(), copy.get_path(), fs::copy_options::recursive);
+  EXPECT_EQ(find_restored_piece(), "1.1");
+  directory_ = JobDirectory(copy.get_path());
+  EXPECT_THAT([this] { static_cast<void>(find_point()); },
+              testing::ThrowsMessage<UnreadableJobError>(HasSubstr("node-2: the file is truncated")));
+  files_.write_waiver(1, {1, 1});
+  EXPECT_EQ(find_restored_piece(), "1.1");
+}
+
+TEST_F(RestartPointTest, R67ListedSnapshotThatIsWhollyAbsentIsLate) {
+  save_snapshot(1, 1);
+  save_snapshot(1, 2);
+  fs::remove_all(files_.get_catalog().get_snapshot_path({1, 2}));
+  EXPECT_THROW(static_cast<void>(find_point()), UnreadableJobError);
+}
+
+TEST_F(RestartPointTest, WaiverCoversNoSnapshotBeforeTheOneThatItNames) {
+  save_snapshot(1, 1);
+  write_marker(1, 1);
+  save_snapshot(1, 2);
+  files_.write_waiver(1, {1, 2});
+  fs::remove(get_shard_path(2, 0));
+  EXPECT_TRUE(find_point().loses_client_operations);
+  files_.write_waiver(1, {1, 1});
+  files_.write_waiver(1, {1, 2});
+  EXPECT_FALSE(find_point().loses_client_operations);
 }
 
 TEST_F(RestartPointTest, AFullDiskFailsTheShard) {

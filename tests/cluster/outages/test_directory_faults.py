@@ -1,0 +1,156 @@
+"""Late, missing and foreign files, and errors of the job directory, lose no work and end no healthy run."""
+
+import json
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from processes import BIN_DIRECTORY, wait_until
+
+
+@pytest.fixture(name="faults")
+def preload_file_faults(cluster):
+    """Return the directory whose files select the faults of file_faults.cpp."""
+    directory = cluster.directory / "faults"
+    directory.mkdir()
+    library_path = BIN_DIRECTORY / "libfile-faults.so"
+    cluster.command_prefix = ["env", f"LD_PRELOAD={library_path}", f"FILE_FAULT_DIRECTORY={directory}"]
+    return directory
+
+
+def list_runs(cluster):
+    return sorted(path.name for path in cluster.job_directory.glob("run-*"))
+
+
+def wait_until_stopped(node):
+    wait_until(lambda: "(stopped)" in Path(f"/proc/{node.pid}/status").read_text(), f"the stop of {node}")
+
+
+def test_node_that_starts_on_a_full_disk_leaves_the_run_alone(cluster, search, faults):
+    old_nodes = search.start_job(3)
+    contacts_path = cluster.job_directory / "run-1/contacts.json"
+    wait_until(lambda: "start_age_ms" not in contacts_path.read_text(), "an established run")
+    (faults / "full-disk").touch()
+    time.sleep(1)
+    nodes = cluster.start_busy_nodes(3)
+    cluster.remove_nodes(old_nodes)
+    refused_node = cluster.start_node("--join-timeout-s", 7)
+    waiting_node = cluster.start_node()
+    refused_node.assert_exit_code(1)
+    assert "No space left on device" in refused_node.read_stderr() and list_runs(cluster) == ["run-1"]
+    (faults / "full-disk").unlink()
+    cluster.wait_for_progress([*nodes, waiting_node])
+    search.finish_job([refused_node])
+
+
+@pytest.mark.parametrize("name", ["token", "job.json"])
+def test_superseded_founder_replaces_no_file_and_joins(cluster, search, faults, name):
+    (faults / f"stop-{name}").touch()
+    late_node = cluster.start_node(*search.get_arguments())
+    wait_until_stopped(late_node)
+    (node,) = cluster.start_busy_nodes(1, *search.get_arguments())
+    cluster.take_snapshot()
+    contents = (cluster.job_directory / name).read_text()
+    late_node.send_signal(signal.SIGCONT)
+    cluster.wait_for_progress([late_node, node, cluster.start_node()])
+    assert (cluster.job_directory / name).read_text() == contents
+    search.finish_job(run_count=2)
+
+
+def test_job_resumes_although_each_rename_outlasts_the_timeouts(cluster, search, faults):
+    old_nodes = search.start_job(1)
+    cluster.signal_nodes(old_nodes, signal.SIGINT)
+    old_nodes[0].assert_exit_code(75)
+    (faults / "slow-renames").write_text("5500")
+    nodes = cluster.start_nodes(3)
+    for node in nodes:
+        node.wait_for_event("joined", timeout_s=120)
+    (faults / "slow-renames").unlink()
+    cluster.wait_for_progress(nodes)
+    search.finish_job(old_nodes, run_count=len(list_runs(cluster)))
+
+
+@pytest.mark.parametrize("fault", ["stale listing", "missing marker"])
+def test_unseen_marker_takes_back_no_write(cluster, search, faults, start_client, fault):
+    nodes = search.start_job(1)
+    client = start_client()
+    client.run_operation("create", "x", value=1)
+    cluster.take_snapshot()
+    client.run_operation("write", "x", value=2)
+    cluster.kill_nodes(nodes)
+    (marker_path,) = cluster.job_directory.glob("run-1/marker-*")
+    if fault == "stale listing":
+        (cluster.job_directory / "run-2").mkdir()  # So that only the next founder lists run-1.
+        (faults / "stale-run-1").touch()
+    else:
+        marker_path.unlink()
+    node = cluster.start_node()
+    node.assert_exit_code(1)
+    assert "run-1" in node.read_stderr() and not node.read_events("founded")
+    (faults / "stale-run-1").unlink(missing_ok=True)
+    marker_path.touch()
+    cluster.start_node().assert_exit_code(75)
+    cluster.run_tool("restart").assert_exit_code(0)
+    cluster.start_busy_nodes(1)
+    assert start_client().run_operation("read", "x") == 1
+    search.finish_job(cluster.nodes[:-1], run_count=len(list_runs(cluster)))
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGKILL])
+def test_job_that_is_copied_over_a_new_one_is_refused_and_stays_whole(cluster, search, stop_signal):
+    (node,) = search.start_job(1)
+    cluster.take_snapshot()
+    cluster.signal_nodes([node], stop_signal)
+    node.wait_for_exit()
+    original = cluster.job_directory.rename(cluster.directory / "original")
+    (node,) = search.start_job(1)
+    shutil.copytree(original, cluster.job_directory, dirs_exist_ok=True)
+    node.send_signal(signal.SIGINT)
+    node.assert_exit_code(1)
+    node = cluster.start_node()
+    node.assert_exit_code(1)
+    assert "mixes the files of two jobs" in node.read_stderr()
+    for path in original.glob("run-1/snapshot-*/*"):
+        assert (cluster.job_directory / path.relative_to(original)).read_bytes() == path.read_bytes()
+    cluster.run_tool("restart", "--from-root").assert_exit_code(0)
+    cluster.start_busy_nodes(1)
+    search.finish_job(cluster.nodes[:-1], run_count=3)
+
+
+def test_copy_waits_for_its_latest_snapshot(cluster, search):
+    (node,) = search.start_job(1)
+    cluster.take_snapshot()
+    cluster.signal_nodes([node], signal.SIGINT)
+    node.assert_exit_code(75)
+    latest_id = json.loads((cluster.job_directory / "job.json").read_text())["snapshots"][0]["snapshot"]
+    original = cluster.job_directory
+    cluster.job_directory = shutil.copytree(original, cluster.directory / "copy")
+    late_name = f"run-1/snapshot-{latest_id}/manifest"
+    (cluster.job_directory / late_name).unlink()
+    node = cluster.start_node()
+    node.assert_exit_code(1)
+    assert "manifest" in node.read_stderr()
+    shutil.copy(original / late_name, cluster.job_directory / late_name)
+    (node,) = cluster.start_busy_nodes(1)
+    assert f"from snapshot {latest_id} of run 1" in node.read_stderr()
+    search.finish_job(cluster.nodes[:-1], run_count=3)
+
+
+def test_upgrade_step_accepts_no_loss_that_was_not_reported(cluster, search, start_client):
+    (node,) = search.start_job(1)
+    client = start_client()
+    client.run_operation("create", "x", value=1)
+    cluster.take_snapshot()
+    client.run_operation("write", "x", value=2)
+    cluster.signal_nodes([node], signal.SIGINT)
+    node.assert_exit_code(75)
+    max(cluster.job_directory.glob("run-1/snapshot-*/manifest")).write_text("")
+    cluster.run_tool("restart", "--accept-build").assert_exit_code(0)
+    cluster.start_node().assert_exit_code(75)
+    cluster.run_tool("restart").assert_exit_code(0)
+    cluster.start_busy_nodes(1)
+    assert start_client().run_operation("read", "x") == 1
+    search.finish_job(cluster.nodes[:-1], run_count=3)

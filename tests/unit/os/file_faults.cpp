@@ -1,0 +1,63 @@
+// A library for LD_PRELOAD. The files in the directory FILE_FAULT_DIRECTORY select its faults:
+//
+//   stop-NAME     the process that removes this file stops itself before it renames a file to NAME
+//   slow-renames  each rename takes the number of milliseconds in this file
+//   full-disk     each rename fails with ENOSPC
+//   stale-NAME    each listing of a directory NAME fails with ESTALE
+#include <dirent.h>
+#include <dlfcn.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <chrono>
+#include <csignal>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <string>
+#include <thread>
+
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path get_fault_path(const std::string& name) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment.
+  const char* const directory = std::getenv("FILE_FAULT_DIRECTORY");
+  return directory == nullptr ? fs::path() : fs::path(directory) / name;
+}
+
+template <typename Function>
+Function* find_next_function(const char* name) {
+  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));  // NOLINT(*-reinterpret-cast)
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" int rename(const char* source, const char* target) noexcept {
+  if (::unlink(get_fault_path("stop-" + fs::path(target).filename().string()).c_str()) == 0) {
+    static_cast<void>(std::raise(SIGSTOP));
+  }
+  if (int delay_ms = 0; std::ifstream(get_fault_path("slow-renames")) >> delay_ms) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(delay_ms));
+  }
+  if (fs::exists(get_fault_path("full-disk"))) {
+    errno = ENOSPC;
+    return -1;
+  }
+  return find_next_function<int(const char*, const char*)>("rename")(source, target);
+}
+
+extern "C" dirent* readdir(DIR* directory) {
+  const int saved_errno = errno;
+  std::error_code error;
+  const fs::path path = fs::read_symlink("/proc/self/fd/" + std::to_string(::dirfd(directory)), error);
+  if (fs::exists(get_fault_path("stale-" + path.filename().string()))) {
+    errno = ESTALE;
+    return nullptr;
+  }
+  errno = saved_errno;
+  return find_next_function<dirent*(DIR*)>("readdir")(directory);
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

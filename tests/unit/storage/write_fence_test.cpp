@@ -1,0 +1,52 @@
+// R65 under every interleaving of a founder with its successor, at the calls that call_scheduler.cpp wraps.
+#include <gtest/gtest.h>
+
+#include "call_scheduler.hpp"
+#include "os/files.hpp"
+#include "storage/recovery_files.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// Returns how often a late write of run 1 has replaced a file of run 2.
+unsigned count_late_writes(bool is_fenced) {
+  unsigned late_write_count = 0;
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    const TemporaryDirectory root("lifeline-test-");
+    const JobDirectory directory(root.get_path());
+    EXPECT_TRUE(directory.claim_run(1));
+    const auto write_files = [&](std::uint32_t run_number) {
+      const JobDirectory writer = is_fenced ? directory.restrict_to_run(run_number) : directory;
+      writer.write_description({.start_unix_time_ns = run_number});
+      static_cast<void>(writer.establish_token(std::to_string(run_number)));
+    };
+    const auto found_first_run = [&] {
+      try {
+        write_files(1);
+      } catch (const SupersededError&) {
+        EXPECT_EQ(directory.read_state().run_number, 2U);
+      }
+    };
+    const auto found_second_run = [&] {
+      EXPECT_TRUE(directory.claim_run(2));
+      write_files(2);
+    };
+    run_interleaved({{.run = found_first_run}, {.run = found_second_run}}, {.seed = seed});
+    const bool is_intact =
+        directory.read_token() == "2" && directory.read_description().value().start_unix_time_ns == 2;
+    late_write_count += is_intact ? 0 : 1;
+    EXPECT_EQ(list_directory(root.get_path()).size(), 4U) << "a pending file remains";
+  }
+  return late_write_count;
+}
+
+TEST(WriteFence, R65SupersededFounderReplacesNoFileOfItsSuccessor) {
+  EXPECT_EQ(count_late_writes(true), 0U);
+}
+
+TEST(WriteFence, CheckDetectsUnfencedWrites) {
+  EXPECT_GT(count_late_writes(false), 0U);
+}
+
+}  // namespace
+}  // namespace lifeline::detail
