@@ -1,11 +1,10 @@
 #include "faults/fault_budget.hpp"
 
+#include <map>
 #include <set>
 
 namespace lifeline::detail::simulator {
 namespace {
-
-constexpr std::size_t maximum_voter_count = 7;
 
 /// The time in which a joiner must have become a replica and a voter where one was missing.
 constexpr Duration integration_time = 1s;
@@ -13,6 +12,15 @@ constexpr Duration integration_time = 1s;
 /// A process with little memory may hold no replica of another's shard.
 bool is_small(const Process& process) {
   return process.get_spec().memory_limit_bytes < unlimited_memory_bytes;
+}
+
+/// With three or more racks, one that could hold a majority of seven voters can reduce them to five.
+std::size_t get_maximum_voter_count(const Cluster& cluster) {
+  std::map<std::string, std::size_t> rack_sizes;
+  for (const Process& process : cluster.get_processes()) {
+    ++rack_sizes[process.get_spec().failure_domain];
+  }
+  return rack_sizes.size() >= 3 && std::ranges::max(std::views::values(rack_sizes)) >= 4 ? 5 : 7;
 }
 
 }  // namespace
@@ -102,8 +110,8 @@ bool FaultBudget::is_within_tolerance(const Fault& fault, const std::vector<Proc
       ++staying_count;
     }
   }
-  const std::size_t tolerated_count =
-      std::min<std::size_t>(job.replica_count - 1, (std::min(staying_count, maximum_voter_count) - 1) / 2);
+  const std::size_t tolerated_count = std::min<std::size_t>(
+      job.replica_count - 1, (std::min(staying_count, get_maximum_voter_count(*cluster_)) - 1) / 2);
   if (impaired_indices.size() <= tolerated_count) {
     return true;
   }

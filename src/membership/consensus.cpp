@@ -56,7 +56,7 @@ void Consensus::send_requests(Proposal& proposal) {
       messenger_.send(voter, Accept{.ballot = proposal.ballot, .delta = proposal.delta});
     }
   }
-  proposal.retry_time = context_.schedule_after(context_.get_settings().get_retry_interval());
+  proposal.retry_time = context_.schedule_after(context_.get_detection_settings().get_retry_interval());
 }
 
 /// Returns whether `sender` works on this node's instance, and otherwise makes it catch up.
@@ -81,7 +81,7 @@ void Consensus::on_accept(const Sender& sender, const Accept& accept) {
   }
   if (accept.ballot >= acceptor_.promised) {
     acceptor_ = {.promised = accept.ballot, .accepted = accept.ballot, .accepted_delta = accept.delta};
-    decision_deadline_ = context_.schedule_after(context_.get_settings().lease / 4);
+    decision_deadline_ = context_.schedule_after(context_.get_detection_settings().lease / 4);
   }
   messenger_.send(sender.id, Accepted{.promised = acceptor_.promised, .proposed = accept.ballot});
 }
@@ -96,7 +96,7 @@ bool Consensus::count_reply(const Sender& sender, Stage stage, Ballot promised) 
     proposal_->stage = Stage::backoff;
     // The limit grows with the round, so that competing proposers separate however slow the voters are.
     const Duration limit =
-        context_.get_settings().get_retry_interval() * (1 << std::min(next_round_ / 2, 4U));
+        context_.get_detection_settings().get_retry_interval() * (1 << std::min(next_round_ / 2, 4U));
     const auto limit_ns = static_cast<std::size_t>(limit.count());
     proposal_->retry_time = context_.get_time() + Duration(context_.draw_index(limit_ns));
     return false;

@@ -73,6 +73,10 @@ void Coordinator::on_view() {
     const ShardConfig* shard = view.find_shard(entry.first);
     return shard == nullptr || shard->term != entry.second;
   });
+  std::erase_if(requests_.ready_shards, [&](ShardId id) {
+    const ShardConfig* shard = view.find_shard(id);
+    return shard == nullptr || !shard->is_pending;
+  });
   std::erase_if(requests_.deletions, [&](const auto& entry) { return view.is_shard_deleted(entry.first); });
   completes_phase_ = false;
   next_phase_.reset();
@@ -110,11 +114,15 @@ void Coordinator::on_report(Report report) {
   for (ProcessInfo& process : report.joins) {
     needs_plan_ |= requests_.joins.emplace(process.nonce, std::move(process)).second;
   }
-  for (const NodeId id : report.leaves) {
-    needs_plan_ |= requests_.leaves.insert(id).second;
+  const std::size_t leave_count = requests_.leaves.size() + requests_.finishing_leaves.size();
+  requests_.leaves.insert(report.leaves.begin(), report.leaves.end());
+  requests_.finishing_leaves.insert(report.finishing_leaves.begin(), report.finishing_leaves.end());
+  if (requests_.leaves.size() + requests_.finishing_leaves.size() > leave_count) {
+    needs_plan_ = true;
+    discard_replica_probes();
   }
-  for (const NodeId id : report.finishing_leaves) {
-    needs_plan_ |= requests_.finishing_leaves.insert(id).second;
+  for (const ShardId id : report.ready_shards) {
+    needs_plan_ |= requests_.ready_shards.insert(id).second;
   }
   for (Straggler& straggler : report.stragglers) {
     if (context_.get_view().find_member(straggler.id) != nullptr) {
@@ -233,12 +241,7 @@ void Coordinator::poll() {
   }
   requests_.evictions = eviction_policy_.find_evictions();
   update_silent_nodes();
-  if (!needs_plan_ && voter_candidates_ != context_.get_view().voters && !voter_candidates_.empty()) {
-    needs_plan_ =
-        are_voter_candidates_confirmed() || std::ranges::any_of(voter_candidates_, [this](NodeId id) {
-          return detector_.get_silence(id) >= context_.get_settings().get_takeover_timeout();
-        });
-  }
+  needs_plan_ = needs_plan_ || has_new_confirmation();
   needs_plan_ |= context_.is_due(retention_end_time_);
   // Sizes change all the time, so they mostly wait for a view with another cause.
   needs_plan_ |=
@@ -265,6 +268,8 @@ void Coordinator::step_down() {
     messenger_.send(detector_.get_coordinator(), report);
   }
   unavailable_since_.clear();
+  voter_candidates_.clear();
+  discard_replica_probes();
   outcome_.reset();
   needs_plan_ = true;
 }
@@ -323,24 +328,76 @@ void Coordinator::update_retained_leavers() {
 
 void Coordinator::update_voter_candidates() {
   const View& view = context_.get_view();
-  voter_candidates_ = planner_.choose_voters(view, [&](NodeId id) {
+  std::vector<NodeId> candidates = planner_.choose_voters(view, [&](NodeId id) {
     const bool is_evicted = std::ranges::count(requests_.evictions, id, &Eviction::node) > 0;
-    const bool is_silent = detector_.get_silence(id) >= context_.get_settings().get_takeover_timeout();
     return !is_evicted && !requests_.leaves.contains(id) && !requests_.finishing_leaves.contains(id) &&
-           (view.is_voter(id) || !is_silent);
+           !is_silent_non_voter(id);
   });
+  if (!std::ranges::is_permutation(candidates, voter_candidates_)) {
+    voter_selection_time_ = context_.get_time();
+  }
+  voter_candidates_ = std::move(candidates);
 }
 
-// R2: a new voter answers a ping before it is proposed.
+bool Coordinator::is_silent_non_voter(NodeId id) const {
+  return !context_.get_view().is_voter(id) &&
+         detector_.get_silence(id) >= context_.get_detection_settings().get_takeover_timeout();
+}
+
+// R2: a new voter answers a ping before it is proposed. R54: so does every voter of a smaller set, because a
+// silent node reports no notice, and looks like one that stays.
 bool Coordinator::are_voter_candidates_confirmed() {
+  const View& view = context_.get_view();
+  const bool is_smaller_set = voter_candidates_.size() < view.voters.size();
   bool are_confirmed = !voter_candidates_.empty();
   for (const NodeId id : voter_candidates_) {
-    if (!context_.get_view().is_voter(id)) {
-      detector_.watch_node(id);
-      are_confirmed &= detector_.is_responsive(id);
+    if (is_smaller_set || !view.is_voter(id)) {
+      are_confirmed &= detector_.confirm_node(id, voter_selection_time_);
     }
   }
   return are_confirmed;
+}
+
+/// R54: retains the holders that `delta` drops from a replica set below the replica count, unless a remaining
+/// replica has answered. Returns whether it has retained any.
+bool Coordinator::retain_needed_leavers(const ViewDelta& delta) {
+  replica_probe_time_ = std::min(replica_probe_time_, context_.get_time());
+  unconfirmed_replicas_.clear();
+  for (const ShardConfig& shard : delta.changed_shards) {
+    const ShardConfig* previous = context_.get_view().find_shard(shard.id);
+    if (previous == nullptr || shard.replicas.size() >= context_.get_settings().replica_count) {
+      continue;
+    }
+    std::vector<NodeId> dropped_replicas = previous->replicas;
+    std::erase_if(dropped_replicas, [&](NodeId id) {
+      return shard.has_replica(id) || std::ranges::count(requests_.evictions, id, &Eviction::node) > 0;
+    });
+    // A learner that `delta` promotes has just acknowledged its copy.
+    if (!dropped_replicas.empty() && std::ranges::none_of(shard.replicas, [&](NodeId id) {
+          return !previous->has_replica(id) || detector_.confirm_node(id, replica_probe_time_);
+        })) {
+      requests_.retained_leavers.insert(dropped_replicas.begin(), dropped_replicas.end());
+      unconfirmed_replicas_.insert(shard.replicas.begin(), shard.replicas.end());
+    }
+  }
+  if (unconfirmed_replicas_.empty()) {
+    replica_probe_time_ = never;
+  }
+  return !unconfirmed_replicas_.empty();
+}
+
+void Coordinator::discard_replica_probes() {
+  unconfirmed_replicas_.clear();
+  replica_probe_time_ = never;
+}
+
+/// Whether the voters or replicas for which the latest plan has waited have answered, or must be replaced.
+bool Coordinator::has_new_confirmation() {
+  return std::ranges::any_of(unconfirmed_replicas_,
+                             [this](NodeId id) { return detector_.confirm_node(id, replica_probe_time_); }) ||
+         (voter_candidates_ != context_.get_view().voters &&
+          (are_voter_candidates_confirmed() ||
+           std::ranges::any_of(voter_candidates_, [this](NodeId id) { return is_silent_non_voter(id); })));
 }
 
 std::vector<NodeId> Coordinator::select_voters() {
@@ -366,6 +423,10 @@ void Coordinator::propose_next_view() {
     requests_.voters = select_voters();
     update_retained_leavers();
     delta = planner_.plan_delta(view, requests_);
+    if (retain_needed_leavers(delta)) {
+      context_.trace_branch("leaver_awaits_remaining_replica");
+      delta = planner_.plan_delta(view, requests_);
+    }
     requests_.shard_usages.clear();
     delta.new_stragglers = eviction_policy_.get_new_stragglers();
     delta.completes_phase = completes_phase_;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "membership/consensus.hpp"
@@ -55,8 +56,12 @@ class Coordinator {
   void update_silent_nodes();
   void update_retained_leavers();
   void update_voter_candidates();
+  [[nodiscard]] bool is_silent_non_voter(NodeId id) const;
   [[nodiscard]] bool are_voter_candidates_confirmed();
   [[nodiscard]] std::vector<NodeId> select_voters();
+  [[nodiscard]] bool retain_needed_leavers(const ViewDelta& delta);
+  void discard_replica_probes();
+  [[nodiscard]] bool has_new_confirmation();
   void propose_next_view();
   [[nodiscard]] Duration get_wave_allowance() const;
 
@@ -74,6 +79,9 @@ class Coordinator {
   std::optional<RunOutcome> outcome_;
   RecoveryState recovery_;  ///< The current view's, merged with the reports.
   std::vector<NodeId> voter_candidates_;
+  Time voter_selection_time_{};            ///< When `voter_candidates_` last changed.
+  std::set<NodeId> unconfirmed_replicas_;  ///< Leavers keep their replicas until one of these answers.
+  Time replica_probe_time_ = never;        ///< Only an answer to a ping from this time on confirms a replica.
   std::map<ShardId, Time> unavailable_since_;
   bool was_active_ = false;
   bool needs_plan_ = true;

@@ -1,5 +1,6 @@
 #include "membership/eviction_policy.hpp"
 
+#include <span>
 #include <tuple>
 
 namespace lifeline::detail {
@@ -19,6 +20,7 @@ EvictionPolicy::EvictionPolicy(MemberContext& context, Messenger& messenger, Fai
 void EvictionPolicy::record_suspicion(const Suspicion& suspicion) {
   detector_.watch_node(suspicion.suspect);
   suspicion_times_[suspicion.suspect] = context_.get_time();
+  observer_times_[suspicion.observer] = context_.get_time();
   suspected_link_times_[std::minmax(suspicion.observer, suspicion.suspect)] = context_.get_time();
   if (suspicion.is_accusation) {
     Accusation& accusation = accusations_[Link(suspicion.observer, suspicion.suspect)];
@@ -43,13 +45,13 @@ std::vector<Straggler> EvictionPolicy::get_new_stragglers() const {
 void EvictionPolicy::poll() {
   remove_obsolete_entries();
   if (!suspicion_times_.empty() && context_.is_due(next_probe_time_)) {
-    next_probe_time_ = context_.schedule_after(context_.get_settings().get_retry_interval());
+    next_probe_time_ = context_.schedule_after(context_.get_detection_settings().get_retry_interval());
     request_probes();
   }
 }
 
 bool EvictionPolicy::has_missed_probe(NodeId suspect) const {
-  return detector_.get_silence(suspect) >= context_.get_settings().get_retry_interval();
+  return detector_.get_silence(suspect) >= context_.get_detection_settings().get_retry_interval();
 }
 
 bool EvictionPolicy::has_exited(NodeId suspect) const {
@@ -65,7 +67,7 @@ std::set<NodeId> EvictionPolicy::find_silent_suspects() const {
     if (has_missed_probe(suspect) &&
         (context_.get_view().voters.size() == 1 || prober_.has_report(suspect)) &&
         prober_.find_answer_time(suspect) <
-            context_.get_time() - context_.get_settings().get_probe_duration()) {
+            context_.get_time() - context_.get_detection_settings().get_probe_duration()) {
       silent_suspects.insert(suspect);
     }
   }
@@ -110,7 +112,7 @@ void EvictionPolicy::on_probe_reply(NodeId observer, const ProbeReply& reply) {
     Accusation& accusation = entry->second;
     if (status.answer_age) {
       accusations_.erase(entry);  // The report may have waited in a paused node for seconds.
-    } else if (status.silence >= context_.get_settings().get_suspicion_timeout() &&
+    } else if (status.silence >= context_.get_detection_settings().get_suspicion_timeout() &&
                reply.request_time > accusation.last_confirmation_time &&
                prober_.find_answer_time(suspect) > accusation.last_confirmation_time) {
       accusation.last_confirmation_time = now;
@@ -132,6 +134,10 @@ std::vector<Eviction> EvictionPolicy::find_evictions() {
       evictions.push_back({.node = node, .is_dead = has_exited(node)});
     }
   }
+  if (must_await_other_replicas(evictions)) {
+    std::erase_if(evictions, [](const Eviction& eviction) { return !eviction.is_dead; });
+    return keeps_voter_majority(evictions) ? evictions : std::vector<Eviction>();
+  }
   if (const std::optional<Eviction> endpoint = evictions.empty() ? choose_endpoint() : std::nullopt) {
     context_.trace_branch("link_endpoint_evicted");
     evictions.push_back(*endpoint);
@@ -142,6 +148,48 @@ std::vector<Eviction> EvictionPolicy::find_evictions() {
     evictions.push_back({.node = straggler->first});
   }
   return evictions.empty() || keeps_voter_majority(evictions) ? evictions : std::vector<Eviction>();
+}
+
+bool EvictionPolicy::is_known_alive(NodeId node) const {
+  const Time oldest_time = context_.get_time() - context_.get_detection_settings().get_probe_duration();
+  const auto report = observer_times_.find(node);
+  return (report != observer_times_.end() && report->second >= oldest_time) ||
+         prober_.find_answer_time(node) >= oldest_time;
+}
+
+/// R55: once a view has removed a replica, the others can commit without it, so its copy is void. If they are
+/// silent too, all must be evicted in one view, so that any of them can revive the shard. They are accused
+/// within a lease, since this node watches them.
+bool EvictionPolicy::must_await_other_replicas(const std::vector<Eviction>& evictions) {
+  std::map<NodeId, bool> is_dead;
+  for (const Eviction& eviction : evictions) {
+    is_dead[eviction.node] = eviction.is_dead;
+  }
+  const auto may_return = [&](NodeId id) { return is_dead.contains(id) && !is_dead.at(id); };
+  const auto remains = [&](NodeId id) { return !is_dead.contains(id); };
+  bool must_wait = false;
+  for (const ShardConfig& shard :
+       evictions.empty() ? std::span<const ShardConfig>() : context_.get_view().shards) {
+    auto other_replicas = shard.replicas | std::views::filter(remains);
+    if (shard.is_pending || std::ranges::none_of(shard.replicas, may_return) ||
+        std::ranges::any_of(other_replicas, [this](NodeId id) { return is_known_alive(id); })) {
+      continue;
+    }
+    for (const NodeId id : other_replicas) {
+      detector_.watch_node(id);
+      must_wait = true;
+    }
+  }
+  if (!must_wait) {
+    deferral_end_time_ = never;
+    return false;
+  }
+  if (deferral_end_time_ == never) {
+    context_.trace_branch("eviction_awaits_other_replicas");
+    const JobSettings& settings = context_.get_detection_settings();
+    deferral_end_time_ = context_.get_time() + settings.lease + settings.get_retry_interval();
+  }
+  return !context_.is_due(deferral_end_time_);
 }
 
 /// An evicted voter loses its acceptor state, so the others must be able to finish the instance without it.
@@ -157,7 +205,7 @@ bool EvictionPolicy::keeps_voter_majority(const std::vector<Eviction>& evictions
 
 void EvictionPolicy::remove_obsolete_entries() {
   const View& view = context_.get_view();
-  const Time oldest_time = context_.get_time() - context_.get_settings().get_watch_duration();
+  const Time oldest_time = context_.get_time() - context_.get_detection_settings().get_watch_duration();
   std::erase_if(accusations_, [&](const auto& entry) {
     const auto& [link, accusation] = entry;
     return accusation.last_report_time < oldest_time || view.find_member(link.first) == nullptr ||
@@ -166,13 +214,15 @@ void EvictionPolicy::remove_obsolete_entries() {
   std::erase_if(suspicion_times_, [&](const auto& entry) {
     return entry.second < oldest_time || view.find_member(entry.first) == nullptr;
   });
+  std::erase_if(observer_times_, [&](const auto& entry) { return entry.second < oldest_time; });
   std::erase_if(stragglers_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
   std::erase_if(suspected_link_times_, [&](const auto& entry) {
-    return context_.get_time() - entry.second > context_.get_settings().get_outage_history_duration() ||
+    return context_.get_time() - entry.second >
+               context_.get_detection_settings().get_outage_history_duration() ||
            view.find_member(entry.first.first) == nullptr || view.find_member(entry.first.second) == nullptr;
   });
   std::erase_if(broken_link_times_, [&](const auto& entry) {
-    return context_.get_time() - entry.second > context_.get_settings().get_link_history_duration();
+    return context_.get_time() - entry.second > context_.get_detection_settings().get_link_history_duration();
   });
 }
 
@@ -186,7 +236,7 @@ std::optional<Eviction> EvictionPolicy::choose_endpoint() {
   std::vector<Eviction> candidates;
   for (const auto& [link, accusation] : accusations_) {
     if (accusation.confirmation_count >= required_confirmation_count &&
-        now - accusation.first_confirmation_time >= context_.get_settings().get_probe_duration()) {
+        now - accusation.first_confirmation_time >= context_.get_detection_settings().get_probe_duration()) {
       candidates.push_back({.node = link.first, .broken_link_peer = link.second});
       candidates.push_back({.node = link.second, .broken_link_peer = link.first});
     }

@@ -50,6 +50,8 @@ class EvictionPolicy {
 
   [[nodiscard]] bool has_missed_probe(NodeId suspect) const;
   [[nodiscard]] bool has_exited(NodeId suspect) const;
+  [[nodiscard]] bool is_known_alive(NodeId node) const;
+  bool must_await_other_replicas(const std::vector<Eviction>& evictions);
   void request_probes();
   void on_probe_reply(NodeId observer, const ProbeReply& reply);
   void remove_obsolete_entries();
@@ -62,10 +64,12 @@ class EvictionPolicy {
   FailureDetector& detector_;
   SuspectProber prober_;
   std::map<NodeId, Time> suspicion_times_;  ///< When each suspect was last reported.
+  std::map<NodeId, Time> observer_times_;   ///< When each observer last reported a suspicion.
   std::map<Link, Accusation> accusations_;
   std::map<Link, Time> suspected_link_times_;  ///< The lower id comes first.
   std::map<NodeId, Straggler> stragglers_;     ///< Those that are members.
   Time next_probe_time_{};
+  Time deferral_end_time_ = never;  ///< Of the evictions that wait for other replicas (R55).
   /// When each link last led to an eviction, in both directions. A process keeps its nonce when it joins
   /// again.
   std::map<std::pair<ProcessNonce, ProcessNonce>, Time> broken_link_times_;

@@ -21,7 +21,7 @@ void FailureDetector::set_neighbors(const WatchedNodes& neighbors) {
   if (const NodeId last_id = context_.get_view().last_node_id; last_id != last_node_id_) {
     last_earlier_id_ = now >= admission_expiry_time_ ? last_node_id_ : last_earlier_id_;
     last_node_id_ = last_id;
-    admission_expiry_time_ = now + context_.get_settings().get_retry_interval();
+    admission_expiry_time_ = now + context_.get_detection_settings().get_retry_interval();
   }
   for (auto& [node, peer] : peers_) {
     peer.is_neighbor = false;
@@ -44,7 +44,68 @@ void FailureDetector::set_neighbors(const WatchedNodes& neighbors) {
 
 void FailureDetector::watch_node(NodeId node) {
   if (node != context_.get_self() && context_.get_view().find_member(node) != nullptr) {
-    increase_frequency(peers_[node], context_.get_time() + context_.get_settings().get_watch_duration());
+    increase_frequency(peers_[node],
+                       context_.get_time() + context_.get_detection_settings().get_watch_duration());
+  }
+}
+
+bool FailureDetector::confirm_node(NodeId node, Time since) {
+  watch_node(node);
+  const auto entry = peers_.find(node);
+  if (entry == peers_.end()) {
+    return node == context_.get_self();
+  }
+  Peer& peer = entry->second;
+  if (peer.answered_ping_time >= since) {
+    return is_reachable(node);
+  }
+  // The peer's own pings postpone those of this node, so they cannot be relied on to repeat a lost one.
+  if (peer.last_ping_time < since ||
+      context_.is_due(peer.last_ping_time + context_.get_detection_settings().get_heartbeat_interval())) {
+    peer.next_ping_time = {};
+    schedule_check(context_.get_time());
+    context_.wake_at(context_.get_time());
+  }
+  return false;
+}
+
+void FailureDetector::announce_overdue_leave(Duration lease) {
+  if (lease < context_.get_settings().lease && !announced_lease_) {
+    announced_lease_ = lease;
+    shorten_lease(lease);
+  }
+}
+
+void FailureDetector::shorten_lease(std::optional<Duration> lease) {
+  if (!lease) {
+    return;
+  }
+  const Time now = context_.get_time();
+  lease_reset_time_ = now + *lease;
+  if (*lease < context_.get_detection_settings().lease) {
+    context_.trace_branch("lease_shortened");
+    // The gaps between the earlier polls and answers are no stall and no outage by the new timeouts either.
+    discount_own_stall();
+    last_answer_time_ = now;
+    context_.set_detection_lease(*lease);
+    ping_all_nodes();
+    context_.wake_at(now);
+  }
+}
+
+void FailureDetector::poll_shortened_lease() {
+  if (announced_lease_) {
+    // Frequent pings carry the lease to the nodes that can observe and evict whichever delays the leave.
+    std::vector<NodeId> nodes = context_.get_view().voters;
+    for (const auto& [node, peer] : peers_) {
+      if (peer.is_neighbor) {
+        nodes.push_back(node);
+      }
+    }
+    std::ranges::for_each(nodes, [this](NodeId node) { watch_node(node); });
+  } else if (context_.get_time() >= lease_reset_time_) {
+    lease_reset_time_ = never;
+    context_.set_detection_lease(context_.get_settings().lease);
   }
 }
 
@@ -59,7 +120,7 @@ void FailureDetector::increase_frequency(Peer& peer, Time end_time) {
 }
 
 Duration FailureDetector::get_ping_interval(const Peer& peer) const {
-  const JobSettings& settings = context_.get_settings();
+  const JobSettings& settings = context_.get_detection_settings();
   return peer.frequent_end_time > context_.get_time() ? settings.get_heartbeat_interval()
                                                       : settings.get_idle_ping_interval();
 }
@@ -161,13 +222,15 @@ void FailureDetector::record_epoch(NodeId node, Epoch epoch) {
 }
 
 void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
+  shorten_lease(ping.shortened_lease);
   messenger_.reply(sender, Pong{.ping_send_time = ping.send_time,
                                 .quorum = make_quorum_report(),
-                                .was_isolated = was_isolated(context_.get_self())});
+                                .was_isolated = was_isolated(context_.get_self()),
+                                .shortened_lease = announced_lease_});
   const auto entry = peers_.find(sender.id);
   // A confirmation may have been delayed, so it does not outweigh this node's own unanswered pings.
   if (!ping.confirmation || entry == peers_.end() ||
-      get_silence(sender.id) >= context_.get_settings().get_heartbeat_interval()) {
+      get_silence(sender.id) >= context_.get_detection_settings().get_heartbeat_interval()) {
     return;
   }
   // This overestimates the time by the network delay. Confirmations go to higher ids only, so no cycle
@@ -182,10 +245,12 @@ void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
 }
 
 void FailureDetector::on_pong(const Sender& sender, const Pong& pong) {
+  shorten_lease(pong.shortened_lease);
   // Counting from the ping's send time keeps a cycle of pongs from renewing its own evidence.
   quorum_tracker_.record_quorum(pong.ping_send_time - pong.quorum.age);
   if (const auto entry = peers_.find(sender.id); entry != peers_.end()) {
     record_answer(entry->second);
+    entry->second.answered_ping_time = std::max(entry->second.answered_ping_time, pong.ping_send_time);
     entry->second.lacks_quorum = pong.quorum.lacks_quorum;
     entry->second.was_isolated = pong.was_isolated;
   }
@@ -196,6 +261,7 @@ void FailureDetector::poll() {
   if (!context_.is_due(next_check_time_)) {
     return;
   }
+  poll_shortened_lease();
   const Time now = context_.get_time();
   if (has_quorum()) {
     quorum_tracker_.record_quorum(now);
@@ -210,7 +276,7 @@ void FailureDetector::poll() {
   std::erase_if(peers_, [now](const auto& entry) {
     return !entry.second.is_neighbor && entry.second.frequent_end_time <= now;
   });
-  next_check_time_ = now + context_.get_settings().get_heartbeat_interval();
+  next_check_time_ = now + context_.get_detection_settings().get_heartbeat_interval();
   suspicions_.clear();
   for (auto& [node, peer] : peers_) {
     poll_peer(node, peer);
@@ -237,7 +303,7 @@ void FailureDetector::replace_dead_neighbors() {
 void FailureDetector::discount_own_stall() {
   const Time now = context_.get_time();
   const Duration poll_gap = now - std::exchange(last_poll_time_, now);
-  if (poll_gap < context_.get_settings().get_takeover_timeout()) {
+  if (poll_gap < context_.get_detection_settings().get_takeover_timeout()) {
     return;
   }
   context_.trace_branch("own_stall_discounted");
@@ -257,7 +323,7 @@ void FailureDetector::discount_own_outage(const Peer& answering_peer) {
     return;
   }
   last_isolation_time_ = now;
-  if (answering_peer.first_unanswered_time > now - context_.get_settings().get_outage_timeout()) {
+  if (answering_peer.first_unanswered_time > now - context_.get_detection_settings().get_outage_timeout()) {
     return;
   }
   context_.trace_branch("own_outage_discounted");
@@ -265,20 +331,22 @@ void FailureDetector::discount_own_outage(const Peer& answering_peer) {
     peer.first_unanswered_time =
         peer.first_unanswered_time == never
             ? never
-            : std::max(peer.first_unanswered_time, now - context_.get_settings().get_takeover_timeout());
+            : std::max(peer.first_unanswered_time,
+                       now - context_.get_detection_settings().get_takeover_timeout());
     peer.next_ping_time = {};
   }
   schedule_check(now);
 }
 
 bool FailureDetector::is_isolated() const {
-  return context_.get_time() - last_answer_time_ >= context_.get_settings().get_outage_timeout();
+  return context_.get_time() - last_answer_time_ >= context_.get_detection_settings().get_outage_timeout();
 }
 
 bool FailureDetector::was_isolated(NodeId node) const {
   if (node == context_.get_self()) {
     return is_isolated() ||
-           last_isolation_time_ > context_.get_time() - context_.get_settings().get_outage_history_duration();
+           last_isolation_time_ >
+               context_.get_time() - context_.get_detection_settings().get_outage_history_duration();
   }
   const auto entry = peers_.find(node);
   return entry != peers_.end() && entry->second.was_isolated;
@@ -289,20 +357,22 @@ Duration FailureDetector::get_accusation_timeout() const {
   const View& view = context_.get_view();
   const bool is_only_voter = view.voters.size() == 1 && view.is_voter(context_.get_self());
   return is_only_voter && view.members.size() > 2 && is_isolated()
-             ? context_.get_settings().get_isolated_accusation_timeout()
-             : context_.get_settings().lease;
+             ? context_.get_detection_settings().get_isolated_accusation_timeout()
+             : context_.get_detection_settings().lease;
 }
 
 void FailureDetector::poll_peer(NodeId node, Peer& peer) {
   const Time now = context_.get_time();
-  const JobSettings& settings = context_.get_settings();
+  const JobSettings& settings = context_.get_detection_settings();
   if (now >= peer.next_ping_time) {
     // A confirmation would delay the takeover from a coordinator that can only send, so voters get none.
     const bool is_confirmed = peer.has_answered && peer.first_unanswered_time == never &&
                               context_.get_self() < node && !context_.get_view().is_voter(node);
     messenger_.send(node,
                     Ping{.send_time = now,
-                         .confirmation = is_confirmed ? std::optional(make_quorum_report()) : std::nullopt});
+                         .confirmation = is_confirmed ? std::optional(make_quorum_report()) : std::nullopt,
+                         .shortened_lease = announced_lease_});
+    peer.last_ping_time = now;
     // A silent peer is pinged at every heartbeat. An accusation that outlasts an outage looks like a broken
     // link.
     const Duration interval =
@@ -334,12 +404,12 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
 Duration FailureDetector::get_first_contact_allowance() const {
   constexpr std::ptrdiff_t large_member_count = 64;
   const std::ptrdiff_t member_count = std::ssize(context_.get_view().members);
-  return context_.get_settings().get_max_first_contact_extension() *
+  return context_.get_detection_settings().get_max_first_contact_extension() *
          std::min(member_count, large_member_count) / large_member_count;
 }
 
 void FailureDetector::disable_first_contact_allowance() {
-  allowance_start_time_ = context_.get_time() + context_.get_settings().get_integration_duration();
+  allowance_start_time_ = context_.get_time() + context_.get_detection_settings().get_integration_duration();
 }
 
 Duration FailureDetector::get_silence(NodeId node) const {
@@ -353,7 +423,8 @@ Duration FailureDetector::get_silence(NodeId node) const {
   }
   const Duration silence =
       peer.first_unanswered_time == never ? Duration{} : context_.get_time() - peer.first_unanswered_time;
-  return peer.is_refusing ? std::max(silence, context_.get_settings().get_takeover_timeout()) : silence;
+  return peer.is_refusing ? std::max(silence, context_.get_detection_settings().get_takeover_timeout())
+                          : silence;
 }
 
 bool FailureDetector::is_refusing(NodeId node) const {
@@ -365,7 +436,7 @@ bool FailureDetector::is_responsive(NodeId node) const {
   const auto entry = peers_.find(node);
   return node == context_.get_self() ||
          (entry != peers_.end() && entry->second.has_answered &&
-          get_silence(node) < context_.get_settings().get_heartbeat_interval());
+          get_silence(node) < context_.get_detection_settings().get_heartbeat_interval());
 }
 
 std::optional<Duration> FailureDetector::find_answer_age(NodeId node) const {
@@ -377,7 +448,7 @@ std::optional<Duration> FailureDetector::find_answer_age(NodeId node) const {
 }
 
 bool FailureDetector::is_reachable(NodeId node) const {
-  return get_silence(node) < context_.get_settings().get_takeover_timeout();
+  return get_silence(node) < context_.get_detection_settings().get_takeover_timeout();
 }
 
 bool FailureDetector::has_quorum() const {

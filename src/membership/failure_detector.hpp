@@ -31,6 +31,13 @@ class FailureDetector {
   /// Pings `node` at every heartbeat for half a lease from now.
   void watch_node(NodeId node);
 
+  /// Watches `node`, and returns whether it is this node, or is reachable and has answered a ping that was
+  /// sent at or after `since`. The caller repeats the call in every poll until then.
+  bool confirm_node(NodeId node, Time since);
+
+  /// R58: from now on, this node, its neighbors and the voters detect failures with at most `lease`.
+  void announce_overdue_leave(Duration lease);
+
   /// Records that a higher layer has seen messages pass both ways between this node and `node`, after
   /// `start_time`. That does not answer a later ping.
   void record_round_trip(NodeId node, Time start_time = never);
@@ -90,6 +97,8 @@ class FailureDetector {
     bool is_neighbor = false;
     Time frequent_end_time{};  ///< Until then it is pinged at every heartbeat.
     Time next_ping_time{};
+    Time last_ping_time = Time::min();
+    Time answered_ping_time = Time::min();  ///< The send time of the latest ping that it has answered.
     Time first_unanswered_time = never;
     Time last_answer_time{};
     Epoch epoch = 0;
@@ -107,6 +116,8 @@ class FailureDetector {
   void on_ping(const Sender& sender, const Ping& ping);
   void on_pong(const Sender& sender, const Pong& pong);
   void record_answer(Peer& peer);
+  void shorten_lease(std::optional<Duration> lease);
+  void poll_shortened_lease();
   [[nodiscard]] Duration get_ping_interval(const Peer& peer) const;
   void increase_frequency(Peer& peer, Time end_time);
   void discount_own_outage(const Peer& answering_peer);
@@ -130,7 +141,9 @@ class FailureDetector {
   Time last_poll_time_;
   Time last_answer_time_;  ///< Of any peer, or the latest check without peers.
   Time last_isolation_time_ = Time::min();
-  Time allowance_start_time_{};  ///< A first contact that began earlier gets no allowance.
+  Time allowance_start_time_{};              ///< A first contact that began earlier gets no allowance.
+  std::optional<Duration> announced_lease_;  ///< Present once this node's own leave is overdue.
+  Time lease_reset_time_ = never;            ///< When the job's lease applies again.
   QuorumTracker quorum_tracker_;
   NodeId last_node_id_;
   /// Until `admission_expiry_time_`, the members with ids above `last_earlier_id_` count as new.

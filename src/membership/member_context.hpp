@@ -17,6 +17,7 @@ class MemberContext {
                 std::uint64_t random_seed)
       : environment_(environment),
         job_(job),
+        detection_settings_(job.settings),
         self_(self),
         view_(std::move(view)),
         now_(environment.get_time()),
@@ -25,6 +26,12 @@ class MemberContext {
   [[nodiscard]] Environment& get_environment() const { return environment_; }
   [[nodiscard]] const JobDefinition& get_job() const { return job_; }
   [[nodiscard]] const JobSettings& get_settings() const { return job_.settings; }
+
+  /// The settings that time failure detection and the decision of views. Their lease is the job's, unless an
+  /// overdue leave has shortened it (R58).
+  [[nodiscard]] const JobSettings& get_detection_settings() const { return detection_settings_; }
+  void set_detection_lease(Duration lease) { detection_settings_.lease = lease; }
+
   [[nodiscard]] NodeId get_self() const { return self_; }
   [[nodiscard]] const View& get_view() const { return *view_; }
   [[nodiscard]] const ViewPointer& get_view_pointer() const { return view_; }
@@ -69,6 +76,7 @@ class MemberContext {
  private:
   Environment& environment_;
   const JobDefinition& job_;
+  JobSettings detection_settings_;
   NodeId self_;
   ViewPointer view_;
   Time now_;

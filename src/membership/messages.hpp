@@ -60,6 +60,7 @@ struct Rejection {
   };
   Cause cause = Cause::outdated_view;
   ProcessNonce nonce = ProcessNonce::none;
+  std::set<ProcessNonce> frozen_holders;  ///< With `not_member`: those of the sender's view (R56).
 };
 
 /// Asks for the views that follow the header's epoch.
@@ -89,6 +90,7 @@ struct Ping {
   /// Present if the previous ping was answered and the sender has the lower id. The recipient then knows that
   /// the link works both ways, and needs no ping of its own.
   std::optional<QuorumReport> confirmation;
+  std::optional<Duration> shortened_lease;  ///< R58: present while the sender's leave is overdue.
 };
 
 struct Pong {
@@ -96,7 +98,8 @@ struct Pong {
   static constexpr Lane lane = Lane::control;
   Time ping_send_time{};
   QuorumReport quorum;
-  bool was_isolated = false;  ///< See FailureDetector::was_isolated.
+  bool was_isolated = false;                ///< See FailureDetector::was_isolated.
+  std::optional<Duration> shortened_lease;  ///< As in Ping.
 };
 
 struct Suspicion {
@@ -165,6 +168,7 @@ struct Report {
   std::vector<SealedShard> sealed_shards;
   std::map<ShardId, ShardUsage> shard_usages;
   std::map<ShardId, Epoch> rollbacks;  ///< See ViewRequests.
+  std::vector<ShardId> ready_shards;   ///< See ViewRequests.
   bool needs_object_pool = false;
   bool needs_key_pool = false;
   std::vector<NodeId> object_homes;  ///< Members that a creator of objects has chosen.

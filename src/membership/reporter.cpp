@@ -42,7 +42,8 @@ void Reporter::submit_own_report(Report report) {
   // frequent enough to keep an accusation current.
   const bool is_remote = last_recipient_ != context_.get_self();
   const std::size_t delay_factor = is_remote ? std::min<std::size_t>(2 + retry_count_, 3) : 1;
-  retry_time_ = context_.schedule_after(context_.get_settings().get_retry_interval() * delay_factor);
+  retry_time_ =
+      context_.schedule_after(context_.get_detection_settings().get_retry_interval() * delay_factor);
 }
 
 void Reporter::relay_report(Report report) {
@@ -55,6 +56,7 @@ void Reporter::relay_report(Report report) {
   append_elements(batch_.loaded_shards, report.loaded_shards);
   append_elements(batch_.object_homes, report.object_homes);
   append_elements(batch_.sealed_shards, report.sealed_shards);
+  append_elements(batch_.ready_shards, report.ready_shards);
   batch_.shard_usages.merge(report.shard_usages);
   for (const auto& [shard, term] : report.rollbacks) {
     batch_.rollbacks[shard] = std::max(batch_.rollbacks[shard], term);
@@ -83,13 +85,13 @@ void Reporter::send_batch() {
 
 bool Reporter::uses_tree() const {
   const View& view = context_.get_view();
-  return view.members.size() > context_.get_settings().max_direct_reporter_count &&
+  return view.members.size() > context_.get_detection_settings().max_direct_reporter_count &&
          !view.is_voter(context_.get_self());
 }
 
 NodeId Reporter::choose_recipient() const {
   const auto is_answering = [this](NodeId id) {
-    return detector_.get_silence(id) < context_.get_settings().get_heartbeat_interval();
+    return detector_.get_silence(id) < context_.get_detection_settings().get_heartbeat_interval();
   };
   if (uses_tree() && tree_parent_ != NodeId::none && is_answering(tree_parent_)) {
     return tree_parent_;

@@ -178,6 +178,14 @@ MemoryLimits View::sum_memory_limits(bool includes_leavers) const {
   return limits;
 }
 
+std::set<ProcessNonce> View::list_frozen_holders() const {
+  std::set<ProcessNonce> holders;
+  for (const ShardConfig& shard : shards) {
+    holders.insert(shard.frozen_holders.begin(), shard.frozen_holders.end());
+  }
+  return holders;
+}
+
 std::size_t View::count_unloaded_shards() const {
   return static_cast<std::size_t>(std::ranges::count(shards, true, &ShardConfig::is_unloaded));
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -84,6 +85,9 @@ struct ShardConfig {
   std::vector<Learner> learners;
   /// While the shard is unavailable: the processes of its last in-sync set that may still be alive (R12).
   std::vector<ProcessNonce> frozen_holders;
+  /// R57: the shard is empty, and its primary does not serve. It was created on joiners alone, which may have
+  /// exited before their admission.
+  bool is_pending = false;
   /// R22: the shard exists only in View::restored_snapshot. It has no replicas, which would start empty.
   bool is_unloaded = false;
   NodeId loader = NodeId::none;                ///< The member that reads the unloaded shard, if any.
@@ -246,6 +250,9 @@ struct View {
   [[nodiscard]] const Member* find_directory_holder() const;
 
   [[nodiscard]] MemoryLimits sum_memory_limits(bool includes_leavers) const;
+
+  /// Returns the frozen holders of all unavailable shards.
+  [[nodiscard]] std::set<ProcessNonce> list_frozen_holders() const;
 
   [[nodiscard]] std::size_t count_unloaded_shards() const;
   [[nodiscard]] bool has_unloaded_shard() const { return count_unloaded_shards() > 0; }

@@ -24,12 +24,13 @@ struct ViewRequests {
   /// These leavers keep their task shards until they appear in `leaves`, so that their running tasks can
   /// finish.
   std::set<NodeId> finishing_leaves;
-  /// R31: these leavers keep their replicas and primaries for now, while the copies to others proceed.
+  /// R31, R54: these leavers keep their replicas and primaries for now, while the copies to others proceed.
   std::set<NodeId> retained_leavers;
   std::set<Promotion> promotions;
   std::set<LoadedShard> loaded_shards;
   /// Task shards whose owners must roll back (R39), each with the term that is to end.
   std::map<ShardId, Epoch> rollbacks;
+  std::set<ShardId> ready_shards;  ///< R57: pending shards whose primaries have received their views.
   std::map<ShardId, ShardTotals> deletions;  ///< Retiring shards that are empty for good (R15).
   /// Suspects that do not answer the coordinator either. Empty unless a recent joiner may be waiting for
   /// them. They can be healthy, so no replica set may shrink because of them.

@@ -170,12 +170,17 @@ Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
   }
   const Time now = get_time();
   const Time download_time = poll_join_values(joiner);
-  const Time leave_deadline = leave_start_time_ == never
-                                  ? never
-                                  : leave_start_time_ + std::min(admission_timeout, options_.leave_timeout);
+  const Duration leave_timeout =
+      is_frozen_holder_ ? options_.leave_timeout : std::min(admission_timeout, options_.leave_timeout);
+  const Time leave_deadline = leave_start_time_ == never ? never : leave_start_time_ + leave_timeout;
   if (const std::optional<std::string>& refusal = joiner.get_refusal()) {
     finish_run(ExitReason::join_refused, *refusal);
-  } else if (leave_start_time_ != never && (!joiner.may_be_admitted() || now >= leave_deadline)) {
+  } else if (is_frozen_holder_ && now >= leave_deadline) {
+    finish_run(ExitReason::leave_timeout,
+               "this node was evicted with a shard's last replicas, and was not admitted again before the "
+               "leave timeout");
+  } else if (!is_frozen_holder_ && leave_start_time_ != never &&
+             (!joiner.may_be_admitted() || now >= leave_deadline)) {
     finish_run(ExitReason::left, {});
   } else if (now >= join_deadline_) {
     finish_run(ExitReason::join_timeout,
@@ -248,7 +253,11 @@ Time Node::Lifecycle::poll_member(MemberStack& member) {
     begin_leave();
     return now;
   }
-  return leave_start_time_ == never ? wake_time : std::min(wake_time, poll_leave());
+  if (leave_start_time_ == never) {
+    return wake_time;
+  }
+  const Time leave_wake_time = poll_leave();
+  return std::min({wake_time, leave_wake_time, member.take_wake_time()});
 }
 
 Time Node::Lifecycle::poll_leave() {
@@ -258,9 +267,19 @@ Time Node::Lifecycle::poll_leave() {
   const Time handover_time = leave_start_time_ + options_.leave_timeout * 3 / 4;
   const Time end_time = leave_start_time_ + options_.leave_timeout * 19 / 20;
   const Time deadline = leave_start_time_ + options_.leave_timeout;
+  const Time overdue_time = leave_start_time_ + options_.leave_timeout / 5;
+  const Time probe_time = leave_start_time_ + options_.leave_timeout * 9 / 10;
+  FailureDetector& detector = member_->get_membership().get_detector();
+  // R58: a silent node may be delaying the handover, and must be evicted well within the notice.
+  if (now >= overdue_time) {
+    detector.announce_overdue_leave(std::max(options_.leave_timeout / 3, JobSettings().lease));
+  }
   // R52: the staying replicas complete the remaining copies. An exit is detected at once, and a kill may not
   // be.
-  if (now >= end_time && !view.are_all_leaving() && is_dispensable(view, member_->get_context().get_self())) {
+  if (now >= probe_time &&
+      is_dispensable(view, member_->get_context().get_self(),
+                     [&](NodeId id) { return detector.confirm_node(id, probe_time); }) &&
+      now >= end_time) {
     environment_.trace_branch("left_before_last_copy");
     finish_run(ExitReason::left, {});
     return never;
@@ -270,7 +289,7 @@ Time Node::Lifecycle::poll_leave() {
     return never;
   }
   if (now < handover_time) {
-    return handover_time;
+    return now < overdue_time ? overdue_time : handover_time;
   }
   const Report previous_requests = requests_;
   add_recovery_request({.overdue_snapshot = view.is_evacuating() ? view.evacuation_snapshot : 0});
@@ -289,13 +308,17 @@ Time Node::Lifecycle::poll_leave() {
   if (requests_ != previous_requests) {
     return now;
   }
+  if (now < probe_time) {
+    return probe_time;
+  }
   return now < end_time ? end_time : deadline;
 }
 
 // R5: only a decided view fences a node. Its replicas stay frozen until it knows that they are not needed
 // (R12).
 void Node::Lifecycle::on_removed(MemberStack& member) {
-  if (leave_start_time_ != never) {
+  is_frozen_holder_ = member.get_membership().is_frozen_holder();
+  if (leave_start_time_ != never && !is_frozen_holder_) {
     finish_run(ExitReason::left, {});
     return;
   }
@@ -319,7 +342,11 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
   straggler_cause_ = straggler_detector.get_cause().value_or(eviction_cause.value_or(straggler_cause_));
   suspects_broken_link_ = !detector.has_recent_outage() && !member.is_straggler();
   Duration delay{};
-  if (!must_report_straggler_) {
+  if (is_frozen_holder_) {
+    // R56: the shard waits for this process. A leaver or a straggler hands it over under its next id.
+    environment_.trace_branch("frozen_holder_rejoins");
+    must_report_straggler_ |= member.is_straggler();
+  } else if (!must_report_straggler_) {
     delay = member.is_straggler() ? choose_straggler_delay() : choose_rejoin_delay(member);
   }
   earlier_rejected_message_count_ += member.get_status().rejected_message_count;

@@ -202,6 +202,7 @@ void MemberStack::poll_layers(Report report) {
   splitter_.poll();
   replication_.poll();
   report.sealed_shards = replication_.get_sealed_shards();
+  report.ready_shards = replication_.get_pending_shards();
   report.promotions = replication_.get_promotions();
   size_reporter_.poll(report);
   loader_.poll(report);

@@ -57,6 +57,9 @@ class MemberStack {
   /// `requests` is added to this node's reports. Returns the time of the next call.
   Time poll(const Report& requests);
 
+  /// Returns the time of the poll that calls into the layers have requested since poll().
+  Time take_wake_time() { return context_.take_wake_time(); }
+
   [[nodiscard]] const MemberContext& get_context() const { return context_; }
   [[nodiscard]] Membership& get_membership() { return membership_; }
   [[nodiscard]] ResultHandover& get_result_handover() { return result_handover_; }

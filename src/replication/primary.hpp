@@ -27,7 +27,8 @@ class Primary {
   /// Applies a later configuration of the same term.
   void apply_config(const ShardConfig& config);
 
-  /// Whether every backup has reported its log and this primary has adopted the longest.
+  /// Whether every backup has reported its log, this primary has adopted the longest, and the shard is not
+  /// pending (R57).
   [[nodiscard]] bool is_serving() const { return is_serving_; }
 
   /// Applies `entry` to the local replica and starts its replication. Requires is_serving().

@@ -36,6 +36,7 @@ void Replication::on_view() {
   });
   followers_.on_view();
   primaries_by_kind_ = {};
+  pending_shards_.clear();
   const std::set<NodeId> rescue_nodes = find_rescue_nodes(view);
   for (const ShardConfig& config : view.shards) {
     if (config.get_primary() != context_.get_self()) {
@@ -44,6 +45,9 @@ void Replication::on_view() {
     HostedShard& shard = hosted_shards_.try_emplace(config.id, *this, config).first->second;
     if (shard.primary.get_config().version != config.version) {
       shard.primary.apply_config(config);
+    }
+    if (config.is_pending) {
+      pending_shards_.push_back(config.id);
     }
     shard.staying_replica_count = count_staying_replicas(view, config);
     shard.primary.set_throttled(

@@ -28,6 +28,8 @@ class Replication {
   void poll();
 
   [[nodiscard]] std::vector<Promotion> get_promotions() const;
+  /// The pending shards of which this node is primary.
+  [[nodiscard]] const std::vector<ShardId>& get_pending_shards() const { return pending_shards_; }
   /// The shards that wait for the view with their child.
   [[nodiscard]] const std::vector<SealedShard>& get_sealed_shards() const { return sealed_shards_; }
   [[nodiscard]] std::uint64_t count_copy_bytes() const { return followers_.count_copy_bytes(); }
@@ -64,6 +66,7 @@ class Replication {
   MachineFactory make_machine_;
   FollowerService followers_;
   PollBudget copy_budget_;
+  std::vector<ShardId> pending_shards_;
   std::vector<SealedShard> sealed_shards_;
   std::function<void(Primary&)> on_serving_;
   std::map<ShardId, HostedShard> hosted_shards_;

@@ -116,16 +116,20 @@ std::size_t count_staying_replicas(const View& view, const ShardConfig& shard) {
       std::ranges::count_if(shard.replicas, [&](NodeId id) { return !view.find_member(id)->is_leaving; }));
 }
 
-bool is_dispensable(const View& view, NodeId leaver) {
-  const auto awaits_large_copy = [&](const ShardConfig& shard) {
-    return shard.has_replica(leaver) && has_large_copy(shard);
-  };
+bool is_dispensable(const View& view, NodeId leaver, const std::function<bool(NodeId)>& is_alive) {
+  bool awaits_large_copy = false;
+  bool is_needed = view.is_voter(leaver);
+  for (const ShardConfig& shard : view.shards) {
+    if (shard.has_replica(leaver)) {
+      awaits_large_copy |= has_large_copy(shard);
+      is_needed |= std::ranges::none_of(shard.replicas, [&](NodeId id) {
+        return id != leaver && !view.find_member(id)->is_leaving && is_alive(id);
+      });
+      is_needed |= shard.get_primary() == leaver;
+    }
+  }
   // Without a large copy, only a silent replica can have delayed the handover, and that one may not stay.
-  return std::ranges::any_of(view.shards, awaits_large_copy) && !view.is_voter(leaver) &&
-         std::ranges::all_of(view.shards, [&](const ShardConfig& shard) {
-           return !shard.has_replica(leaver) ||
-                  (shard.get_primary() != leaver && count_staying_replicas(view, shard) > 0);
-         });
+  return awaits_large_copy && !is_needed;
 }
 
 void order_copies(View& view, std::size_t replica_count, bool may_change_primaries) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "membership/view.hpp"
@@ -20,7 +21,8 @@ std::set<NodeId> find_rescue_nodes(const View& view);
 std::size_t count_staying_replicas(const View& view, const ShardConfig& shard);
 
 /// Whether the exit of `leaver` only lowers redundancy: it has no vote and no primary, and each of its shards
-/// has a staying replica.
-bool is_dispensable(const View& view, NodeId leaver);
+/// has a staying replica that satisfies `is_alive`. That is called for the replicas of every shard, also if
+/// the result is false.
+bool is_dispensable(const View& view, NodeId leaver, const std::function<bool(NodeId)>& is_alive);
 
 }  // namespace lifeline::detail

@@ -7,6 +7,13 @@
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
+namespace {
+
+// With fewer racks, or fewer nodes outside a rack, no majority of five voters survives its loss.
+constexpr std::size_t min_rack_count = 3;
+constexpr std::size_t min_outside_count = 3;
+
+}  // namespace
 
 FailureDomains::FailureDomains(const std::vector<Member>& members) {
   std::array<std::unordered_map<std::string_view, std::uint32_t>, level_count> numbers;
@@ -26,6 +33,8 @@ FailureDomains::FailureDomains(const std::vector<Member>& members) {
       domain_sizes_[level].resize(numbers[level].size());
       ++domain_sizes_[level][domain];
     }
+    named_rack_count_ +=
+        !process.failure_domain.empty() && domain_sizes_[0][candidate.domains[0]] == 1 ? 1 : 0;
     candidates_.push_back(candidate);
   }
 }
@@ -60,7 +69,9 @@ bool FailureDomains::is_well_spread(const Candidate& candidate, const Selection&
         outside_count -= domain_sizes_[level][domain];
       }
     }
-    if (outside_count * 8 >= candidates_.size()) {
+    const bool risks_rack_loss = level == 0 && conflict_counts[level] == selection.size() &&
+                                 named_rack_count_ >= min_rack_count && outside_count >= min_outside_count;
+    if (outside_count * 8 >= candidates_.size() || risks_rack_loss) {
       return false;
     }
   }

@@ -37,11 +37,14 @@ class FailureDomains {
 
   /// Whether adding `candidate` spreads `selection` as widely as the cluster allows. Domains that together
   /// hold less than an eighth of the nodes are not required, because they would have to back up every shard.
+  /// That is accepted only if the run could otherwise not survive the loss of one of three or more named
+  /// racks.
   [[nodiscard]] bool is_well_spread(const Candidate& candidate, const Selection& selection) const;
 
  private:
   std::vector<Candidate> candidates_;  ///< In order of id.
   std::array<std::vector<std::size_t>, level_count> domain_sizes_;
+  std::size_t named_rack_count_ = 0;
 };
 
 }  // namespace lifeline::detail

@@ -17,6 +17,15 @@ namespace {
 
 constexpr std::size_t max_voter_count = 7;
 
+/// The smallest number of voters that tolerates two crashes.
+constexpr std::size_t reduced_voter_count = 5;
+
+bool has_majority_in_one_rack(const FailureDomains::Selection& voters) {
+  return std::ranges::any_of(voters, [&](const FailureDomains::Candidate* voter) {
+    return FailureDomains::count_conflicts(*voter, voters).front() * 2 > voters.size();
+  });
+}
+
 /// R6: a promotion holds only for the configuration in which the primary requested it. R4: the lagging
 /// holders that it removes must be silent, and the replica set must not shrink below `replica_count`.
 void apply_promotions(View& next, const ViewRequests& requests, std::size_t replica_count) {
@@ -88,6 +97,14 @@ void apply_rollbacks(View& next, const std::map<ShardId, Epoch>& rollbacks) {
   }
 }
 
+void apply_ready_shards(View& next, const ViewRequests& requests) {
+  for (ShardConfig& shard : next.shards) {
+    shard.is_pending = shard.is_pending &&
+                       (!requests.ready_shards.contains(shard.id) ||
+                        std::ranges::count(requests.evictions, shard.get_primary(), &Eviction::node) > 0);
+  }
+}
+
 void apply_evictions(View& next, const std::vector<Eviction>& evictions) {
   std::unordered_map<NodeId, bool> is_dead;
   for (const Eviction& eviction : evictions) {
@@ -95,7 +112,12 @@ void apply_evictions(View& next, const std::vector<Eviction>& evictions) {
   }
   const auto is_evicted = [&](NodeId id) { return is_dead.contains(id); };
   for (ShardConfig& shard : next.shards) {
-    if (std::ranges::all_of(shard.replicas, is_evicted)) {
+    if (shard.is_pending && std::ranges::all_of(shard.replicas, is_evicted)) {
+      // R57: it has never served, so any member has its state. A voter exists even if all members are
+      // leaving.
+      shard.replicas = {next.voters.front()};
+      shard.learners.clear();
+    } else if (std::ranges::all_of(shard.replicas, is_evicted)) {
       for (const NodeId replica : shard.replicas) {
         if (!is_dead[replica]) {
           shard.frozen_holders.push_back(next.find_member(replica)->process.nonce);
@@ -260,6 +282,11 @@ std::vector<NodeId> Planner::choose_voters(const View& view,
     voters.push_back((*best)->id);
     remaining.erase(best);
   }
+  // Fewer voters survive the loss of a large rack if the other racks have too few nodes to outvote it.
+  if (voter_count == max_voter_count && has_majority_in_one_rack(selection) &&
+      !has_majority_in_one_rack({selection.begin(), selection.begin() + reduced_voter_count})) {
+    voters.resize(reduced_voter_count);
+  }
   std::ranges::stable_sort(voters, {}, get_rank);
   return voters;
 }
@@ -273,6 +300,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   apply_loads(next, requests);
   apply_usages(next, requests.shard_usages);
   apply_rollbacks(next, requests.rollbacks);
+  apply_ready_shards(next, requests);
   apply_evictions(next, requests.evictions);
   apply_leaves(next, requests);
   apply_joins(next, view, requests.joins);

@@ -29,13 +29,13 @@ void check_holders(const View& next, const ShardConfig& shard) {
 void check_successor(const ShardConfig& previous, const ShardConfig& shard) {
   check_invariant(shard.kind == previous.kind, "a shard keeps its kind");
   check_invariant(!previous.is_retiring() || shard.is_retiring(), "a retiring shard never gets an owner");
-  check_invariant(previous.replicas.empty() || std::ranges::all_of(shard.replicas,
-                                                                   [&](NodeId id) {
-                                                                     return previous.has_replica(id) ||
-                                                                            previous.find_learner(id) !=
-                                                                                nullptr;
-                                                                   }),
-                  "a new replica of an available shard was its learner");
+  check_invariant(previous.is_pending || !shard.is_pending, "only a new shard becomes pending");
+  check_invariant(
+      previous.replicas.empty() || shard.is_pending ||
+          std::ranges::all_of(
+              shard.replicas,
+              [&](NodeId id) { return previous.has_replica(id) || previous.find_learner(id) != nullptr; }),
+      "a new replica of an available shard was its learner");
 }
 
 }  // namespace

@@ -91,6 +91,9 @@ class PlannedCluster {
         has_pending_move |= shard.is_retiring() || shard.loader != NodeId::none || !shard.learners.empty();
         continue;
       }
+      if (shard.is_pending) {
+        requests.ready_shards.insert(shard.id);
+      }
       if (shard.is_retiring()) {
         requests.deletions[shard.id] = {};
       }

@@ -1,0 +1,245 @@
+// The named scenarios of rules R54 to R58: notices, joins and evictions that overlap a silence. Most exceed
+// the fault budget, so each asserts its outcome itself.
+#include "scenario.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+class LastCopy : public Scenario {
+ protected:
+  /// Starts a new job, so that one test can cover several cases.
+  void start_run_with_clients(std::uint32_t node_count, Duration work_time = 20s) {
+    get_directory() = JobDirectory();
+    get_settings().workload.uses_objects = true;
+    get_settings().job.object_shard_count = 8;
+    start_run(node_count, work_time);
+    get_objects().start_traffic(20ms);
+    get_cluster().run_for(500ms);
+  }
+
+  /// Returns a shard of `kind` with no replica on the coordinator.
+  ShardId select_shard(ShardKind kind) {
+    const auto shard = std::ranges::find_if(get_view().shards, [&](const ShardConfig& config) {
+      return config.kind == kind && !config.has_replica(get_view().voters.front());
+    });
+    if (shard == get_view().shards.end()) {
+      throw std::runtime_error("the coordinator has a replica of every shard");
+    }
+    return shard->id;
+  }
+
+  void expect_exits(const ProcessList& leavers, ExitReason reason) {
+    wait_until([&] { return std::ranges::none_of(leavers, &Process::is_alive); }, 11s);
+    for (const Process* leaver : leavers) {
+      ASSERT_TRUE(leaver->get_history().exit) << "p" << leaver->get_index() << " was killed";
+      EXPECT_EQ(leaver->get_history().exit.value_or(NodeExit{}).reason, reason) << "p" << leaver->get_index();
+    }
+  }
+
+  void expect_final_snapshot() {
+    EXPECT_EQ(finish_run(), RunStatus::suspended);
+    EXPECT_TRUE(get_view().has_final_snapshot());
+  }
+
+  /// Starts processes that get their notice and exit while `stalled_voters` delay their admission.
+  void start_departing_joiners(std::size_t count, const ProcessList& stalled_voters) {
+    get_faults().pause_processes(stalled_voters, 1500ms);
+    ProcessList joiners;
+    while (joiners.size() < count) {
+      joiners.push_back(&get_cluster().start_process());
+    }
+    get_cluster().run_for(100ms);
+    get_faults().announce_leaves(joiners);
+    expect_exits(joiners, ExitReason::left);
+    wait_until([&] { return get_view().find_process(joiners.front()->get_nonce()) != nullptr; });
+  }
+
+  /// Returns a leaver 8.8 s after its notice, whose copies need longer than the notice, and the other
+  /// replicas of one of its shards.
+  std::pair<Process*, ProcessList> start_slow_leave() {
+    start_run_with_clients(8, 40s);
+    for (int key = 0; key < 256; ++key) {
+      const CallPointer call =
+          make_call(make_entry_key(make_address("table"), encode(key)), get_type_id<Register<std::int64_t>>(),
+                    Opcode::get_or_insert, Bytes(std::size_t{128} << 10U, 'x'));
+      get_objects().get_client().submit_call(call);
+      wait_until([&] { return call->is_done != 0; });
+    }
+    get_cluster().run_for(2s);
+    Process* const leaver = get_non_voters().front();
+    block_packets([](const Packet& packet) { return packet.get_type() == MessageType::copy_piece; }, 10s);
+    get_faults().announce_leaves({leaver});
+    get_cluster().run_for(8800ms);
+    for (const ShardConfig& shard : get_view().shards) {
+      if (shard.kind == ShardKind::objects && shard.has_replica(leaver->get_id())) {
+        ProcessList replicas = get_processes(shard.replicas);
+        std::erase(replicas, leaver);
+        return {leaver, replicas};
+      }
+    }
+    throw std::runtime_error("the leaver has handed over all object shards");
+  }
+};
+
+TEST_P(LastCopy, R54AllOtherNodesLeaveWhileSomeAreSilent) {
+  struct Case {
+    std::uint32_t node_count;
+    std::ptrdiff_t silent_count;
+    Duration notice_delay;
+  };
+  for (const auto& [node_count, silent_count, notice_delay] :
+       {Case{7, 1, 0ms}, Case{7, 1, 1500ms}, Case{5, 2, 50ms}, Case{7, 2, 50ms}, Case{12, 1, 1s}}) {
+    SCOPED_TRACE(fmt::format("{} of {} nodes are silent", silent_count, node_count));
+    start_run_with_clients(node_count);
+    ProcessList silent = get_processes(get_view().voters);
+    silent.erase(silent.begin(), silent.end() - silent_count);
+    get_faults().crash_processes(silent, CloseMode::silent);
+    get_cluster().run_for(notice_delay);
+    get_faults().reclaim_processes(get_cluster().get_live_processes());
+    expect_final_snapshot();
+  }
+}
+
+TEST_P(LastCopy, R54LeaveShrinksTheVotersWhileTwoAreSilent) {
+  for (const Duration notice_delay : {0ms, 400ms, 1300ms}) {
+    start_run_with_clients(5, 8s);
+    const ProcessList voters = get_processes(get_view().voters);
+    get_faults().crash_processes({voters.at(1), voters.at(2)}, CloseMode::silent);
+    get_cluster().run_for(notice_delay);
+    get_faults().reclaim_processes({voters.at(4)});
+    expect_exits({voters.at(4)}, ExitReason::left);
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+  }
+}
+
+TEST_P(LastCopy, R54LeaverKeepsItsReplicaWhileOnlySilentNodesStay) {
+  start_run_with_clients(7);
+  ProcessList silent = get_processes(get_config(select_shard(ShardKind::objects)).replicas);
+  silent.pop_back();
+  get_faults().crash_processes(silent, CloseMode::silent);
+  get_faults().reclaim_processes(get_cluster().get_live_processes());
+  wait_for_branch("leaver_awaits_remaining_replica");
+  expect_final_snapshot();
+}
+
+TEST_P(LastCopy, R52LeaverExitsEarlyIfTheStayingReplicasAnswer) {
+  const auto [leaver, replicas] = start_slow_leave();
+  expect_exits({leaver}, ExitReason::left);
+  EXPECT_EQ(count_branch("left_before_last_copy"), 1);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LastCopy, R52LeaverReportsNoSuccessIfTheStayingReplicasAreSilent) {
+  const auto [leaver, replicas] = start_slow_leave();
+  get_faults().pause_processes(replicas, 1500ms);
+  expect_exits({leaver}, ExitReason::leave_timeout);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LastCopy, R55AnyOfTheReplicasThatFallSilentInTurnRevivesTheShard) {
+  for (const Duration gap : {300ms, 600ms}) {
+    for (std::size_t survivor_index = 0; survivor_index < 3; ++survivor_index) {
+      SCOPED_TRACE(fmt::format("replica {} returns; gap {} s", survivor_index, to_seconds(gap)));
+      start_run_with_clients(7, 10s);
+      const ShardId shard = select_shard(ShardKind::objects);
+      ProcessList replicas = get_processes(get_config(shard).replicas);
+      for (Process* replica : replicas) {
+        get_faults().pause_processes({replica}, 6s);
+        get_cluster().run_for(gap);
+      }
+      wait_until([&] { return get_config(shard).replicas.empty(); });
+      std::erase(replicas, replicas.at(survivor_index));
+      get_faults().crash_processes(replicas, CloseMode::silent);
+      EXPECT_EQ(finish_run(), RunStatus::finished);
+    }
+  }
+}
+
+TEST_P(LastCopy, R56FrozenHoldersWithANoticeHandOver) {
+  // The notice arrives during the pause, or after the eviction while the next admission is delayed.
+  for (const bool is_notice_late : {false, true}) {
+    start_run_with_clients(7, 12s);
+    const ProcessList holders = get_processes(get_config(select_shard(ShardKind::objects)).replicas);
+    get_faults().pause_processes(holders, 4s);
+    if (is_notice_late) {
+      block_packets([](const Packet& packet) { return packet.get_type() == MessageType::join_request; }, 7s);
+    }
+    get_cluster().run_for(is_notice_late ? 4500ms : 3900ms);
+    get_faults().reclaim_processes(holders);
+    expect_exits(holders, ExitReason::left);
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+  }
+}
+
+TEST_P(LastCopy, R56FrozenHolderThatIsNotAdmittedReportsNoSuccess) {
+  start_run_with_clients(7);
+  const ProcessList holders = get_processes(get_config(select_shard(ShardKind::objects)).replicas);
+  get_faults().pause_processes(holders, 4s);
+  block_packets([](const Packet& packet) { return packet.get_type() == MessageType::join_request; }, 20s);
+  get_cluster().run_for(4500ms);
+  get_faults().announce_leaves(holders);
+  expect_exits(holders, ExitReason::leave_timeout);
+}
+
+TEST_P(LastCopy, R56StragglerWithTheOnlyReplicaHandsOverBeforeItsBackoff) {
+  get_settings().job.replica_count = 1;
+  get_settings().workload.task_duration = 50ms;
+  start_run(4, 30s);
+  Process& straggler = *get_non_voters().front();
+  get_faults().throttle_workers({&straggler}, 8s, 0.05);
+  wait_for_branch("straggler_detected");
+  get_faults().pause_processes({&straggler}, 4s);
+  wait_for_branch("frozen_replica_resumed");
+  wait_until([&] { return straggler.get_id() == NodeId::none; }, 2s);
+  get_cluster().run_for(10s);
+  EXPECT_EQ(straggler.get_id(), NodeId::none);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LastCopy, R57JoinersThatExitBeforeTheirAdmissionLoseNoShard) {
+  for (const auto& [replica_count, joiner_count] : {std::pair(3U, 20U), std::pair(1U, 1U)}) {
+    get_settings().job.replica_count = replica_count;
+    start_run_with_clients(2, 15s);
+    start_departing_joiners(joiner_count, {&get_coordinator()});
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+  }
+}
+
+TEST_P(LastCopy, R57JoinersThatExitBeforeTheirAdmissionKeepTheFinalSnapshot) {
+  start_run_with_clients(5);
+  get_faults().reclaim_processes(get_cluster().get_live_processes());
+  wait_until([&] { return get_view().has_final_snapshot(); });
+  start_departing_joiners(4, get_cluster().get_live_processes());
+  expect_final_snapshot();
+}
+
+TEST_P(LastCopy, R58SilentReplicaIsEvictedWithinTheNoticeOfTheOthers) {
+  get_settings().job.lease = 60s;
+  get_settings().job.recovery_timeout = 10s;
+  // The silent node is the primary, a backup, or the coordinator.
+  for (std::size_t index = 0; index < 3; ++index) {
+    SCOPED_TRACE(index);
+    start_run_with_clients(12, 40s);
+    get_cluster().run_for(15s);
+    ProcessList leavers = get_processes(
+        get_config(index < 2 ? select_shard(ShardKind::objects) : get_task_shard(get_coordinator()))
+            .replicas);
+    Process* const silent = leavers.at(index % 2);
+    std::erase(leavers, silent);
+    get_faults().crash_processes({silent}, CloseMode::silent);
+    get_cluster().run_for(500ms);
+    get_faults().reclaim_processes(leavers);
+    expect_exits(leavers, ExitReason::left);
+
+    // The job's lease applies again.
+    get_cluster().run_for(4s);
+    get_faults().pause_processes({get_non_voters().front()}, 10s);
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+    EXPECT_EQ(count_fencings(), 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LastCopy, get_scenario_seeds());
+
+}  // namespace
+}  // namespace lifeline::detail::simulator
