@@ -94,6 +94,7 @@ void Coordinator::on_view() {
 
   const Time now = context_.get_time();
   notices_.on_view(view, now);
+  update_unavailable_shards();
   if (now - std::exchange(last_view_time_, now) >= get_wave_allowance()) {
     churn_start_time_ = now;
   }
@@ -230,6 +231,10 @@ void Coordinator::poll() {
     step_down();
     return;
   }
+  if (now - std::exchange(last_active_time_, now) >= context_.get_settings().get_takeover_timeout() ||
+      !was_active_) {
+    admission_start_time_ = now;
+  }
   if (!std::exchange(was_active_, true) && context_.get_view().voters.front() != context_.get_self()) {
     context_.trace_branch("coordinator_takeover");
   }
@@ -267,28 +272,34 @@ void Coordinator::step_down() {
   if (!report.joins.empty()) {
     messenger_.send(detector_.get_coordinator(), report);
   }
-  unavailable_since_.clear();
   voter_candidates_.clear();
   discard_replica_probes();
   outcome_.reset();
   needs_plan_ = true;
 }
 
-void Coordinator::check_unavailable_shards() {
+/// Every member keeps these times, so that a change of the coordinator does not restart the recovery timeout.
+void Coordinator::update_unavailable_shards() {
   const View& view = context_.get_view();
-  if (needs_plan_) {
-    std::erase_if(unavailable_since_, [&](const auto& entry) {
-      return view.is_shard_deleted(entry.first) || !view.get_shard(entry.first).replicas.empty();
-    });
-    for (const ShardConfig& shard : view.shards) {
-      if (shard.replicas.empty() && !shard.is_unloaded) {
-        unavailable_since_.try_emplace(shard.id, context_.get_time());
-      }
+  std::erase_if(unavailable_since_, [&](const auto& entry) {
+    return view.is_shard_deleted(entry.first) || !view.get_shard(entry.first).replicas.empty();
+  });
+  for (const ShardConfig& shard : view.shards) {
+    if (shard.replicas.empty() && !shard.is_unloaded) {
+      unavailable_since_.try_emplace(shard.id, context_.get_time());
     }
   }
+}
+
+void Coordinator::check_unavailable_shards() {
+  const View& view = context_.get_view();
+  const JobSettings& settings = context_.get_settings();
+  // A frozen holder may have been waiting for a coordinator, or may have been paused with this one.
+  const Time admission_end_time = admission_start_time_ + std::min(settings.lease, settings.recovery_timeout);
   for (const auto& [id, since] : unavailable_since_) {
     const bool can_return = !view.get_shard(id).frozen_holders.empty();
-    if (!outcome_ && (!can_return || context_.is_due(since + context_.get_settings().recovery_timeout))) {
+    if (!outcome_ &&
+        (!can_return || context_.is_due(std::max(since + settings.recovery_timeout, admission_end_time)))) {
       propose_outcome({.state = RunState::lost,
                        .text = SharedBytes(fmt::format(
                            "shard_lost: every replica of shard {} {}", to_number(id),

@@ -52,6 +52,7 @@ class Coordinator {
 
  private:
   void step_down();
+  void update_unavailable_shards();
   void check_unavailable_shards();
   void update_silent_nodes();
   void update_retained_leavers();
@@ -89,6 +90,8 @@ class Coordinator {
   ViewPointer view_;                  ///< Of the last on_view().
   bool has_undecided_value_ = false;  ///< Another voter holds one, so even an empty delta is proposed.
 
+  Time last_active_time_{};
+  Time admission_start_time_{};  ///< Since then, this node has coordinated without a stall.
   Time last_view_time_{};
   Time churn_start_time_{};  ///< Since then, no epoch has lasted long enough for termination detection.
   Time deferral_end_time_{};

@@ -112,6 +112,20 @@ TEST_P(LastCopy, R54LeaveShrinksTheVotersWhileTwoAreSilent) {
   }
 }
 
+TEST_P(LastCopy, R2NodeThatHasJustFallenSilentGetsNoVote) {
+  for (std::size_t silent_index = 0; silent_index < 2; ++silent_index) {
+    start_run_with_clients(9, 4s);
+    const ProcessList voters = get_processes(get_view().voters);
+    const NodeId silent_id = get_non_voters().at(silent_index)->get_id();
+    get_faults().crash_processes(get_processes({silent_id}), CloseMode::silent);
+    get_cluster().run_for(10ms);
+    get_faults().reclaim_processes(voters);
+    EXPECT_FALSE(get_cluster().run_until([&] { return get_view().is_voter(silent_id); }, 3s));
+    expect_exits(voters, ExitReason::left);
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+  }
+}
+
 TEST_P(LastCopy, R54LeaverKeepsItsReplicaWhileOnlySilentNodesStay) {
   start_run_with_clients(7);
   ProcessList silent = get_processes(get_config(select_shard(ShardKind::objects)).replicas);
@@ -193,6 +207,35 @@ TEST_P(LastCopy, R56StragglerWithTheOnlyReplicaHandsOverBeforeItsBackoff) {
   wait_until([&] { return straggler.get_id() == NodeId::none; }, 2s);
   get_cluster().run_for(10s);
   EXPECT_EQ(straggler.get_id(), NodeId::none);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LastCopy, RecoveryTimeoutRunsThroughChangesOfTheCoordinator) {
+  start_run_with_clients(10, 200s);
+  const ShardId shard = select_shard(ShardKind::objects);
+  get_faults().crash_processes(get_processes(get_config(shard).replicas), CloseMode::silent);
+  wait_until([&] { return get_config(shard).replicas.empty(); });
+  for (int count = 0; count < 3; ++count) {
+    get_cluster().run_for(9s);
+    ASSERT_FALSE(get_view().has_ended());
+    get_faults().reclaim_processes({&get_coordinator()});
+    get_cluster().start_process();
+  }
+  wait_until([&] { return get_view().has_ended(); }, 4s);
+  EXPECT_EQ(finish_run(), RunStatus::lost);
+}
+
+TEST_P(LastCopy, PauseOfTheWholeJobLeavesFrozenHoldersTimeToReturn) {
+  start_run_with_clients(7);
+  const ShardId shard = select_shard(ShardKind::objects);
+  const ProcessList holders = get_processes(get_config(shard).replicas);
+  get_faults().pause_processes(holders, 60s);
+  const Time resume_time = get_cluster().get_time() + 60s;
+  wait_until([&] { return get_config(shard).replicas.empty(); });
+  get_cluster().run_for(100ms);
+  ProcessList others = get_cluster().get_live_processes();
+  std::erase_if(others, [](const Process* process) { return process->get_state() == ProcessState::paused; });
+  get_faults().pause_processes(others, resume_time - 100ms - get_cluster().get_time());
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
