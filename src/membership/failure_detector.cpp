@@ -39,6 +39,7 @@ void FailureDetector::set_neighbors(const WatchedNodes& neighbors) {
   std::erase_if(peers_, [&](const auto& entry) {
     return entry.first == context_.get_self() || context_.get_view().find_member(entry.first) == nullptr;
   });
+  std::erase_if(exited_voters_, [this](NodeId id) { return !context_.get_view().is_voter(id); });
   schedule_check(now);
 }
 
@@ -106,6 +107,17 @@ void FailureDetector::poll_shortened_lease() {
   } else if (context_.get_time() >= lease_reset_time_) {
     lease_reset_time_ = never;
     context_.set_detection_lease(context_.get_settings().lease);
+  }
+}
+
+void FailureDetector::record_exits(const std::set<NodeId>& nodes) {
+  const View& view = context_.get_view();
+  for (const NodeId node : nodes) {
+    // This node may end the run before its next heartbeat, and its neighbors may have no other source.
+    if (view.is_voter(node) && exited_voters_.insert(node).second &&
+        exited_voters_.size() * 2 >= view.voters.size()) {
+      ping_all_nodes();
+    }
   }
 }
 
@@ -223,10 +235,12 @@ void FailureDetector::record_epoch(NodeId node, Epoch epoch) {
 
 void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
   shorten_lease(ping.shortened_lease);
+  record_exits(ping.exited_voters);
   messenger_.reply(sender, Pong{.ping_send_time = ping.send_time,
                                 .quorum = make_quorum_report(),
                                 .was_isolated = was_isolated(context_.get_self()),
-                                .shortened_lease = announced_lease_});
+                                .shortened_lease = announced_lease_,
+                                .exited_voters = exited_voters_});
   const auto entry = peers_.find(sender.id);
   // A confirmation may have been delayed, so it does not outweigh this node's own unanswered pings.
   if (!ping.confirmation || entry == peers_.end() ||
@@ -246,6 +260,7 @@ void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
 
 void FailureDetector::on_pong(const Sender& sender, const Pong& pong) {
   shorten_lease(pong.shortened_lease);
+  record_exits(pong.exited_voters);
   // Counting from the ping's send time keeps a cycle of pongs from renewing its own evidence.
   quorum_tracker_.record_quorum(pong.ping_send_time - pong.quorum.age);
   if (const auto entry = peers_.find(sender.id); entry != peers_.end()) {
@@ -262,6 +277,11 @@ void FailureDetector::poll() {
     return;
   }
   poll_shortened_lease();
+  for (const auto& [node, peer] : peers_) {
+    if (peer.has_exited()) {
+      record_exits({node});
+    }
+  }
   const Time now = context_.get_time();
   if (has_quorum()) {
     quorum_tracker_.record_quorum(now);
@@ -371,7 +391,8 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
     messenger_.send(node,
                     Ping{.send_time = now,
                          .confirmation = is_confirmed ? std::optional(make_quorum_report()) : std::nullopt,
-                         .shortened_lease = announced_lease_});
+                         .shortened_lease = announced_lease_,
+                         .exited_voters = exited_voters_});
     peer.last_ping_time = now;
     // A silent peer is pinged at every heartbeat. An accusation that outlasts an outage looks like a broken
     // link.
@@ -491,11 +512,10 @@ bool FailureDetector::is_quorum_lost() const {
   if (!is_quorum_overdue()) {
     return false;
   }
-  const std::vector<NodeId>& voters = context_.get_view().voters;
-  const auto refusal_count = std::ranges::count_if(voters, [this](NodeId id) { return is_refusing(id); });
-  // R30: few nodes had connections to the voters. The others see their neighbors end the run.
-  const bool has_seen_exit = std::ranges::any_of(std::views::values(peers_), &Peer::has_closed);
-  return (refusal_count * 2 >= std::ssize(voters) && has_seen_exit) || quorum_tracker_.is_expired();
+  // R30: a voter that only refuses connections may be behind a firewall, whichever others have exited.
+  const auto exit_count =
+      std::ranges::count_if(exited_voters_, [this](NodeId id) { return is_refusing(id); });
+  return exit_count * 2 >= std::ssize(context_.get_view().voters) || quorum_tracker_.is_expired();
 }
 
 bool FailureDetector::have_neighbors_reached(Epoch epoch) const {

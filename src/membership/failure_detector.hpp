@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "membership/messages.hpp"
@@ -118,6 +119,7 @@ class FailureDetector {
   void record_answer(Peer& peer);
   void shorten_lease(std::optional<Duration> lease);
   void poll_shortened_lease();
+  void record_exits(const std::set<NodeId>& nodes);
   [[nodiscard]] Duration get_ping_interval(const Peer& peer) const;
   void increase_frequency(Peer& peer, Time end_time);
   void discount_own_outage(const Peer& answering_peer);
@@ -137,6 +139,7 @@ class FailureDetector {
   Messenger& messenger_;
   std::map<NodeId, Peer> peers_;
   std::vector<Suspicion> suspicions_;
+  std::set<NodeId> exited_voters_;
   Time next_check_time_;
   Time last_poll_time_;
   Time last_answer_time_;  ///< Of any peer, or the latest check without peers.

@@ -60,6 +60,7 @@ Time Joiner::poll() {
   }
   const Time now = environment_.get_time();
   if (now >= next_request_time_) {
+    consecutive_refusal_count_ = current_contact_.empty() ? consecutive_refusal_count_ : 0;
     current_contact_ = contacts_[request_count_++ % contacts_.size()];
     send_request(current_contact_);
     next_request_time_ = now + retry_interval;
@@ -85,6 +86,7 @@ void Joiner::on_connection_refused(const Address& address) {
     return;
   }
   current_contact_.clear();
+  ++consecutive_refusal_count_;
   // The next contact is tried at once, except after a whole pass over the contacts.
   if (++refused_connection_count_ % contacts_.size() != 0) {
     next_request_time_ = {};

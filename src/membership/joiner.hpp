@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <random>
 #include <vector>
@@ -45,6 +46,13 @@ class Joiner {
   /// Whether a request may have reached a member.
   [[nodiscard]] bool may_be_admitted() const { return request_count_ > refused_connection_count_; }
 
+  /// Whether a member may be about to decide the admission: this process has no value left to download, and
+  /// not all contacts have refused their latest connections.
+  [[nodiscard]] bool awaits_decision() const {
+    return std::ranges::includes(request_.held_values, required_values_) &&
+           consecutive_refusal_count_ < contacts_.size();
+  }
+
   /// Returns the messages that arrived before the acceptance.
   std::vector<MessageBuffer::Entry> take_early_messages() { return early_messages_.take_messages(); }
 
@@ -63,6 +71,7 @@ class Joiner {
   Address value_source_;
   std::size_t request_count_ = 0;
   std::size_t refused_connection_count_ = 0;
+  std::size_t consecutive_refusal_count_ = 0;
   Time next_request_time_;
   Time next_neighbor_request_time_{};
   Time first_message_time_ = never;  ///< From a member that knows of the admission.

@@ -91,6 +91,7 @@ struct Ping {
   /// the link works both ways, and needs no ping of its own.
   std::optional<QuorumReport> confirmation;
   std::optional<Duration> shortened_lease;  ///< R58: present while the sender's leave is overdue.
+  std::set<NodeId> exited_voters;           ///< R30: those whose exit some member has observed.
 };
 
 struct Pong {
@@ -98,8 +99,10 @@ struct Pong {
   static constexpr Lane lane = Lane::control;
   Time ping_send_time{};
   QuorumReport quorum;
-  bool was_isolated = false;                ///< See FailureDetector::was_isolated.
-  std::optional<Duration> shortened_lease;  ///< As in Ping.
+  bool was_isolated = false;  ///< See FailureDetector::was_isolated.
+  // As in Ping:
+  std::optional<Duration> shortened_lease;
+  std::set<NodeId> exited_voters;
 };
 
 struct Suspicion {

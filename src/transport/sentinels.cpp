@@ -1,11 +1,17 @@
 #include "transport/sentinels.hpp"
 
+#include <algorithm>
+
 namespace lifeline::detail {
 namespace {
 
 /// The handshake of a sentinel must not compete with those of a join.
 constexpr Duration min_peer_age = std::chrono::milliseconds(250);
 constexpr Duration failure_delay = std::chrono::seconds(1);
+
+/// In a job with up to this many peers, each pair of nodes has a sentinel. Random ones would often all end on
+/// nodes that crash together, and no survivor could then show that the voters have exited.
+constexpr std::ptrdiff_t max_full_mesh_peer_count = 8;
 
 bool is_connected(const Peer& peer) {
   const Connection* connection = peer.find_connection(Connection::Phase::established);
@@ -25,12 +31,19 @@ void Sentinels::on_tick(const std::unordered_map<Address, Peer>& peers) {
   });
   redial_delay_ = std::max(redial_delay_ - context_.tick_period, Duration{});
   if (context_.advertised_address.empty() || context_.is_closing || redial_delay_ > Duration{} ||
-      dialed_connections_.size() >= context_.options.sentinel_count) {
+      context_.options.sentinel_count == 0) {
+    return;
+  }
+  const bool needs_any_peer = dialed_connections_.size() < context_.options.sentinel_count;
+  if (!needs_any_peer && std::ranges::count_if(peers, [](const auto& entry) {
+                           return !is_client_address(entry.first) && is_connected(entry.second);
+                         }) > max_full_mesh_peer_count) {
     return;
   }
   std::vector<Address> candidates;
   for (const auto& [address, peer] : peers) {
-    if (is_connected(peer) && !is_client_address(address) && !dialed_connections_.contains(address)) {
+    if (is_connected(peer) && !is_client_address(address) && !dialed_connections_.contains(address) &&
+        (needs_any_peer || context_.advertised_address < address)) {
       candidates.push_back(address);
     }
   }

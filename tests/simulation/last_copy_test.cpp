@@ -239,6 +239,25 @@ TEST_P(LastCopy, PauseOfTheWholeJobLeavesFrozenHoldersTimeToReturn) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(LastCopy, R30CrashDuringARejectingPartitionLosesNoQuorum) {
+  start_run_with_clients(5, 12s);
+  const ProcessList voters = get_processes(get_view().voters);
+  get_faults().isolate_processes({voters.at(0), voters.at(1)}, 8s, {.rejects_packets = true});
+  get_faults().crash_processes({voters.at(2)}, CloseMode::reset);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(LastCopy, R30ExitsOfAVoterMajorityReachNodesWithoutAConnectionToIt) {
+  for (const std::size_t crash_count : {4, 7}) {
+    start_run_with_clients(60, 30s);
+    get_cluster().run_for(15s);
+    ProcessList voters = get_processes(get_view().voters);
+    voters.resize(crash_count);
+    get_faults().crash_processes(voters, CloseMode::reset);
+    expect_exits(ProcessList(get_cluster().get_live_processes()), ExitReason::quorum_lost);
+  }
+}
+
 TEST_P(LastCopy, R57JoinersThatExitBeforeTheirAdmissionLoseNoShard) {
   for (const auto& [replica_count, joiner_count] : {std::pair(3U, 20U), std::pair(1U, 1U)}) {
     get_settings().job.replica_count = replica_count;

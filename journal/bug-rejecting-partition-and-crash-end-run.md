@@ -1,0 +1,16 @@
+# One crash during a rejecting partition ended the run
+
+Found by the simulator's check for avoidable losses, in 3 of 9,500 seeds with overlapping faults.
+
+**Symptom.** A firewall answered the packets between the voters with TCP resets for a few seconds, and one node crashed meanwhile. After about 3 s, live voters exited with
+`quorum_lost`, although the majority returned well within the recovery timeout.
+
+**Cause.** A node gave up early if half of the voters refused it and [any neighbor](refused-connections.md) had closed a connection. The one crash supplied that proof for all of them.
+
+**Fix (R30).** Each of those voters must have been seen to exit. Few nodes of a large cluster have a connection to a voter, so pings and pongs carry the set of exited voters. In a job of up to nine nodes
+every pair has a sentinel, since two random ones often both end on nodes that crash together.
+
+**Cost.** If no survivor has seen a FIN of some crashed voter, the restart waits for the recovery timeout. That takes a busy job of over nine nodes, of which a large part crashes. A small job has up to six
+more idle connections on each node.
+
+**Tests.** `LastCopy.R30CrashDuringARejectingPartitionLosesNoQuorum`, and `LastCopy.R30ExitsOfAVoterMajorityReachNodesWithoutAConnectionToIt` for the time of the restart.
