@@ -143,8 +143,10 @@ class RandomRun {
  public:
   RandomRun(RandomPlan plan, JobDirectory& directory, const RandomSimulationOptions& options)
       : plan_(std::move(plan)),
-        simulation_(plan_.cluster, directory, {.respects_budget = plan_.respects_budget}),
-        faults_(simulation_.get_cluster(), simulation_.get_faults(), plan_.mix) {
+        simulation_(plan_.cluster, directory,
+                    {.respects_budget = plan_.respects_budget, .checks_losses = options.has_overlaps}),
+        faults_(simulation_.get_cluster(), simulation_.get_faults(), plan_.mix),
+        has_overlaps_(options.has_overlaps) {
     trace_plan(simulation_.get_cluster(), plan_);
     if (options.prepare) {
       options.prepare(simulation_);
@@ -162,13 +164,18 @@ class RandomRun {
       simulation_.get_objects().start_traffic(20ms, NodeId{1});
     }
     simulation_.get_cluster().run_for(plan_.settling_time);
-    faults_.inject_faults(plan_.fault_phase_duration);
+    if (has_overlaps_) {
+      faults_.inject_overlapping_faults(plan_.fault_phase_duration);
+    } else {
+      faults_.inject_faults(plan_.fault_phase_duration);
+    }
   }
 
  private:
   RandomPlan plan_;
   Simulation simulation_;
   RandomFaults faults_;
+  bool has_overlaps_;
 };
 
 void record_failure(Simulation& simulation, const std::function<void()>& drive, SimulationReport& report) {
@@ -226,6 +233,7 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     plan.cluster.job.object_shard_count = 1 + (seed % 5);
     plan.cluster.job.min_split_bytes = seed % 7 < 3 ? 0 : plan.cluster.job.min_split_bytes;
     plan.cluster.trace_level = options.trace_level;
+    plan.respects_budget = plan.respects_budget && !options.has_overlaps;
     return std::make_unique<RandomRun>(std::exchange(plan, draw_plan(random)), directory, options);
   };
   if (seed % large_output_seed_period == 0) {
@@ -236,7 +244,7 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     workload.shares_inputs = false;  // Only a phase of one task may have such an input.
     workload.phase_task_counts = {workload.phase_task_counts.front(), 1, 1, 1, 1};
   }
-  JobDirectory directory(draw_disk_conditions(random, workload));
+  JobDirectory directory(options.has_overlaps ? DiskConditions() : draw_disk_conditions(random, workload));
   SimulationReport report;
 
   JobDirectory first_directory = directory;

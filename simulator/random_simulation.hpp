@@ -10,6 +10,8 @@ struct RandomSimulationOptions {
   TraceLevel trace_level = TraceLevel::none;
   bool has_keys = false;           ///< Otherwise only some seeds spawn tasks by key.
   bool has_large_results = false;  ///< In every seed, instead of one in 1,000.
+  /// Replaces the faults by RandomFaults::inject_overlapping_faults(), on fast disks and beyond the budget.
+  bool has_overlaps = false;
   /// If set, is called before the first process starts. Mutation tests install their defects here.
   std::function<void(Simulation&)> prepare;
 };

@@ -18,6 +18,9 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
   if (options.checks_deadlines) {
     cluster_.add_observer(liveness_checker_.emplace(cluster_, faults_.get_budget()));
   }
+  if (options.checks_losses) {
+    cluster_.add_observer(loss_checker_.emplace(cluster_, faults_.get_budget()));
+  }
   if (options.checks_shards) {
     cluster_.add_observer(shard_checker_);
   }
@@ -45,6 +48,9 @@ RunStatus Simulation::finish_run() {
   }
   if (object_checker_) {
     object_checker_->check_history();
+  }
+  if (loss_checker_) {
+    loss_checker_->check_outcome();
   }
   switch (cluster_.get_report_time() == never ? RunState::running
                                               : cluster_.get_latest_view().outcome.state) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "checkers/liveness_checker.hpp"
+#include "checkers/loss_checker.hpp"
 #include "checkers/membership_checker.hpp"
 #include "checkers/object_checker.hpp"
 #include "checkers/shard_checker.hpp"
@@ -27,6 +28,8 @@ struct SimulationOptions {
   bool checks_shards = true;
   /// The deadlines of LivenessChecker assume that messages cost no CPU time.
   bool checks_deadlines = true;
+  /// LossChecker assumes that a handover takes far less than a lease.
+  bool checks_losses = false;
 };
 
 /// One run: a cluster with its fault injector and all checkers. Whatever advances the time throws
@@ -59,6 +62,7 @@ class Simulation {
   MembershipChecker membership_checker_;
   ShardChecker shard_checker_;
   std::optional<LivenessChecker> liveness_checker_;
+  std::optional<LossChecker> loss_checker_;
 };
 
 }  // namespace lifeline::detail::simulator

@@ -40,6 +40,7 @@ void FaultBudget::record_fault(const Fault& fault) {
     outage_start_time_ = now;
   }
   last_fault_end_time_ = std::max(last_fault_end_time_, now + fault.duration);
+  periods_.push_back({.start_time = now, .end_time = now + fault.duration});
   for (const Process* process : fault.processes) {
     Impairment& impairment = impairments_[process->get_index()];
     impairment.end_time = std::max(impairment.end_time, now + fault.duration);

@@ -23,6 +23,11 @@ class FaultBudget {
     bool is_crash = false;
   };
 
+  struct Period {
+    Time start_time{};
+    Time end_time{};
+  };
+
   explicit FaultBudget(Cluster& cluster) : cluster_(&cluster) {}
 
   /// True if `fault`, starting now, would stay within the budget.
@@ -38,6 +43,9 @@ class FaultBudget {
   void record_leave(const std::vector<Process*>& leavers);
 
   [[nodiscard]] bool is_exceeded() const { return is_exceeded_; }
+
+  /// The times of all faults so far, in order of their start.
+  [[nodiscard]] const std::vector<Period>& get_periods() const { return periods_; }
 
   /// When the latest fault ended or will end. A crash ends at once.
   [[nodiscard]] Time get_last_fault_end_time() const { return last_fault_end_time_; }
@@ -65,6 +73,7 @@ class FaultBudget {
   Cluster* cluster_;
   std::map<std::uint32_t, Impairment> impairments_;  ///< By process index.
   Time outage_start_time_{};                         ///< Since when some process has been impaired.
+  std::vector<Period> periods_;
   Time last_fault_end_time_ = Time::min();
   Time network_fault_end_time_ = Time::min();
   bool is_exceeded_ = false;

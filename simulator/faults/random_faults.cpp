@@ -45,6 +45,59 @@ void RandomFaults::inject_faults(Duration duration) {
   triggers_.clear();
 }
 
+void RandomFaults::inject_overlapping_faults(Duration duration) {
+  const Time end_time = cluster_->get_time() + duration;
+  const Duration lease = cluster_->get_settings().job.lease;
+  ProcessList victims;
+  while (cluster_->get_time() < end_time) {
+    for (int count = random_->draw_integer(2, 5); count > 0; --count) {
+      const Duration gap = random_->draw_boolean(0.4) ? random_->draw_log_uniform_duration(50us, 100ms)
+                                                      : random_->draw_duration(0s, lease);
+      if (cluster_->run_until([this] { return cluster_->get_live_processes().empty(); }, gap)) {
+        return;
+      }
+      victims = inject_overlapping_fault(draw_related_victims(victims));
+    }
+    cluster_->run_for(random_->draw_duration(0s, 2 * faults_->get_budget().get_repair_time()));
+  }
+}
+
+ProcessList RandomFaults::draw_related_victims(const ProcessList& previous_victims) {
+  ProcessList victims = cluster_->get_live_processes();
+  const bool are_previous = random_->draw_boolean(0.5);
+  std::erase_if(victims, [&](Process* process) {
+    return (std::ranges::count(previous_victims, process) > 0) != are_previous;
+  });
+  return victims.empty() || previous_victims.empty() || random_->draw_boolean(0.4) ? draw_victims() : victims;
+}
+
+/// Returns the affected processes, which for a join are the new ones.
+ProcessList RandomFaults::inject_overlapping_fault(const ProcessList& victims) {
+  const Duration duration = random_->draw_duration(0s, cluster_->get_settings().job.lease * 5 / 2);
+  switch (random_->draw_integer(0, 6)) {
+    case 0:
+      faults_->pause_processes(victims, duration);
+      return victims;
+    case 1:
+      faults_->isolate_processes(victims, duration, draw_cut_options());
+      return victims;
+    case 2: {
+      ProcessList crashed = random_->draw_sample(victims, random_->draw_element({1, 1, 2}));
+      crash_processes(crashed);
+      return crashed;
+    }
+    case 3: {
+      const ProcessList& processes = cluster_->get_live_processes();
+      const std::ptrdiff_t previous_count = std::ssize(processes);
+      join_processes(victims);
+      return {processes.begin() + previous_count, processes.end()};
+    }
+    default:
+      faults_->reclaim_processes(victims);
+      return victims;
+  }
+}
+
 void RandomFaults::start_process() {
   ProcessSpec spec{.worker_count = random_->draw_integer(1U, mix_.maximum_worker_count),
                    .clock_rate = 1 + mix_.maximum_clock_drift * (2 * random_->draw_fraction() - 1)};

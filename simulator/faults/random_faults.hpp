@@ -21,6 +21,10 @@ class RandomFaults {
   /// Runs the cluster for `duration` or until the run ends.
   void inject_faults(Duration duration);
 
+  /// Like inject_faults(), but with bursts of notices, silences and joins, each of which tends to hit the
+  /// victims of the previous one, or all other processes. A pause between the bursts lets the run recover.
+  void inject_overlapping_faults(Duration duration);
+
   /// Starts a process, sometimes at the address of one that has ended.
   void start_process();
 
@@ -28,6 +32,8 @@ class RandomFaults {
   using Action = void (RandomFaults::*)(const ProcessList&);
 
   ProcessList draw_victims();
+  ProcessList draw_related_victims(const ProcessList& previous_victims);
+  ProcessList inject_overlapping_fault(const ProcessList& victims);
   Duration draw_fault_duration();
   CutOptions draw_cut_options();
   void on_packet(const Packet& packet);
