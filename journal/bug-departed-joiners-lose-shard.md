@@ -9,10 +9,12 @@ replicas, and the job restarted after 30 s.
 
 **Fix (R57).** A new shard without an established member or a voter among its replicas is *pending*. Its primary reports that it has the view, and serves only
 after the next one. A pending shard that loses all replicas is empty for certain, so it starts again on a voter and retires as usual.
+A joiner with a notice also waits for a pending admission until 95% of the notice, instead of for 1 s. Otherwise it uses up a tolerated crash: with pending shards alone, 3 of 8,000
+simulated seeds lost a shard to a departed joiner and one crash.
 
-**Rejected.** A longer wait of the joiner: its notice can still end first, and it can crash. An established replica in every new shard: in a burst, a few
+**Rejected.** The longer wait alone: the notice can still end first, and a joiner can crash. An established replica in every new shard: in a burst, a few
 nodes would commit the steals of hundreds. Deleting the shard: an outbox, a running snapshot or the start of a phase may name it.
 
-**Cost.** One more view before the first task, for joiners that outnumber the established members seven to one, and for all joiners with `--replicas 1`.
+**Cost.** One more view before the first task, for joiners that outnumber the established members seven to one, and for all joiners with `--replicas 1`. A joiner whose contacts are silent takes 9.5 s to exit.
 
-**Test.** `LastCopy.R57JoinersThatExitBeforeTheirAdmissionLoseNoShard`.
+**Tests.** `LastCopy.R57JoinersThatExitBeforeTheirAdmissionLoseNoShard` and `LastCopy.JoinersWithANoticeWaitForTheirAdmissionAndLeaveInOrder`.

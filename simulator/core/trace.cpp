@@ -25,7 +25,7 @@ std::string describe_shard(const ShardConfig& shard) {
   for (const ProcessNonce holder : shard.frozen_holders) {
     text += fmt::format(" frozen:p{}", to_number(holder) - 1);
   }
-  return text + "]";
+  return text + (shard.is_pending ? " pending]" : "]");
 }
 
 }  // namespace

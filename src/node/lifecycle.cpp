@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t rejoin_contact_count = 16;
 
-/// How long a process that is told to leave still waits for its admission, so that it can leave in order.
+/// How long a process that is told to leave still waits for an admission that no member seems to be deciding.
 constexpr Duration admission_timeout = std::chrono::seconds(1);
 
 /// Each return of a straggler slows the job for about two leases, so it stays away much longer than that.
@@ -170,8 +170,11 @@ Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
   }
   const Time now = get_time();
   const Time download_time = poll_join_values(joiner);
-  const Duration leave_timeout =
-      is_frozen_holder_ ? options_.leave_timeout : std::min(admission_timeout, options_.leave_timeout);
+  // A process that exits before a pending admission is a crashed member for the run.
+  const Duration waiting_time = joiner.awaits_decision()
+                                    ? options_.leave_timeout * 19 / 20
+                                    : std::min(admission_timeout, options_.leave_timeout);
+  const Duration leave_timeout = is_frozen_holder_ ? options_.leave_timeout : waiting_time;
   const Time leave_deadline = leave_start_time_ == never ? never : leave_start_time_ + leave_timeout;
   if (const std::optional<std::string>& refusal = joiner.get_refusal()) {
     finish_run(ExitReason::join_refused, *refusal);

@@ -41,16 +41,21 @@ class LastCopy : public Scenario {
     EXPECT_TRUE(get_view().has_final_snapshot());
   }
 
-  /// Starts processes that get their notice and exit while `stalled_voters` delay their admission.
-  void start_departing_joiners(std::size_t count, const ProcessList& stalled_voters) {
+  /// Starts processes whose admission `stalled_voters` delay for another 1.4 s.
+  ProcessList start_delayed_joiners(std::size_t count, const ProcessList& stalled_voters) {
     get_faults().pause_processes(stalled_voters, 1500ms);
     ProcessList joiners;
     while (joiners.size() < count) {
       joiners.push_back(&get_cluster().start_process());
     }
     get_cluster().run_for(100ms);
-    get_faults().announce_leaves(joiners);
-    expect_exits(joiners, ExitReason::left);
+    return joiners;
+  }
+
+  /// Returns once a joiner that has ended before its admission is a member.
+  void start_departing_joiners(std::size_t count, const ProcessList& stalled_voters) {
+    const ProcessList joiners = start_delayed_joiners(count, stalled_voters);
+    get_faults().crash_processes(joiners, CloseMode::silent);
     wait_until([&] { return get_view().find_process(joiners.front()->get_nonce()) != nullptr; });
   }
 
@@ -256,6 +261,15 @@ TEST_P(LastCopy, R30ExitsOfAVoterMajorityReachNodesWithoutAConnectionToIt) {
     get_faults().crash_processes(voters, CloseMode::reset);
     expect_exits(ProcessList(get_cluster().get_live_processes()), ExitReason::quorum_lost);
   }
+}
+
+TEST_P(LastCopy, JoinersWithANoticeWaitForTheirAdmissionAndLeaveInOrder) {
+  start_run_with_clients(2, 5s);
+  const ProcessList joiners = start_delayed_joiners(20, {&get_coordinator()});
+  get_faults().reclaim_processes(joiners);
+  expect_exits(joiners, ExitReason::left);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(get_view().crash_count, 0);
 }
 
 TEST_P(LastCopy, R57JoinersThatExitBeforeTheirAdmissionLoseNoShard) {
