@@ -46,7 +46,7 @@ struct BoundEcho {
     }
   }
 
-  /// No task commits during the measurement, so the cached bound would be the next worse value.
+  /// No task commits during the measurement, so the cached bound would not improve.
   [[nodiscard]] std::int64_t get_cached_value(Context& context) const {
     return bound.get_cached_record(context).value.value_or(0);
   }

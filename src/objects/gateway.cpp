@@ -58,20 +58,22 @@ std::shared_ptr<WorkerBound> ObjectGateway::watch_bound(std::uint64_t generation
   return bound;
 }
 
-Bytes ObjectGateway::get_record(std::uint64_t generation, const ObjectAddress& address) const {
+Bytes ObjectGateway::get_record(std::uint64_t generation, const ObjectAddress& address,
+                                const WorkerBound& worker) const {
   const std::scoped_lock lock(mutex_);
   if (generation != generation_) {
     throw_object_error(CallStatus::cancelled);
   }
-  return bounds_.at(remove_home(address)).get_state().record;
+  return combine_records(worker.type, bounds_.at(remove_home(address)).get_state().record, worker.own_record);
 }
 
 void ObjectGateway::add_own_record(std::uint64_t generation, const ObjectAddress& address,
                                    WorkerBound& worker, BytesView record) {
   const std::scoped_lock lock(mutex_);
-  if (generation == generation_) {
-    bounds_.at(remove_home(address)).add_own_record(worker, record);
+  if (generation != generation_) {
+    throw_object_error(CallStatus::cancelled);
   }
+  bounds_.at(remove_home(address)).add_own_record(worker, record);
 }
 
 CallPointer ObjectGateway::propose_record(std::uint64_t generation, const BoundUpdate& proposal) {

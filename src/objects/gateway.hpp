@@ -42,8 +42,11 @@ class ObjectGateway {
   [[nodiscard]] Session get_session(std::uint64_t phase_index) const;
   void submit_call(std::uint64_t generation, const CallPointer& call);
   std::shared_ptr<WorkerBound> watch_bound(std::uint64_t generation, const BoundUpdate& empty_record);
-  [[nodiscard]] Bytes get_record(std::uint64_t generation, const ObjectAddress& address) const;
-  /// Lets `worker` prune by `record`, which its running task has found.
+  /// Returns the best record that the node or `worker` knows.
+  [[nodiscard]] Bytes get_record(std::uint64_t generation, const ObjectAddress& address,
+                                 const WorkerBound& worker) const;
+  /// Lets `worker` prune by `record`, which its running task has found. Throws in an earlier generation,
+  /// whose bounds no longer improve, so that the task ends.
   void add_own_record(std::uint64_t generation, const ObjectAddress& address, WorkerBound& worker,
                       BytesView record);
   /// Returns the call that it has started, or null if the proposal improves nothing.

@@ -43,8 +43,8 @@ void NodeBound::update_cell(WorkerBound& worker, std::uint64_t shared_bits) cons
   std::uint64_t bits = shared_bits;
   if (!worker.own_record.empty()) {
     const std::uint64_t own_bits = get_value_key(state_.type, worker.own_record);
-    if (get_value_key(state_.type, combine_records(state_.type, worker.own_record, state_.record)) ==
-        own_bits) {
+    if (get_value_key(state_.type, combine_records(state_.type, worker.own_record,
+                                                   state_.get_committed_record())) == own_bits) {
       bits = own_bits;
     } else {
       worker.own_record.clear();

@@ -12,7 +12,7 @@ struct alignas(64) WorkerBound {
   BoundCell cell = 0;
   TypeId type = 0;
   /// The worker's own provisional record, or empty. Its later tasks commit only with or after the task that
-  /// found it, so they may prune ties with it (R27).
+  /// found it, so they may prune by it (R27).
   Bytes own_record;
 };
 

@@ -9,11 +9,11 @@
 namespace lifeline::detail {
 namespace {
 
-/// Returns the result of a read-only operation on `record`, padded with zeros.
-std::uint64_t compute_bound_bits(TypeId type, Opcode opcode, BytesView record) {
+/// Returns the value of `record`, padded with zeros.
+std::uint64_t compute_bound_bits(TypeId type, BytesView record) {
   Bytes unused_state;
   Bytes value;
-  if (const OperationFunction get_bound = find_operation(type, opcode)) {
+  if (const OperationFunction get_bound = find_operation(type, Opcode::get_bound)) {
     const UserCodeScope scope;
     get_bound(record.empty() ? nullptr : &record, {}, unused_state, value);
   }
@@ -21,17 +21,17 @@ std::uint64_t compute_bound_bits(TypeId type, Opcode opcode, BytesView record) {
   return decode<std::uint64_t>(value);
 }
 
-BytesView get_committed_record(const BoundUpdate& update) {
-  return update.mark ? update.mark->committed_record : update.record;
-}
-
 }  // namespace
+
+BytesView BoundUpdate::get_committed_record() const {
+  return mark ? mark->committed_record : record;
+}
 
 bool BoundUpdate::merge(const BoundUpdate& other) {
   Bytes best_record = combine_records(type, record, other.record);
   std::optional<ProvisionalMark> best_mark;
   if (mark || other.mark) {
-    Bytes committed_record = combine_records(type, get_committed_record(*this), get_committed_record(other));
+    Bytes committed_record = combine_records(type, get_committed_record(), other.get_committed_record());
     const std::uint64_t best_key = get_value_key(type, best_record);
     // Of two proposers of one value, every node keeps the same, so that the announcements end.
     for (const BoundUpdate* update : {&std::as_const(*this), &other}) {
@@ -62,7 +62,7 @@ bool BoundUpdate::discard_provisional_record(const ProposerPredicate& is_rolled_
 }
 
 std::uint64_t BoundUpdate::get_bound_bits() const {
-  return compute_bound_bits(type, mark ? Opcode::get_provisional_bound : Opcode::get_bound, record);
+  return compute_bound_bits(type, get_committed_record());
 }
 
 bool is_record_type(TypeId type) {
@@ -77,7 +77,7 @@ Bytes combine_records(TypeId type, BytesView record, BytesView other) {
 }
 
 std::uint64_t get_value_key(TypeId type, BytesView state) {
-  return is_record_type(type) ? compute_bound_bits(type, Opcode::get_bound, state) : hash_bytes(state);
+  return is_record_type(type) ? compute_bound_bits(type, state) : hash_bytes(state);
 }
 
 void append_deferred_operation(Bytes& batch, const Operation& operation) {

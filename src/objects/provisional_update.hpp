@@ -61,7 +61,10 @@ struct BoundUpdate {
   /// whether it has.
   bool discard_provisional_record(const ProposerPredicate& is_rolled_back);
 
-  /// Returns the contents of a BoundCell. Ties with a provisional value must not be pruned (R27).
+  /// Returns the best record that is not provisional, which may be empty.
+  [[nodiscard]] BytesView get_committed_record() const;
+
+  /// Returns the contents of a BoundCell. Only its proposer may prune by a provisional value (R27).
   [[nodiscard]] std::uint64_t get_bound_bits() const;
 };
 

@@ -162,7 +162,11 @@ const BoundCell* WorkerAccess::load_bound(ObjectAddress address, TypeId type,
 }
 
 Bytes WorkerAccess::get_cached_record(ObjectAddress address) {
-  return gateway_->get_record(generation_, address);
+  return gateway_->get_record(generation_, address, *bounds_.at(remove_home(address)));
+}
+
+void WorkerAccess::add_own_record(ObjectAddress address, BytesView record) {
+  gateway_->add_own_record(generation_, address, *bounds_.at(remove_home(address)), record);
 }
 
 void WorkerAccess::propose_record(ObjectAddress address, TypeId type, BytesView record) {
@@ -172,8 +176,10 @@ void WorkerAccess::propose_record(ObjectAddress address, TypeId type, BytesView 
   }
   const BoundUpdate proposal{.address = address, .type = type, .record = Bytes(record), .mark = mark};
   const CallPointer call = gateway_->propose_record(generation_, proposal);
+  if (proposal.mark || !call) {
+    add_own_record(address, record);
+  }
   if (proposal.mark) {
-    gateway_->add_own_record(generation_, address, *bounds_.at(remove_home(address)), record);
     confirmations_.add_update(address, type, record, false);
     gateway_->request_checkpoint();
   }

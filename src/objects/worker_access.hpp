@@ -53,6 +53,9 @@ class WorkerAccess : public ObjectAccess {
 
   [[nodiscard]] ObjectGateway& get_gateway() const { return *gateway_; }
 
+  /// Improves the bound of this worker alone. Requires an earlier load_bound().
+  void add_own_record(ObjectAddress address, BytesView record);
+
   /// Returns the previous scope. The worker must have no deferred updates.
   CacheScope exchange_cache_scope(CacheScope scope);
 

@@ -25,10 +25,14 @@ std::vector<int> list_handled_signals() {
   return signals;
 }
 
+/// One request can arrive as several signals: `timeout` signals its child, and then its process group.
+constexpr Duration min_interrupt_interval = std::chrono::milliseconds(250);
+
 std::atomic<int> notification_descriptor = -1;
 std::atomic<bool> has_leave_signal = false;
 std::atomic<unsigned> interrupt_count = 0;
 std::atomic<Time> notice_time = never;
+std::atomic<Time> first_interrupt_time = never;
 std::array<std::optional<struct sigaction>, NSIG> original_actions;
 
 thread_local sigset_t mask_before_fork;
@@ -56,10 +60,12 @@ void on_signal(int signal_number) {
   if (Time no_time = never; signal_number != SIGCHLD) {
     notice_time.compare_exchange_strong(no_time, get_monotonic_time());
   }
-  if (signal_number == SIGINT) {
-    ++interrupt_count;
-  } else if (unsigned no_count = 0; signal_number == SIGHUP) {
-    interrupt_count.compare_exchange_strong(no_count, 1);
+  if (signal_number == SIGINT || signal_number == SIGHUP) {
+    const Time now = get_monotonic_time();
+    if (Time first_time = never; first_interrupt_time.compare_exchange_strong(first_time, now) ||
+                                 (signal_number == SIGINT && now >= first_time + min_interrupt_interval)) {
+      ++interrupt_count;
+    }
   } else if (signal_number != SIGCHLD) {
     has_leave_signal = true;
   }

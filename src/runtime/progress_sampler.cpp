@@ -22,8 +22,8 @@ constexpr Duration request_timeout = 60s;
 constexpr double min_population_size = 48;
 constexpr double max_population_size = 16384;
 
-/// Lets copies of tasks read bounds and constants. Their proposals and deferred updates are discarded, and
-/// any other operation ends the sample.
+/// Lets copies of tasks read bounds and constants. Their proposals are private, their deferred updates are
+/// discarded, and any other operation ends the sample.
 class ReadOnlyAccess final : public WorkerAccess {
  public:
   using WorkerAccess::WorkerAccess;
@@ -35,7 +35,9 @@ class ReadOnlyAccess final : public WorkerAccess {
     WorkerAccess::start_call(call, is_set_up);
   }
 
-  void propose_record(ObjectAddress /*address*/, TypeId /*type*/, BytesView /*record*/) override {}
+  void propose_record(ObjectAddress address, TypeId /*type*/, BytesView record) override {
+    add_own_record(address, record);
+  }
 };
 
 Duration scale_duration(Duration duration, double factor) {

@@ -55,6 +55,7 @@ void TaskService::on_view() {
   }
   own_term_ = own_term;
   speculation_.on_view();
+  clear_caches_after_rollback(view);
   own_shard_ = view.has_ended() ? ShardId::none : own_shard;
   if (active_ != nullptr && phase_index_ != view.phase.index) {
     begin_worker_phase(phase_values_.find_phase());
@@ -64,6 +65,23 @@ void TaskService::on_view() {
     has_transfer_in_phase_ = false;
     dropped_proposals_.clear();
   }
+}
+
+// R36: a task that prunes by an entry can commit, although the task that stored the entry is rolled back.
+// That one must then repeat all of its work, on whichever node it runs.
+void TaskService::clear_caches_after_rollback(const View& view) {
+  std::vector<std::pair<ShardId, Epoch>> terms;
+  for (const Member& member : view.members) {
+    if (member.task_shard != ShardId::none) {
+      terms.emplace_back(member.task_shard, view.get_shard(member.task_shard).term);
+    }
+  }
+  std::ranges::sort(terms);
+  const bool has_skipped_view = view.epoch > std::exchange(epoch_, view.epoch) + 1;
+  if (is_phase_begun_ && (has_skipped_view || !std::ranges::includes(terms, worker_terms_))) {
+    workers_.clear_caches();
+  }
+  worker_terms_ = std::move(terms);
 }
 
 void TaskService::activate_shard(Primary& primary) {
@@ -249,7 +267,7 @@ void TaskService::submit_stopping_checkpoint(std::vector<Transfer> transfers) {
   submit_checkpoint(std::move(transfers), Urgency::immediate);
 }
 
-// R27: until a provisional record is confirmed, other workers cannot prune its ties.
+// R27: until a provisional record is confirmed, other workers cannot prune by it.
 bool TaskService::is_confirmation_due() {
   return objects_.get_gateway().has_checkpoint_request() && context_.is_due(confirmation_time_);
 }

@@ -122,6 +122,7 @@ class TaskService {
   bool append_checkpoint(QueuedCheckpoint& pending);
   void activate_shard(Primary& primary);
   void deactivate_shard();
+  void clear_caches_after_rollback(const View& view);
   [[nodiscard]] bool must_add_root_chunk(const Primary& primary) const;
   void start_phase();
   void begin_worker_phase(const std::optional<Phase>& phase);
@@ -146,6 +147,9 @@ class TaskService {
   Speculation speculation_;
   ShardId own_shard_ = ShardId::none;
   Epoch own_term_ = 0;
+  Epoch epoch_ = 0;
+  std::vector<std::pair<ShardId, Epoch>>
+      worker_terms_;           ///< Those of all members' task shards at `epoch_`, sorted.
   Primary* active_ = nullptr;  ///< The primary of `own_shard_`, once it serves on this node.
   std::deque<QueuedCheckpoint> pending_checkpoints_;  ///< In the order of their collection.
   /// R11: the workers' bounds outlive a rollback, so the next checkpoint takes the proposals of dropped ones.

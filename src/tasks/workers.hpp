@@ -103,6 +103,9 @@ class Workers {
   /// Sets the phase of the chunks that follow. Called after reset(), or while the workers are idle.
   virtual void begin_phase(const Phase& phase) = 0;
 
+  /// Hides all entries of the node's caches from the chunks that workers take from now on.
+  virtual void clear_caches() {}
+
   /// Makes chunks available that the shard already contains.
   virtual void add_chunks(std::vector<Chunk> chunks) = 0;
 

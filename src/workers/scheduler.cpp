@@ -73,9 +73,17 @@ void Scheduler::reset(std::uint64_t chunk_origin) {
   invalidate_bags();
 }
 
-void Scheduler::begin_phase(const Phase& phase) {
+void Scheduler::begin_execution(const Phase& phase) {
   phase_ = std::make_shared<const Phase>(
       Phase{.index = phase.index, .input = phase.input, .execution_number = phase_->execution_number + 1});
+}
+
+void Scheduler::clear_caches() {
+  begin_execution(*phase_);
+}
+
+void Scheduler::begin_phase(const Phase& phase) {
+  begin_execution(phase);
   has_begun_phase_ = true;
   requests_.get_share_throttle().reset();
 }

@@ -69,6 +69,7 @@ class Scheduler {
   // Workers describes these.
   void reset(std::uint64_t chunk_origin);
   void begin_phase(const Phase& phase);
+  void clear_caches();
   void request_publication();
   void request_chunks(std::uint32_t thief_worker_count) { thief_worker_count_ = thief_worker_count; }
   Progress collect_progress();
@@ -129,6 +130,7 @@ class Scheduler {
   void update_demand();
   void update_backlog();
   void make_idle(std::uint32_t thread_index);
+  void begin_execution(const Phase& phase);
   void invalidate_bags();
   void clear_publication_request(std::uint32_t thread_index);
 

@@ -32,6 +32,10 @@ void WorkerPool::begin_phase(const Phase& phase) {
   scheduler_->lock()->begin_phase(phase);
 }
 
+void WorkerPool::clear_caches() {
+  scheduler_->lock()->clear_caches();
+}
+
 void WorkerPool::add_chunks(std::vector<Chunk> chunks) {
   scheduler_->begin_transaction()->get_chunk_pool().add_chunks(std::move(chunks));
 }

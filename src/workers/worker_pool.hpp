@@ -57,6 +57,7 @@ class WorkerPool final : public Workers {
 
   void reset(std::uint64_t chunk_origin) override;
   void begin_phase(const Phase& phase) override;
+  void clear_caches() override;
   void add_chunks(std::vector<Chunk> chunks) override;
   void request_publication() override;
   void request_chunks(std::uint32_t thief_worker_count) override;

@@ -3,8 +3,14 @@
 //
 // With --control, the first execution of the root blocks until a test has rolled it back, and inserts a
 // second key only while the repeated root is running.
+//
+// With --siblings too, the root has two children. One blocks until its node is killed, and the other stores a
+// key on another node. The repetition of the first counts only if it does not find that key.
+#include <unistd.h>
+
 #include <chrono>
 #include <cstdint>
+#include <cstdlib>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -24,6 +30,8 @@ struct CacheSearch {
   std::uint64_t round_count = 3;
   std::uint64_t sleep_us = 0;
   std::string control_directory;
+  bool has_siblings = false;
+  bool has_proposals = false;
   lifeline::Cache<Task, int> depths{"depths"};
   lifeline::Cache<std::string, std::string> names{"names"};
   Table table{"table"};
@@ -42,11 +50,16 @@ struct CacheSearch {
     arguments.add("--round-count", "Number of rounds", round_count, 1);
     arguments.add("--sleep-us", "Duration of a task", sleep_us);
     arguments.add("--control", "The directory of the files that control the root task", control_directory);
+    arguments.add_flag("--siblings", "Runs two controlled tasks in place of the tree", has_siblings);
+    arguments.add_flag("--propose", "Each task aborts unless it sees its own proposal", has_proposals);
   }
 
   [[nodiscard]] static Task make_root() { return 1; }
 
   void execute(const Task& task, Context& context) const {
+    if (has_siblings) {
+      return execute_sibling(task, context);
+    }
     if (!visit_key(task, context)) {
       return;
     }
@@ -63,6 +76,13 @@ struct CacheSearch {
         return;
       }
     }
+    if (has_proposals) {
+      const lifeline::GlobalRef<lifeline::MinimumRecord<int>> record("record", task);
+      record.propose(context, 1);
+      if (!record.get_cached_record(context).value) {
+        std::abort();
+      }
+    }
     std::this_thread::sleep_for(std::chrono::microseconds(sleep_us));
     // The progress sampler cannot call an object, so only the last tasks do.
     const std::uint64_t index = context.get_round().index;
@@ -72,6 +92,18 @@ struct CacheSearch {
       if (child <= task_count) {
         context.spawn(child);
       }
+    }
+  }
+
+  void execute_sibling(Task task, Context& context) const {
+    if (task == 1) {
+      context.spawn(2);
+      context.spawn(3);
+    } else if (create_control_file("first")) {
+      create_control_file("pid-" + std::to_string(::getpid()));
+      wait_for_control_file("never");
+    } else if (visit_key(late_key, context)) {
+      context.add({{1}, {0}});
     }
   }
 

@@ -71,6 +71,9 @@ struct RepeatedSearch {
   [[nodiscard]] static Task make_root() { return 1; }
 
   void execute(const Task& task, Context& context) const {
+    if (pattern == "gap" && task > 1) {
+      return search_with_gap(task, context);
+    }
     if (task == heuristic_task) {
       // Unlike a leaf, this task does not find its solution again once any incumbent exists.
       if (record.get_cached_bound(context) >= no_bound || !has_control_file("proposed")) {
@@ -96,6 +99,34 @@ struct RepeatedSearch {
     if (pattern == "heuristic" && task == 1) {
       context.spawn(heuristic_task);
     }
+  }
+
+  /// Task 2 has the solutions 90 and 99, and task 3 has 82. Any order of them ends within the gap of 82.
+  void search_with_gap(Task task, Context& context) const {
+    const auto visit_cost = [&](int cost) {
+      constexpr int gap = 10;
+      if (cost < std::min(record.get_cached_bound(context), no_bound) - gap) {
+        record.propose(context, cost);
+        context.add({std::pair(cost, task)});
+      }
+    };
+    if (task == 3) {
+      wait_while(
+          [&] { return record.get_cached_record(context).value != 90 && !has_control_file("repeated"); });
+      visit_cost(82);
+    } else if (std::filesystem::create_directory(control_directory + "/proposed")) {
+      visit_cost(90);
+      block_as_proposer();
+    } else {
+      std::filesystem::create_directory(control_directory + "/repeated");
+      visit_cost(99);
+      visit_cost(90);
+    }
+  }
+
+  void block_as_proposer() const {
+    std::ofstream(control_directory + "/proposer") << ::getpid() << '\n';
+    wait_while([this] { return has_control_file("proposer"); });
   }
 
   [[nodiscard]] bool is_pruned(Task task, Context& context) const {
@@ -154,8 +185,7 @@ struct RepeatedSearch {
     context.emit(cost);
     if (leaf == optimal_leaf && !control_directory.empty() &&
         std::filesystem::create_directory(control_directory + "/proposed")) {
-      std::ofstream(control_directory + "/proposer") << ::getpid() << '\n';
-      wait_while([this] { return has_control_file("proposer"); });
+      block_as_proposer();
     }
   }
 

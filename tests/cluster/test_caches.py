@@ -41,12 +41,33 @@ def test_count_is_exact_through_a_crash_and_a_leave(cluster):
     cluster.assert_finished(make_result(4000))
 
 
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_repeated_task_sees_no_earlier_entry_of_its_new_node(cluster, signal_number):
+    cluster.program = PROGRAM
+    arguments = ["--siblings", "--control", cluster.directory, "--round-count", 1]
+    cluster.wait_for_stable_members(cluster.start_nodes(3, *arguments, worker_count=0))
+    cluster.start_nodes(2, "--leave-timeout-ms", 4000, worker_count=1)
+    (path,) = wait_until(lambda: list(cluster.directory.glob("pid-*")), "the blocked task")
+    cluster.wait_for_status(lambda status: status["task_count"] == 2, "the commit of its sibling")
+    cluster.wait_for_stable_members(cluster.nodes)
+    cluster.signal_nodes([cluster.get_node({"pid": int(path.name.removeprefix("pid-"))})], signal_number)
+    assert cluster.wait_for_result()["result"] == make_result(2, 1)
+
+
 def test_progress_sampler_has_a_private_cache(cluster):
     cluster.program = PROGRAM
     cluster.start_node("--task-count", 20000, "--round-count", 1, "--sleep-us", 200)
     cluster.wait_for_status(lambda status: status["task_count"] > 0, "the first tasks")
     cluster.run_tool("status", "--watch", "--json", "--interval-s", 0.1).assert_exit_code(0)
     cluster.assert_finished(make_result(20000, 1))
+
+
+def test_sampled_task_sees_its_own_proposal(cluster):
+    cluster.program = PROGRAM
+    cluster.start_node("--propose", "--task-count", 3000, "--round-count", 1, "--sleep-us", 2000)
+    cluster.wait_for_status(lambda status: status["task_count"] > 0, "the first tasks")
+    cluster.run_tool("status", "--watch", "--json", "--interval-s", 0.1).assert_exit_code(0)
+    cluster.assert_finished(make_result(3000, 1))
 
 
 @pytest.mark.parametrize("scope", [[], ["--roll-back", "task"], ["--roll-back", "round"]])

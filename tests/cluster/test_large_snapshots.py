@@ -11,6 +11,8 @@ from state_search import StateSearch
 
 MEGABYTE = 10**6
 
+MIN_INTERRUPT_INTERVAL_S = 0.25  # An earlier SIGINT counts as a duplicate of the first.
+
 
 @pytest.fixture(name="state")
 def create_state_search(cluster):
@@ -138,10 +140,23 @@ def test_second_interrupt_stops_a_launcher_and_says_what_is_saved(cluster, state
     state.full_disk_path.touch()
     launcher.send_signal(signal.SIGINT)
     wait_for_message(launcher, "cannot suspend the job")
+    time.sleep(MIN_INTERRUPT_INTERVAL_S)
     launcher.send_signal(signal.SIGINT)
     launcher.assert_exit_code(75)
     assert launcher.read_stderr().count("cannot suspend the job") == 1
     assert read_saved_task_count(launcher) >= saved_task_count
+
+
+def test_interrupt_that_arrives_twice_saves_a_snapshot(cluster, state):
+    """`timeout -s INT` signals its child, and then its process group."""
+    state.set_limits(bytes_per_second=8 * MEGABYTE)
+    node = cluster.start_node(*state.get_arguments(), worker_count=1)
+    state.wait_until_working()
+    node.send_signal(signal.SIGINT)
+    time.sleep(0.02)  # Signals that are pending together merge.
+    node.send_signal(signal.SIGINT)
+    node.assert_exit_code(75)
+    assert read_saved_task_count(node) > 0
 
 
 def test_hangups_suspend_a_launcher_with_a_snapshot(cluster, state):

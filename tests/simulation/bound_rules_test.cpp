@@ -47,6 +47,10 @@ class BoundRules : public Scenario {
     return optimization.bound.get_cached_bound(observer->get_objects());
   }
 
+  std::optional<std::int64_t> get_observed_record(const ModelOptimization& optimization) {
+    return optimization.bound.get_cached_record(observer->get_objects()).value;
+  }
+
   /// The observer reads a register while the proposer's update of it cannot commit.
   void read_provisional_register(Duration duration) {
     const auto run_call = [this](Process& process, const CallPointer& call) {
@@ -76,21 +80,22 @@ TEST_P(BoundRules, R11DroppedCheckpointLeavesNoBoundWithoutAWitness) {
   // Another worker of the node, which would repeat the task.
   ModelObjects worker(proposer->get_objects().get_gateway());
   worker.get_access().begin_phase({.index = get_view().phase.index});
-  EXPECT_EQ(exact.bound.get_cached_bound(worker), best_value - 1);
+  EXPECT_EQ(exact.bound.get_cached_record(worker).value, best_value);
+  EXPECT_LT(exact.bound.get_cached_bound(worker), best_value - 1);
   get_faults().announce_leaves({proposer});
   wait_for_branch("provisional_record_discarded");
-  wait_until([&] { return exact.bound.get_cached_bound(worker) < best_value - 1; }, 100ms);
+  wait_until([&] { return exact.bound.get_cached_record(worker).value < best_value - 1; }, 100ms);
   crash_proposer();
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(BoundRules, R27TiesSurviveUntilTheProposerCommits) {
+TEST_P(BoundRules, R27OthersPruneByAValueOnlyOnceItsProposerCommits) {
   block_checkpoints(300ms);
   proposer->get_objects().visit_solution(exact, best_value);
   EXPECT_EQ(exact.bound.get_cached_bound(proposer->get_objects()), best_value);
-  wait_until([&] { return get_observed_bound(exact) == best_value - 1; }, 20ms);
+  wait_until([&] { return get_observed_record(exact) == best_value; }, 20ms);
   get_cluster().run_for(250ms);
-  EXPECT_EQ(get_observed_bound(exact), best_value - 1);
+  EXPECT_LT(get_observed_bound(exact), best_value - 1);
   // Well before the next periodic checkpoint or flush.
   wait_until([&] { return get_observed_bound(exact) == best_value; }, 100ms);
   EXPECT_EQ(finish_run(), RunStatus::finished);
@@ -107,9 +112,9 @@ TEST_P(BoundRules, R27ProposalIsConfirmedWithoutAPeriodicCheckpoint) {
 TEST_P(BoundRules, R28BoundOfARolledBackTaskIsDiscarded) {
   block_checkpoints(1s);
   proposer->get_objects().visit_solution(tolerant, best_value);
-  wait_until([&] { return get_observed_bound(tolerant) == best_value - 1; }, 20ms);
-  EXPECT_FALSE(observer->get_objects().visit_solution(tolerant, best_value));
+  wait_until([&] { return get_observed_record(tolerant) == best_value; }, 20ms);
   crash_proposer();
+  EXPECT_LT(get_observed_record(tolerant), best_value - 1);
   EXPECT_LT(get_observed_bound(tolerant), best_value - 1);
   // The home still announces the record, and a joiner gets it from there.
   observer = &get_cluster().start_process();
@@ -117,6 +122,15 @@ TEST_P(BoundRules, R28BoundOfARolledBackTaskIsDiscarded) {
   get_cluster().run_for(100ms);
   EXPECT_TRUE(observer->get_objects().visit_solution(tolerant, best_value));
   EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(BoundRules, R28CachedRecordStaysAsGoodAsTheBoundOfItsWorker) {
+  block_checkpoints(1s);
+  proposer->get_objects().visit_solution(exact, best_value + 8);
+  wait_until([&] { return get_observed_record(exact) == best_value + 8; }, 20ms);
+  const std::int64_t earlier_bound = get_observed_bound(exact);
+  crash_proposer();
+  EXPECT_GE(get_observed_record(exact).value_or(INT64_MIN), earlier_bound);
 }
 
 TEST_P(BoundRules, R28ReadOfAValueThatCommitsLaterIsAccepted) {

@@ -52,8 +52,9 @@ class SpeculationRules : public Scenario {
 
   Epoch get_term(const Process& process) { return get_config(get_task_shard(process)).term; }
 
-  std::int64_t get_observed_bound() {
-    return tolerant.bound.get_cached_bound(get_coordinator().get_objects());
+  /// Unlike the cached bound, this includes a provisional value.
+  std::int64_t get_observed_value() {
+    return tolerant.bound.get_cached_record(get_coordinator().get_objects()).value.value_or(INT64_MIN);
   }
 
   void expect_exact_end() {
@@ -132,18 +133,18 @@ TEST_P(SpeculationRules, R38ProvisionalBoundSpreadsOnlyAfterTheDelivery) {
   request_work(*thief, *victim);
   ASSERT_TRUE(thief->get_objects().visit_solution(tolerant, best_value));
   get_cluster().run_for(400ms);
-  EXPECT_LT(get_observed_bound(), best_value - 1);
-  wait_until([&] { return get_observed_bound() >= best_value - 1; }, 500ms);
+  EXPECT_LT(get_observed_value(), best_value - 1);
+  wait_until([&] { return get_observed_value() >= best_value - 1; }, 500ms);
   expect_exact_end();
 }
 
 TEST_P(SpeculationRules, R39RollbackDiscardsAnEarlierProvisionalBound) {
   ASSERT_TRUE(thief->get_objects().visit_solution(tolerant, best_value));
-  wait_until([&] { return get_observed_bound() == best_value - 1; }, 50ms);
+  wait_until([&] { return get_observed_value() == best_value; }, 50ms);
   block_commits();
   request_work(*thief, *victim);
   get_faults().crash_processes({victim}, CloseMode::reset);
-  wait_until([&] { return get_observed_bound() < best_value - 1; }, 3s);
+  wait_until([&] { return get_observed_value() < best_value - 1; }, 3s);
   EXPECT_TRUE(get_coordinator().get_objects().visit_solution(tolerant, best_value));
   expect_exact_end();
 }
