@@ -23,6 +23,7 @@ endif()
 if(LIFELINE_BUILD_TESTS)
   enable_testing()
   include(cmake/testing.cmake)
-  lifeline_add_subdirectories(simulator tests/unit/* tests/simulation tests/cluster tests/fuzz benchmarks/*
+  lifeline_add_subdirectories(simulator tests/unit/* tests/simulation tests/cluster
+                              tests/cluster/outages/known_issues tests/fuzz benchmarks/*
                               tools/*)
 endif()

@@ -1,0 +1,106 @@
+"""The documented bounds on the release of work, on the lag of `add`, on joins, leaves and efficiency."""
+
+import re
+import signal
+import sys
+import time
+
+import pytest
+from known_issue import (
+    HAS_TRIGGER,
+    assert_promise,
+    get_single_cpu_prefix,
+    mark_known_issue,
+    poll_condition,
+    select_typed_search,
+    start_script,
+    wait_for_blocked_task,
+)
+
+from processes import BIN_DIRECTORY, REPOSITORY_DIRECTORY
+
+CHAIN_LENGTH = 1_000_000
+MAX_ADD_LAG_S = 10
+
+
+@pytest.mark.parametrize("script", ["long_task_with_key", "long_task_with_proposal"])
+@mark_known_issue("an unpublished key or proposal of the running task prevents the inspection", False)
+def test_work_behind_a_long_task_is_released(cluster, script):
+    start_script(cluster, 1, script, "--count", CHAIN_LENGTH, worker_count=2)
+    wait_for_blocked_task(cluster)
+    has_started = poll_condition((cluster.directory / "queued-task-started").exists, 3)
+    assert_promise(has_started, "no task behind the long task has started after 3 s")
+
+
+@mark_known_issue("only the worker itself publishes its updates of accumulators", False)
+def test_add_before_a_long_task_is_visible_within_10_s(cluster, start_client):
+    start_script(cluster, 3, "long_task_after_add", "--count", CHAIN_LENGTH)
+    wait_for_blocked_task(cluster)
+    time.sleep(MAX_ADD_LAG_S)
+    client = start_client()
+    client.send_request("read", "sum")
+    reply = client.read_reply()
+    assert_promise(reply.get("value") == 1, reply)
+
+
+@mark_known_issue("the interval of the flushes leaves no margin for a silent node", False)
+def test_add_is_visible_within_10_s_while_nodes_are_paused(cluster, start_client):
+    nodes = start_script(cluster, 7, "timed_adds", "--count", 20_000)
+    client = start_client()
+    read_unix_times_ms = []
+    for index in range(8):
+        victims = [nodes[index % len(nodes)]] if HAS_TRIGGER else []
+        for signal_number, duration_s in (signal.SIGSTOP, 3), (signal.SIGCONT, 2):
+            cluster.signal_nodes(victims, signal_number)
+            for _ in range(4 * duration_s):
+                read_unix_times_ms.append(time.time() * 1000)
+                client.send_request("read", "add_times_ms")
+                time.sleep(0.25)
+    replies = sorted((client.read_reply() for _ in read_unix_times_ms), key=lambda reply: reply["id"])
+    # The adds of a task that was rolled back never appear.
+    add_times = replies[-1]["value"].keys()
+    lag_ms = max(
+        read_time - int(add_time)
+        for read_time, reply in zip(read_unix_times_ms, replies)
+        for add_time in add_times - reply.get("value", {}).keys()
+    )
+    assert_promise(lag_ms <= 1000 * MAX_ADD_LAG_S, f"a read lacks an add after {lag_ms:.0f} ms")
+
+
+@mark_known_issue("the joiners wait for the timeout of the founder before one of them restarts the job", True)
+def test_joiners_get_work_within_2_s_after_the_loss_of_the_founder(cluster, search):
+    founders = search.start_job(1, worker_count=2)
+    cluster.signal_nodes(founders if HAS_TRIGGER else [], signal.SIGSTOP)
+    delays_s = [
+        (node.wait_for_event("first_task")["unix_time_ns"] - node.start_unix_time_ns) / 1e9
+        for node in cluster.start_nodes(4)
+    ]
+    assert_promise(max(delays_s) <= 2, f"the first tasks start after {delays_s} s")
+
+
+@mark_known_issue("a silent node contributes nothing until its eviction, and its work is repeated", False)
+def test_efficiency_is_85_percent_with_frequent_pauses(cluster):
+    tool_directory = REPOSITORY_DIRECTORY / "tools/promises"
+    options = ["--bin-directory", BIN_DIRECTORY, "--duration-s", 30, "--random-seed", 3, "--mean-gap-s", 1]
+    options += ["record", "--faults", "pause" if HAS_TRIGGER else "none"]
+    recorder = cluster.run_process(sys.executable, tool_directory / "record_run.py", *options, timeout_s=240)
+    recorder.assert_exit_code(0)
+    output = cluster.run_process(sys.executable, tool_directory / "check_run.py", "record").read_stdout()
+    match = re.search(r"efficiency ([\d.]+)% of all granted time", output)
+    assert match, output
+    assert_promise(float(match[1]) >= 85, match[0])
+
+
+@mark_known_issue("the whole stack of an in-place tree is one chunk, which each checkpoint replicates", False)
+def test_node_with_a_deep_in_place_stack_leaves_within_its_notice(cluster):
+    """A depth of 3 * 10^7 with a notice of 10 s, both divided by 30."""
+    select_typed_search(cluster, "deep_chain")
+    cluster.command_prefix += get_single_cpu_prefix()
+    depth = 1_000_000 if HAS_TRIGGER else 30_000
+    nodes = cluster.start_busy_nodes(3, depth, "--leave-timeout-ms", 333, worker_count=1)
+    for _ in range(3):
+        cluster.wait_for_stable_members(nodes)
+        leaver = nodes.pop(0)
+        cluster.signal_nodes([leaver], signal.SIGTERM)
+        assert_promise(leaver.wait_for_exit() == 0, leaver.read_stderr())
+        nodes += cluster.start_busy_nodes(1, "--leave-timeout-ms", 333, worker_count=1)

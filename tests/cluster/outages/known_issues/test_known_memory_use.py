@@ -1,0 +1,79 @@
+"""The memory of a node is proportional to the state that it holds, and fits its limit."""
+
+from known_issue import (
+    HAS_TRIGGER,
+    TRIGGER_OPTIONS,
+    assert_promise,
+    get_single_cpu_prefix,
+    mark_known_issue,
+    poll_condition,
+    select_typed_search,
+    wait_for_blocked_task,
+)
+
+
+def list_object_shards(status):
+    return [shard for member in status["nodes"] for shard in member["object_shards"]]
+
+
+def get_object_bytes(status):
+    return sum(shard["memory_bytes"] for shard in list_object_shards(status))
+
+
+@mark_known_issue("a bag is split into chunks, and their buffers are reserved, by `size()`", True)
+def test_bag_of_one_long_range_needs_little_memory(cluster):
+    select_typed_search(cluster, "range_count")
+    cluster.command_prefix += get_single_cpu_prefix()
+    node = cluster.start_node(2 * 10**9, *TRIGGER_OPTIONS, worker_count=2)
+
+    def is_above_limit():
+        try:
+            return node.read_peak_memory_mib() > 128
+        except (StopIteration, OSError):  # The node has exited.
+            return False
+
+    poll_condition(lambda: is_above_limit() or not node.is_running(), 120)
+    assert_promise(not is_above_limit(), "a bag of 16 bytes takes over 128 MiB")
+    assert cluster.wait_for_result()["result"] == 2 * 10**9
+
+
+@mark_known_issue("a new chosen home inherits the shard of a departed one, whatever its size", False)
+def test_chosen_home_of_one_integer_stays_within_its_memory_limit(cluster, start_client):
+    limit_mib, state_mib = 64, 72
+    cluster.program = "scripted-search"
+    nodes = cluster.start_nodes(3, "chosen_home", "--count", state_mib, "--replicas", 2, worker_count=1)
+    cluster.wait_for_members(nodes)
+    first_home = cluster.start_node(worker_count=0)
+    cluster.wait_for_members([*nodes, first_home])
+    (cluster.directory / "home").write_text(str(first_home.get_node_id()))
+    (cluster.directory / "start").touch()
+    wait_for_blocked_task(cluster)
+    cluster.wait_for_status(lambda status: get_object_bytes(status) >= state_mib << 20, "the shard's size")
+    cluster.remove_nodes([first_home])
+    cluster.command_prefix = ["prlimit", f"--rss={limit_mib << 20}"]
+    small_node = cluster.start_node(worker_count=0)
+    cluster.command_prefix = []
+    cluster.wait_for_members([*nodes, small_node])
+    home = {"home": small_node.get_node_id()} if HAS_TRIGGER else {}
+    start_client().send_request("create", "small", value=1, **home)
+    is_above_limit = poll_condition(lambda: small_node.read_peak_memory_mib() > limit_mib, 10)
+    assert_promise(not is_above_limit, f"the node takes over {limit_mib} MiB")
+
+
+@mark_known_issue("each half of a split shard keeps all records of set-up steps", False)
+def test_table_of_set_up_code_keeps_its_size_when_shards_split(cluster):
+    """The 64 object shards split from 17 nodes and 2 MiB each on. An entry is documented as 40 bytes."""
+    entry_count = 1_800_000 if HAS_TRIGGER else 4_000_000
+    cluster.program = "scripted-search"
+    arguments = ["table", "--count", entry_count, "--replicas", 1, *TRIGGER_OPTIONS]
+    nodes = cluster.start_nodes(1, *arguments, worker_count=1)
+    (cluster.directory / "start").touch()
+    wait_for_blocked_task(cluster)
+    cluster.wait_for_members(nodes + cluster.start_nodes(16, worker_count=0))
+    cluster.wait_for_status(lambda status: len(list_object_shards(status)) >= 128, "the split of all shards")
+
+    def get_entry_size():
+        return get_object_bytes(cluster.wait_for_members(cluster.nodes)) / entry_count
+
+    has_grown = poll_condition(lambda: get_entry_size() > 120, 3)
+    assert_promise(not has_grown, f"an entry takes {get_entry_size():.0f} bytes")

@@ -1,0 +1,96 @@
+"""A job gives the sequential result, and neither the runtime nor `check` rejects a correct search."""
+
+import json
+import os
+import shutil
+
+import pytest
+from known_issue import (
+    HAS_TRIGGER,
+    assert_promise,
+    mark_known_issue,
+    select_typed_search,
+    start_script,
+    wait_for_blocked_task,
+)
+
+from processes import BIN_DIRECTORY, wait_until
+
+
+def crash_blocked_task(cluster, script):
+    """Return the result document of a job in which one tolerated crash repeats the root task."""
+    start_script(cluster, 5, script)
+    node = wait_for_blocked_task(cluster)
+    cluster.kill_nodes([node] if HAS_TRIGGER else [])
+    (cluster.directory / "release").touch()
+    return cluster.wait_for_result()
+
+
+@mark_known_issue("a table entry outlives the rollback of its task, and prunes the repetition", True)
+def test_visited_mark_in_a_table_gives_no_wrong_result(cluster):
+    document = crash_blocked_task(cluster, "visited_table")
+    assert_promise(document["state"] == "failed" or document["result"] == 1, document)
+
+
+@mark_known_issue("a store of the value that the task has just read does not confirm that value", False)
+def test_strict_pruning_by_a_read_survives_a_crash(cluster):
+    document = crash_blocked_task(cluster, "strict_pruning")
+    assert_promise(document["state"] == "finished", document)
+    assert document["result"] == 1
+
+
+@mark_known_issue("the fingerprint of derived data omits private fields", True)
+def test_node_with_other_private_derived_data_changes_no_result(cluster):
+    select_typed_search(cluster, "private_weight")
+    weight_path = cluster.directory / "weight"
+    weight_path.write_text("1")
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    weight_path.write_text("1000" if HAS_TRIGGER else "1")
+    joiner = cluster.start_node(worker_count=1)
+    wait_until(lambda: not joiner.is_running() or joiner.read_events("first_task"), "a refusal or a task")
+    (cluster.directory / "accelerate").touch()
+    document = cluster.wait_for_result()
+    assert_promise(document["result"] == 2**16, document)
+
+
+@mark_known_issue("the comparison of two batches ignores that the second prunes by a better bound", False)
+def test_rollback_check_accepts_branch_and_bound_with_optional_keys(cluster):
+    select_typed_search(cluster, "keyed_chain")
+    for seed in range(1, 9):
+        problem = [2 if HAS_TRIGGER else 1, seed]
+        process = cluster.run_process(cluster.program, "sequential", "--roll-back", "task", *problem)
+        assert_promise("a repeated task has called" not in process.read_stderr(), process.read_stderr())
+        process.assert_exit_code(0)
+
+
+@mark_known_issue("the witness of the incumbent is limited to the 16 MiB of an object", True)
+def test_knapsack_packs_more_than_4194304_items(cluster):
+    item_count = 4_300_000
+    capacity = 4_200_000 if HAS_TRIGGER else 4_100_000
+    (cluster.directory / "items").write_text(f"{item_count} {capacity}\n" + "2 1\n1 1\n" * (item_count // 2))
+    process = cluster.run_process("lifeline-knapsack", "sequential", "--json", "items", timeout_s=180)
+    assert_promise("too_large" not in process.read_stderr(), process.read_stderr())
+    assert json.loads(process.read_stdout())["result"]["optimum"] == capacity + item_count // 2
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a limit of threads for one process needs an unused user id")
+@mark_known_issue("spare threads exhaust the limit before essential threads have started", False)
+def test_nodes_with_a_thread_limit_report_the_result(cluster):
+    """A node of 4 workers needs about 17 threads, and starts up to 60 more while tasks wait for the table."""
+    task_count = 50_000
+    cluster.directory.chmod(0o777)
+    cluster.program = shutil.copy(BIN_DIRECTORY / "shared-state-search", cluster.directory)
+    token_path = cluster.directory / "token"
+    token_path.write_text(os.urandom(32).hex())
+    token_path.chmod(0o644)
+    for index in range(3):
+        user_id = 1_000_000 + 3 * os.getpid() + index
+        cluster.command_prefix = ["prlimit", f"--nproc={64 if HAS_TRIGGER else 256}", "setpriv"]
+        cluster.command_prefix += [f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups"]
+        arguments = ["--job-dir", f"job-{index}", "--token-file", token_path, "--join-timeout-s", 10]
+        arguments += ["--seed", cluster.nodes[0].get_address()] if index else []
+        arguments += ["--task-count", task_count, "--value-size", 8, "--key-count", task_count]
+        cluster.start_node(*arguments, "--sleep-us", 500, worker_count=4)
+    founder = cluster.nodes[0]
+    assert_promise(founder.wait_for_exit(120) == 0, founder.read_stderr())
+    assert founder.read_stdout().strip() == str(task_count)

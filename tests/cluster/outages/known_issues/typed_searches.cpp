@@ -1,0 +1,244 @@
+// The searches of the known issues that depend on a type: of the result, the search, the bag or the skeleton.
+// The environment variable SEARCH_NAME selects one. All control files are in the working directory.
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <lifeline/lifeline.hpp>
+#include <lifeline/skeletons.hpp>
+#include <map>
+#include <optional>
+#include <string>
+#include <thread>
+#include <utility>
+#include <vector>
+
+namespace {
+
+using namespace std::chrono_literals;
+using Integer = std::uint64_t;
+
+/// Counts the leaves of a binary tree. Merging two results that are not empty takes 300 ms.
+struct SlowCombine {
+  struct Result {
+    Integer leaf_count = 0;
+    std::string padding;
+
+    void combine(const Result& other) {
+      std::this_thread::sleep_for(leaf_count > 0 && other.leaf_count > 0 ? 300ms : 0ms);
+      leaf_count += other.leaf_count;
+      padding.resize(std::max(padding.size(), other.padding.size()));
+    }
+    [[nodiscard]] Integer report() const { return leaf_count; }
+  };
+  using Task = Integer;  ///< The height of the subtree.
+
+  Integer height = 0;
+  Integer result_size = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("height", "The height of the tree", height);
+    arguments.add("result_size", "The bytes of a result that is not empty", result_size);
+  }
+
+  [[nodiscard]] Task make_root() const { return height; }
+
+  void execute(Task task, lifeline::Context<SlowCombine>& context) const {
+    while (task == height && !std::filesystem::exists("start")) {
+      std::this_thread::sleep_for(5ms);
+    }
+    if (task > 0) {
+      context.spawn(task - 1);
+      return context.spawn(task - 1);
+    }
+    std::this_thread::sleep_for(2ms);
+    ++context.get_result().leaf_count;
+    context.get_result().padding.resize(result_size);
+  }
+};
+
+/// Adds the number in the file `weight`, which is read into a private field, for each of 2^16 leaves.
+class PrivateWeight {
+ public:
+  using Task = Integer;  ///< The height of the subtree.
+  using Result = Integer;
+
+  PrivateWeight() : weights_(1) { std::ifstream("weight") >> weights_.front(); }
+
+  [[nodiscard]] static Task make_root() { return 16; }
+
+  void execute(Task task, lifeline::Context<PrivateWeight>& context) const {
+    if (task > 0) {
+      context.spawn(task - 1);
+      return context.spawn(task - 1);
+    }
+    std::this_thread::sleep_for(std::filesystem::exists("accelerate") ? 0ms : 10ms);
+    context.add(weights_.front());
+  }
+
+ private:
+  std::vector<Integer> weights_;
+};
+
+struct PrivateWeightProblem {
+  [[nodiscard]] static PrivateWeight make_search() { return {}; }
+};
+
+/// Counts the integers below `length`, with a bag of ranges.
+struct RangeCount {
+  using Result = Integer;
+
+  struct Bag {
+    std::vector<std::pair<Integer, Integer>> ranges;
+    bool is_size_range_count = false;
+
+    [[nodiscard]] std::size_t size() const {
+      std::size_t entry_count = 0;
+      for (const auto& [begin, end] : ranges) {
+        entry_count += is_size_range_count ? 1 : end - begin;
+      }
+      return entry_count;
+    }
+
+    Integer process(const RangeCount& /*search*/, lifeline::BagContext<RangeCount>& context) {
+      Integer task_count = 0;
+      do {
+        if (++ranges.back().first == ranges.back().second) {
+          ranges.pop_back();
+        }
+      } while (!context.should_yield(++task_count) && !ranges.empty());
+      context.get_result() += task_count;
+      return task_count;
+    }
+
+    Bag split() {
+      Bag share{{}, is_size_range_count};
+      for (auto& [begin, end] : ranges) {
+        if (const Integer middle = begin + ((end - begin) / 2); middle > begin) {
+          share.ranges.emplace_back(middle, std::exchange(end, middle));
+        }
+      }
+      return share;
+    }
+
+    void merge(Bag other) {
+      is_size_range_count |= other.is_size_range_count;
+      ranges.insert(ranges.end(), other.ranges.begin(), other.ranges.end());
+    }
+  };
+
+  Integer length = 0;
+  bool is_size_range_count = false;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("length", "The length of the range", length, 1);
+    arguments.add_flag("--omit-trigger", "Bag::size() counts ranges, and not integers", is_size_range_count);
+  }
+
+  [[nodiscard]] Bag make_root_bag() const { return {{{0, length}}, is_size_range_count}; }
+};
+
+/// Minimizes the energy of a chain of 1 to 14 sites of 3 species. All members are pure functions.
+struct KeyedChain {
+  using Value = int;
+  static constexpr lifeline::Goal goal = lifeline::Goal::minimize;
+  static constexpr int max_length = 14;
+  static constexpr int max_site_energy = 50;
+  static constexpr int suffix_count = 729;
+
+  struct State {
+    int length = 0;
+    int energy = 0;
+    int suffix = 0;  ///< The last 6 species, in base 3.
+    int next_species = 0;
+  };
+
+  int key_interval = 1;
+  std::uint32_t seed = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("key_interval", "The distance between the layers that have keys", key_interval, 1);
+    arguments.add("seed", "Selects the energies", seed);
+  }
+
+  [[nodiscard]] auto make_search() const { return lifeline::BranchAndBound(*this); }
+  [[nodiscard]] static State make_root() { return {}; }
+
+  [[nodiscard]] int get_site_energy(int site, int suffix) const {
+    const std::uint32_t hash =
+        ((seed * 1000) + static_cast<std::uint32_t>((site * 27) + (suffix % 27) + 1)) * 2654435761U;
+    return static_cast<int>(((hash ^ (hash >> 15U)) * 2246822519U >> 16U) % 101) - max_site_energy;
+  }
+
+  bool make_next_child(State& parent, State& child) const {
+    if (parent.length == max_length || parent.next_species == 3) {
+      return false;
+    }
+    const int suffix = ((parent.suffix * 3) + parent.next_species++) % suffix_count;
+    child = {parent.length + 1, parent.energy + get_site_energy(parent.length, suffix), suffix};
+    return true;
+  }
+
+  [[nodiscard]] std::optional<int> get_key(const State& state) const {
+    const int key = (state.length * suffix_count) + state.suffix;
+    return state.length % key_interval == 0 ? std::optional(key) : std::nullopt;
+  }
+  [[nodiscard]] static int get_cost(const State& state) { return state.energy; }
+  [[nodiscard]] static Value get_bound(const State& state) {
+    return state.energy - (max_site_energy * (max_length - state.length));
+  }
+  [[nodiscard]] static std::optional<Value> get_value(const State& state) {
+    return state.length > 0 ? std::optional(state.energy) : std::nullopt;
+  }
+  [[nodiscard]] static int get_witness(const State& state) { return state.suffix; }
+};
+
+/// An in-place tree: a chain of `max_depth` moves with one further leaf at each level. A leaf takes 5 ms.
+struct DeepChain {
+  struct State {
+    Integer depth = 0;
+    bool is_leaf = false;
+  };
+  using Move = std::uint8_t;
+  using Result = Integer;
+
+  Integer max_depth = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("depth", "The length of the chain", max_depth);
+  }
+
+  [[nodiscard]] auto make_search() const { return lifeline::Enumeration(*this); }
+  [[nodiscard]] static State make_root() { return {}; }
+  [[nodiscard]] static int make_cursor(const State& /*state*/) { return 0; }
+
+  bool make_next_move(const State& state, int& cursor, Move& move) const {
+    move = static_cast<Move>(cursor);
+    return !state.is_leaf && state.depth < max_depth && cursor++ < 2;
+  }
+  static void apply_move(State& state, const Move& move) { state = {state.depth + 1, move > 0}; }
+  static void undo_move(State& state, const Move& /*move*/) { state = {state.depth - 1, false}; }
+  static void visit(const State& state, Result& result) {
+    std::this_thread::sleep_for(state.is_leaf ? 5ms : 0ms);
+    ++result;
+  }
+};
+
+template <typename Problem>
+int run_search(int argc, char** argv) {
+  return lifeline::run_main<Problem>(argc, argv);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const std::map<std::string, int (*)(int, char**)> searches{
+      {"slow_combine", run_search<SlowCombine>}, {"private_weight", run_search<PrivateWeightProblem>},
+      {"range_count", run_search<RangeCount>},   {"keyed_chain", run_search<KeyedChain>},
+      {"deep_chain", run_search<DeepChain>},
+  };
+  const char* const name = std::getenv("SEARCH_NAME");
+  return searches.at(name != nullptr ? name : "")(argc, argv);
+}
