@@ -15,7 +15,6 @@ namespace lifeline {
 /// object is only a name, and is trivially copyable. Keys are compared as in a Table.
 template <typename Key, typename Value>
 class Cache : public detail::NamedRef {
-  LIFELINE_ASSERT_SERIALIZABLE("the key or value of a Cache", std::pair<Key, Value>);
   using KeyParameter = detail::ExactParameter<Key>;
   using ValueParameter = detail::ExactParameter<Value>;
 
@@ -59,6 +58,8 @@ class Cache : public detail::NamedRef {
  private:
   [[nodiscard, gnu::always_inline]] detail::TypedCache<Key, Value> open_cache(
       detail::TaskCaller caller) const {
+    // Not in the class body, where a nested type with a member initializer is not yet constructible.
+    LIFELINE_ASSERT_SERIALIZABLE("the key or value of a Cache", std::pair<Key, Value>);
     return detail::TypedCache<Key, Value>::template open_cache<Cache>(*caller.access, get_address(),
                                                                       max_bytes_, 2);
   }

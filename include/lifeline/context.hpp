@@ -92,6 +92,16 @@ class Context : public TaskEnvironment<Search> {
     }
   }
 
+  /// For `add({value})` on a Minimum or Maximum, where std::optional would narrow `value` unchecked.
+  template <typename Value>
+    requires detail::is_specialization<Result, Extremum> &&
+             std::is_convertible_v<const Value&, decltype(Result::value)>
+  void add(std::initializer_list<Value> values) {
+    for (const Value& value : values) {
+      get_result().combine({detail::convert_exactly<decltype(Result::value)>(value)});
+    }
+  }
+
   /// This worker's partial result, for updates in place. It restarts from `Result{}` between tasks at any
   /// time.
   [[nodiscard]] Result& get_result() {

@@ -6,6 +6,7 @@
 
 #include "client/object_connection.hpp"
 #include "objects/call_window.hpp"
+#include "objects/object_names.hpp"
 #include "objects/spin_waiter.hpp"
 #include "objects/type_registry.hpp"
 #include "wire/user_code.hpp"
@@ -38,6 +39,60 @@ detail::JobLocation make_location(const ClientOptions& options) {
   return location;
 }
 
+/// Asks the job for its key version, once, on a connection of its own.
+class JobKeyVersion final : public detail::KeyVersionSource {
+ public:
+  JobKeyVersion(detail::JobLocation location, detail::Duration timeout)
+      : location_(std::move(location)), timeout_(timeout) {
+    detail::add_key_version_source(*this);
+  }
+  ~JobKeyVersion() override { detail::remove_key_version_source(*this); }
+  JobKeyVersion(const JobKeyVersion&) = delete;
+  JobKeyVersion& operator=(const JobKeyVersion&) = delete;
+
+  std::optional<detail::KeyVersion> fetch_key_version() override {
+    try {
+      return require_key_version();
+    } catch (const ObjectError&) {
+      return std::nullopt;  // The next operation asks again, and reports the error.
+    }
+  }
+
+  /// Throws unless the job has the names that this process has given to objects.
+  void check_names() {
+    if (detail::has_version_dependent_names() && !detail::are_names_valid_for(require_key_version())) {
+      throw std::runtime_error(
+          "this process has named an object as a job of another release does, by a key with -0.0, 128 bits "
+          "or a "
+          "conversion to std::string_view. Construct no such reference before the Client or while its job is "
+          "unreachable, and use a separate process for a job that began in another release");
+    }
+  }
+
+ private:
+  /// Throws ObjectError.
+  detail::KeyVersion require_key_version() {
+    const std::scoped_lock lock(mutex_);
+    if (!version_) {
+      try {
+        const auto run = detail::JobClient(location_).fetch_description(timeout_);
+        version_ = run ? std::optional(run->settings.key_version) : std::nullopt;
+      } catch (const std::runtime_error& error) {
+        detail::throw_object_error(detail::CallStatus::unreachable, error.what());
+      }
+    }
+    if (!version_) {
+      detail::throw_object_error(detail::CallStatus::job_ended);
+    }
+    return *version_;
+  }
+
+  detail::JobLocation location_;
+  detail::Duration timeout_;
+  std::mutex mutex_;
+  std::optional<detail::KeyVersion> version_;
+};
+
 }  // namespace
 
 /// A waiting caller runs the event loop itself, which spares two thread switches per operation. A background
@@ -45,11 +100,13 @@ detail::JobLocation make_location(const ClientOptions& options) {
 class Client::Executor final : public detail::CallExecutor {
  public:
   explicit Executor(const ClientOptions& options)
-      : connection_(make_location(options), options.timeout, options.is_monitor),
+      : key_version_(make_location(options), options.timeout),
+        connection_(make_location(options), options.timeout, options.is_monitor),
         thread_([this](const std::stop_token& stop_token) { run_in_background(stop_token); }) {}
 
   void start_call(const detail::CallPointer& call, bool /*is_set_up*/) override {
     check_thread_runs_no_task();
+    key_version_.check_names();
     const std::scoped_lock lock(mutex_);
     const std::size_t argument_bytes = call->argument.size();
     connection_.submit_call(call);
@@ -98,6 +155,7 @@ class Client::Executor final : public detail::CallExecutor {
     }
   }
 
+  JobKeyVersion key_version_;
   std::mutex mutex_;
   detail::ObjectConnection connection_;
   detail::CallWindow window_;

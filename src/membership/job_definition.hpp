@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "lifeline/detail/key_version.hpp"
 #include "membership/invocation.hpp"
 #include "wire/types.hpp"
 #include "wire/value_handle.hpp"
@@ -27,6 +28,7 @@ struct JobSettings {
   LifelineGraph lifeline_graph = LifelineGraph::hypercube;
   /// With more members, reports travel up the tree instead of directly to the coordinator.
   std::uint32_t max_direct_reporter_count = 32;
+  KeyVersion key_version = latest_key_version;  ///< That of the snapshot from which the run starts.
 
   // The timeouts of failure detection. A silence of `lease` is an accusation.
 
@@ -115,7 +117,6 @@ struct JobDefinition {
   /// not nonces.
   std::vector<std::uint64_t> run_nonces;
   SolutionLocation solutions;
-  bool has_version_1_names = false;  ///< The job's objects descend from a snapshot of format version 1.
 
   /// Returns 0 if the nonce of run `number` is unknown.
   [[nodiscard]] std::uint64_t get_run_nonce(std::uint32_t number) const {

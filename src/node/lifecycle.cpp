@@ -78,7 +78,7 @@ void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState s
 void Node::Lifecycle::load_job(JobDefinition job) {
   if (!job_) {
     job_ = std::move(job);
-    set_version_1_names(job_->has_version_1_names);
+    set_served_key_version(job_->settings.key_version);
     problem_ = values_.store->open_value({.inline_bytes = job_->problem, .id = job_->problem_id});
     // A process that arrives after the end of the run downloads no problem.
     if (const std::optional<SharedBytes> problem = problem_.find_bytes()) {

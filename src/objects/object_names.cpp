@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 #include <unordered_map>
+#include <vector>
 
 namespace lifeline::detail {
 namespace {
@@ -47,8 +49,18 @@ class NameTable {
 
 // NOLINTBEGIN(*-avoid-non-const-global-variables)
 constinit NameTable name_table;
-constinit std::atomic<bool> uses_version_1_names = false;
+constinit std::atomic<bool> serves_job = false;
+constinit std::mutex sources_mutex;
+/// The names that were made are valid for this range of versions. They change under `sources_mutex`.
+constinit std::atomic<KeyVersion> min_valid_version = KeyVersion::version_1;
+constinit std::atomic<KeyVersion> max_valid_version = latest_key_version;
 // NOLINTEND(*-avoid-non-const-global-variables)
+
+/// The instance is never destroyed, since a static client may outlive it.
+std::vector<KeyVersionSource*>& get_sources() {
+  static auto* const sources = new std::vector<KeyVersionSource*>();
+  return *sources;
+}
 
 }  // namespace
 
@@ -62,14 +74,6 @@ void remember_all_object_names() {
   name_table.remove_limit();
 }
 
-bool has_version_1_names() {
-  return uses_version_1_names;
-}
-
-void set_version_1_names(bool has_old_names) {
-  uses_version_1_names = has_old_names;
-}
-
 std::optional<std::string> find_object_name(std::uint64_t id_high) {
   return name_table.find_name(id_high);
 }
@@ -77,6 +81,49 @@ std::optional<std::string> find_object_name(std::uint64_t id_high) {
 std::string describe_object(std::uint64_t id_high) {
   const std::optional<std::string> name = find_object_name(id_high);
   return name ? fmt::format("the object {:?}", *name) : fmt::format("the object with id {:016x}", id_high);
+}
+
+void set_served_key_version(KeyVersion version) {
+  served_key_version = version;
+  serves_job = true;
+}
+
+void add_key_version_source(KeyVersionSource& source) {
+  const std::scoped_lock lock(sources_mutex);
+  get_sources().push_back(&source);
+}
+
+void remove_key_version_source(KeyVersionSource& source) {
+  const std::scoped_lock lock(sources_mutex);
+  std::erase(get_sources(), &source);
+}
+
+bool may_have_names_before(KeyVersion version) {
+  return !serves_job || served_key_version < version;
+}
+
+bool has_names_before(KeyVersion version) {
+  if (serves_job) {
+    return served_key_version < version;
+  }
+  const std::scoped_lock lock(sources_mutex);
+  const std::optional<KeyVersion> job_version =
+      get_sources().empty() ? std::nullopt : get_sources().back()->fetch_key_version();
+  if (job_version.value_or(latest_key_version) >= version) {
+    min_valid_version = std::max(min_valid_version.load(), version);
+    return false;
+  }
+  max_valid_version =
+      std::min(max_valid_version.load(), static_cast<KeyVersion>(static_cast<int>(version) - 1));
+  return true;
+}
+
+bool has_version_dependent_names() {
+  return min_valid_version != KeyVersion::version_1 || max_valid_version != latest_key_version;
+}
+
+bool are_names_valid_for(KeyVersion version) {
+  return min_valid_version <= version && version <= max_valid_version;
 }
 
 }  // namespace lifeline::detail

@@ -21,6 +21,7 @@
 #include "runtime/run_session.hpp"
 #include "runtime/run_storage.hpp"
 #include "storage/failure_file.hpp"
+#include "storage/key_version_choice.hpp"
 #include "storage/saved_work.hpp"
 #include "storage/solution_location.hpp"
 
@@ -296,8 +297,8 @@ class NodeProcess {
     description.solutions = locate_solutions(
         directory_, description.solutions, read_solution_path(context_.get_program(), job.problem.get_view()),
         settings_.solution_path, job.run_number);
-    description.has_version_1_names &= !point.snapshots.empty();
-    job.has_version_1_names = description.has_version_1_names;
+    job.settings.key_version = choose_key_version(description, point);
+    description.has_version_1_names = job.settings.key_version == KeyVersion::version_1;
     job.fingerprints = description.fingerprints;
     job.start_unix_time_ns = description.start_unix_time_ns;
     job.solutions = description.solutions.value_or(SolutionRecord{}).location;

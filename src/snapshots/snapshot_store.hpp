@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "lifeline/detail/key_version.hpp"
 #include "replication/shard_machine.hpp"
 
 namespace lifeline::detail {
@@ -59,6 +60,7 @@ struct RestoredState {
   ShardId starting_shard = root_shard;
   std::set<ProcessNonce> crashed_processes;
   SavedSearchFingerprint search_fingerprint;
+  std::optional<KeyVersion> key_version;  ///< Empty for format version 2, and without a snapshot.
 };
 
 /// Returns the state of a run that starts from `manifest`, which run `run_number` wrote.

@@ -7,6 +7,7 @@ lifeline_add_layer(storage
     job_description.cpp
     job_directory.cpp
     json_members.cpp
+    key_version_choice.cpp
     record_file.cpp
     recovery_files.cpp
     result_document.cpp

@@ -88,7 +88,8 @@ void write_manifest_file(const fs::path& snapshot_path, const SnapshotManifest& 
   }
   sync_path(snapshot_path);
   replace_file(snapshot_path / manifest_name,
-               encode_record_file({problem_fingerprint, encode(manifest), encode(get_unix_time_ns())}),
+               encode_record_file({problem_fingerprint, encode(manifest), encode(get_unix_time_ns()),
+                                   encode(served_key_version.load())}),
                {.is_durable = true});
   sync_path(snapshot_path);
 }
@@ -102,16 +103,20 @@ std::optional<SnapshotReader> SnapshotReader::open_snapshot(const fs::path& snap
   reader.path_ = snapshot_path;
   parse_file(manifest_name, [&] {
     const auto [version, records] = decode_record_file(*file);
-    if (records.size() != (version == 1 ? 2 : 3)) {
+    if (records.size() != version + 1) {  // Each version has added a record.
       throw DecodeError(fmt::format("the file has {} records", records.size()));
     }
     reader.problem_fingerprint_ = records[0];
     if (version == 1) {
       reader.manifest_ =
           upgrade_manifest(reader.version_1_manifest_.emplace(decode<Version1Manifest>(records[1])));
+      reader.key_version_ = KeyVersion::version_1;
     } else {
       reader.manifest_ = decode<SnapshotManifest>(records[1]);
       reader.unix_time_ns_ = decode<std::uint64_t>(records[2]);
+    }
+    if (version >= 3) {
+      reader.key_version_ = decode<KeyVersion>(records[3]);
     }
   });
   return reader;
@@ -201,7 +206,9 @@ std::optional<RestoredState> read_snapshot(const fs::path& snapshot_path, std::u
     throw DecodeError(fmt::format("{}: it belongs to another problem", manifest_name));
   }
   reader->check_files();
-  return make_restored_state(run_number, reader->get_manifest());
+  RestoredState state = make_restored_state(run_number, reader->get_manifest());
+  state.key_version = reader->get_key_version();
+  return state;
 }
 
 }  // namespace lifeline::detail

@@ -17,8 +17,8 @@ inline constexpr const char* manifest_name = "manifest";
 
 std::filesystem::path get_node_file_path(const std::filesystem::path& snapshot_path, NodeId writer);
 
-/// Makes the snapshot durable, except for the name of its directory. Throws std::runtime_error if a file is
-/// missing.
+/// Makes the snapshot of the job that this process serves durable, except for the name of its directory.
+/// Throws std::runtime_error if a file is missing.
 void write_manifest_file(const std::filesystem::path& snapshot_path, const SnapshotManifest& manifest,
                          const std::string& problem_fingerprint);
 
@@ -36,6 +36,9 @@ class SnapshotReader {
   /// When the manifest was written. Format version 1 has neither that nor the sizes of the shards.
   [[nodiscard]] std::optional<std::uint64_t> get_unix_time_ns() const { return unix_time_ns_; }
 
+  /// Format version 2 does not store it.
+  [[nodiscard]] std::optional<KeyVersion> get_key_version() const { return key_version_; }
+
   /// Passes each piece of the shard to `consume`, after it has verified the piece's checksum.
   void read_shard(ShardId id, const std::function<void(Bytes)>& consume) const;
 
@@ -51,6 +54,7 @@ class SnapshotReader {
   std::string problem_fingerprint_;
   SnapshotManifest manifest_;
   std::optional<std::uint64_t> unix_time_ns_;
+  std::optional<KeyVersion> key_version_;
   std::optional<Version1Manifest> version_1_manifest_;
 };
 

@@ -164,5 +164,5 @@ def read_snapshot(directory: Path) -> SnapshotContents:
     manifest.read_raw(16)
     contents = SnapshotContents(version, phase_index=manifest.read_integer())
     manifest.read_bytes()
-    {1: read_version_1_shards, 2: read_shards}[version](directory, manifest, contents)
+    {1: read_version_1_shards, 2: read_shards, 3: read_shards}[version](directory, manifest, contents)
     return contents

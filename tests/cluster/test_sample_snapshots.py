@@ -9,7 +9,7 @@ import pytest
 from record_sample_snapshot import PROGRAM, has_every_feature
 from snapshot_format import read_snapshot
 
-ARCHIVE_NAMES = ["version-1.tar.gz", "version-2.tar.gz"]
+ARCHIVE_NAMES = ["version-1.tar.gz", "version-2.tar.gz", "version-3.tar.gz"]
 LEAF_COUNT = 2000
 
 

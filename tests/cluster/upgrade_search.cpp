@@ -1,15 +1,18 @@
 // The program of tests/cluster/snapshots/version-1-upgrade.tar.gz, which uses each thing that format version
 // 1 stores in another way. Release 0.1.0, with -std=c++20, ran it as `run --nodes 3 --workers 1` with
 // LIFELINE_SAMPLE_RECORDING set, and was interrupted once the writing task had committed and the optimal one
-// had stored its bounds. The types must never change.
+// had stored its bounds. Release 0.2.0 resumed and suspended it in the same way, which gave
+// version-2-upgrade.tar.gz. The types must never change.
 #include <chrono>
 #include <cstdint>
 #include <cstdlib>
+#include <iostream>
 #include <optional>
 #include <string>
 #include <thread>
 #include <utility>
 
+#include "lifeline/client.hpp"
 #include "lifeline/lifeline.hpp"
 
 namespace {
@@ -90,6 +93,28 @@ struct UpgradeSearch {
 
 }  // namespace
 
+/// Prints the two counts whose names depend on the version. The variable holds the job directory.
+static int run_client(const char* job_directory) {
+  using Count = UpgradeSearch::Count;
+  std::optional<Count> early_reference;
+  if (has_variable("LIFELINE_SAMPLE_NAMES_EARLY")) {
+    early_reference.emplace("count", Wide{3});
+  }
+  try {
+    lifeline::Client client({.job_directory = job_directory, .is_monitor = true});
+    std::cout << early_reference.value_or(Count("count", Wide{3})).read(client) << ' '
+              << Count("count", -0.0).read(client) << ' '
+              << UpgradeSearch::Memo("memo").find(client, {1, -0.0}).value_or(0) << '\n';
+    return 0;
+  } catch (const std::runtime_error& error) {
+    std::cerr << error.what() << '\n';
+    return 1;
+  }
+}
+
 int main(int argc, char** argv) {
+  if (const char* const job_directory = std::getenv("LIFELINE_SAMPLE_CLIENT")) {
+    return run_client(job_directory);
+  }
   return lifeline::run_main<UpgradeSearch>(argc, argv);
 }

@@ -15,15 +15,24 @@ sys.path.insert(0, str(REPOSITORY / "tools/generator"))
 from program import find_difference  # noqa: E402
 
 
-def test_generated_programs_are_exact_or_refused(tmp_path):
+def check_programs(tmp_path, *options):
     subprocess.run(["cmake", "--install", BUILD_DIRECTORY, "--prefix", tmp_path / "prefix"], check=True)
     command = [sys.executable, REPOSITORY / "tools/generator/check_programs.py", tmp_path / "programs"]
-    process = subprocess.run(
-        [*command, "--prefix", tmp_path / "prefix", "--count", "9"], capture_output=True, text=True
-    )
+    command += ["--prefix", tmp_path / "prefix", *options]
+    process = subprocess.run(command, capture_output=True, text=True)
     assert process.returncode == 0, process.stdout + process.stderr
-    assert "7 exact, 2 refused, 0 wrong" in process.stdout
-    assert int(re.findall(r"(\d+) scheduled", process.stdout)[0]) > 0
+    return process.stdout
+
+
+def test_generated_programs_are_exact_or_refused(tmp_path):
+    output = check_programs(tmp_path, "--count", "9")
+    assert "7 exact, 2 refused, 0 wrong" in output
+    assert int(re.findall(r"(\d+) scheduled", output)[0]) > 0
+
+
+def test_generated_classes_and_keys_are_exact(tmp_path):
+    output = check_programs(tmp_path, "--family", "values", "--count", "6", "--modes", "sequential")
+    assert "6 exact, 0 refused, 0 wrong" in output
 
 
 @pytest.mark.parametrize("actual", [{"a": 2, "b": [1]}, {"a": 1, "b": [2]}, {"a": 1}, None])

@@ -17,6 +17,7 @@ import skeleton_programs as skeletons
 from features import HAZARDOUS_FEATURES
 from program import Program, find_difference
 from task_programs import generate_task_program
+from value_programs import generate_value_program
 
 ProgramFactory = Callable[[random.Random, str | None], Program]
 SAFE_FACTORIES: list[ProgramFactory] = [generate_task_program for _ in range(4)]
@@ -55,6 +56,13 @@ def generate_program(seed: int) -> Program:
         return generator.choice(SAFE_FACTORIES)(generator, None)
     hazard = list(HAZARDOUS_FACTORIES)[seed // 4 % len(HAZARDOUS_FACTORIES)]
     return HAZARDOUS_FACTORIES[hazard](generator, hazard)
+
+
+FAMILIES: dict[str, Callable[[int], Program]] = {
+    "searches": generate_program,
+    "values": lambda seed: generate_value_program(seed, has_padding=True),
+    "unpadded-values": lambda seed: generate_value_program(seed, has_padding=False),
+}
 
 
 def configure_project(directory: Path, programs: dict[int, Program], prefix: Path) -> None:
@@ -154,6 +162,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="a new directory for the sources and the logs")
     parser.add_argument("--prefix", type=Path, required=True, help="the prefix of `cmake --install`")
+    parser.add_argument("--family", choices=list(FAMILIES), default="searches")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--count", type=int, default=8)
     parser.add_argument("--modes", nargs="+", choices=MODES, default=list(MODES))
@@ -161,9 +170,8 @@ def main() -> int:
     options = parser.parse_args()
     directory = options.output_directory.resolve()
     directory.mkdir(parents=True)
-    programs = {
-        seed: generate_program(seed) for seed in range(options.first_seed, options.first_seed + options.count)
-    }
+    seeds = range(options.first_seed, options.first_seed + options.count)
+    programs = {seed: FAMILIES[options.family](seed) for seed in seeds}
     configure_project(directory, programs, options.prefix.resolve())
     with open(directory / "build.log", "w") as log:
         subprocess.run(

@@ -12,6 +12,7 @@
 
 #include "lifeline/detail/bucket_layout.hpp"
 #include "lifeline/detail/bytes.hpp"
+#include "lifeline/detail/codec_defects.hpp"
 #include "lifeline/detail/encoding.hpp"
 #include "lifeline/detail/hidden_pointers.hpp"
 #include "lifeline/detail/key_form.hpp"
@@ -25,13 +26,21 @@ class DecodeError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// The size of the largest type that the program decodes, if that is large. The stacks have room for the
-/// runtime's temporary copies of it.
+/// The size of the largest type that the program decodes or that a skeleton holds, if that is large. The
+/// stacks have room for the runtime's temporary copies of it.
 inline std::size_t max_decoded_type_size = 0;  // NOLINT(*-avoid-non-const-global-variables)
 
 template <std::size_t Size>
 inline const bool type_size_registration =
     (max_decoded_type_size = std::max(max_decoded_type_size, Size)) > 0;
+
+template <typename T>
+void register_type_size() {
+  constexpr std::size_t min_registered_size = 4096;
+  if constexpr (sizeof(T) >= min_registered_size) {
+    static_cast<void>(&type_size_registration<sizeof(T)>);
+  }
+}
 
 /// Names a type of the program whose encoding differs from that of version 1, if there is one.
 inline const char* changed_encoding_name = nullptr;  // NOLINT(*-avoid-non-const-global-variables)
@@ -62,14 +71,12 @@ void detect_changed_encoding() {
 /// Applies the checks and registrations of a decoded type. It does nothing at run time.
 template <typename T>
 void register_decoded_type() {
-  constexpr std::size_t min_registered_size = 4096;
-  if constexpr (sizeof(T) >= min_registered_size) {
-    static_cast<void>(&type_size_registration<sizeof(T)>);
-  }
+  register_type_size<T>();
   if constexpr (get_encoding<T>() == Encoding::opaque && !is_pointer_free<T>) {
     reject_hidden_pointers<T>();
   }
   detect_changed_encoding<T>();
+  register_value_defects<T>();
   if constexpr (is_raw<T>()) {  // Its parts are not decoded one by one.
     []<typename... Parts>(TypeList<Parts...>) { (register_decoded_type<Parts>(), ...); }(list_parts<T>());
   }
@@ -495,6 +502,7 @@ Bytes encode_key(const T& key, const char* role) {
       "lifeline: this key contains a class with padding or floating-point fields, so equal keys may have "
       "different bytes; give the class `operator==` and a constexpr default constructor, or make it a struct "
       "without constructors");
+  register_key_defects<T>();
   Bytes bytes;
   Encoder::make_key_encoder(bytes, role).write(key);
   return bytes;

@@ -105,7 +105,7 @@ template <typename T, Narrowing Mode = Narrowing::fail, typename Source>
     return convert_exactly<T, Mode>(+source);
   } else if constexpr (is_specialization<T, std::optional> && is_specialization<Plain, std::optional>) {
     return source ? T(convert_exactly<typename T::value_type>(*std::forward<Source>(source))) : T();
-  } else if constexpr (is_specialization<T, std::optional> && Number<Plain>) {
+  } else if constexpr (is_specialization<T, std::optional> && (Number<Plain> || TupleLike<Plain>)) {
     return convert_exactly<typename T::value_type>(source);
   } else if constexpr (TupleLike<T> && TupleLike<Plain> && !std::is_same_v<T, Plain>) {
     return [&]<std::size_t... Index>(std::index_sequence<Index...>) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "lifeline/detail/block_writer.hpp"
+#include "lifeline/detail/spawn_key.hpp"
 
 namespace lifeline::detail {
 
@@ -14,9 +15,11 @@ class RecordBuffer {
  public:
   template <typename Key, typename Task>
   [[gnu::always_inline]] void add_unique(const Key& key, const Task& task) {
-    if constexpr (is_word_key<Key>() && is_raw<Task>() && sizeof(Task) <= word_size) {
-      if (const std::uint64_t word = make_word(key); std::memcmp(&word, &task, sizeof(Task)) == 0) {
-        return add_word({reinterpret_cast<const char*>(&word), word_size});
+    if constexpr (is_raw<Task>() && sizeof(Task) <= word_size) {
+      if (const std::optional<std::uint64_t> found_word = find_key_word(key)) {
+        if (const std::uint64_t word = *found_word; std::memcmp(&word, &task, sizeof(Task)) == 0) {
+          return add_word({reinterpret_cast<const char*>(&word), word_size});
+        }
       }
     }
     add_record(key, std::nullopt, task);
@@ -57,38 +60,14 @@ class RecordBuffer {
   }
 
  private:
-  template <typename Key>
-  static consteval bool is_word_key() {
-    return sizeof(Key) <= word_size && !std::is_array_v<Key> && is_raw<Key>() && !contains_float<Key>;
-  }
-
-  /// Equal integers of different types are one key.
-  template <typename Key>
-  static std::uint64_t make_word(const Key& key) {
-    std::uint64_t word = 0;
-    if constexpr (std::is_integral_v<Key>) {
-      word = static_cast<std::uint64_t>(key);  // NOLINT(bugprone-signed-char-misuse)
-    } else {
-      std::memcpy(&word, &key, sizeof(Key));
-    }
-    return word;
-  }
-
   /// The view is valid until the next call, and while `key` exists.
   template <typename Key>
   [[gnu::always_inline]] BytesView encode_record_key(const Key& key) {
-    if constexpr (is_word_key<Key>()) {
-      word_scratch_ = make_word(key);
+    if (const std::optional<std::uint64_t> word = find_key_word(key)) {
+      word_scratch_ = *word;
       return {reinterpret_cast<const char*>(&word_scratch_), word_size};
-    } else if constexpr (std::is_array_v<Key> && std::is_convertible_v<const Key&, BytesView>) {
-      return encode_record_key(BytesView(key));
-    } else if constexpr (is_raw<Key>() && !contains_float<Key> && sizeof(Key) >= word_size) {
-      return {reinterpret_cast<const char*>(&key), sizeof(Key)};
-    } else {
-      key_scratch_ = encode_key(key, "the key of spawn_unique or spawn_if_better");
-      key_scratch_.resize(std::max(key_scratch_.size(), word_size));
-      return key_scratch_;
     }
+    return encode_spawn_key(key, key_scratch_);
   }
 
   [[gnu::always_inline]] void add_word(BytesView word) {

@@ -242,13 +242,17 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     });
   }
 
-  /// A worker's frames hold a few dozen bags while it divides one.
+  /// A worker's frames hold a few dozen bags while it divides one. A value on the heap, such as a witness or
+  /// an element of a map, is copied to the stack too.
   [[nodiscard]] std::size_t get_value_stack_size() const override {
-    return []<typename... Search>(std::variant<Search...>*) {
+    constexpr std::size_t max_further_copies_size = std::size_t{256} << 20U;
+    const std::size_t heap_values_size =
+        (8 * max_decoded_type_size) + std::min(24 * max_decoded_type_size, max_further_copies_size);
+    return std::max(heap_values_size, []<typename... Search>(std::variant<Search...>*) {
       return (8 *
               (sizeof(Problem) + sizeof(Result) + std::max({sizeof(Search) + sizeof(RoundOf<Search>)...}))) +
              (48 * std::max({sizeof(BagOf<Search>)...}));
-    }(static_cast<Searches*>(nullptr));
+    }(static_cast<Searches*>(nullptr)));
   }
 
   [[nodiscard]] std::unique_ptr<WorkerBag> make_bag(const Phase& phase,

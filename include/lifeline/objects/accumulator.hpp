@@ -18,9 +18,10 @@ inline constexpr detail::LayoutId detail::layout_id<Accumulator<T>> =
     detail::make_layout_id<T>("lifeline.accumulator");
 
 template <typename T>
-class GlobalRef<Accumulator<T>> : public detail::ObjectRef<Accumulator<T>, T> {
-  static_assert(Combinable<T>, "lifeline: the value of an Accumulator needs `void combine(const T&)`");
+inline constexpr bool detail::is_combined<Accumulator<T>> = true;
 
+template <typename T>
+class GlobalRef<Accumulator<T>> : public detail::ObjectRef<Accumulator<T>, T> {
  public:
   using GlobalRef::ObjectRef::ObjectRef;
 
@@ -49,10 +50,12 @@ class GlobalRef<Accumulator<T>> : public detail::ObjectRef<Accumulator<T>, T> {
  private:
   template <typename... Arguments>
   static void add_to(T& value, Arguments&&... arguments) {
+    static_assert(Combinable<T>, "lifeline: the value of an Accumulator needs `void combine(const T&)`");
+    LIFELINE_ASSERT_SERIALIZABLE("the state of an object", T);
     if constexpr (requires { value.add(std::forward<Arguments>(arguments)...); }) {
       value.add(std::forward<Arguments>(arguments)...);
-    } else if constexpr (detail::Integer<T>) {
-      detail::add_exactly<T>(value, detail::Exact<T>(arguments...));
+    } else if constexpr (detail::Number<T>) {
+      detail::add_exactly<T>(value, detail::Addend<T>(arguments...));
     } else {
       // The other constructors of a container take a bucket count, a comparator or an allocator.
       static_assert(

@@ -110,6 +110,33 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
  public:
   using GlobalRef::ObjectRef::ObjectRef;
 
+  /// The fields of a Record in braces. Unlike a Record, it does not narrow the value unchecked.
+  struct InitialState {
+    detail::Exact<std::optional<Value>> value;
+    Witness witness{};
+  };
+
+  GlobalRef create(detail::Caller caller, const InitialState& state,
+                   Home home = {}) const {  // NOLINT(modernize-use-nodiscard)
+    return create_async(caller, state, home).get_result();
+  }
+
+  Future<GlobalRef> create_async(detail::Caller caller, const InitialState& state, Home home = {}) const {
+    const std::optional<Value>& value = state.value;
+    return create_async(caller, State{value, state.witness}, home);
+  }
+
+  template <std::convertible_to<State> Source>
+  GlobalRef create(detail::Caller caller, const Source& state,
+                   Home home = {}) const {  // NOLINT(modernize-use-nodiscard)
+    return create_async(caller, state, home).get_result();
+  }
+
+  template <std::convertible_to<State> Source>
+  Future<GlobalRef> create_async(detail::Caller caller, const Source& state, Home home = {}) const {
+    return GlobalRef::ObjectRef::create_async(caller, state, home);
+  }
+
   /// Stores the solution if it is better. Returns once that is committed. Throws std::domain_error for a NaN.
   void update(detail::Caller caller, ValueParameter value, Witness witness = {}) const {
     update_async(caller, value, std::move(witness)).get_result();

@@ -23,18 +23,29 @@ inline constexpr Home this_node{detail::own_node_id};
 
 namespace detail {
 
-/// Returns the bytes that `key` contributes to an address. Addresses are hashes and cannot be converted, so a
-/// job that began with version 1 keeps that version's form, in which -0.0 and 0.0 are two keys.
+[[noreturn, gnu::cold]] inline void throw_ambiguous_key(const char* role, const char* cause) {
+  throw std::runtime_error(std::string("ambiguous_snapshot: ") + role + cause +
+                           "; start the job again in a new job directory");
+}
+
+/// Returns the bytes that `key` contributes to an address. In a job that began with version 1, -0.0 and 0.0
+/// are two keys.
 template <typename Key>
 Bytes encode_object_key(const Key& key, const char* role) {
   Bytes bytes = encode_key(key, role);
-  if (may_contain_float<Key> && has_version_1_names()) [[unlikely]] {
-    // Only the layout of an unordered container changes the size. register_key_type() misses one that a
-    // user's `encode` writes.
-    if (std::exchange(bytes, encode(key)).size() != bytes.size()) {
-      throw std::runtime_error(std::string("ambiguous_snapshot: ") + role +
-                               " contains an unordered container, for which format version 1 had several "
-                               "names; start the job again in a new job directory");
+  if constexpr (may_contain_float<Key>) {
+    static_cast<void>(&version_1_dependence_registration<Key>);
+    if (may_have_names_before(KeyVersion::version_2)) [[unlikely]] {
+      Bytes old_bytes = encode(key);
+      if (old_bytes != bytes && has_names_before(KeyVersion::version_2)) {
+        // Only the layout of an unordered container changes the size. register_key_type() misses one that a
+        // user's `encode` writes.
+        if (old_bytes.size() != bytes.size()) {
+          throw_ambiguous_key(
+              role, " contains an unordered container, for which format version 1 had several names");
+        }
+        return old_bytes;
+      }
     }
   }
   return bytes;
@@ -47,29 +58,56 @@ void register_key_type() {
   }
 }
 
+/// A string, or a class that derives from one and is encoded like it.
+template <typename Key>
+concept StringKey =
+    get_encoding<Key>() == Encoding::container && is_specialization<ContainerBase<Key>, std::basic_string> &&
+    std::is_same_v<typename Key::value_type, char>;
+
+/// Whether `bytes`, the encoding of a key, are those of a string or of a char array of `characters`.
+inline bool has_only_characters(BytesView bytes, std::string_view characters) {
+  return bytes == encode(characters) || trim_null_characters(bytes) == characters;
+}
+
 /// Returns "NAME/KEY", with an integer in decimal, so that `lifeline client` can name the object too.
 template <typename Kind, typename Key>
 std::string make_keyed_name(std::string_view name, const Key& key) {
   register_key_type<Kind, Key>();
   std::string text = std::string(name) + '/';
+  constexpr const char* role = "the key of an object family";
   if constexpr (Integer<Key> || std::is_same_v<Key, bool>) {
-    const bool has_raw_bytes = sizeof(Key) == sizeof(Int128) && has_version_1_names();
-    return text.append(has_raw_bytes ? encode(key) : format_decimal(+key));
+    if constexpr (sizeof(Key) == sizeof(Int128)) {
+      static_cast<void>(&version_1_dependence_registration<Key>);
+      if (has_names_before(KeyVersion::version_2)) {
+        return text.append(encode(key));
+      }
+    }
+    return text.append(format_decimal(+key));
   } else if constexpr (CharacterArray<Key>) {
     const std::string_view characters = trim_null_characters(key);
-    if (characters.find('\0') != std::string_view::npos) {
-      throw std::invalid_argument(
-          "the key of the object family `" + std::string(name) +
-          "` is a char array with data after a null character; pass a std::string or a std::array");
+    if (characters.find('\0') != std::string_view::npos && has_names_before(KeyVersion::version_2)) {
+      throw_ambiguous_key(role, " is a char array, which format version 1 cut at its first null character");
     }
     return text.append(characters);
-  } else if constexpr (std::convertible_to<Key, std::string_view> && !ExtendedContainer<Key>) {
-    return text.append(key);
+  } else if constexpr (StringKey<Key>) {
+    return text.append(key.data(), key.size());
   } else {
-    if constexpr (std::convertible_to<Key, std::string_view>) {  // Version 1 ignored its further fields.
-      static_cast<void>(&type_use_registration<Kind, TypeUse::ambiguous_key>);
+    const Bytes bytes = encode_object_key(key, role);
+    if constexpr (std::convertible_to<Key, std::string_view> && ExtendedContainer<Key>) {
+      static_cast<void>(
+          &type_use_registration<Kind, TypeUse::ambiguous_key>);  // Version 1 ignored its fields.
+    } else if constexpr (std::convertible_to<const Key&, std::string_view>) {
+      const std::string_view characters = key;
+      if (has_only_characters(bytes, characters)) {
+        return text.append(characters);
+      }
+      if (has_names_before(KeyVersion::version_3)) {
+        throw_ambiguous_key(role,
+                            " has fields beside its std::string_view, which format versions 1 and 2 ignored");
+      }
+      text.insert(name.size(), 1, '#');  // `bytes` may be the characters of another key.
     }
-    return text.append(encode_object_key(key, "the key of an object family"));
+    return text.append(bytes);
   }
 }
 
@@ -103,7 +141,6 @@ inline constexpr bool is_combined = false;
 /// A reference to one object. If `IsImplicit`, an object that was never created has the state `State{}`.
 template <typename Kind, typename State, bool IsImplicit = true>
 class ObjectRef : public NamedRef {
-  LIFELINE_ASSERT_SERIALIZABLE("the state of an object", State);
   using Ref = GlobalRef<Kind>;
 
  public:
@@ -158,6 +195,8 @@ class ObjectRef : public NamedRef {
   static TypeId get_type_id() { return detail::get_type_id<Kind>(); }
 
   [[nodiscard]] CallPointer make_object_call(Opcode opcode, Bytes argument = {}) const {
+    // Not in the class body, where a nested type with a member initializer is not yet constructible.
+    LIFELINE_ASSERT_SERIALIZABLE("the state of an object", State);
     require_operations<Kind, State, DescribeOperation<State>>();
     if constexpr (!IsImplicit && (!is_raw<State>() || contains_float<State>)) {
       require_operations<Kind, State, EncodeKeyOperation<State>>();

@@ -20,7 +20,6 @@ inline constexpr detail::LayoutId detail::layout_id<Table<Key, Value>> =
 
 template <typename Key, typename Value>
 class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
-  LIFELINE_ASSERT_SERIALIZABLE("the key or value of a Table", std::pair<Key, Value>);
   using KeyParameter = detail::ExactParameter<Key>;
   using ValueParameter = detail::ExactParameter<Value>;
 
@@ -124,6 +123,8 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
   }
 
   [[nodiscard]] detail::ObjectKey make_key(const Key& key) const {
+    // Not in the class body, where a nested type with a member initializer is not yet constructible.
+    LIFELINE_ASSERT_SERIALIZABLE("the key or value of a Table", std::pair<Key, Value>);
     detail::register_key_type<Table<Key, Value>, Key>();
     if constexpr (detail::FixedSize<Key> && !detail::contains_float<Key>) {
       return detail::make_entry_key(get_address(), detail::get_encoding_view<Key>(detail::encode_words(key)));

@@ -32,7 +32,10 @@ class AppliedPath {
   explicit AppliedPath(const Space& space)
       : space_(&space),
         state_(space.make_root()),
-        verifier_(verifies_undo_moves ? std::make_unique<UndoVerifier<State>>() : nullptr) {}
+        verifier_(verifies_undo_moves ? std::make_unique<UndoVerifier<State>>() : nullptr) {
+    register_type_size<State>();
+    register_type_size<UndoStep>();
+  }
 
   [[nodiscard]] State& get_state() { return state_; }
   [[nodiscard]] std::span<const Step> get_steps() const { return steps_; }

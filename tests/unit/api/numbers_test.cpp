@@ -190,6 +190,37 @@ TEST(Numbers, WideAndWrappingSumsAcceptWhatOverflowsASum) {
   EXPECT_EQ(format_json(std::pair(decode<Sum128>(encode(wide)), checksum)), "[18446744073709551620,3]");
 }
 
+template <typename Best>
+struct BracedSearch {
+  using Task = int;
+  using Result = Best;
+  static inline std::function<void(Context<BracedSearch>&)> add_values;
+
+  static Task make_root() { return 0; }
+  static void execute(Task /*task*/, Context<BracedSearch>& context) { add_values(context); }
+};
+
+template <typename Best>
+std::string run_braced_search(const auto& add_values) {
+  BracedSearch<Best>::add_values = add_values;
+  const std::shared_ptr<Program> program = make_program<BracedSearch<Best>>();
+  program->load_problem({});
+  return run_sequential(*program).result_json;
+}
+
+TEST(Numbers, BracesDoNotHideANarrowingConversion) {
+  const std::int64_t large = (std::int64_t{1} << 32U) + 1;
+  EXPECT_THROW(run_braced_search<Minimum<int>>([&](auto& context) { context.add({large}); }),
+               std::range_error);
+  EXPECT_EQ(run_braced_search<Minimum<int>>([](auto& context) {
+              context.add({std::int64_t{5}});
+              context.add({std::nullopt});
+              context.add({.value = 7});
+              context.add({});
+            }),
+            "5");
+}
+
 TEST(Numbers, ValueThatItsParameterCannotHoldIsRefused) {
   const auto throws_for = [](const char* value) { return ThrowsMessage<std::range_error>(HasSubstr(value)); };
   constexpr std::int64_t large = (std::int64_t{1} << 60U) + 1;

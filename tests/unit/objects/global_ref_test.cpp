@@ -6,6 +6,7 @@
 #include <cmath>
 #include <complex>
 
+#include "lifeline/cache.hpp"
 #include "sequential_objects.hpp"
 
 namespace lifeline {
@@ -141,7 +142,7 @@ TEST_F(GlobalRefs, CharacterArrayNamesAnObjectWithinItsBounds) {
   } keys;
   // NOLINTEND(*-avoid-c-arrays)
   EXPECT_EQ(GlobalRef<Register<int>>("x", keys.moves), GlobalRef<Register<int>>("x", "UD"));
-  EXPECT_THROW(GlobalRef<Register<int>>("x", keys.codes), std::invalid_argument);
+  EXPECT_EQ(GlobalRef<Register<int>>("x", keys.codes), GlobalRef<Register<int>>("x", std::string{1, 0, 2}));
 }
 
 TEST_F(GlobalRefs, ObjectThatOrdersItsValuesIsNotCreatedWithANan) {
@@ -151,6 +152,43 @@ TEST_F(GlobalRefs, ObjectThatOrdersItsValuesIsNotCreatedWithANan) {
   record.create(set_up, {.value = 9});
   record.update(set_up, 1, 0);
   EXPECT_EQ(record.read(set_up).value, 1);
+  EXPECT_THROW(GlobalRef<Accumulator<Minimum<double>>>("minimum").create(set_up, {nan}), std::domain_error);
+  EXPECT_NO_THROW(GlobalRef<Accumulator<Sum<double>>>("sum").create(set_up, {nan}));
+  EXPECT_THROW(GlobalRef<Accumulator<float>>("narrow").add(task, 1e39), std::overflow_error);
+}
+
+/// While this class is incomplete, its nested types are not default-constructible.
+struct ReferencesToNestedTypes {
+  struct Key {
+    int depth = 0;
+  };
+  struct Total {
+    Sum<> count{};
+  };
+
+  Cache<Key, int> cache{"cache"};
+  GlobalRef<Table<Key, int>> table{"table"};
+  GlobalRef<Register<Key>> value{"value"};
+  GlobalRef<Accumulator<Total>> total{"total"};
+};
+
+TEST_F(GlobalRefs, ReferenceToANestedTypeCanBeAFieldOfItsClass) {
+  const ReferencesToNestedTypes references;
+  references.cache.insert(task, {1}, 2);
+  EXPECT_EQ(references.cache.find(task, {1}), 2);
+  EXPECT_EQ(references.table.get_or_insert(task, {1}, 3), 3);
+  EXPECT_EQ(references.value.create(set_up, {4}).read(set_up).depth, 4);
+  references.total.add(set_up, Sum<>{5});
+  EXPECT_EQ(references.total.read(set_up).count.value, 5U);
+}
+
+TEST_F(GlobalRefs, InitialValueOfARecordIsExactOrRefused) {
+  using Best = MinimumRecord<int, std::string>;
+  const std::int64_t large = (std::int64_t{1} << 32U) + 1;
+  EXPECT_THROW(GlobalRef<Best>("large").create(set_up, {large, "witness"}), std::range_error);
+  EXPECT_EQ(GlobalRef<Best>("braces").create(set_up, {std::int64_t{2}, "a"}).read(set_up).value, 2);
+  EXPECT_EQ(GlobalRef<Best>("record").create(set_up, Best{3, "b"}).read(set_up).witness, "b");
+  EXPECT_EQ(GlobalRef<Best>("empty").create(set_up, {}).read(set_up).value, std::nullopt);
 }
 
 TEST_F(GlobalRefs, NumbersAreExactOrRefused) {

@@ -1,0 +1,42 @@
+"""Values at the limits of what the runtime can hold or check."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from processes import BIN_DIRECTORY
+
+PROGRAM = BIN_DIRECTORY / "lifeline-value-search"
+REPOSITORY = Path(__file__).resolve().parents[2]
+COMMANDS = {"sequential": ["sequential"], "run": ["run", "--nodes", 2, "--workers", 2]}
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+@pytest.mark.parametrize(("location", "expected"), [("map", 64), ("witness", -6), ("state", 64)])
+def test_array_on_the_heap_that_exceeds_the_stack_limit(cluster, monkeypatch, command, location, expected):
+    monkeypatch.setenv("LIFELINE_TEST_ARRAY_LOCATION", location)
+    arguments = [f"--stack={1 << 20}", PROGRAM, *COMMANDS[command], "--json"]
+    process = cluster.run_process("/usr/bin/prlimit", *arguments)
+    process.assert_exit_code(0)
+    result = json.loads(process.read_stdout())["result"]
+    assert (result["optimum"] if location == "witness" else result) == expected
+
+
+@pytest.mark.xfail(reason="std::map merges the NaN with another key before the runtime sees it", strict=True)
+def test_nan_key_in_a_map_that_is_not_empty_fails_the_job(cluster, monkeypatch):
+    monkeypatch.setenv("LIFELINE_TEST_NAN_KEY", "1")
+    process = cluster.run_process(PROGRAM.name, "sequential")
+    assert (process.get_exit_code(), "NaN" in process.read_stderr()) == (1, True)
+
+
+@pytest.mark.skipif(shutil.which("g++-12") is None, reason="needs GCC 12")
+@pytest.mark.xfail(reason="GCC 12 sees a private array of pointers only from -O2 on", strict=True)
+def test_private_array_of_pointers_is_refused_without_optimization():
+    options = ["-std=c++20", "-O0", "-S", "-o", "/dev/null", "-DPOINTER_ARRAY_IN_TASK"]
+    options += [f"-I{REPOSITORY}/include"]
+    source = REPOSITORY / "tests/unit/api/mistakes.cpp"
+    process = subprocess.run(["g++-12", *options, source], capture_output=True, text=True, check=False)
+    assert "contains a pointer" in process.stderr
