@@ -3,6 +3,7 @@
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
 #include "os/system.hpp"
+#include "storage/run_liveness.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -23,21 +24,57 @@ ResultDocument cancel_suspended_job(const JobDirectory& directory) {
   return directory.record_result(make_result_document(view, job, get_unix_time_ns()));
 }
 
-ExitCode cancel_job(const JobOptions& job) {
-  JobClient client(job.get_existing_location());
+/// Returns the end that the members report, or a RunEnd if there are none.
+JobEnd stop_members(JobClient& client, const JobOptions& job) {
   const Time deadline = get_monotonic_time() + job.timeout;
+  // That suffices to see in the directory that all members have exited.
+  const Duration attempt_timeout = job.location.directory
+                                       ? std::min(job.timeout, min_stale_timeout + contact_refresh_interval)
+                                       : job.timeout;
   // The subscriptions come first, because they report the end. The request is repeated, because the member
   // that received it may crash.
-  for (Duration delay = 1ms; !client.follow_job(delay, job.timeout); delay = 500ms) {
-    if (get_monotonic_time() >= deadline) {
-      throw std::runtime_error(
-          fmt::format("the job has not ended within --timeout-s {:g}", to_seconds(job.timeout)));
+  for (Duration delay = 1ms;; delay = 500ms) {
+    try {
+      if (client.follow_job(delay, attempt_timeout)) {
+        return *client.get_end();
+      }
+      if (get_monotonic_time() >= deadline) {
+        throw std::runtime_error(
+            fmt::format("the job has not ended within --timeout-s {:g}", to_seconds(job.timeout)));
+      }
+      client.ask_any_member(CancelRequest{.cause = cancel_cause}, attempt_timeout);
+    } catch (const MembersExitedError&) {
+      return RunEnd{};
+    } catch (const JobUnreachableError&) {
+      if (!job.location.directory || get_monotonic_time() >= deadline) {
+        throw;
+      }
     }
-    client.ask_any_member(CancelRequest{.cause = cancel_cause}, job.timeout);
   }
-  JobEnd end = client.wait_for_end(job.timeout);
-  if (std::holds_alternative<RunEnd>(end) && job.location.directory) {
-    end = cancel_suspended_job(*job.location.directory);
+}
+
+/// Only result.json keeps the next node from resuming the job. It also ends a run that has started meanwhile.
+ResultDocument store_end(JobClient& client, const JobDirectory& directory, const JobEnd& end) {
+  const auto* reported_result = std::get_if<ResultDocument>(&end);
+  try {
+    if (reported_result == nullptr) {
+      return cancel_suspended_job(directory);
+    }
+    client.wait_for_result_file();
+    return directory.record_result(*reported_result);
+  } catch (const std::system_error& error) {
+    throw std::runtime_error(fmt::format(
+        "the job has stopped, but its end is not stored, so the next node that starts resumes it: {}; remove "
+        "the cause, and run `lifeline cancel` again",
+        error.what()));
+  }
+}
+
+ExitCode cancel_job(const JobOptions& job) {
+  JobClient client(job.get_existing_location());
+  JobEnd end = stop_members(client, job);
+  if (job.location.directory) {
+    end = store_end(client, *job.location.directory, end);
   }
   const auto* result = std::get_if<ResultDocument>(&end);
   if (result == nullptr || result->state != RunState::cancelled) {

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <ranges>
@@ -15,6 +16,18 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t max_drawn_sample_count = 3000;
+
+/// `path` may be in a job directory, in which no file is writable by others. It may also be a pipe.
+void write_page(const std::filesystem::path& path, const std::string& page) {
+  const mode_t previous_mask = ::umask(0);
+  ::umask(previous_mask | S_IWGRP | S_IWOTH);
+  std::ofstream file(path);
+  file << page;
+  file.close();
+  if (!file) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+  }
+}
 
 /// Asks the oldest members, which have seen the most.
 ReportData fetch_report_data(const JobOptions& job) {
@@ -77,10 +90,7 @@ ExitCode write_report(const JobOptions& job, const ReportOptions& options) {
   const std::filesystem::path directory = location.directory ? location.directory->get_path() : "";
   const std::filesystem::path path =
       options.output_path.empty() ? directory / "report.html" : options.output_path;
-  std::ofstream file(path);
-  if (!(file << page).flush()) {
-    throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
-  }
+  write_page(path, page);
   print_output(path.string() + '\n');
   return ExitCode::success;
 }

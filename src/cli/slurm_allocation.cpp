@@ -18,6 +18,12 @@ constexpr std::size_t max_array_size = 1000;
 /// A job that squeue has stopped listing is cancelled after this many calls, so that one incomplete listing
 /// costs no node.
 constexpr unsigned max_missing_poll_count = 3;
+/// A shorter suspension, as by a gang scheduler, costs less than a replacement.
+constexpr unsigned max_suspended_poll_count = 6;
+
+bool is_queued(SlurmJobState state) {
+  return state != SlurmJobState::reclaimed && state != SlurmJobState::exited;
+}
 
 }  // namespace
 
@@ -33,6 +39,7 @@ void SlurmAllocation::load_record() {
     if (Job job; fields >> job.id.element >> job.was_listed) {
       fields >> job.id.cluster;
       clusters_.insert(job.id.cluster);
+      has_adopted_jobs_ = true;
       jobs_.push_back(std::move(job));
     }
   }
@@ -56,11 +63,24 @@ std::size_t SlurmAllocation::take_exit_count() {
   return std::exchange(exit_count_, 0);
 }
 
+std::set<std::string> SlurmAllocation::get_polled_clusters() const {
+  return clusters_.empty() ? std::set{std::string()} : clusters_;
+}
+
+std::size_t SlurmAllocation::count_listed_jobs() const {
+  std::size_t job_count = 0;
+  for (const std::string& cluster : get_polled_clusters()) {
+    job_count += std::ranges::count_if(queue_.list_jobs(cluster), is_queued, &SlurmJob::state);
+  }
+  return job_count;
+}
+
 void SlurmAllocation::poll_jobs() {
-  for (const std::string& cluster : clusters_.empty() ? std::set{std::string()} : clusters_) {
+  for (const std::string& cluster : get_polled_clusters()) {
     merge_listing(cluster);
   }
   cancel_missing_jobs();
+  cancel_suspended_jobs();
   store_record();
 }
 
@@ -84,14 +104,19 @@ void SlurmAllocation::merge_listing(const std::string& cluster) {
     } else if (state->second == SlurmJobState::exited) {
       ++exit_count_;
     } else if (state->second != SlurmJobState::reclaimed) {
-      remaining_jobs.push_back({job.id, true, state->second == SlurmJobState::running});
+      remaining_jobs.push_back({.id = job.id,
+                                .was_listed = true,
+                                .is_running = state->second == SlurmJobState::running,
+                                .suspended_poll_count = state->second == SlurmJobState::suspended
+                                                            ? job.suspended_poll_count + 1
+                                                            : 0});
     }
   }
   for (const auto& [id, state] : listed_jobs) {
-    if ((state == SlurmJobState::pending || state == SlurmJobState::running) &&
-        !known_elements.contains(id.element)) {
+    if (is_queued(state) && !known_elements.contains(id.element)) {
       remaining_jobs.push_back({id, true, state == SlurmJobState::running});
       clusters_.insert(cluster);
+      has_adopted_jobs_ = true;
     }
   }
   jobs_ = std::move(remaining_jobs);
@@ -118,6 +143,17 @@ void SlurmAllocation::cancel_missing_jobs() {
   }
   queue_.cancel_jobs(lost_ids);
   exit_count_ += std::erase_if(jobs_, is_lost);
+}
+
+/// Such a job counts until its cancellation has succeeded, since Slurm may resume it at any time.
+void SlurmAllocation::cancel_suspended_jobs() const {
+  std::vector<SlurmJobId> ids;
+  for (const Job& job : jobs_) {
+    if (job.suspended_poll_count >= max_suspended_poll_count) {
+      ids.push_back(job.id);
+    }
+  }
+  queue_.cancel_jobs(ids);
 }
 
 void SlurmAllocation::grow_to(std::size_t job_count) {

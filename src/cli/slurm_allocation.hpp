@@ -24,6 +24,12 @@ class SlurmAllocation {
   /// Returns the number of jobs that have ended since the last call, without a reclaim or a cancellation.
   [[nodiscard]] std::size_t take_exit_count();
 
+  /// Whether any job has come from the file or from squeue, and so from another submitter.
+  [[nodiscard]] bool has_adopted_jobs() const { return has_adopted_jobs_; }
+
+  /// Returns the number of pending and running jobs that squeue lists now. Changes nothing.
+  [[nodiscard]] std::size_t count_listed_jobs() const;
+
   /// Updates the jobs from squeue.
   void poll_jobs();
 
@@ -41,19 +47,23 @@ class SlurmAllocation {
     SlurmJobId id;
     bool was_listed = false;
     bool is_running = false;
-    unsigned missing_poll_count = 0;  ///< Consecutive calls of squeue that did not list it.
+    unsigned missing_poll_count = 0;    ///< Consecutive calls of squeue that did not list it.
+    unsigned suspended_poll_count = 0;  ///< Consecutive calls that listed it as suspended.
   };
 
+  [[nodiscard]] std::set<std::string> get_polled_clusters() const;
   void load_record();
   void store_record() const;
   void merge_listing(const std::string& cluster);
   void cancel_missing_jobs();
+  void cancel_suspended_jobs() const;
 
   const SlurmQueue& queue_;
   std::filesystem::path record_path_;
   std::vector<Job> jobs_;           ///< Oldest first.
   std::set<std::string> clusters_;  ///< Those that have accepted a submission.
   std::size_t exit_count_ = 0;
+  bool has_adopted_jobs_ = false;
 };
 
 }  // namespace lifeline::detail

@@ -34,8 +34,9 @@ std::string make_log_pattern(const std::filesystem::path& directory) {
   return pattern + "/%A_%a.log";
 }
 
-/// A job in any state that is not known to be final may still hold a node.
-SlurmJobState parse_job_state(const std::string& name) {
+/// A job in any state that is not known to be final may still hold a node. One that exits within the
+/// grace time of a preemption ends as COMPLETED or FAILED.
+SlurmJobState parse_job_state(const std::string& name, bool was_preempted) {
   static const std::set<std::string> reclaimed_states{"PREEMPTED", "CANCELLED", "TIMEOUT", "NODE_FAIL"};
   static const std::set<std::string> exited_states{"COMPLETED", "FAILED", "OUT_OF_MEMORY", "BOOT_FAIL",
                                                    "DEADLINE"};
@@ -43,7 +44,10 @@ SlurmJobState parse_job_state(const std::string& name) {
     return SlurmJobState::reclaimed;
   }
   if (exited_states.contains(name)) {
-    return SlurmJobState::exited;
+    return was_preempted ? SlurmJobState::reclaimed : SlurmJobState::exited;
+  }
+  if (name == "SUSPENDED") {
+    return SlurmJobState::suspended;
   }
   return name == "PENDING" ? SlurmJobState::pending : SlurmJobState::running;
 }
@@ -65,15 +69,17 @@ std::vector<std::string> SlurmQueue::make_command(std::string program, const std
 
 std::vector<SlurmJob> SlurmQueue::list_jobs(const std::string& cluster) const {
   std::vector<std::string> arguments = make_command("squeue", cluster);
-  arguments.insert(arguments.end(),
-                   {"--noheader", "--all", "--array", "--states=all", "--sort=i", "--format=%i %T"});
+  arguments.insert(arguments.end(), {"--noheader", "--all", "--array", "--states=all", "--sort=i",
+                                     "--Format=JobArrayID:32,State:24,PreemptTime:64"});
   std::istringstream lines(run_subprocess(std::move(arguments)));
   // Other lines, such as "CLUSTER: name" or the banner of a site's wrapper, do not describe a job.
-  static const std::regex job_line(R"(\s*(\d+_\d+)\s+([A-Z_]+)\s*)");
+  static const std::regex job_line(R"(\s*(\d+_\d+)\s+([A-Z_]+)(\s.*)?)");
   std::vector<SlurmJob> jobs;
   for (std::string line; std::getline(lines, line);) {
     if (std::smatch match; std::regex_match(line, match, job_line)) {
-      jobs.push_back({{cluster, match[1]}, parse_job_state(match[2])});
+      // A job without a preemption has a word such as "N/A" in place of the time.
+      const bool was_preempted = match.str(3).find_first_of("0123456789") != std::string::npos;
+      jobs.push_back({{cluster, match[1]}, parse_job_state(match[2], was_preempted)});
     }
   }
   return jobs;

@@ -17,6 +17,7 @@ struct SlurmJobId {
 enum class SlurmJobState : std::uint8_t {
   pending,
   running,
+  suspended,
   reclaimed,  ///< Preempted, cancelled, timed out, or on a failed node.
   exited,
 };

@@ -4,6 +4,7 @@
 #include "cli/subcommands.hpp"
 #include "os/backoff.hpp"
 #include "os/console.hpp"
+#include "os/system.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -12,12 +13,20 @@ using namespace std::chrono_literals;
 
 constexpr unsigned max_attempt_count = 5;
 
+/// Follows a job whose run has ended into the next run, if there is one.
 RunDescription fetch_running_job(JobClient& client, Duration timeout) {
-  std::optional<RunDescription> run = client.fetch_description(timeout);
-  if (!run || run->view.has_ended()) {
-    throw std::runtime_error(describe_job_end(client.wait_for_end(timeout)));
-  }
-  return std::move(*run);
+  const Time deadline = get_monotonic_time() + timeout;
+  do {
+    std::optional<RunDescription> run = client.fetch_description(timeout);
+    if (run && !run->view.has_ended()) {
+      return std::move(*run);
+    }
+    if (!run || client.follow_job(100ms, timeout)) {
+      throw std::runtime_error(describe_job_end(*client.get_end()));
+    }
+  } while (get_monotonic_time() < deadline);
+  throw std::runtime_error(fmt::format("the run has ended, and no other has started within --timeout-s {:g}",
+                                       to_seconds(timeout)));
 }
 
 /// Returns a run whose latest saved snapshot started after the call, or nothing if the snapshot failed.
@@ -29,7 +38,15 @@ std::optional<RunDescription> take_snapshot(JobClient& client, Duration timeout)
   const SnapshotRequest request{.run_id = run.view.run_id,
                                 .snapshot = run.view.recovery.started_snapshot + 1};
   Backoff backoff(2ms, 250ms);
+  Time deadline = get_monotonic_time() + timeout;
   while (run.view.run_id == request.run_id && run.view.recovery.settled_snapshot < request.snapshot) {
+    // A snapshot that has started may take any time, and the members fail it if it stalls.
+    if (run.view.recovery.started_snapshot > run.view.recovery.settled_snapshot) {
+      deadline = get_monotonic_time() + timeout;
+    } else if (get_monotonic_time() >= deadline) {
+      throw std::runtime_error(
+          fmt::format("no snapshot has started within --timeout-s {:g}", to_seconds(timeout)));
+    }
     // The request is repeated, because the member that received it may crash.
     client.ask_any_member(request, timeout);
     client.follow_job(backoff.take_delay(), timeout);

@@ -1,5 +1,8 @@
 // `lifeline submit` keeps Slurm jobs queued for a search. It is no part of the search, so it may be killed.
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -38,34 +41,65 @@ struct SubmitOptions {
   bool prints_json = false;
 };
 
+/// Excludes other submitters of the directory, which would otherwise count the same jobs and each submit the
+/// missing ones. Has no effect in a file system without locks.
+class SubmissionLock {
+ public:
+  explicit SubmissionLock(const JobDirectory& directory)
+      : file_(directory.get_path() / "slurm" / "lock", O_RDWR | O_CREAT, 0600) {
+    constexpr Duration silent_wait_duration = 5s;
+    Time report_time = get_monotonic_time() + silent_wait_duration;
+    for (Backoff backoff(1ms, 100ms);
+         ::flock(file_.get_number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;) {
+      if (get_monotonic_time() >= report_time) {
+        print_diagnostic("waiting for another submitter of this job, which is calling Slurm or is stopped");
+        report_time = never;
+      }
+      std::this_thread::sleep_for(backoff.take_delay());
+    }
+  }
+
+ private:
+  FileDescriptor file_;
+};
+
 class Submitter {
  public:
+  /// Takes over from any other submitter. Requires the SubmissionLock.
   Submitter(const SubmitOptions& options, const JobDirectory& directory, const SlurmQueue& queue)
       : options_(options),
         directory_(directory),
         queue_(queue),
         allocation_(queue, directory.get_path() / "slurm" / "jobs"),
         owner_path_(directory.get_path() / "slurm" / "submitter"),
-        owner_(fmt::format("process {} on {}", ::getpid(), get_host_name())) {}
+        owner_(fmt::format("process {} on {}", ::getpid(), get_host_name())) {
+    replace_file(owner_path_, owner_);
+  }
+
+  [[nodiscard]] bool has_adopted_jobs() const { return allocation_.has_adopted_jobs(); }
 
   /// Returns nothing if another submitter has taken over.
   std::optional<ResultDocument> run_until_result() {
-    replace_file(owner_path_, owner_);
     for (Time poll_time{};;
          std::this_thread::sleep_for(std::min(result_poll_interval, options_.poll_interval))) {
-      if (std::optional<ResultDocument> result = directory_.read_result()) {
-        cancel_remaining_jobs();
-        return result;
+      const bool is_poll_due = get_monotonic_time() >= poll_time;
+      try {
+        if (std::optional<ResultDocument> result = directory_.read_result()) {
+          cancel_remaining_jobs();
+          return result;
+        }
+        if (is_poll_due && !poll_as_owner()) {
+          return std::nullopt;
+        }
+      } catch (const std::system_error& error) {
+        if (!has_had_jobs_) {
+          throw;
+        }
+        if (is_poll_due) {  // The search survives an outage of its directory.
+          print_diagnostic(fmt::format("warning: {}", error.what()));
+        }
       }
-      if (get_monotonic_time() < poll_time) {
-        continue;
-      }
-      if (const std::string owner = read_shared_file(owner_path_).value_or(owner_); owner != owner_) {
-        print_diagnostic(fmt::format("{} has taken over", owner));
-        return std::nullopt;
-      }
-      poll_queue();
-      poll_time = get_monotonic_time() + options_.poll_interval;
+      poll_time = is_poll_due ? get_monotonic_time() + options_.poll_interval : poll_time;
     }
   }
 
@@ -78,6 +112,17 @@ class Submitter {
     void record_failure() { retry_time = get_monotonic_time() + backoff.take_delay(); }
     [[nodiscard]] bool has_expired() const { return get_monotonic_time() >= retry_time; }
   };
+
+  /// Returns false if another submitter has taken over.
+  bool poll_as_owner() {
+    const SubmissionLock lock(directory_);
+    if (const std::string owner = read_shared_file(owner_path_).value_or(owner_); owner != owner_) {
+      print_diagnostic(fmt::format("{} has taken over", owner));
+      return false;
+    }
+    poll_queue();
+    return true;
+  }
 
   void poll_queue() {
     try {
@@ -206,16 +251,50 @@ std::string find_program(const std::string& name) {
   throw ArgumentError(fmt::format("APP: {} is not an executable file{}", name, is_path ? "" : " in PATH"));
 }
 
-/// Refuses a command other than the one that started the job, whose nodes would all be refused.
-void record_command(const JobDirectory& directory, const std::string& command) {
+/// A program below `base_directory` gets a relative path, so the text survives a move of that directory.
+std::string format_command(std::vector<std::string> words, const std::filesystem::path& base_directory) {
+  const std::filesystem::path path = std::filesystem::path(words.front()).lexically_relative(base_directory);
+  if (!path.empty() && *path.begin() != "..") {
+    words.front() = "." / path;
+  }
+  return join_for_shell(words);
+}
+
+std::filesystem::path choose_job_directory(const std::vector<std::string>& words) {
+  const auto get_name = [](const std::string& command) {
+    return "lifeline-job-" + compute_fingerprint(command).substr(0, 8);
+  };
+  // Release 0.2 named the directory after the absolute path.
+  const std::string absolute_name = get_name(join_for_shell(words));
+  return std::filesystem::exists(absolute_name)
+             ? absolute_name
+             : get_name(format_command(words, std::filesystem::current_path()));
+}
+
+/// Refuses a command other than the one that started the job, whose nodes would all be refused, and other
+/// than that of the queued jobs, which would start their own problem. Requires the SubmissionLock.
+void record_command(const JobDirectory& directory, const SlurmQueue& queue,
+                    const std::vector<std::string>& words) {
+  const std::string command = format_command(words, directory.get_path().parent_path());
   const std::filesystem::path path = directory.get_path() / "slurm" / "command";
   const DirectoryState state = directory.read_state();
-  if (const std::string recorded = read_shared_file(path).value_or(command);
-      recorded != command && state.description && !state.result) {
+  const std::optional<std::string> recorded = read_shared_file(path);
+  const bool is_other_command = recorded && *recorded != command && *recorded != join_for_shell(words);
+  if (is_other_command && state.description && !state.result) {
     throw ArgumentError(fmt::format(
         "the job was submitted with another command: {}\nChoose another --job-dir, or delete {} if only node "
         "options differ.",
-        recorded, path.string()));
+        *recorded, path.string()));
+  }
+  // Queued jobs that no file of the directory knows are those of a deleted directory with this path.
+  const bool is_first_submission =
+      !recorded && !has_shared_file(directory.get_path() / "slurm" / "submitter");
+  if (!state.result && (is_other_command || is_first_submission) &&
+      SlurmAllocation(queue, directory.get_path() / "slurm" / "jobs").count_listed_jobs() > 0) {
+    throw ArgumentError(fmt::format(
+        "Slurm still has jobs for this --job-dir that were submitted {}\nChoose another --job-dir, or run "
+        "`scancel --name {}` and wait until they have ended.",
+        recorded ? "with another command: " + *recorded : "before it was deleted", queue.get_job_name()));
   }
   replace_file(path, command);
 }
@@ -225,9 +304,8 @@ ExitCode submit_search(SubmitOptions options) {
     throw ArgumentError("expected -- APP PROBLEM after the options of `submit`; see --help");
   }
   options.command.front() = find_program(options.command.front());
-  const std::string command = join_for_shell(options.command);
   if (options.job_directory.empty()) {
-    options.job_directory = "lifeline-job-" + compute_fingerprint(command).substr(0, 8);
+    options.job_directory = choose_job_directory(options.command);
   }
   const JobDirectory directory(
       std::filesystem::weakly_canonical(std::filesystem::absolute(options.job_directory)));
@@ -236,7 +314,6 @@ ExitCode submit_search(SubmitOptions options) {
   }
   directory.create_directory();
   create_directory_exclusively(directory.get_path() / "slurm");
-  record_command(directory, command);
   const bool is_existing_job = directory.read_state().description.has_value();
 
   std::vector<std::string> node_command = options.command;
@@ -246,17 +323,25 @@ ExitCode submit_search(SubmitOptions options) {
   }
   node_command.insert(node_command.begin() + 1,
                       {"node", "--default-problem", "--job-dir", directory.get_path()});
-  const SlurmQueue queue({.log_directory = std::filesystem::canonical(directory.get_path() / "slurm"),
-                          .shell_command = "exec " + join_for_shell(node_command),
-                          .cpu_count = options.cpu_count,
-                          .sbatch_options = options.sbatch_options});
+  // Slurm creates the logs with the umask of sbatch. The program gets the user's.
+  const mode_t user_mask = ::umask(0);
+  ::umask(user_mask | S_IWGRP | S_IWOTH);
+  const SlurmQueue queue(
+      {.log_directory = std::filesystem::canonical(directory.get_path() / "slurm"),
+       .shell_command = fmt::format("umask {:03o}; exec {}", user_mask, join_for_shell(node_command)),
+       .cpu_count = options.cpu_count,
+       .sbatch_options = options.sbatch_options});
+  std::optional<SubmissionLock> lock(directory);
+  record_command(directory, queue, options.command);
+  Submitter submitter(options, directory, queue);
+  lock.reset();
   print_diagnostic(fmt::format("job directory {}, Slurm job name {}", quote_for_shell(directory.get_path()),
                                queue.get_job_name()));
-  const std::optional<ResultDocument> result = Submitter(options, directory, queue).run_until_result();
+  const std::optional<ResultDocument> result = submitter.run_until_result();
   if (!result) {
     return ExitCode::suspended;
   }
-  if (is_existing_job && result->state == RunState::finished) {
+  if ((is_existing_job || submitter.has_adopted_jobs()) && result->state == RunState::finished) {
     // The program or an input file may have changed. A node compares the fingerprints and exits at once.
     run_subprocess(node_command);
   }

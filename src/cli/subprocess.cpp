@@ -3,13 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spawn.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
-#include <cstdio>
-#include <memory>
 #include <system_error>
 
 #include "os/files.hpp"
@@ -17,22 +16,26 @@
 namespace lifeline::detail {
 namespace {
 
-/// An unnamed file that receives one output stream of a child process.
+/// Receives one output stream of a child process. It is in memory, because Slurm's commands exit with 0 when
+/// a full disk discards their output.
 class CapturedStream {
  public:
-  CapturedStream() : file_(std::tmpfile(), &std::fclose) {
-    if (!file_) {
-      throw std::system_error(errno, std::generic_category(), "cannot create a temporary file");
+  CapturedStream() : descriptor_(::memfd_create("output", MFD_CLOEXEC)) {
+    if (descriptor_ < 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot create a file in memory");
     }
   }
+  ~CapturedStream() { ::close(descriptor_); }
+  CapturedStream(const CapturedStream&) = delete;
+  CapturedStream& operator=(const CapturedStream&) = delete;
 
-  [[nodiscard]] int get_descriptor() const { return ::fileno(file_.get()); }
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
   [[nodiscard]] std::string read_text() const {
-    return read_file(fmt::format("/proc/self/fd/{}", get_descriptor()));
+    return read_file(fmt::format("/proc/self/fd/{}", descriptor_));
   }
 
  private:
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
+  int descriptor_;
 };
 
 bool has_any_prefix(std::string_view text, std::initializer_list<std::string_view> prefixes) {

@@ -1,6 +1,7 @@
 lifeline_add_layer(client
   SOURCES
     client.cpp
+    directory_follower.cpp
     directory_status.cpp
     job_client.cpp
     job_status.cpp

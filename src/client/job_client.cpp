@@ -36,38 +36,43 @@ JobClient::JobClient(JobLocation location, const std::stop_token& stop_token)
   io_context_->get_executor().on_work_started();
   set_contacts(location_.seeds);
   if (location_.token) {
-    connect_with_token(*location_.token);
+    connect_to_job(*location_.token, location_.fingerprints.job_id);
   }
 }
 
 JobClient::~JobClient() = default;
 
-void JobClient::connect_with_token(const std::string& token) {
+void JobClient::connect_to_job(const std::string& token, JobId job_id) {
   token_ = token;
   subscribed_members_.clear();
   transport_ = std::make_unique<Transport>(
-      *io_context_, TransportOptions{.token = token},
+      *io_context_, TransportOptions{.token = token, .job_id = job_id},
       TransportCallbacks{
           .on_message = [this](const Address& source, BytesView message) { on_message(source, message); },
           .on_connection_lost = [this](const Address& address) { on_failure(address, "connection lost"); },
           .on_connection_refused =
-              [this](const Address& address) { on_failure(address, "connection refused"); },
+              [this](const Address& address) { on_absence(address, "connection refused"); },
           .on_authentication_failure =
               [this](const Address& address) {
                 addresses_with_other_token_.insert(address);
-                on_failure(address, "authentication failed, because its token differs");
+                on_absence(address, "authentication failed, because its token differs");
               },
+          .on_other_job = [this](const Address& address) { on_absence(address, other_job_cause); },
           .on_unreachable = [this](const Address& address,
                                    const std::string& cause) { on_failure(address, cause); }});
 }
 
 void JobClient::read_directory() {
-  if (!location_.directory) {
+  std::optional<DirectoryState> read_state =
+      directory_follower_ ? directory_follower_->read_state() : std::nullopt;
+  if (!read_state) {
     return;
   }
-  DirectoryState state = location_.directory->read_state();
+  DirectoryState& state = *read_state;
   pending_restart_.reset();
-  if (end_ && std::holds_alternative<RunEnd>(*end_)) {
+  // An answer is right whichever run finds it, but the failure of a superseded run ends nothing.
+  if (const auto* result = end_ ? std::get_if<ResultDocument>(&*end_) : nullptr;
+      result == nullptr || (result->state != RunState::finished && state.run_number > run_number_)) {
     end_.reset();
   }
   if (state.result) {
@@ -78,12 +83,11 @@ void JobClient::read_directory() {
     state.run_end->cause += "; " + describe_saved_work(*location_.directory);
     end_ = std::move(*state.run_end);
   } else if (state.contacts) {
-    const std::optional<std::string> token =
-        location_.token ? location_.token : location_.directory->read_token();
-    if (token && *token != token_) {
-      connect_with_token(*token);
-    }
     set_contacts(state.contacts->addresses);
+  }
+  if (const auto options = directory_follower_->find_new_credentials(
+          token_, transport_ ? transport_->get_job_id() : JobId{})) {
+    connect_to_job(options->token, options->job_id);
   }
 }
 
@@ -101,31 +105,87 @@ void JobClient::set_contacts(const std::vector<Address>& addresses) {
 }
 
 void JobClient::on_message(const Address& source, BytesView message) {
+  absent_addresses_.erase(source);
   Decoder decoder(message);
   const auto header = decoder.read<ToolHeader>();
   if (!decoder.read<bool>()) {
-    on_failure(source, "the process is not a member");
-  } else if (header.request_id == subscription_id) {
+    return on_failure(source, "the process is not a member");
+  }
+  // A first contact can belong to the wrong job. Every later one has the same job id.
+  if (!transport_->get_job_id().is_known()) {
+    const bool is_summary =
+        header.request_id == subscription_id || (header.request_id == request_id_ && is_summary_requested_);
+    if (is_summary && is_other_job(decode<RunSummary>(decoder.get_remainder()))) {
+      return on_failure(source, other_job_cause);
+    }
+    transport_->adopt_job_id(source);
+  }
+  if (header.request_id == subscription_id) {
     on_summary(decode<RunSummary>(decoder.get_remainder()));
   } else if (header.request_id == request_id_) {
     replies_[source] = decoder.get_remainder();
   }
 }
 
+bool JobClient::is_other_job(const RunSummary& summary) const {
+  return describe_mismatch({.program = summary.program_fingerprint, .problem = summary.problem_fingerprint},
+                           location_.fingerprints)
+      .has_value();
+}
+
+bool JobClient::is_superseded(const RunSummary& summary) const {
+  try {
+    return summary.run_number < run_number_ ||
+           (location_.directory &&
+            summary.run_number < location_.directory->read_unchecked_state().run_number);
+  } catch (const std::system_error&) {
+    return false;  // No run can start while the directory fails.
+  }
+}
+
 void JobClient::on_summary(const RunSummary& summary) {
   set_contacts(summary.contacts);
-  if (summary.run_end && summary.run_end->kind != RunEndKind::restarting) {
+  run_number_ = std::max(run_number_, summary.run_number);
+  if (summary.run_end && summary.run_end->kind != RunEndKind::restarting && !is_superseded(summary)) {
     end_ = *summary.run_end;
   } else if (std::optional<ResultDocument> result =
-                 parse_result_document(concatenate_bytes(summary.result_parts))) {
+                 parse_result_document(concatenate_bytes(summary.result_parts));
+             result && (result->state == RunState::finished || !is_superseded(summary))) {
     end_ = std::move(*result);
   }
 }
 
 void JobClient::on_failure(const Address& address, std::string_view cause) {
+  absent_addresses_.erase(address);
   failed_addresses_.insert(address);
   subscribed_members_.erase(address);
   last_failure_ = fmt::format("{}: {}", address, cause);
+}
+
+void JobClient::on_absence(const Address& address, std::string_view cause) {
+  on_failure(address, cause);
+  absent_addresses_.insert(address);
+}
+
+void JobClient::throw_unreachable(const std::vector<Address>& contacts) const {
+  if (directory_follower_ && !directory_follower_->get_error().empty()) {
+    throw JobUnreachableError(
+        fmt::format("no member of the job answers, and {}", directory_follower_->get_error()));
+  }
+  const bool is_copy = directory_follower_ && directory_follower_->is_unverified_copy();
+  if (contacts.empty() && !is_copy) {
+    throw JobUnreachableError(
+        fmt::format("no job has started in {}", location_.directory->get_path().string()));
+  }
+  const std::string cause =
+      is_copy ? "none writes to this directory, which seems to be a copy" : last_failure_;
+  const std::string message =
+      fmt::format("no member of the job answers ({})", cause.empty() ? "timeout" : cause);
+  if (directory_follower_ && directory_follower_->is_contact_file_stale() &&
+      std::ranges::all_of(contacts, [this](const Address& address) { return is_absent(address); })) {
+    throw MembersExitedError(message);
+  }
+  throw JobUnreachableError(message);
 }
 
 bool JobClient::run_until(const std::function<bool()>& is_done, Time deadline) {
@@ -161,10 +221,7 @@ std::optional<Address> JobClient::send_until_answered(const Bytes& message, Dura
       break;
     }
     if (is_token_rejected || get_monotonic_time() >= deadline) {
-      throw JobUnreachableError(
-          contacts.empty() ? fmt::format("no job has started in {}", location_.directory->get_path().string())
-                           : fmt::format("no member of the job answers ({})",
-                                         last_failure_.empty() ? "timeout" : last_failure_));
+      throw_unreachable(contacts);
     }
   }
   return end_ ? std::nullopt : std::optional(replies_.begin()->first);
@@ -232,19 +289,31 @@ bool JobClient::follow_job(Duration duration, Duration timeout) {
   return false;
 }
 
+void JobClient::wait_for_result_file() {
+  const Time deadline = get_monotonic_time() + directory_update_timeout;
+  const auto has_result_file = [this] {
+    try {
+      return location_.directory->read_result().has_value();
+    } catch (const std::system_error&) {
+      return false;
+    }
+  };
+  Backoff backoff(1ms, 100ms);
+  while (location_.directory && !has_result_file() && get_monotonic_time() < deadline) {
+    run_until([] { return false; }, get_monotonic_time() + backoff.take_delay());
+  }
+}
+
 const JobEnd& JobClient::wait_for_end(Duration timeout) {
   do {
     while (!follow_job(subscription_check_interval, timeout)) {
     }
     // Callers may read result.json next, and a starting node may be about to resume a suspended job.
-    const Time deadline = get_monotonic_time() + directory_update_timeout;
-    Backoff backoff(1ms, 100ms);
-    while (location_.directory && !location_.directory->read_result() && get_monotonic_time() < deadline) {
-      run_until([] { return false; }, get_monotonic_time() + backoff.take_delay());
-    }
+    wait_for_result_file();
     const JobEnd reported_end = *end_;
     read_directory();
-    if (!end_ && pending_restart_ && std::get<RunEnd>(reported_end).kind == RunEndKind::restarting) {
+    if (const auto* run_end = std::get_if<RunEnd>(&reported_end);
+        !end_ && pending_restart_ && run_end != nullptr && run_end->kind == RunEndKind::restarting) {
       end_ = reported_end;
     }
   } while (!end_);

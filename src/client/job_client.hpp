@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "client/directory_follower.hpp"
 #include "client/tool_messages.hpp"
 #include "storage/job_directory.hpp"
 #include "transport/transport.hpp"
@@ -22,6 +23,11 @@ struct JobLocation {
   std::optional<JobDirectory> directory;
   std::vector<Address> seeds;
   std::optional<std::string> token;  ///< Overrides the directory's.
+  Fingerprints fingerprints;  ///< What the caller knows of the job. A member that differs is no member.
+
+  [[nodiscard]] std::optional<DirectoryFollower> make_directory_follower() const {
+    return directory ? std::optional(DirectoryFollower(*directory, token)) : std::nullopt;
+  }
 };
 
 /// How a job that has no members any more ended: with a result document, or suspended.
@@ -33,12 +39,18 @@ class JobUnreachableError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// No process of the job remains at any contact, and the contact file is stale. Any node resumes the job.
+class MembersExitedError : public JobUnreachableError {
+ public:
+  using JobUnreachableError::JobUnreachableError;
+};
+
 /// The client's stop token was triggered.
 class ClientStoppedError : public std::exception {};
 
 /// A blocking connection to a job from outside. It finds members through the job directory or the seeds, and
 /// learns further ones from every summary, so it survives the departure of all nodes that it first knew,
-/// and follows the job into a new run.
+/// and follows the job into a new run. It stays with the job of the directory, or else of its first contact.
 class JobClient {
  public:
   explicit JobClient(JobLocation location, const std::stop_token& stop_token = {});
@@ -77,6 +89,12 @@ class JobClient {
   /// Follows the membership until the job ends.
   const JobEnd& wait_for_end(Duration timeout);
 
+  /// Gives the members of a job that has ended a short time to write result.json, if there is a directory.
+  void wait_for_result_file();
+
+  /// Whether the latest attempt to reach `address` has shown that no process of the job listens there.
+  [[nodiscard]] bool is_absent(const Address& address) const { return absent_addresses_.contains(address); }
+
   /// The end that the latest call found.
   [[nodiscard]] const std::optional<JobEnd>& get_end() const { return end_; }
 
@@ -85,14 +103,19 @@ class JobClient {
   Bytes begin_request(const Request& request) {
     replies_.clear();
     failed_addresses_.clear();
+    is_summary_requested_ = std::is_same_v<Request, SummaryRequest>;
     return encode_request(++request_id_, request);
   }
 
   void read_directory();
-  void connect_with_token(const std::string& token);
+  void connect_to_job(const std::string& token, JobId job_id);
   void on_message(const Address& source, BytesView message);
   void on_summary(const RunSummary& summary);
+  [[nodiscard]] bool is_superseded(const RunSummary& summary) const;
+  [[nodiscard]] bool is_other_job(const RunSummary& summary) const;
   void on_failure(const Address& address, std::string_view cause);
+  void on_absence(const Address& address, std::string_view cause);
+  [[noreturn]] void throw_unreachable(const std::vector<Address>& contacts) const;
   void set_contacts(const std::vector<Address>& addresses);
   std::optional<Address> send_until_answered(const Bytes& message, Duration timeout);
   void send_to_all(const std::vector<Address>& addresses, const Bytes& message, Duration timeout);
@@ -105,6 +128,9 @@ class JobClient {
   std::unique_ptr<asio::io_context> io_context_;
   std::stop_callback<std::function<void()>> stop_callback_;
   std::string token_;
+  std::optional<DirectoryFollower> directory_follower_ = location_.make_directory_follower();
+  std::uint32_t run_number_ = 0;          ///< The highest one of a summary.
+  bool is_summary_requested_ = false;     ///< By the current request.
   std::unique_ptr<Transport> transport_;  ///< Null until the token is known.
   std::mt19937_64 random_generator_;
   std::vector<Address> contacts_;  ///< In the order in which to try them.
@@ -113,6 +139,7 @@ class JobClient {
   std::map<Address, Bytes> replies_;    ///< To the current request.
   std::set<Address> failed_addresses_;  ///< Since the current request.
   std::set<Address> addresses_with_other_token_;
+  std::set<Address> absent_addresses_;
   std::string last_failure_;
   std::optional<JobEnd> end_;
   std::optional<RunEnd> pending_restart_;

@@ -17,24 +17,29 @@ ObjectConnection::ObjectConnection(JobLocation location, Duration timeout, bool 
   io_context_.get_executor().on_work_started();
   session_.add_contacts(location_.seeds);
   if (location_.token) {
-    connect_with_token(*location_.token);
+    connect_to_job(*location_.token, JobId{});
   }
   read_directory();
 }
 
-void ObjectConnection::connect_with_token(const std::string& token) {
+void ObjectConnection::connect_to_job(const std::string& token, JobId job_id) {
   token_ = token;
   transport_ = std::make_unique<Transport>(
-      io_context_, TransportOptions{.token = token},
+      io_context_, TransportOptions{.token = token, .job_id = job_id},
       TransportCallbacks{
-          .on_message = [this](const Address& source,
-                               BytesView bytes) { session_.on_message(source, bytes); },
+          .on_message = [this](const Address& source, BytesView bytes) { on_message(source, bytes); },
           .on_connection_lost = [this](const Address& address) { on_failure(address, "connection lost"); },
           .on_connection_refused =
               [this](const Address& address) { on_failure(address, "connection refused"); },
           .on_authentication_failure = [this](const Address& address) { on_authentication_failure(address); },
+          .on_other_job = [this](const Address& address) { on_failure(address, other_job_cause); },
           .on_unreachable = [this](const Address& address,
                                    const std::string& cause) { on_failure(address, cause); }});
+}
+
+void ObjectConnection::on_message(const Address& source, BytesView message) {
+  transport_->adopt_job_id(source);
+  session_.on_message(source, message);
 }
 
 void ObjectConnection::on_failure(const Address& address, std::string_view cause) {
@@ -67,22 +72,29 @@ void ObjectConnection::send(const Address& address, Bytes message, Lane lane) {
 }
 
 void ObjectConnection::read_directory() {
-  if (!location_.directory) {
+  if (!directory_follower_) {
     return;
   }
-  const DirectoryState state = location_.directory->read_state();
+  const std::optional<DirectoryState> read_state = directory_follower_->read_state();
+  if (!read_state) {
+    last_failure_ = directory_follower_->get_error();
+    return;
+  }
+  const DirectoryState& state = *read_state;
+  if (directory_follower_->is_unverified_copy()) {
+    last_failure_ = "no member writes to the job directory, which seems to be a copy";
+  }
   if (state.result) {
     session_.fail_calls(CallStatus::job_ended,
                         fmt::format("its state is {}", get_state_name(state.result->state)));
   } else if (state.run_end && state.run_end->kind != RunEndKind::restarting) {
     session_.fail_calls(CallStatus::job_ended, fmt::format("it is suspended: {}", state.run_end->cause));
   } else if (state.contacts) {
-    const std::optional<std::string> token =
-        location_.token ? location_.token : location_.directory->read_token();
-    if (token && *token != token_) {
-      connect_with_token(*token);
-    }
     session_.add_contacts(state.contacts->addresses);
+  }
+  if (const auto options = directory_follower_->find_new_credentials(
+          token_, transport_ ? transport_->get_job_id() : JobId{})) {
+    connect_to_job(options->token, options->job_id);
   }
 }
 
@@ -101,7 +113,11 @@ void ObjectConnection::check_silence(Time now) {
   }
   if (now >= std::max(silence_start, directory_time_) + directory_interval) {
     directory_time_ = now;
-    read_directory();
+    try {
+      read_directory();
+    } catch (const std::runtime_error& error) {
+      fail_calls(error.what());
+    }
   }
   if (now >= std::max(silence_start, busy_start_time_) + timeout_) {
     session_.fail_calls(CallStatus::unreachable, last_failure_);

@@ -8,7 +8,8 @@
 
 namespace lifeline::detail {
 
-/// A ClientSession wired to the network and to the job directory. One thread at a time may call it.
+/// A ClientSession wired to the network and to the job directory. It stays with the job of the directory, or
+/// else of its first contact. One thread at a time may call it.
 class ObjectConnection final : private Environment {
  public:
   ObjectConnection(JobLocation location, Duration timeout, bool is_monitor);
@@ -30,7 +31,8 @@ class ObjectConnection final : private Environment {
   void send(const Address& address, Bytes message, Lane lane) override;
   void log_event(std::string_view /*event*/, std::string_view /*detail*/) override {}
 
-  void connect_with_token(const std::string& token);
+  void connect_to_job(const std::string& token, JobId job_id);
+  void on_message(const Address& source, BytesView message);
   void on_failure(const Address& address, std::string_view cause);
   void on_authentication_failure(const Address& address);
   void read_directory();
@@ -40,6 +42,7 @@ class ObjectConnection final : private Environment {
   Duration timeout_;
   asio::io_context io_context_{1};
   std::string token_;
+  std::optional<DirectoryFollower> directory_follower_ = location_.make_directory_follower();
   std::unique_ptr<Transport> transport_;  ///< Null until the token is known.
   ClientSession session_;
   bool is_idle_ = true;  ///< No call has been pending since the last run_handlers().

@@ -28,6 +28,7 @@ enum class ToolMessageType : std::uint8_t {
   snapshot_request,
   memory_alert,
   crash_report,
+  result_request,
 };
 
 struct ToolHeader {
@@ -42,6 +43,9 @@ struct RunSummary {
   std::vector<SharedBytes> result_parts;  ///< Of the result document; empty if there is none.
   std::optional<RunEnd> run_end;
   std::vector<MappedFileInfo> mapped_files;  ///< That a process needs before it joins.
+  std::string program_fingerprint;
+  std::string problem_fingerprint;
+  bool has_directory_member = true;  ///< Some member has the shared job directory.
 };
 
 struct SummaryRequest {
@@ -85,13 +89,16 @@ struct TimelineRequest {
 
 struct Acknowledgement {};
 
-/// The recipient leaves if it is one of the nodes.
+struct LeaveReply {
+  ProcessNonce process = ProcessNonce::none;  ///< The recipient's.
+};
+
+/// The recipient leaves if it is one of the processes. It also does so, and replies, if it is no member.
 struct LeaveRequest {
   static constexpr ToolMessageType type = ToolMessageType::leave_request;
-  using Reply = Acknowledgement;
+  using Reply = LeaveReply;
 
-  RunId run_id = RunId::none;
-  std::set<NodeId> node_ids;
+  std::set<ProcessNonce> processes;
 };
 
 struct CancelRequest {
@@ -126,6 +133,19 @@ struct CrashReport {
   RunId run_id = RunId::none;
   std::set<ProcessNonce> crashed_processes;  ///< The sender, and all others that it knows.
   std::string description;                   ///< Where and how the sender crashed.
+};
+
+struct ResultReply {
+  std::string document;  ///< Empty if the requester has it.
+};
+
+/// From a launcher to its parent; see ResultRelay. A node's reply is empty.
+struct ResultRequest {
+  static constexpr ToolMessageType type = ToolMessageType::result_request;
+  using Reply = ResultReply;
+
+  std::uint32_t machine_index = 0;
+  bool has_result = false;
 };
 
 inline bool is_tool_message(BytesView message) {

@@ -11,6 +11,7 @@ lifeline_add_layer(launcher
     program_main.cpp
     replay.cpp
     result_comparison.cpp
+    result_relay.cpp
     rollback_check.cpp
     search_check.cpp
     thread_binding.cpp

@@ -15,6 +15,7 @@
 #include "launcher/child_processes.hpp"
 #include "launcher/job_monitors.hpp"
 #include "launcher/problem_options.hpp"
+#include "launcher/result_relay.hpp"
 #include "os/console.hpp"
 #include "os/files.hpp"
 #include "os/program_fingerprint.hpp"
@@ -53,9 +54,13 @@ std::string format_resume_command(const LauncherSettings& settings, const JobDir
 
 class Launcher {
  public:
-  Launcher(const LauncherSettings& settings, const JobDirectory& directory)
+  /// `relay` is null without --hosts.
+  Launcher(const LauncherSettings& settings, const JobDirectory& directory, Fingerprints fingerprints,
+           ResultRelay* relay)
       : settings_(settings),
         directory_(directory),
+        fingerprints_(std::move(fingerprints)),
+        relay_(relay),
         children_(settings.process_log_path.empty() ? directory.get_path() / "processes.jsonl"
                                                     : settings.process_log_path,
                   settings.node.worker_count),
@@ -82,7 +87,7 @@ class Launcher {
       }
       update_end_monitor();
       const bool awaits_nodes = is_schedule_active_ && (!has_started_ || expander_.has_pending_start() ||
-                                                        (settings_.machine && !has_failed_node_));
+                                                        (settings_.machine && !has_node_error_));
       if ((children_.get_children().empty() && !awaits_nodes) || get_monotonic_time() >= kill_time_) {
         return !has_failed_node_;
       }
@@ -102,7 +107,8 @@ class Launcher {
 
   /// Other processes can end the job, and without a running node no exit reports that.
   [[nodiscard]] bool must_poll_result() const {
-    return std::ranges::includes(paused_numbers_, std::views::keys(children_.get_children()));
+    return has_read_error_ ||
+           std::ranges::includes(paused_numbers_, std::views::keys(children_.get_children()));
   }
 
   /// True if the job should continue only when the user resumes it.
@@ -145,12 +151,24 @@ class Launcher {
     }
   }
 
+  /// The nodes survive an outage of the directory, and an exception would kill them.
+  void poll_result() {
+    try {
+      result_ = directory_.read_result();
+      has_read_error_ = false;
+    } catch (const std::system_error& error) {
+      if (!std::exchange(has_read_error_, true)) {
+        print_diagnostic(fmt::format("warning: {}", error.what()));
+      }
+    }
+  }
+
   void handle_exits() {
     const std::vector<ChildExit> exits = children_.reap_children();
     if (result_ || (exits.empty() && !must_poll_result())) {
       return;
     }
-    result_ = directory_.read_result();
+    poll_result();
     if (result_) {
       stop_schedule(exit_timeout);
       return;
@@ -171,6 +189,7 @@ class Launcher {
         throw ArgumentError(failure);
       }
       print_diagnostic(failure);
+      has_node_error_ |= has_exited;
       has_failed_node_ = true;
     }
     // Further nodes would most probably fail in the same way, or would undo the suspension.
@@ -182,19 +201,29 @@ class Launcher {
 
   /// A machine may have no node when the job ends.
   void handle_remote_end() {
+    if (std::optional<ResultDocument> result = relay_ != nullptr ? relay_->take_result() : std::nullopt) {
+      adopt_remote_result(std::move(*result));
+      stop_schedule(exit_timeout);
+    }
     if (!remote_end_.valid() || remote_end_.wait_for(0s) != std::future_status::ready) {
       return;
     }
     const std::optional<JobEnd> end = remote_end_.get();
-    if (!end) {
+    if (!end && !result_) {
       print_diagnostic("no member of the job answers");
       has_failed_node_ = true;
-    } else if (const auto* result = std::get_if<ResultDocument>(&*end)) {
-      result_ = directory_.record_result(*result);
+    } else if (const auto* result = end ? std::get_if<ResultDocument>(&*end) : nullptr) {
+      adopt_remote_result(*result);
+    }
+    stop_schedule(end ? exit_timeout : settings_.node.join_timeout);
+  }
+
+  void adopt_remote_result(ResultDocument result) {
+    if (!result_) {
+      result_ = directory_.record_result(std::move(result));
       // A node that is still joining has no member left to contact.
       children_.signal_all_children(SIGTERM, "leave");
     }
-    stop_schedule(end ? exit_timeout : settings_.node.join_timeout);
   }
 
   void apply_next_actions() {
@@ -247,13 +276,16 @@ class Launcher {
     const bool is_slot_occupied = std::ranges::any_of(children_.get_children(), [&](const auto& child) {
       return child.second.instance.slot == instance.slot;
     });
-    listen_address.port =
-        listen_address.port == 0 || is_slot_occupied ? 0 : listen_address.port + local_index;
+    const std::uint16_t slot_port = listen_address.port == 0 ? 0 : listen_address.port + local_index;
+    listen_address.port = is_slot_occupied ? 0 : slot_port;
     std::vector<std::string> arguments{"node",      "--quiet",
                                        "--job-dir", directory_.get_path(),
                                        "--workers", std::to_string(settings_.node.worker_count),
                                        "--listen",  format_address(listen_address)};
     arguments.insert(arguments.end(), settings_.node_arguments.begin(), settings_.node_arguments.end());
+    if (listen_address.port != slot_port) {  // Later nodes get the slot's port as a seed.
+      arguments.insert(arguments.end(), {"--alias-port", std::to_string(slot_port)});
+    }
     if (!settings_.node.solution_path.empty()) {
       arguments.push_back("--requested-solution-path=" + settings_.node.solution_path);
     }
@@ -261,6 +293,7 @@ class Launcher {
       arguments.emplace_back("--temporary-job-dir");
     }
     if (settings_.machine && instance.number > 0) {
+      arguments.emplace_back("--prepared-job-dir");
       // The initial nodes form a tree, so that the founder is not the seed of all. Later ones ask nodes that
       // have had time to join.
       const std::vector<NodeInstance> parent{{.slot = (instance.slot - 1) / initial_seed_fan_out}};
@@ -294,7 +327,9 @@ class Launcher {
 
   JobLocation make_job_location() {
     if (settings_.machine) {
-      return {.seeds = sample_addresses(established_instances_), .token = settings_.node.token};
+      return {.seeds = sample_addresses(established_instances_),
+              .token = settings_.node.token,
+              .fingerprints = fingerprints_};
     }
     return {.directory = directory_, .token = settings_.node.token};
   }
@@ -341,7 +376,7 @@ class Launcher {
       if (numbers.empty() && status.run) {
         print_diagnostic("a rule of the schedule selects no node, because none of them has its role now");
       }
-    } catch (const JobUnreachableError& error) {
+    } catch (const std::runtime_error& error) {
       print_diagnostic(fmt::format("a rule of the schedule selects no node: {}", error.what()));
     }
     return numbers;
@@ -349,6 +384,8 @@ class Launcher {
 
   const LauncherSettings& settings_;
   const JobDirectory& directory_;
+  Fingerprints fingerprints_;
+  ResultRelay* relay_;
   ChildProcesses children_;
   ScheduleExpander expander_;
   std::vector<unsigned> allowed_cpus_ = get_allowed_cpus();
@@ -361,6 +398,8 @@ class Launcher {
   bool is_schedule_active_ = true;
   bool has_started_ = false;
   bool has_failed_node_ = false;
+  bool has_node_error_ = false;  ///< A node has exited with an error. After a mere death, the job may go on.
+  bool has_read_error_ = false;
   bool has_suspended_node_ = false;
   bool has_forwarded_interrupt_ = false;
   bool has_forwarded_leave_ = false;
@@ -369,6 +408,24 @@ class Launcher {
   std::jthread progress_thread_;
   std::jthread end_monitor_thread_;
 };
+
+/// Nodes that the launcher has not started may be members too.
+bool has_running_member(const LauncherSettings& settings, const JobDirectory& directory) {
+  constexpr Duration attempt_timeout = 100ms;
+  JobClient client({.directory = directory, .token = settings.node.token});
+  for (const Time deadline = get_monotonic_time() + role_query_timeout; get_monotonic_time() < deadline;) {
+    try {
+      const std::optional<RunDescription> run = client.fetch_description(attempt_timeout);
+      return run && (!run->view.has_ended() || is_restarting(run->view));
+    } catch (const JobUnreachableError&) {
+      if (std::ranges::all_of(directory.read_state().contacts.value_or(RunContacts{}).addresses,
+                              [&](const Address& address) { return client.is_absent(address); })) {
+        break;
+      }
+    }
+  }
+  return false;
+}
 
 ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory) {
   directory.create_directory();
@@ -381,6 +438,7 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   directory.check_fingerprints(state, fingerprints);
   bool have_nodes_succeeded = true;
   const bool had_result = state.result.has_value();
+  std::optional<ResultRelay> relay;
   if (had_result) {
     verify_solution_file(directory, *state.result, settings.node.solution_path);
   } else {
@@ -388,17 +446,23 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
     SnapshotCatalog(directory).check_directory(state);
     // The nodes take the problem from here, so an input file is read once and may be a pipe.
     directory.record_job({.fingerprints = fingerprints, .start_unix_time_ns = get_unix_time_ns()}, problem);
-    Launcher launcher(settings, directory);
+    Launcher launcher(settings, directory, fingerprints,
+                      settings.machine ? &relay.emplace(settings, fingerprints) : nullptr);
     have_nodes_succeeded = launcher.run_nodes();
     state.result = launcher.take_result();
   }
   if (!state.result) {
     state = directory.read_state();
   }
+  directory.check_fingerprints(state,
+                               fingerprints);  // The path may have been given to another job meanwhile.
   if (state.result) {
     const ExitCode exit_code = settings.node.is_quiet
                                    ? state.result->get_exit_code()
                                    : report_result(*state.result, settings.node.prints_json);
+    if (relay) {
+      relay->serve_result(*state.result);
+    }
     if (!had_result && (!settings.machine || settings.machine->machine_index == 0)) {
       complete_solution_check(directory, *state.result);
     }
@@ -413,6 +477,10 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   }
   if (settings.machine) {
     print_diagnostic("this machine has no node left, and the job has no result");
+    return is_leave_requested() ? ExitCode::success : ExitCode::suspended;
+  }
+  if (!state.run_end && get_interrupt_count() == 0 && has_running_member(settings, directory)) {
+    print_diagnostic("no node of this launcher remains, and the job continues on other nodes");
     return is_leave_requested() ? ExitCode::success : ExitCode::suspended;
   }
   print_diagnostic(fmt::format("the job is suspended{}; {}; to resume it, run:\n  {}",

@@ -59,7 +59,7 @@ void parse_problem_arguments(const Program& program, const ArgumentValues& value
   settings.invocation = make_invocation(program, values);
   if (std::string path = read_solution_path(program, *settings.problem); !path.empty()) {
     settings.solution_path = std::move(path);
-    if (!settings.job_directory.empty()) {
+    if (!settings.job_directory.empty() && settings.is_job_directory_current()) {
       use_recorded_solution_path(program, settings);
     }
   }

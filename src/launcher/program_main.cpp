@@ -23,6 +23,7 @@
 #include "os/system.hpp"
 #include "runtime/node_process.hpp"
 #include "storage/job_directory.hpp"
+#include "storage/recorded_settings.hpp"
 #include "storage/solution_file.hpp"
 
 namespace lifeline::detail {
@@ -128,6 +129,11 @@ class ProgramCommands {
       parse_problem_arguments(*program_, problem_values_, node_);
     }
     set_default_worker_count(command, 1);
+    for (const char* option : recorded_options) {
+      if (is_given(command, option)) {
+        node_.given_options.insert(option);
+      }
+    }
     run_node_process(program_, node_, start_time_);
   }
 
@@ -213,6 +219,8 @@ class ProgramCommands {
     add_flag_option(command, "--quiet", "Do not print how the job ended", node_.is_quiet);
     add_flag_option(command, "--temporary-job-dir", "", node_.is_job_directory_temporary)
         ->group("");  // For the launcher.
+    add_flag_option(command, "--prepared-job-dir", "", node_.is_job_directory_prepared)->group("");
+    add_integer_option(command, "--alias-port", "", node_.alias_port, 1, UINT16_MAX)->group("");
     add_text_option(command, "--requested-solution-path", "FILE", "", node_.solution_path)->group("");
   }
 

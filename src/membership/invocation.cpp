@@ -64,6 +64,10 @@ std::string describe_argument_differences(const Invocation& job, const Invocatio
 
 }  // namespace
 
+std::string format_job_id(JobId job_id) {
+  return fmt::format("{:016x}-{:016x}", job_id.lineage, job_id.instance);
+}
+
 std::optional<std::string> describe_mismatch(const Fingerprints& job, const Fingerprints& process) {
   if (are_different(job.program, process.program)) {
     return fmt::format("the program differs: the job runs {}, and this process is {}", describe_build(job),
@@ -73,6 +77,10 @@ std::optional<std::string> describe_mismatch(const Fingerprints& job, const Fing
     return fmt::format("the problem differs: {} (fingerprints {} and {})",
                        describe_argument_differences(job.invocation, process.invocation), job.problem,
                        process.problem);
+  }
+  if (are_different_lineages(job.job_id, process.job_id)) {
+    return fmt::format("the job id differs: it is {}, and this process belongs to job {}",
+                       format_job_id(job.job_id), format_job_id(process.job_id));
   }
   return std::nullopt;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "membership/mapped_file_info.hpp"
+#include "wire/job_id.hpp"
 
 namespace lifeline::detail {
 
@@ -30,7 +31,11 @@ struct Fingerprints {
   std::string problem;                       ///< Empty for a joiner that was given no problem.
   std::vector<MappedFileInfo> mapped_files;  ///< `problem` covers their contents.
   Invocation invocation;
+  JobId job_id;  ///< Unknown for a job without a run, and for a process that has reached no job.
 };
+
+/// Returns "LINEAGE-INSTANCE", each in 16 hexadecimal digits.
+std::string format_job_id(JobId job_id);
 
 /// Returns what keeps `process` from joining `job`, if anything does.
 std::optional<std::string> describe_mismatch(const Fingerprints& job, const Fingerprints& process);

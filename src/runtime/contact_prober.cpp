@@ -110,6 +110,10 @@ void ContactProber::on_authentication_failure(const Address& address) {
   record_failure(address, ContactState::other_token, "authentication failed, because its token differs");
 }
 
+void ContactProber::on_other_job(const Address& address) {
+  record_failure(address, ContactState::other_token, other_job_cause);
+}
+
 void ContactProber::on_unreachable(const Address& address, const std::string& cause) {
   record_failure(address, ContactState::silent, cause);
 }

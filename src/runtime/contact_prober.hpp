@@ -33,10 +33,12 @@ class ContactProber {
   void on_reply(const Address& source, const std::optional<RunSummary>& summary);
   void on_connection_refused(const Address& address);
   void on_authentication_failure(const Address& address);
+  void on_other_job(const Address& address);
   void on_unreachable(const Address& address, const std::string& cause);
 
   /// True if every contact's address is known to hold no member of the job.
   [[nodiscard]] bool are_all_contacts_absent() const;
+  /// True if every contact has another token or job id.
   [[nodiscard]] bool is_token_rejected() const;
   [[nodiscard]] std::optional<Time> get_last_answer_time() const { return last_answer_time_; }
 

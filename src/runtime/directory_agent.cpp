@@ -83,6 +83,7 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const
     contacts = {.addresses = sample_contacts(*view, random_generator_),
                 .lease_ms = static_cast<std::uint64_t>(node.get_job()->settings.lease / 1ms),
                 .refresh_unix_time_ns = get_unix_time_ns(),
+                .job_id = node.get_job()->fingerprints.job_id,
                 .recovery_timeout_ms = node.get_job()->settings.recovery_timeout / 1ms,
                 .lacks_quorum = node.needs_contacts()};
     if (const std::optional<Duration> age = start_watch.get_start_age(now)) {

@@ -72,7 +72,8 @@ void send_report(const FailureReporter::Membership& membership, const CrashRepor
       addresses.push_back(member.process.address);
     }
   }
-  JobClient({.token = membership.token}).ask_members(addresses, report, reply_timeout);
+  JobClient({.token = membership.token, .fingerprints = membership.job.fingerprints})
+      .ask_members(addresses, report, reply_timeout);
 }
 
 }  // namespace
@@ -188,7 +189,7 @@ void FailureReporter::fail_job(const Membership& membership, std::string error) 
   View view = *membership.view;
   view.outcome = {.state = RunState::failed, .text = SharedBytes(std::move(error))};
   const ResultDocument result =
-      context_->get_directory().record_result(make_result_document(view, membership.job, get_unix_time_ns()));
+      context_->record_result(make_result_document(view, membership.job, get_unix_time_ns()));
   context_->log_event("finished", get_state_name(result.state));
   context_->get_log().flush_lines();
   const NodeSettings& settings = context_->get_settings();

@@ -22,11 +22,8 @@ std::string choose_advertised_host(const NodeSettings& settings, const std::vect
   return host ? *host : find_default_host();
 }
 
-}  // namespace
-
-Address start_listening(Transport& transport, const NodeSettings& settings,
-                        const std::vector<Address>& contacts,
-                        const std::optional<Address>& previous_address) {
+Address bind_listener(Transport& transport, const NodeSettings& settings,
+                      const std::vector<Address>& contacts, const std::optional<Address>& previous_address) {
   const std::optional<HostAndPort> previous = parse_address(previous_address.value_or(""));
   const std::string host = previous ? previous->host : choose_advertised_host(settings, contacts);
   const HostAndPort bind_address =
@@ -42,6 +39,18 @@ Address start_listening(Transport& transport, const NodeSettings& settings,
   } catch (const std::exception& error) {
     throw ArgumentError(fmt::format("--listen: {}", error.what()));
   }
+}
+
+}  // namespace
+
+Address start_listening(Transport& transport, const NodeSettings& settings,
+                        const std::vector<Address>& contacts,
+                        const std::optional<Address>& previous_address) {
+  Address address = bind_listener(transport, settings, contacts, previous_address);
+  if (settings.alias_port != 0) {
+    transport.add_alias_port(settings.alias_port);
+  }
+  return address;
 }
 
 }  // namespace lifeline::detail

@@ -61,6 +61,25 @@ WorkerPoolCallbacks NodeContext::make_worker_callbacks() {
               [this](TaskFailure failure) { failure_reporter_.report_exception(std::move(failure)); }};
 }
 
+void NodeContext::bind_to_job(const JobDefinition& job) {
+  fingerprints_.problem = job.fingerprints.problem;
+  fingerprints_.job_id = job.fingerprints.job_id;
+}
+
+DirectoryState NodeContext::read_directory_state() const {
+  if (!settings_.is_job_directory_current()) {
+    return {.result = directory_.read_private_result(fingerprints_.job_id)};
+  }
+  DirectoryState state = directory_.read_state();
+  directory_.check_fingerprints(state, fingerprints_);
+  return state;
+}
+
+ResultDocument NodeContext::record_result(ResultDocument document) const {
+  return settings_.is_job_directory_current() ? directory_.record_result(std::move(document))
+                                              : directory_.record_private_result(std::move(document));
+}
+
 void NodeContext::map_input_files(const std::vector<MappedFileInfo>& files) {
   map_job_files(files);
   fingerprints_.mapped_files = list_mapped_files();

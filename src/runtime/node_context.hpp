@@ -43,6 +43,13 @@ class NodeContext {
   /// Makes a node that was given no problem refuse to join any other than this one.
   void set_problem_fingerprint(std::string fingerprint) { fingerprints_.problem = std::move(fingerprint); }
 
+  /// Makes the process refuse any other job than `job`, whose problem its program may have loaded.
+  void bind_to_job(const JobDefinition& job);
+
+  /// Like the functions of JobDirectory, but they take no file of an earlier job for this job's (R71).
+  [[nodiscard]] DirectoryState read_directory_state() const;
+  ResultDocument record_result(ResultDocument document) const;
+
   /// Maps and checks those of the job's `files` that are not mapped yet, which reads them once. From then on,
   /// get_input_file_failure() reports a write to any mapped file.
   void map_input_files(const std::vector<MappedFileInfo>& files);

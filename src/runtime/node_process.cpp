@@ -11,7 +11,6 @@
 #include <thread>
 #include <utility>
 
-#include "client/job_client.hpp"
 #include "os/descendants.hpp"
 #include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
@@ -21,7 +20,9 @@
 #include "runtime/run_session.hpp"
 #include "runtime/run_storage.hpp"
 #include "storage/failure_file.hpp"
+#include "storage/job_identity.hpp"
 #include "storage/key_version_choice.hpp"
+#include "storage/recorded_settings.hpp"
 #include "storage/saved_work.hpp"
 #include "storage/solution_location.hpp"
 
@@ -32,20 +33,6 @@ using namespace std::chrono_literals;
 
 /// Empty means: go through start-up again.
 using NextStep = std::optional<ExitCode>;
-
-/// A private directory may be left from an earlier job, whose result must not pass for that of the seeds'
-/// job.
-void check_result_is_current(const JobDirectory& directory, JobLocation seeds) {
-  constexpr Duration timeout = 200ms;
-  try {
-    if (directory.read_result() && !JobClient(std::move(seeds)).follow_job(2s, timeout)) {
-      throw std::runtime_error(
-          fmt::format("refused: the job of the seeds is running, but {} holds the result of an earlier one",
-                      directory.get_path().string()));
-    }
-  } catch (const JobUnreachableError&) {  // NOLINT(bugprone-empty-catch): the job has ended.
-  }
-}
 
 /// A task that reads from a stream holds its lock. If it reads from a child, killing that releases the lock.
 void flush_streams() {
@@ -98,9 +85,6 @@ class NodeProcess {
     try {
       context_.log_event("started");
       directory_.create_directory();
-      if (!settings_.has_shared_directory()) {
-        check_result_is_current(directory_, {.seeds = seeds_, .token = settings_.token});
-      }
       NextStep step;
       while (!step) {
         step = start_up();
@@ -121,8 +105,7 @@ class NodeProcess {
  private:
   NextStep start_up() {
     const Time read_time = get_monotonic_time();
-    const DirectoryState state = directory_.read_state();
-    directory_.check_fingerprints(state, context_.get_fingerprints());
+    const DirectoryState state = context_.read_directory_state();
     if (state.has_mixed_run && !state.result && settings_.has_shared_directory()) {
       RecoveryFiles(directory_).check_directory(state);
     }
@@ -145,7 +128,8 @@ class NodeProcess {
       return found_private_run();
     }
     if (!settings_.has_shared_directory()) {
-      return join_run({.token = *settings_.token, .contacts = seeds_});
+      return join_run(
+          {.token = *settings_.token, .job_id = context_.get_fingerprints().job_id, .contacts = seeds_});
     }
     if (state.run_number == 0 || state.run_end || state.run_number == dead_run_number_) {
       return claim_next_run(state);
@@ -156,6 +140,9 @@ class NodeProcess {
         return join_run(
             {.run_number = state.run_number,
              .token = *token,
+             .job_id = state.contacts->job_id,
+             .is_original_directory =
+                 state.description && is_original_directory(directory_, *state.description),
              .contacts = state.contacts->addresses,
              .is_established = !state.contacts->start_age_ms || state.run_number == marked_run_number_,
              .has_restart_marker = state.run_number == marked_run_number_,
@@ -293,6 +280,10 @@ class NodeProcess {
     const JobDirectory directory = directory_.restrict_to_run(job.run_number);
     JobDescription description =
         directory.record_job({job.fingerprints, job.start_unix_time_ns}, job.problem.get_view());
+    assign_job_id(directory_, description, job.fingerprints.job_id);
+    if (!served_job_) {
+      merge_job_options(description, settings_.given_options, job.settings);
+    }
     RestartPoint point = RecoveryFiles(directory_).find_restart_point(description, job.run_number - 1);
     description.solutions = locate_solutions(
         directory_, description.solutions, read_solution_path(context_.get_program(), job.problem.get_view()),
@@ -317,8 +308,10 @@ class NodeProcess {
     RecoveryFiles(directory_).record_start(std::move(description), job.run_number, point);
     session.emplace(context_, SessionOptions{.run_number = job.run_number,
                                              .token = directory.establish_token(settings_.token),
+                                             .job_id = job.fingerprints.job_id,
                                              .previous_address = address_,
-                                             .failed_start_count = failed_start_count_});
+                                             .failed_start_count = failed_start_count_,
+                                             .lease = job.settings.lease});
     if (job.run_number > 1) {
       report_restart(job.run_number, previous_run_end, point.description);
     }
@@ -331,7 +324,9 @@ class NodeProcess {
     ++job.run_number;
     job.run_nonces.push_back(generate_nonce());
     report_restart(job.run_number, "ended", RestartPoint{}.description);
-    RunSession session(context_, {.token = *settings_.token, .previous_address = address_});
+    RunSession session(
+        context_,
+        {.token = *settings_.token, .job_id = job.fingerprints.job_id, .previous_address = address_});
     session.found_run(std::move(job), {.crashed_processes = crashed_processes_});
     return serve_run(session, 0);
   }
@@ -356,6 +351,7 @@ class NodeProcess {
       join_deadline_ = get_monotonic_time() + settings_.join_timeout;
     }
     if (end.view) {
+      context_.bind_to_job(end.job);
       seeds_ = sample_successor_contacts(*end.view, random_generator_);
       seeds_.insert(seeds_.end(), settings_.seeds.begin(), settings_.seeds.end());
     }
@@ -382,7 +378,7 @@ class NodeProcess {
       case SessionEnd::Reason::end_reported:
         return end.summary.run_end
                    ? report_suspension(end.summary.run_end->cause)
-                   : report_result(directory_.record_result(
+                   : report_result(context_.record_result(
                          parse_result_document(concatenate_bytes(end.summary.result_parts)).value()));
       case SessionEnd::Reason::left:
         return ExitCode::success;
@@ -475,7 +471,7 @@ class NodeProcess {
     context_.log_event("storing_result");
     ResultDocument stored_result;
     try {
-      stored_result = directory_.record_result(result);
+      stored_result = context_.record_result(result);
     } catch (const std::system_error&) {
       complete_duty(false, result);
       // With a full disk, the output is the only copy, and a launcher has none either.
@@ -497,14 +493,23 @@ class NodeProcess {
     const View& view = *end.view;
     const RunEnd run_end = make_run_end(view);
     context_.log_event("run_ended", run_end.cause, statistics_);
+    const bool must_exit = run_end.kind != RunEndKind::restarting || is_leave_requested();
     if (settings_.has_shared_directory()) {
-      store_run_end(directory_, run_number, view, end.last_node_id);
+      try {
+        store_run_end(directory_, run_number, view, end.last_node_id);
+      } catch (const std::system_error& error) {
+        if (!must_exit || end.last_node_id == NodeId::none) {
+          throw;
+        }
+        // The next node finds that the members have exited, and resumes the job all the same.
+        context_.get_log().write_diagnostic(fmt::format("warning: {}", error.what()));
+      }
       // A node that arrived too late to be a member resumes the job.
       if (end.last_node_id == NodeId::none) {
         return std::nullopt;
       }
     }
-    if (run_end.kind != RunEndKind::restarting || is_leave_requested()) {
+    if (must_exit) {
       return report_suspension(run_end.cause);
     }
     is_private_founder_ = end.last_node_id != NodeId::none && find_private_founder(view) == end.last_node_id;
@@ -560,8 +565,7 @@ class NodeProcess {
 
   /// A node also loses its peers when they exit because the job has ended.
   ExitCode report_error_unless_ended(std::string_view message, ExitCode exit_code) {
-    const DirectoryState state = directory_.read_state();
-    directory_.check_fingerprints(state, context_.get_fingerprints());
+    const DirectoryState state = context_.read_directory_state();
     return state.result ? report_result(*state.result) : report_error(message, exit_code);
   }
 

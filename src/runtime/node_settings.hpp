@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ inline std::string get_wildcard_host(const std::string& host) {
 struct NodeSettings {
   std::filesystem::path job_directory;
   bool is_job_directory_temporary = false;
+  /// The launcher of this node has recorded the problem in the directory, and found no result there.
+  bool is_job_directory_prepared = false;
   std::vector<Address> seeds;
   std::optional<std::string> token;
   std::optional<Bytes> problem;
@@ -26,9 +29,11 @@ struct NodeSettings {
   std::string solution_path;  ///< From --solutions. It may differ from the path in a recorded `problem`.
   std::uint32_t worker_count = 1;
   std::optional<HostAndPort> listen_address;
+  std::uint16_t alias_port = 0;  ///< Of the slot, if its previous node still listens there; else 0.
   std::string advertised_host;
   std::string failure_domain;
   JobSettings job;
+  std::set<std::string> given_options;  ///< Such as "--replicas".
   Duration leave_timeout = std::chrono::seconds(10);
   Duration join_timeout = std::chrono::seconds(60);
   std::filesystem::path event_log_path;
@@ -37,6 +42,8 @@ struct NodeSettings {
 
   /// A node with seeds never founds a run, and its job directory is private.
   [[nodiscard]] bool has_shared_directory() const { return seeds.empty(); }
+  /// R71: otherwise the directory's files may be those of any earlier job.
+  [[nodiscard]] bool is_job_directory_current() const { return seeds.empty() || is_job_directory_prepared; }
 };
 
 }  // namespace lifeline::detail

@@ -21,6 +21,9 @@ bool ResultWatcher::poll_file(bool needs_document) {
         return true;
       }
       document_ = directory_->read_result();
+      if (document_ && describe_mismatch(document_->fingerprints, job_->fingerprints)) {
+        document_.reset();  // The directory's path has been given to another job.
+      }
       read_version_ = version;
     }
   } catch (const std::system_error&) {

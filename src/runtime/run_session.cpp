@@ -64,6 +64,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
       transport_(
           loop_.get_io_context(),
           {.token = options_.token,
+           .job_id = options_.job_id,
            .stall_timeout = JobSettings{.lease = options_.lease.value_or(context.get_settings().job.lease)}
                                 .get_connection_stall_timeout(),
            .bulk_thread_count = choose_bulk_thread_count(),
@@ -85,7 +86,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .object_gateway = context.get_object_gateway(),
              .solution_store = &context.get_solution_store(),
              .search_agreement = &require_search_agreement()}),
-      tool_server_(node_, transport_, context, crash_tally_),
+      tool_server_(node_, transport_, context, crash_tally_, nonce_),
       memory_alerts_(node_, transport_, context, options_.run_number, nonce_),
       prober_(
           transport_, address_, context.get_settings().advertised_host.empty(),
@@ -132,6 +133,11 @@ TransportCallbacks RunSession::make_transport_callbacks() {
           .on_authentication_failure =
               [this](const Address& address) {
                 prober_.on_authentication_failure(address);
+                loop_.schedule_poll();
+              },
+          .on_other_job =
+              [this](const Address& address) {
+                prober_.on_other_job(address);
                 loop_.schedule_poll();
               },
           .on_unreachable =
@@ -274,6 +280,9 @@ void RunSession::on_message(const Address& source, BytesView message) {
 }
 
 void RunSession::on_contact_reply(const Address& source, const std::optional<RunSummary>& summary) {
+  if (summary) {
+    transport_.adopt_job_id(source);
+  }
   // A process keeps its address in its next run. A node without the directory joins any run first.
   const JobDefinition* job = node_.get_job();
   const std::uint32_t run_number = job != nullptr ? job->run_number : options_.run_number;
@@ -284,6 +293,10 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
     end_session(SessionEnd::Reason::lacks_input_files);
     end_->summary = *summary;
     return;
+  }
+  // Such a run has nobody who could hold the lock or refresh the contact file.
+  if (summary && !is_other_run && !summary->has_directory_member && options_.is_original_directory) {
+    run_lock_->acquire_lock();
   }
   if (summary && !is_other_run && node_.get_id() != NodeId::none) {
     start_watch_.on_writer_answer();
@@ -323,7 +336,10 @@ void RunSession::on_connection_refused(const Address& address) {
 
 void RunSession::on_observation(const DirectoryObservation& observation, Time now) {
   const DirectoryState& state = observation.state;
-  if (state.result || state.run_number > options_.run_number ||
+  // A foreign job.json alone must not end the run.
+  const bool is_directory_reused = are_different_lineages(state.get_fingerprints().job_id, options_.job_id) &&
+                                   std::ranges::count(state.run_nonces, run_lock_->get_run_nonce()) == 0;
+  if (state.result || is_directory_reused || state.run_number > options_.run_number ||
       (state.run_number == options_.run_number && (state.run_end || state.has_mixed_run))) {
     end_session(SessionEnd::Reason::superseded);
   } else if (node_.get_id() == NodeId::none) {

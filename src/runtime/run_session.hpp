@@ -28,7 +28,9 @@ inline constexpr const char* interrupt_cause = "a node was interrupted";
 struct SessionOptions {
   std::uint32_t run_number = 0;  ///< In the shared job directory; 0 without one.
   std::string token;
-  std::vector<Address> contacts;  ///< Empty for a founder.
+  JobId job_id;  ///< If it is unknown, the session takes that of the first member that answers.
+  bool is_original_directory = false;  ///< See the function of that name.
+  std::vector<Address> contacts;       ///< Empty for a founder.
   Time join_deadline = never;
   std::optional<Address> previous_address;  ///< Set if the process has been a member of a run.
   unsigned failed_start_count = 0;          ///< See get_start_timeout.

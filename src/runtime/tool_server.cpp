@@ -1,5 +1,6 @@
 #include "runtime/tool_server.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "os/signals.hpp"
@@ -9,11 +10,13 @@
 
 namespace lifeline::detail {
 
-ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context, CrashTally& crash_tally)
+ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context, CrashTally& crash_tally,
+                       ProcessNonce nonce)
     : node_(&node),
       transport_(&transport),
       context_(&context),
       crash_tally_(&crash_tally),
+      nonce_(nonce),
       random_generator_(generate_random_number()) {}
 
 template <typename Reply>
@@ -25,7 +28,14 @@ void ToolServer::send_reply(const Address& address, std::uint64_t request_id, Re
 }
 
 void ToolServer::on_request(const Address& source, const ToolHeader& header, BytesView body) {
-  if (node_->get_id() == NodeId::none || is_restarting(*node_->get_view())) {
+  if (header.type == ToolMessageType::leave_request) {
+    if (decode<LeaveRequest>(body).processes.contains(nonce_)) {
+      request_leave();
+    }
+    return send_reply(source, header.request_id, LeaveReply{.process = nonce_});
+  }
+  if (node_->get_id() == NodeId::none || is_restarting(*node_->get_view()) ||
+      header.type == ToolMessageType::result_request) {
     const ToolHeader reply_header{.type = ToolMessageType::reply, .request_id = header.request_id};
     transport_->send(source, encode(reply_header, std::optional<Acknowledgement>()), Lane::control);
     return;
@@ -40,12 +50,6 @@ void ToolServer::on_request(const Address& source, const ToolHeader& header, Byt
       return send_reply(source, header.request_id, make_description());
     case ToolMessageType::status_request:
       return send_reply(source, header.request_id, make_member_report(decode<StatusRequest>(body)));
-    case ToolMessageType::leave_request:
-      if (const auto request = decode<LeaveRequest>(body);
-          request.run_id == node_->get_view()->run_id && request.node_ids.contains(node_->get_id())) {
-        request_leave();
-      }
-      return send_reply(source, header.request_id, Acknowledgement{});
     case ToolMessageType::snapshot_request:
       if (const auto request = decode<SnapshotRequest>(body);
           request.run_id == node_->get_view()->run_id &&
@@ -118,7 +122,12 @@ RunSummary ToolServer::make_summary() {
   RunSummary summary{.run_number = job.run_number,
                      .run_nonce = job.get_run_nonce(job.run_number),
                      .contacts = is_restarting(*view) ? sample_successor_contacts(*view, random_generator_)
-                                                      : sample_contacts(*view, random_generator_)};
+                                                      : sample_contacts(*view, random_generator_),
+                     .program_fingerprint = job.fingerprints.program,
+                     .problem_fingerprint = job.fingerprints.problem,
+                     .has_directory_member = std::ranges::any_of(view->members, [](const Member& member) {
+                       return member.process.has_shared_directory;
+                     })};
   if (view->outcome.result_id) {
     summary.result_parts.assign(result_document_.empty() ? 0 : 1, result_document_);
   } else if (is_final_state(view->outcome.state)) {

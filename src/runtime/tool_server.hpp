@@ -13,7 +13,8 @@ namespace lifeline::detail {
 /// Answers the requests of tool_messages.hpp for one node.
 class ToolServer {
  public:
-  ToolServer(Node& node, Transport& transport, NodeContext& context, CrashTally& crash_tally);
+  ToolServer(Node& node, Transport& transport, NodeContext& context, CrashTally& crash_tally,
+             ProcessNonce nonce);
 
   /// Throws DecodeError if `body` is malformed or the type is unknown.
   void on_request(const Address& source, const ToolHeader& header, BytesView body);
@@ -44,6 +45,7 @@ class ToolServer {
   Transport* transport_;
   NodeContext* context_;
   CrashTally* crash_tally_;
+  ProcessNonce nonce_;
   std::mt19937_64 random_generator_;
   std::map<Address, std::uint64_t> subscriptions_;  ///< The request id of each subscribed client.
   /// Evicted nodes without the job directory. One that is paused reads the run's end from its socket when it

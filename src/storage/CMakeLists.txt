@@ -1,14 +1,17 @@
 lifeline_add_layer(storage
   SOURCES
+    directory_access.cpp
     disk_shard_reader.cpp
     disk_snapshot_store.cpp
     failure_file.cpp
     invocation_json.cpp
     job_description.cpp
     job_directory.cpp
+    job_identity.cpp
     json_members.cpp
     key_version_choice.cpp
     record_file.cpp
+    recorded_settings.cpp
     recovery_files.cpp
     result_document.cpp
     run_end.cpp

@@ -44,6 +44,7 @@ class DiskSnapshotStore::Writer {
       : directory_(&directory),
         files_(directory),
         run_number_(run_number),
+        run_nonce_(directory.read_run_nonce(run_number)),
         problem_fingerprint_(std::move(problem_fingerprint)) {}
 
   void begin_shard(const ShardHeader& header, NodeId writer) {
@@ -60,6 +61,7 @@ class DiskSnapshotStore::Writer {
     attempt_write([&] {
       if (!file_) {
         directory_->check_run_is_unmixed(run_number_);  // The file may be that of the other job.
+        check_run_is_own();
       }
       if (header.shard == root_shard) {
         files_.get_catalog().delete_failed_snapshots({run_number_, header.snapshot});
@@ -100,15 +102,19 @@ class DiskSnapshotStore::Writer {
   void write_manifest(const SnapshotManifest& manifest) {
     add_completion({.kind = StoreCompletion::Kind::manifest,
                     .snapshot = manifest.id,
-                    .error = capture_error(
-                        [&] { files_.publish_snapshot(run_number_, manifest, problem_fingerprint_); })});
+                    .error = capture_error([&] {
+                      check_run_is_own();
+                      files_.publish_snapshot(run_number_, manifest, problem_fingerprint_);
+                    })});
   }
 
   void write_marker(SnapshotId snapshot) {
-    add_completion(
-        {.kind = StoreCompletion::Kind::marker,
-         .snapshot = snapshot,
-         .error = capture_error([&] { files_.write_marker(run_number_, snapshot, problem_fingerprint_); })});
+    add_completion({.kind = StoreCompletion::Kind::marker, .snapshot = snapshot, .error = capture_error([&] {
+                                                                                   check_run_is_own();
+                                                                                   files_.write_marker(
+                                                                                       run_number_, snapshot,
+                                                                                       problem_fingerprint_);
+                                                                                 })});
   }
 
   std::vector<StoreCompletion> take_completions() {
@@ -120,6 +126,15 @@ class DiskSnapshotStore::Writer {
   [[nodiscard]] std::uint64_t get_progress_count() const { return progress_count_; }
 
  private:
+  /// The job directory may have been deleted or moved, and its path given to a new job (R71).
+  void check_run_is_own() const {
+    const std::vector<std::uint64_t> nonces = directory_->list_run_nonces(run_number_);
+    if (!nonces.empty() && std::ranges::count(nonces, run_nonce_) == 0) {
+      throw std::runtime_error(
+          fmt::format("{} now belongs to another job", directory_->get_run_path(run_number_).string()));
+    }
+  }
+
   /// After an error the file takes no further shard. It keeps the completed ones, which a manifest may name.
   template <typename Operation>
   void attempt_write(const Operation& operation) {
@@ -179,6 +194,7 @@ class DiskSnapshotStore::Writer {
   const JobDirectory* directory_;
   RecoveryFiles files_;
   std::uint32_t run_number_;
+  std::uint64_t run_nonce_;
   std::string problem_fingerprint_;
   std::atomic<std::size_t> queued_piece_count_ = 0;
   std::atomic<std::uint64_t> progress_count_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cctype>
+#include <charconv>
 
 #include "os/shell_quoting.hpp"
 
@@ -55,8 +56,19 @@ Json make_invocation_json(const Invocation& invocation) {
   return json;
 }
 
+JobId parse_job_id(std::string_view text) {
+  JobId job_id;
+  const char* const end = text.data() + text.size();
+  const char* const separator = std::from_chars(text.data(), end, job_id.lineage, 16).ptr;
+  std::from_chars(separator == end ? end : separator + 1, end, job_id.instance, 16);
+  return format_job_id(job_id) == text ? job_id : JobId{};
+}
+
 Json make_fingerprints_json(const Fingerprints& fingerprints) {
   Json json = make_invocation_json(fingerprints.invocation);
+  if (fingerprints.job_id.is_known()) {
+    json["job_id"] = format_job_id(fingerprints.job_id);
+  }
   json["fingerprints"] = {{"program", fingerprints.program}, {"problem", fingerprints.problem}};
   if (!fingerprints.mapped_files.empty()) {
     json["fingerprints"]["mapped_files"] = make_files_json(fingerprints.mapped_files);
@@ -69,7 +81,8 @@ Fingerprints parse_fingerprints(const Json& document) {
                             .problem = document.at("fingerprints").at("problem"),
                             .mapped_files = parse_files(document.at("fingerprints"), "mapped_files"),
                             .invocation = {.program = document.value("program", ""),
-                                           .input_files = parse_files(document, "input_files")}};
+                                           .input_files = parse_files(document, "input_files")},
+                            .job_id = parse_job_id(document.value("job_id", ""))};
   const Json arguments = document.value("arguments", Json::object());
   for (const auto& [name, value] : arguments.items()) {
     fingerprints.invocation.arguments.push_back(

@@ -6,6 +6,9 @@
 
 namespace lifeline::detail {
 
+/// Returns the unknown id if `text` is no result of format_job_id.
+JobId parse_job_id(std::string_view text);
+
 /// Returns the members `program`, `arguments` and `input_files`; none if the invocation is unknown.
 nlohmann::ordered_json make_invocation_json(const Invocation& invocation);
 

@@ -42,6 +42,12 @@ std::string format_job_description(const JobDescription& description) {
   if (description.directory_inode != 0) {
     json["directory_inode"] = description.directory_inode;
   }
+  if (!description.directory_fingerprint.empty()) {
+    json["directory_fingerprint"] = description.directory_fingerprint;
+  }
+  if (!description.settings.empty()) {
+    json["settings"] = description.settings;
+  }
   json["checksum"] = compute_checksum(dump_json(json));
   return dump_json(json) + '\n';
 }
@@ -56,7 +62,8 @@ std::optional<JobDescription> parse_job_description(const std::string& text) {
         .fingerprints = parse_fingerprints(json),
         .start_unix_time_ns = json.at("start_unix_time_ns"),
         .run_number = 0,
-        .has_version_1_names = json.value("has_version_1_names", !json.contains("run"))};
+        .has_version_1_names = json.value("has_version_1_names", !json.contains("run")),
+        .directory_fingerprint = json.value("directory_fingerprint", "")};
     if (json.contains("run") || json.contains("snapshots")) {
       description.run_number = json.at("run");
       for (const Json& snapshot : json.at("snapshots")) {
@@ -77,6 +84,7 @@ std::optional<JobDescription> parse_job_description(const std::string& text) {
           json.at("first_run_with_marker_record").get<std::uint32_t>();
     }
     description.directory_inode = json.value("directory_inode", std::uint64_t{0});
+    description.settings = json.value("settings", description.settings);
     return description;
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;

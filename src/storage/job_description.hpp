@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -35,7 +36,9 @@ struct JobDescription {
   std::uint32_t run_number = 1;
   std::vector<SnapshotName> snapshots;  ///< The job's saved work, latest first (R25).
   std::optional<SolutionRecord> solutions;
-  bool has_version_1_names = false;  ///< As in JobDefinition.
+  bool has_version_1_names = false;              ///< As in JobDefinition.
+  std::string directory_fingerprint;             ///< Of the directory for which the job id was assigned.
+  std::map<std::string, std::int64_t> settings;  ///< See merge_job_options.
   /// From this run on, each that has chosen its restart point has a marker or says that it has none (R66).
   std::optional<std::uint32_t> first_marker_record_run_number;
   /// Of the job directory when run `run_number` started; 0 if unknown. Another one shows a transfer (R67).

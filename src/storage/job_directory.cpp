@@ -8,10 +8,11 @@
 #include <algorithm>
 #include <charconv>
 
-#include "os/console.hpp"
 #include "os/files.hpp"
 #include "os/json_text.hpp"
 #include "os/system.hpp"
+#include "storage/directory_access.hpp"
+#include "storage/invocation_json.hpp"
 #include "transport/address.hpp"
 
 namespace lifeline::detail {
@@ -20,6 +21,7 @@ void to_json(nlohmann::json& json, const RunContacts& contacts) {
   json = {{"addresses", contacts.addresses},
           {"lease_ms", contacts.lease_ms},
           {"refresh_unix_time_ns", contacts.refresh_unix_time_ns}};
+  json["job_id"] = format_job_id(contacts.job_id);
   if (contacts.start_age_ms) {
     json["start_age_ms"] = *contacts.start_age_ms;
   }
@@ -32,9 +34,12 @@ void to_json(nlohmann::json& json, const RunContacts& contacts) {
 }
 
 void from_json(const nlohmann::json& json, RunContacts& contacts) {
+  // No job has this id, so no job at the addresses is taken for that of a release without ids.
+  constexpr JobId unmatched_job_id{.lineage = 0, .instance = 1};
   contacts = {.addresses = json.at("addresses"),
               .lease_ms = json.at("lease_ms"),
-              .refresh_unix_time_ns = json.at("refresh_unix_time_ns")};
+              .refresh_unix_time_ns = json.at("refresh_unix_time_ns"),
+              .job_id = parse_job_id(json.value("job_id", format_job_id(unmatched_job_id)))};
   if (json.contains("start_age_ms")) {
     contacts.start_age_ms = json.at("start_age_ms").get<std::uint64_t>();
   }
@@ -128,6 +133,18 @@ std::optional<ResultDocument> parse_own_result(std::string text,
   const bool is_foreign =
       result && description && describe_mismatch(description->fingerprints, result->fingerprints);
   return is_foreign ? std::nullopt : std::move(result);
+}
+
+/// Links result.json to the first name that is free or refers to it. It may be another job's only copy.
+void keep_replaced_result(const std::filesystem::path& directory) {
+  std::filesystem::path path = directory / replaced_result_name;
+  std::error_code error;
+  for (unsigned number = 2;
+       has_shared_file(path) && !std::filesystem::equivalent(directory / result_name, path, error);
+       ++number) {
+    path = directory / fmt::format("{}.{}", replaced_result_name, number);
+  }
+  link_unless_present(directory / result_name, path);
 }
 
 /// Runs are numbered in sequence, so an entry such as a backup named by its date is not the latest run.
@@ -224,18 +241,7 @@ void JobDirectory::create_directory() const {
     throw ArgumentError(
         fmt::format("--job-dir: cannot create {}: {}", path_.string(), error.code().message()));
   }
-}
-
-/// Whoever can write to a directory can replace its files, unless it is sticky.
-void JobDirectory::restrict_write_access() const {
-  constexpr mode_t shared_write_mode = S_IWGRP | S_IWOTH;
-  struct stat status{};
-  if (::stat(path_.c_str(), &status) == 0 && (status.st_mode & shared_write_mode) != 0 &&
-      (status.st_mode & S_ISVTX) == 0 && status.st_uid == ::geteuid() &&
-      ::chmod(path_.c_str(), status.st_mode & ALLPERMS & ~shared_write_mode) == 0) {
-    print_diagnostic(
-        fmt::format("only the owner may change a job, so others can no longer write to {}", path_.string()));
-  }
+  check_directory_owner(path_);
 }
 
 bool JobDirectory::has_other_owner() const {
@@ -278,7 +284,8 @@ DirectoryState JobDirectory::read_unchecked_state() const {
     if (contains_name(run_names, run_end_name)) {
       state.run_end = read_record<RunEnd>(run_path / run_end_name);
     }
-    state.has_mixed_run = parse_numbered_names(run_names, nonce_prefix).size() > 1;
+    state.run_nonces = parse_numbered_names(run_names, nonce_prefix);
+    state.has_mixed_run = state.run_nonces.size() > 1;
     state.contacts = read_record<RunContacts>(run_path / contacts_name);
   }
   const auto is_address = [](const Address& address) { return parse_address(address).has_value(); };
@@ -287,6 +294,9 @@ DirectoryState JobDirectory::read_unchecked_state() const {
   }
   if (state.contacts && !state.description) {
     state.description = read_description();  // The founder has written it before the contacts.
+  }
+  if (state.contacts && are_different_lineages(state.contacts->job_id, state.get_fingerprints().job_id)) {
+    state.contacts.reset();  // A member of the job that had this path before has written them.
   }
   if (std::optional<std::string> text =
           contains_name(names, result_name) ? read_file_if_present(get_result_path()) : std::nullopt) {
@@ -314,10 +324,12 @@ void JobDirectory::check_fingerprints(const DirectoryState& state, const Fingerp
     const bool is_other_build = !recorded.program.empty() && recorded.program != fingerprints.program;
     const bool can_accept_build =
         is_other_build && !(state.result && state.result->state == RunState::finished);
+    const bool is_other_problem = !fingerprints.problem.empty() && recorded.problem != fingerprints.problem;
+    const char* const other_difference = is_other_problem ? "problem" : "id";
     throw std::runtime_error(fmt::format(
         "refused: {} holds a job with a different {}; {}{}",
         (state.result ? get_result_path() : get_description_path()).string(),
-        is_other_build ? "program" : "problem", *mismatch,
+        is_other_build ? "program" : other_difference, *mismatch,
         can_accept_build
             ? "; `lifeline restart --accept-build` lets a new build resume a job that is not running"
             : ""));
@@ -325,7 +337,7 @@ void JobDirectory::check_fingerprints(const DirectoryState& state, const Fingerp
 }
 
 JobDescription JobDirectory::record_job(const JobDescription& description, BytesView problem) const {
-  restrict_write_access();
+  restrict_write_access(path_);
   const Fingerprints& given = description.fingerprints;
   const std::optional<JobDescription> existing = write_unless_intact(
       get_description_path(), format_job_description(description), {}, [this] { return read_description(); },
@@ -465,14 +477,36 @@ std::optional<ResultDocument> JobDirectory::read_result() const {
 }
 
 ResultDocument JobDirectory::record_result(ResultDocument document) const {
-  const auto read_existing = [this] {
+  const Fingerprints recorded = read_description().value_or(JobDescription{}).fingerprints;
+  if (const std::optional<std::string> mismatch = describe_mismatch(recorded, document.fingerprints)) {
+    throw std::system_error(EEXIST, std::generic_category(),
+                            fmt::format("the result is not stored, because {} describes another job: {}",
+                                        get_description_path().string(), *mismatch));
+  }
+  return write_result(std::move(document), [this] { return read_result(); });
+}
+
+std::optional<ResultDocument> JobDirectory::read_private_result(JobId job_id) const {
+  std::optional<std::string> text = job_id.is_known() ? read_shared_file(get_result_path()) : std::nullopt;
+  std::optional<ResultDocument> result = text ? parse_result_document(std::move(*text)) : std::nullopt;
+  return result && result->fingerprints.job_id.lineage == job_id.lineage ? std::move(result) : std::nullopt;
+}
+
+ResultDocument JobDirectory::record_private_result(ResultDocument document) const {
+  restrict_write_access(path_);
+  const JobId job_id = document.fingerprints.job_id;
+  return write_result(std::move(document), [&] { return read_private_result(job_id); });
+}
+
+ResultDocument JobDirectory::write_result(
+    ResultDocument document, const std::function<std::optional<ResultDocument>()>& read_own_result) const {
+  const auto read_existing = [&] {
     // The size comes first: a file that another writer creates after the read is no foreign one.
     std::error_code error;
     const bool has_content = std::filesystem::file_size(get_result_path(), error) > 0 && !error;
-    std::optional<ResultDocument> result = read_result();
+    std::optional<ResultDocument> result = read_own_result();
     if (!result && has_content) {
-      link_unless_present(get_result_path(),
-                          path_ / replaced_result_name);  // It may be another job's only copy.
+      keep_replaced_result(path_);
     }
     return result;
   };

@@ -8,7 +8,7 @@
 //   run-N/end.json        present if run N has ended without ending the job
 //   .pending-N-*          a new job.json or token, which a process of run N is about to rename
 //   result.json           present if the job has ended
-//   replaced-result.json  the damaged or foreign file that result.json has replaced
+//   replaced-result.json  the damaged or foreign file that result.json has replaced; later ones get a suffix
 //
 // recovery_files.hpp lists the snapshots and markers.
 //
@@ -17,6 +17,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -38,6 +39,7 @@ struct RunContacts {
   std::uint64_t refresh_unix_time_ns = 0;
   /// The run's age, while it has never tolerated a crash and is younger than the recovery timeout.
   std::optional<std::uint64_t> start_age_ms;
+  JobId job_id;                                      ///< Of the processes at `addresses`.
   std::optional<std::uint64_t> recovery_timeout_ms;  ///< Absent if `addresses` is empty, and in old files.
   bool lacks_quorum = false;  ///< The writer has not heard from a majority of the voters for some time.
 
@@ -45,7 +47,8 @@ struct RunContacts {
 };
 
 struct DirectoryState {
-  std::uint32_t run_number = 0;  ///< Of the latest run; 0 if there is none.
+  std::uint32_t run_number = 0;           ///< Of the latest run; 0 if there is none.
+  std::vector<std::uint64_t> run_nonces;  ///< Of the latest run.
   std::optional<RunContacts> contacts;
   std::optional<RunEnd> run_end;
   std::optional<JobDescription> description;
@@ -94,7 +97,7 @@ class JobDirectory {
   [[nodiscard]] std::filesystem::path get_result_path() const;
 
   /// Creates the directory, which only its owner can read, and its parents if needed. Throws ArgumentError if
-  /// that fails.
+  /// that fails, and like check_directory_owner.
   void create_directory() const;
 
   /// Whether the directory has a token that this user cannot read.
@@ -157,13 +160,22 @@ class JobDirectory {
   [[nodiscard]] std::optional<ResultDocument> read_result() const;
 
   /// Writes result.json durably unless read_result() finds one, and returns the document that it then holds.
+  /// Throws std::system_error if job.json describes another job.
   ResultDocument record_result(ResultDocument document) const;
+
+  /// For the directory of a node with seeds, whose other files may be those of any earlier job (R71). Returns
+  /// result.json only if it has the lineage of `job_id`, which must be known for that.
+  [[nodiscard]] std::optional<ResultDocument> read_private_result(JobId job_id) const;
+  /// Like record_result, with read_private_result().
+  ResultDocument record_private_result(ResultDocument document) const;
+
   void delete_result() const;
   /// Keeps the file in the directory of `run_number`.
   void rename_damaged_result(std::uint32_t run_number) const;
 
  private:
-  void restrict_write_access() const;
+  ResultDocument write_result(ResultDocument document,
+                              const std::function<std::optional<ResultDocument>()>& read_own_result) const;
   /// Replaces a file that all runs share, with the fence of restrict_to_run.
   void replace_job_file(const std::filesystem::path& path, std::string_view contents,
                         WriteOptions options) const;

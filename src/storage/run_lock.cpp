@@ -47,12 +47,13 @@ void RunLock::start_verification() {
   }
   thread_->post_operation([state = state_] {
     try {
-      if (state->open_file().is_locked_elsewhere()) {
+      if (!state->open_file().is_locked_elsewhere()) {
+        state->has_tested_lock = true;
+      } else if (std::filesystem::hard_link_count(state->path) == 1) {
         state->is_verified = true;
         send_notification();
         state->open_file().acquire_shared_lock();
       }
-      state->has_tested_lock = true;
     } catch (const std::system_error& error) {
       state->has_tested_lock = error.code().value() == ENOENT;
     }

@@ -9,7 +9,8 @@ namespace lifeline::detail {
 
 /// A shared lock on a run's nonce file. The founder takes it, and any other process only once it knows that
 /// it has the founder's directory. No copy or clone of a file system has the locks of the original, so a
-/// visible lock is proof of that. Locks need no disk space, and work on a frozen file system.
+/// visible lock is proof of that, unless the file has a second hard link. Locks need no disk space, and work
+/// on a frozen file system.
 ///
 /// A lock server can block without a timeout, so the calls run on `thread`, which must live until the process
 /// exits. If the file system has no shared locks, none is ever visible.

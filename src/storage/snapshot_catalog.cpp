@@ -120,6 +120,12 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
         if (state->snapshot.id != candidate->id) {
           throw DecodeError(fmt::format("{}: it belongs to snapshot {}", manifest_name, state->snapshot.id));
         }
+        // job.json is older than such a run, as in a backup, so nobody has accepted its snapshots.
+        if (const std::string& program = state->search_fingerprint.program;
+            has_list && candidate->run_number > description.run_number && !program.empty() &&
+            program != description.fingerprints.program) {
+          throw DecodeError(fmt::format("{}: another build, {}, has saved it", manifest_name, program));
+        }
         choice.state = std::move(*state);
         std::copy_if(candidate, candidates.end(), std::back_inserter(choice.snapshots),
                      [this](SnapshotName snapshot) { return has_manifest(snapshot); });

@@ -65,6 +65,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void send_no_op();
 
+  /// Sends the Transport's job id ahead of the queued messages. A peer with another one then closes.
+  void announce_job_id();
+
   /// Closes an established connection by agreement. Messages still in the queue stay there.
   void begin_close();
 
@@ -81,6 +84,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool is_dialer() const { return is_dialer_; }
   [[nodiscard]] bool was_established() const { return was_established_; }
   [[nodiscard]] bool has_received_exit() const { return has_received_exit_; }
+  [[nodiscard]] JobId get_peer_job_id() const { return peer_job_id_; }
   [[nodiscard]] Duration get_age() const { return age_; }
 
   /// The dialer's hello. On the accepting side it is known once the connection is established.
@@ -114,6 +118,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void collect_client_hello(BytesView input);
   void process_frame(const Frame& frame);
   void process_hello(BytesView payload);
+  void process_job_id(BytesView payload);
+  bool close_if_other_job();
   void complete_handshake();
 
   void wait_for_space();
@@ -130,6 +136,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Socket socket_;
   Phase phase_ = Phase::connecting;
   Hello hello_;
+  JobId peer_job_id_;
   std::shared_ptr<SendQueue> queue_;
 
   Bytes client_hello_;    ///< Collected before a TLS session is allocated.

@@ -152,6 +152,7 @@ bool Connection::continue_handshake(BytesView& input) {
   reader_.emplace(RecordCipher(tls_->get_record_secret(is_dialer_ ? TlsRole::server : TlsRole::client)));
   tls_.reset();
   if (is_dialer_) {
+    hello_.job_id = context_.job_id;
     append_frame(pending_frames_, FrameKind::hello, encode(hello_));
     complete_handshake();
   } else {
@@ -184,7 +185,11 @@ void Connection::process_frame(const Frame& frame) {
   if ((frame.kind == FrameKind::hello) != (phase_ == Phase::awaiting_hello) || has_received_close_) {
     close_after_bad_input("frame is out of order");
   } else if (frame.kind == FrameKind::message) {
-    observer_->on_message(frame.payload);
+    if (!close_if_other_job()) {
+      observer_->on_message(frame.payload);
+    }
+  } else if (frame.kind == FrameKind::job_id) {
+    process_job_id(frame.payload);
   } else if (frame.kind == FrameKind::hello) {
     process_hello(frame.payload);
   } else {
@@ -202,7 +207,39 @@ void Connection::process_hello(BytesView payload) {
     close_after_bad_input(error.what());
     return;
   }
-  complete_handshake();
+  peer_job_id_ = hello_.job_id;
+  if (context_.job_id.is_known() && context_.job_id != peer_job_id_) {
+    announce_job_id();
+  }
+  if (!close_if_other_job()) {
+    complete_handshake();
+  }
+}
+
+void Connection::process_job_id(BytesView payload) {
+  try {
+    peer_job_id_ = decode<JobId>(payload);
+  } catch (const DecodeError& error) {
+    close_after_bad_input(error.what());
+    return;
+  }
+  close_if_other_job();
+}
+
+bool Connection::close_if_other_job() {
+  const bool is_other_job = are_different_jobs(context_.job_id, peer_job_id_);
+  if (is_other_job) {
+    close(CloseCause::other_job, other_job_cause);
+  }
+  return is_other_job;
+}
+
+void Connection::announce_job_id() {
+  // In an earlier phase, the hello or the answer to it carries the id.
+  if (phase_ == Phase::awaiting_hello || phase_ == Phase::established) {
+    append_frame(pending_frames_, FrameKind::job_id, encode(context_.job_id));
+    write();
+  }
 }
 
 void Connection::send_no_op() {

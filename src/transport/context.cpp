@@ -93,6 +93,9 @@ void TransportContext::report_failure(const Address& address, CloseCause cause,
     case CloseCause::authentication_failed:
       call_if_set(callbacks.on_authentication_failure, address);
       break;
+    case CloseCause::other_job:
+      call_if_set(callbacks.on_other_job, address);
+      break;
     case CloseCause::interrupted:
     case CloseCause::unreachable:
       call_if_set(callbacks.on_unreachable, address, detail);

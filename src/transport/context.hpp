@@ -23,6 +23,7 @@ enum class CloseCause : std::uint8_t {
   interrupted,  ///< Closed or reset by the peer before it was established.
   refused,
   authentication_failed,
+  other_job,
   unreachable,  ///< A timeout, a stall or a routing error.
 };
 
@@ -90,6 +91,7 @@ struct TransportContext {
 
   HostResolver resolver;
   Address advertised_address;  ///< Empty for a client.
+  JobId job_id = options.job_id;
   TransportCounters counters;
   bool is_closing = false;  ///< Transport::close() or the destructor was called.
 

@@ -33,6 +33,7 @@ std::optional<Frame> FrameDecoder::read_frame(BytesView& record) {
       case FrameKind::hello:
       case FrameKind::close:
       case FrameKind::exit:
+      case FrameKind::job_id:
         return Frame{kind, payload};
       case FrameKind::message_start:
         start_message(decode<MessageStart>(payload));

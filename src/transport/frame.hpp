@@ -18,10 +18,11 @@ enum class FrameKind : std::uint8_t {
   message_start,  ///< A MessageStart. Fragments of its lane follow until they add up to its size.
   control_fragment,
   data_fragment,
-  hello,  ///< A Hello: the dialer's first frame.
-  close,  ///< The sender's last frame.
-  no_op,  ///< Makes the peer's kernel reset the connection if the peer has already dropped it.
-  exit,   ///< Replaces `close` if the sender's Transport is closing.
+  hello,   ///< A Hello: the dialer's first frame.
+  close,   ///< The sender's last frame.
+  no_op,   ///< Makes the peer's kernel reset the connection if the peer has already dropped it.
+  exit,    ///< Replaces `close` if the sender's Transport is closing.
+  job_id,  ///< The sender's JobId, unless the two ends have had the same one since the hello.
 };
 
 struct MessageStart {
@@ -42,6 +43,7 @@ struct Hello {
   Address dialed_address;  ///< Differs from the acceptor's advertised address if the dialer used an alias.
   std::uint64_t probe_nonce = 0;
   Duration probe_timeout{};  ///< Limit for the callback's TCP connect and handshake.
+  JobId job_id;              ///< The dialer's.
 };
 
 struct Frame {
@@ -61,9 +63,9 @@ class FrameDecoder {
   explicit FrameDecoder(std::size_t message_size_limit = max_message_size)
       : message_size_limit_(message_size_limit) {}
 
-  /// Consumes frames from the start of `record` until one is a message, hello, close or exit, or completes a
-  /// message, and returns that. Returns nothing once `record` is empty. The payload is valid until the next
-  /// call. Throws DecodeError on malformed input.
+  /// Consumes frames from the start of `record` until one is a message, hello, close, exit or job_id, or
+  /// completes a message, and returns that. Returns nothing once `record` is empty. The payload is valid
+  /// until the next call. Throws DecodeError on malformed input.
   std::optional<Frame> read_frame(BytesView& record);
 
   /// Returns the payload of `frame`, which read_frame() has just returned. Only a small one is copied.

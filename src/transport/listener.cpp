@@ -24,13 +24,18 @@ std::uint16_t Listener::listen(const Address& bind_address) {
     throw std::invalid_argument("listen address '" + bind_address + "' is not of the form HOST:PORT");
   }
   std::error_code error;
-  const asio::ip::address ip_address = resolve_address(address->host, error);
+  ip_address_ = resolve_address(address->host, error);
   if (error) {
     throw std::system_error(error, "cannot listen at " + bind_address);
   }
-  const std::uint16_t port = start_listening(socket_, {ip_address, address->port});
+  const std::uint16_t port = start_listening(socket_, {ip_address_, address->port});
   wait_for_connections();
   return port;
+}
+
+void Listener::listen_when_free(const Listener& other, std::uint16_t port) {
+  ip_address_ = other.ip_address_;
+  awaited_port_ = port;
 }
 
 void Listener::wait_for_connections() {
@@ -90,6 +95,13 @@ void Listener::on_closed(Connection& connection, CloseCause cause, const std::st
 }
 
 void Listener::on_tick() {
+  if (awaited_port_) {
+    try {
+      start_listening(socket_, {ip_address_, *awaited_port_});
+      awaited_port_.reset();
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the next tick tries again.
+    }
+  }
   // Replays of a recorded ClientHello never finish, and must not keep the listener paused.
   if (is_paused()) {
     while (!verified_connections_.empty() &&
@@ -101,6 +113,7 @@ void Listener::on_tick() {
 }
 
 void Listener::close() {
+  awaited_port_.reset();
   if (is_listening()) {
     socket_.close();
   }

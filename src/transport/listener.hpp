@@ -19,6 +19,9 @@ class Listener final : public ConnectionObserver {
   /// Returns the bound port. Throws std::invalid_argument or std::system_error.
   std::uint16_t listen(const Address& bind_address);
 
+  /// Listens at `port` of the interface of `other`, as soon as that port is free.
+  void listen_when_free(const Listener& other, std::uint16_t port);
+
   /// Closes the listening socket and the connections that have not authenticated.
   void close();
 
@@ -42,6 +45,8 @@ class Listener final : public ConnectionObserver {
   TransportContext& context_;
   std::function<void(Connection&)> on_authenticated_;
   Socket socket_;
+  asio::ip::address ip_address_;
+  std::optional<std::uint16_t> awaited_port_;
   std::size_t max_unauthenticated_count_;
   ConnectionList unverified_connections_;
   ConnectionList verified_connections_;

@@ -178,6 +178,13 @@ bool Peer::is_unused() const {
          Clock::now() >= next_dial_time_;
 }
 
+JobId Peer::get_job_id() const {
+  const auto found = std::find_if(connections_.rbegin(), connections_.rend(), [](const auto& connection) {
+    return connection->get_peer_job_id().is_known();
+  });
+  return found != connections_.rend() ? (*found)->get_peer_job_id() : JobId{};
+}
+
 Connection* Peer::find_connection(Phase phase) const {
   const auto found = std::ranges::find(connections_, phase, &Connection::get_phase);
   return found != connections_.end() ? found->get() : nullptr;

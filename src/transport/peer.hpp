@@ -38,6 +38,8 @@ class Peer final : public ConnectionObserver {
   /// Whether destroying this object would lose nothing.
   [[nodiscard]] bool is_unused() const;
   [[nodiscard]] const SendQueue& get_queue() const { return *queue_; }
+  /// Returns the job id that the peer has announced on its newest connection with one, if any.
+  [[nodiscard]] JobId get_job_id() const;
   [[nodiscard]] Connection* find_connection(Connection::Phase phase) const;
 
   void on_established(Connection& connection) override;

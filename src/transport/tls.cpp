@@ -10,7 +10,7 @@ namespace lifeline::detail {
 namespace {
 
 /// Sent in clear as the key's identity. A new version of the frame format must change it.
-constexpr BytesView protocol_name = "lifeline/2";
+constexpr BytesView protocol_name = "lifeline/3";
 
 [[noreturn]] void throw_tls_error() {
   const char* const reason = ERR_reason_error_string(ERR_get_error());

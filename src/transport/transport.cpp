@@ -21,6 +21,7 @@ class Router {
   Router(asio::io_context& io_context, TransportOptions options, TransportCallbacks callbacks)
       : context_(io_context, std::move(options), std::move(callbacks)),
         listener_(context_, [this](Connection& connection) { route_connection(connection); }),
+        alias_listener_(context_, [this](Connection& connection) { route_connection(connection); }),
         prober_(context_),
         sentinels_(context_),
         tick_timer_(io_context),
@@ -44,6 +45,8 @@ class Router {
     return context_.advertised_address;
   }
 
+  void add_alias_port(std::uint16_t port) { alias_listener_.listen_when_free(listener_, port); }
+
   bool send(const Address& address, Bytes message, Lane lane, const Splices& splices) {
     if (const std::size_t size = message.size() + count_spliced_bytes(splices); size > max_message_size) {
       throw std::length_error(
@@ -56,6 +59,20 @@ class Router {
   }
 
   void flush() { context_.flush(); }
+
+  void adopt_job_id(const Address& source) {
+    if (context_.job_id.is_known() || !peers_.contains(source)) {
+      return;
+    }
+    context_.job_id = peers_.at(source).get_job_id();
+    if (context_.job_id.is_known()) {
+      for (const auto& connection : context_.connections) {
+        connection->announce_job_id();
+      }
+    }
+  }
+
+  [[nodiscard]] JobId get_job_id() const { return context_.job_id; }
 
   bool keep_connection_open(const Address& address) {
     const auto found = peers_.find(address);
@@ -79,6 +96,7 @@ class Router {
     close_callbacks_.push_back(std::move(on_closed));
     context_.is_closing = true;
     listener_.close();
+    alias_listener_.close();
     prober_.close();
     for (auto& [address, peer] : peers_) {
       peer.mark_dirty();
@@ -154,6 +172,7 @@ class Router {
     }
     context_.bulk_threads.on_tick();
     listener_.on_tick();
+    alias_listener_.on_tick();
     sentinels_.on_tick(peers_);
   }
 
@@ -176,6 +195,7 @@ class Router {
 
   void abort_all() {
     listener_.close();
+    alias_listener_.close();
     prober_.close();
     for (auto& [address, peer] : peers_) {
       peer.reset();
@@ -186,6 +206,7 @@ class Router {
 
   TransportContext context_;
   Listener listener_;
+  Listener alias_listener_;
   Prober prober_;
   Sentinels sentinels_;
   std::unordered_map<Address, Peer> peers_;
@@ -205,12 +226,24 @@ Address Transport::listen(const Address& bind_address, const std::string& advert
   return router_->listen(bind_address, advertised_host);
 }
 
+void Transport::add_alias_port(std::uint16_t port) {
+  router_->add_alias_port(port);
+}
+
 bool Transport::send(const Address& address, Bytes message, Lane lane, const Splices& splices) {
   return router_->send(address, std::move(message), lane, splices);
 }
 
 void Transport::flush() {
   router_->flush();
+}
+
+void Transport::adopt_job_id(const Address& source) {
+  router_->adopt_job_id(source);
+}
+
+JobId Transport::get_job_id() const {
+  return router_->get_job_id();
 }
 
 bool Transport::keep_connection_open(const Address& address) {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "transport/address.hpp"
+#include "wire/job_id.hpp"
 #include "wire/types.hpp"
 
 namespace asio {
@@ -21,6 +22,9 @@ inline constexpr std::size_t max_message_size = std::size_t{1} << 40U;
 struct TransportOptions {
   /// The job's secret, from which the TLS 1.3 pre-shared key is derived. Must not be empty.
   std::string token;
+
+  /// R70: no message passes between two processes whose ids are known and differ. See also adopt_job_id().
+  JobId job_id;
 
   /// Limit for the TLS handshake and the hello of one connection, in either direction.
   Duration handshake_timeout = std::chrono::seconds(10);
@@ -82,10 +86,16 @@ struct TransportCallbacks {
   /// The process at `address`, which this one dialed, has another token or speaks another protocol.
   std::function<void(const Address& address)> on_authentication_failure;
 
+  /// The process at `address` has the token, but another job id. The queued messages were dropped.
+  std::function<void(const Address& address)> on_other_job;
+
   /// A dial or a connection failed in a way that says nothing about the peer process: a timeout, a stall, no
   /// route, or a host name that does not resolve. `cause` is for error messages.
   std::function<void(const Address& address, const std::string& cause)> on_unreachable;
 };
+
+/// The cause of on_other_job, for error messages.
+inline constexpr const char* other_job_cause = "the process there belongs to another job";
 
 struct TransportCounters {
   std::uint64_t open_connection_count = 0;  ///< Sockets now open, handshakes included.
@@ -128,6 +138,9 @@ class Transport {
   /// std::invalid_argument for a malformed address and std::system_error if binding fails.
   Address listen(const Address& bind_address, const std::string& advertised_host);
 
+  /// Also listens at `port` of the same interface, from the time at which it is free. Requires listen().
+  void add_alias_port(std::uint16_t port);
+
   /// Queues `message` and dials `address` if needed. Never blocks. Messages of one lane arrive in order and
   /// at most once; they are lost only if the connection fails or the queue is full. The process's own address
   /// is allowed. Returns false if the message was dropped at once. Throws std::length_error above
@@ -137,6 +150,11 @@ class Transport {
   /// Writes queued messages now. Without this call they are written by a posted handler, or at the end of the
   /// current batch of on_message calls, so that one turn of the event loop makes one write per peer.
   void flush();
+
+  /// If the job id is unknown, takes that of the process at `source`, from which a message has just arrived.
+  /// That also applies to the connections that are open already.
+  void adopt_job_id(const Address& source);
+  [[nodiscard]] JobId get_job_id() const;
 
   /// Restarts the idle timeout of the established connection to `address`. Returns false if there is none.
   bool keep_connection_open(const Address& address);

@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import sys
+import time
 from pathlib import Path
 
 from processes import BIN_DIRECTORY, wait_until
@@ -44,6 +45,9 @@ def run_command(state, program, arguments):
         for index in range(int(options["--array"].split("-")[1]) + 1):
             state["jobs"].append({"id": f"{array_id}_{index}", "cluster": cluster_name, "state": "RUNNING"})
         state["sbatch_variables"] = [name for name in os.environ if name.startswith("SLURM")]
+        state["sbatch_output"] = os.readlink("/proc/self/fd/1")
+        state["sbatch_umask"] = os.umask(0o022)
+        state["sbatch_command"] = arguments[-1]
         state["last_submission_poll_count"] = state["call_counts"]["squeue"]
         if fault == "timeout":
             return "Socket timed out on send/recv operation"
@@ -51,11 +55,11 @@ def run_command(state, program, arguments):
     elif program == "squeue" and fault != "empty":
         print(f"CLUSTER: {cluster_name}" if cluster_name else "")
         for job in known_jobs:
-            print(job["id"], job["state"])
+            print(job["id"], job["state"], job.get("preempt_time", "N/A"))
     elif program == "scancel":
         ids = {argument for argument in arguments if not argument.startswith("--")}
         for job in known_jobs:
-            if job["id"] in ids and job["state"] == "RUNNING":
+            if job["id"] in ids and job["state"] in ("RUNNING", "SUSPENDED"):
                 job["state"] = "CANCELLED"
         return int(not ids <= {job["id"] for job in known_jobs})
     return 0
@@ -83,9 +87,9 @@ class MockSlurm:
             )
             path.chmod(0o755)
 
-    def start_submitter(self, *options, variables=()):
+    def start_submitter(self, *options, variables=(), program=("/bin/true",)):
         command = [f"PATH={self.bin_directory}", *variables, BIN_DIRECTORY / "lifeline", "submit", *options]
-        command += ["--max-nodes", self.max_node_count, "--poll-interval-s", 0.05, "--", "/bin/true"]
+        command += ["--max-nodes", self.max_node_count, "--poll-interval-s", 0.05, "--", *program]
         self.submitters.append(self.cluster.start_process("/usr/bin/env", *command))
         return self.submitters[-1]
 
@@ -102,10 +106,10 @@ class MockSlurm:
         with edit_state(self.state_path) as state:
             state.update(fields)
 
-    def end_jobs(self, job_count, final_state):
+    def end_jobs(self, job_count, final_state, **fields):
         with edit_state(self.state_path) as state:
             for job in [job for job in state["jobs"] if job["state"] == "RUNNING"][:job_count]:
-                job["state"] = final_state
+                job.update(state=final_state, **fields)
 
     def wait_for_calls(self, program, call_count):
         total_count = self.read_state()["call_counts"][program] + call_count
@@ -115,4 +119,5 @@ class MockSlurm:
 if __name__ == "__main__":
     with edit_state(sys.argv[1]) as shared_state:
         exit_status = run_command(shared_state, sys.argv[2], sys.argv[3:])
+    time.sleep(shared_state.get(f"{sys.argv[2]}_delay_s", 0))
     sys.exit(exit_status)

@@ -162,8 +162,8 @@ double remove_home(lifeline::detail::JobClient& job, const Options& options) {
   const std::int64_t start_ns = get_time_ns();
   for (View view;
        (view = job.fetch_description(options.client.timeout).value().view).find_member(home) != nullptr;) {
-    job.ask_members({view.find_member(home)->process.address}, LeaveRequest{view.run_id, {home}},
-                    std::chrono::seconds(1));
+    const auto& process = view.find_member(home)->process;
+    job.ask_members({process.address}, LeaveRequest{.processes = {process.nonce}}, std::chrono::seconds(1));
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
   return static_cast<double>(get_time_ns() - start_ns) / 1e9;

@@ -230,10 +230,12 @@ def test_node_with_a_seed_does_not_report_the_result_of_an_earlier_job(cluster):
     [founder] = cluster.start_busy_nodes(1, *LONG_JOB)
     arguments = get_seed_arguments(cluster, founder)
     node = cluster.start_node(*arguments)
-    node.assert_exit_code(1)
-    assert "earlier" in node.read_stderr() and node.read_stdout() == ""
-    kill_job(cluster, [founder])
-    cluster.start_node(*arguments).assert_exit_code(0)
+    cluster.wait_for_tasks([node])
+    kill_job(cluster, [founder, node])
+    late_node = cluster.start_node(*arguments, "--join-timeout-s", 0.5)
+    late_node.assert_exit_code(1)
+    assert node.read_stdout() == late_node.read_stdout() == ""
+    assert json.loads((cluster.directory / "private/result.json").read_text())["result"] == T1.get_result()
 
 
 def test_node_with_a_dead_seed_never_founds_a_job(cluster):

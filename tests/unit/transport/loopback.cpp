@@ -29,6 +29,7 @@ TestProcess::TestProcess(const TransportOptions& options) {
                         .on_connection_closed = [this](const Address& peer) { closed_peers.push_back(peer); },
                         .on_connection_refused = make_recorder("refused"),
                         .on_authentication_failure = make_recorder("unauthenticated"),
+                        .on_other_job = make_recorder("other_job"),
                         .on_unreachable = make_recorder("unreachable")});
 }
 

@@ -1,0 +1,70 @@
+#include "client/directory_follower.hpp"
+
+#include <fmt/format.h>
+
+#include "os/files.hpp"
+#include "os/system.hpp"
+#include "storage/run_liveness.hpp"
+
+namespace lifeline::detail {
+
+std::optional<DirectoryState> DirectoryFollower::read_state() {
+  try {
+    DirectoryState state = follow_state();
+    has_read_state_ = true;
+    error_.clear();
+    return state;
+  } catch (const std::system_error& error) {
+    if (!has_read_state_ || error.code() == std::errc::permission_denied) {
+      throw;
+    }
+    error_ = error.what();
+    change_time_ = get_monotonic_time();  // The members may be unable to write, too.
+    return std::nullopt;
+  }
+}
+
+std::optional<TransportOptions> DirectoryFollower::find_new_credentials(const std::string& token,
+                                                                        JobId job_id) const {
+  if (!token_ || !job_id_.is_known() || (*token_ == token && job_id_ == job_id)) {
+    return std::nullopt;
+  }
+  return TransportOptions{.token = *token_, .job_id = job_id_};
+}
+
+DirectoryState DirectoryFollower::follow_state() {
+  read_time_ = get_monotonic_time();
+  DirectoryState state = directory_.read_state();
+  const JobId recorded_job_id = state.get_fingerprints().job_id;
+  const JobId job_id =
+      state.contacts && state.contacts->job_id.is_known() ? state.contacts->job_id : recorded_job_id;
+  if (are_different_lineages(job_id, job_id_) || are_different_lineages(recorded_job_id, job_id_)) {
+    throw std::runtime_error(fmt::format("{} now holds another job than job {}",
+                                         directory_.get_path().string(), format_job_id(job_id_)));
+  }
+  job_id_ = job_id.is_known() ? job_id : job_id_;
+  const bool has_ended = state.result || (state.run_end && state.run_end->kind != RunEndKind::restarting);
+  if (!has_given_token_ && !has_ended && job_id_.is_known()) {
+    if (std::optional<std::string> token = directory_.read_token()) {
+      token_ = std::move(token);
+    }
+  }
+  if (state.contacts && state.contacts != contacts_) {
+    has_seen_refresh_ = contacts_.has_value();
+    contacts_ = state.contacts;
+    change_time_ = get_monotonic_time();
+  }
+  const std::uint64_t recorded_inode = state.description ? state.description->directory_inode : 0;
+  is_unverified_copy_ = state.contacts && !has_seen_refresh_ && recorded_inode != 0 &&
+                        recorded_inode != read_inode_number(directory_.get_path());
+  if (is_unverified_copy_) {
+    state.contacts.reset();
+  }
+  return state;
+}
+
+bool DirectoryFollower::is_contact_file_stale() const {
+  return contacts_ && read_time_ >= change_time_ + min_stale_timeout;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,80 @@
+"""`run --hosts`, in which each loopback address stands for a machine."""
+
+import json
+import os
+import signal
+import socket
+import time
+
+import pytest
+
+from processes import wait_until
+from trees import SMALL_TREE, T1
+
+HOSTS = [f"127.0.0.{index}" for index in range(2, 15)]
+
+
+@pytest.fixture(name="start_launcher")
+def create_launcher_factory(cluster):
+    (cluster.directory / "token").write_text("secret")
+    with socket.create_server(("127.0.0.1", 0)) as port_reservation:
+
+        def start_launcher(job_name, host_count, index, start_time, *arguments):
+            options = ["--hosts", ",".join(HOSTS[:host_count]), "--machine-index", index, "--workers", 1]
+            options += ["--listen", f"{HOSTS[index]}:{port_reservation.getsockname()[1]}", "--json"]
+            options += ["--token-file", "token", "--start-time", start_time]
+            options += ["--job-dir", f"{job_name}{index}"]
+            return cluster.start_process(cluster.program, "run", *options, *arguments)
+
+        yield start_launcher
+
+
+def assert_result(launchers, expected_result):
+    for launcher in launchers:
+        launcher.assert_exit_code(0)
+        assert json.loads(launcher.read_stdout())["result"] == expected_result
+
+
+def test_every_launcher_prints_the_result_of_a_job_that_ends_at_once(start_launcher):
+    start_time = time.time() + 1
+    arguments = ["--nodes", 3, *SMALL_TREE.get_arguments()]
+    # The founder's launcher starts last, so that no other one is late by more than it waits.
+    indices = reversed(range(len(HOSTS)))
+    launchers = [start_launcher("a", len(HOSTS), index, start_time, *arguments) for index in indices]
+    assert_result(launchers, SMALL_TREE.get_result())
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+def test_launcher_that_has_missed_its_job_does_not_report_the_next(start_launcher, node_count):
+    start_time = time.time()
+    options = ["--nodes", node_count, "--join-timeout-s", 4]
+    late_launcher = start_launcher("a", 2, 1, start_time, *options, *T1.get_arguments())
+    next_launcher = start_launcher("b", 2, 0, start_time, *SMALL_TREE.get_timed_arguments(1.5, 1))
+    late_launcher.assert_exit_code(1)
+    assert late_launcher.read_stdout() == ""
+    assert_result([next_launcher], SMALL_TREE.get_result())
+
+
+def test_node_in_an_occupied_slot_is_found_at_the_port_of_that_slot(cluster, start_launcher):
+    """The leaver is inside a task when its successor starts, which is the only seed of the last node."""
+    cluster.program = "lifeline-long-task-search"
+    (cluster.directory / "schedule").write_text("2s leave 1 oldest\n2.2s join 1\n7s join 1\n")
+    start_time = time.time() + 0.5
+    arguments = ["--schedule", "schedule", "--event-log", "events", "sleep", 5, 4000, "leaves"]
+    assert_result([start_launcher("a", 2, index, start_time, *arguments) for index in range(2)], 5)
+    events = [json.loads(line) for line in (cluster.directory / "events").read_text().splitlines()]
+    assert len({event["pid"] for event in events if event["event"] in ("founded", "joined")}) == 3
+
+
+def test_launcher_whose_node_is_killed_prints_the_result(cluster, search, start_launcher):
+    cluster.job_directory = cluster.directory / "a0"
+    start_time = time.time()
+    arguments = ["--nodes", 3, *search.get_arguments()]
+    launchers = [start_launcher("a", 3, index, start_time, *arguments) for index in range(3)]
+    status = cluster.wait_for_status(lambda status: status["tolerated_crash_count"] == 1, "three members")
+    [pid] = [member["pid"] for member in status["nodes"] if member["address"].startswith(f"{HOSTS[2]}:")]
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: "was ended by signal 9" in launchers[2].read_stderr(), "the report of the death")
+    search.accelerate()
+    search.release_final_task()
+    assert_result(launchers, search.get_result())

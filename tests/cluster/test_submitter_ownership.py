@@ -1,0 +1,93 @@
+"""`lifeline submit` counts and adopts only the Slurm jobs of its own command, against mocks of Slurm."""
+
+import shutil
+
+import pytest
+
+from mock_slurm import MockSlurm
+from processes import wait_until
+
+MAX_NODE_COUNT = 2
+JOB_OPTION = "--job-dir=job"
+
+
+@pytest.fixture(name="slurm")
+def create_mock_slurm(cluster):
+    slurm = MockSlurm(cluster, MAX_NODE_COUNT)
+    yield slurm
+    slurm.stop_submitters()
+
+
+def wait_for_full_allocation(slurm):
+    wait_until(lambda: slurm.read_state()["active_count"] >= MAX_NODE_COUNT, "a full allocation")
+
+
+@pytest.mark.parametrize("deletes_directory", [False, True])
+def test_queued_jobs_of_another_command_are_not_adopted(cluster, slurm, deletes_directory):
+    slurm.start_submitter(JOB_OPTION, program=["/bin/true", "first"])
+    wait_for_full_allocation(slurm)
+    slurm.stop_submitters()
+    if deletes_directory:
+        shutil.rmtree(cluster.job_directory)
+    for _ in range(2):
+        submitter = slurm.start_submitter(JOB_OPTION, program=["/bin/true", "second"])
+        submitter.assert_exit_code(2)
+        assert "scancel --name lifeline-" in submitter.read_stderr()
+    assert slurm.read_state()["active_count"] == MAX_NODE_COUNT
+    slurm.end_jobs(MAX_NODE_COUNT, "CANCELLED")
+    slurm.start_submitter(JOB_OPTION, program=["/bin/true", "second"])
+    wait_for_full_allocation(slurm)
+
+
+def test_concurrent_submitters_keep_the_limit(slurm):
+    slurm.update_state(squeue_delay_s=0.5)
+    slurm.start_submitter()
+    slurm.wait_for_calls("squeue", 1)
+    submitters = [slurm.submitters[0], slurm.start_submitter(), slurm.start_submitter()]
+    wait_until(lambda: [process.get_exit_code() for process in submitters].count(75) == 2, "two takeovers")
+    wait_for_full_allocation(slurm)
+    slurm.wait_for_calls("squeue", 2)
+    assert slurm.read_state()["max_active_count"] == MAX_NODE_COUNT
+
+
+def test_jobs_that_exit_in_the_grace_time_of_a_preemption_are_no_failures(slurm):
+    submitter = slurm.start_submitter()
+    for final_state in ["COMPLETED", "FAILED"] * 3:
+        wait_for_full_allocation(slurm)
+        slurm.end_jobs(MAX_NODE_COUNT, final_state, preempt_time="2026-01-08T18:00:00")
+    for _ in range(3):
+        wait_for_full_allocation(slurm)
+        slurm.end_jobs(MAX_NODE_COUNT, "FAILED")
+    submitter.assert_exit_code(1)
+    assert "exited without progress" in submitter.read_stderr()
+
+
+def test_output_of_slurm_needs_no_disk_and_logs_are_not_writable_by_the_group(cluster, slurm):
+    cluster.command_prefix = ["sh", "-c", 'umask 002 && exec "$@"', "sh"]
+    slurm.start_submitter()
+    wait_for_full_allocation(slurm)
+    state = slurm.read_state()
+    assert state["sbatch_output"].startswith("/memfd:")
+    assert state["sbatch_umask"] == 0o022 and state["sbatch_command"].startswith("umask 002; ")
+
+
+def test_suspended_job_is_cancelled_and_replaced(slurm):
+    slurm.start_submitter()
+    wait_for_full_allocation(slurm)
+    slurm.end_jobs(1, "SUSPENDED")
+    wait_for_full_allocation(slurm)
+    assert [job["state"] for job in slurm.read_state()["jobs"]] == ["CANCELLED", "RUNNING", "RUNNING"]
+
+
+@pytest.mark.parametrize("options", [[], [JOB_OPTION]])
+def test_same_command_finds_its_job_in_a_moved_project(cluster, slurm, options):
+    project = cluster.directory / "first"
+    project.mkdir()
+    shutil.copy("/bin/true", project / "search")
+    for name in ("first", "second"):
+        project = project.rename(cluster.directory / name)
+        cluster.command_prefix = ["/usr/bin/env", "-C", project]
+        slurm.start_submitter(*options, program=["./search"])
+        slurm.wait_for_calls("squeue", 3)
+        slurm.stop_submitters()
+    assert len(list(project.glob("*/slurm"))) == 1
