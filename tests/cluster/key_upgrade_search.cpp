@@ -6,12 +6,17 @@
 #include <cstdlib>
 #include <string>
 #include <thread>
+#include <unordered_set>
 
 #include "lifeline/lifeline.hpp"
 
 namespace {
 
 constexpr int ring_size = 2000;
+
+bool is_recording() {
+  return std::getenv("LIFELINE_SAMPLE_RECORDING") != nullptr;
+}
 
 /// Its only field is its text, so every version names it alike.
 struct Label {
@@ -41,10 +46,9 @@ struct KeyUpgradeSearch {
     if (state == ring_size) {
       return context.spawn_unique(-1, Task{-1});
     }
-    const bool is_recording = std::getenv("LIFELINE_SAMPLE_RECORDING") != nullptr;
-    std::this_thread::sleep_for(std::chrono::milliseconds(is_recording ? 20 : 0));
+    std::this_thread::sleep_for(std::chrono::milliseconds(is_recording() ? 20 : 0));
     context.get_result().state_count.add(1U);
-    context.get_result().recorded_state_count.add(is_recording ? 1U : 0U);
+    context.get_result().recorded_state_count.add(is_recording() ? 1U : 0U);
     Count("count", Label{"label"}).add(context, 1U);
     Count("count", lifeline::Int128{-3}).add(context, 1U);
     for (const int step : {1, 45, ring_size - 45, ring_size - 1}) {
@@ -60,8 +64,34 @@ struct KeyUpgradeSearch {
   }
 };
 
+/// The program of version-2-reserved.tar.gz, which ran with the argument 100. Version 2 did not encode the
+/// buckets of an empty container.
+struct ReservedSetSearch {
+  using Task = int;
+  using Result = lifeline::Sum<>;
+
+  int task_count = 0;
+  std::unordered_set<int> excluded_tasks = std::unordered_set<int>(50);
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("task_count", "The length of the chain", task_count);
+  }
+  static Task make_root() { return 1; }
+
+  void execute(const Task& task, lifeline::Context<ReservedSetSearch>& context) const {
+    std::this_thread::sleep_for(std::chrono::milliseconds(is_recording() ? 200 : 0));
+    context.get_result().add(excluded_tasks.contains(task) ? 0U : 1U);
+    if (task < task_count) {
+      context.spawn(task + 1);
+    }
+  }
+};
+
 }  // namespace
 
 int main(int argc, char** argv) {
+  if (std::getenv("LIFELINE_SAMPLE_HAS_RESERVED_SET") != nullptr) {
+    return lifeline::run_main<ReservedSetSearch>(argc, argv);
+  }
   return lifeline::run_main<KeyUpgradeSearch>(argc, argv);
 }

@@ -22,10 +22,10 @@ def accept_build(cluster):
     cluster.run_tool("restart", "--accept-build", "--timeout-s", 0.1).assert_exit_code(0)
 
 
-def run_job(cluster, program):
+def run_job(cluster, program, *arguments):
     accept_build(cluster)
     options = ["--nodes", 2, "--workers", 1, "--json", "--job-dir", cluster.job_directory]
-    return cluster.run_process(program, "run", *options)
+    return cluster.run_process(program, "run", *options, *arguments)
 
 
 def read_result(cluster, program):
@@ -58,6 +58,18 @@ def test_negative_keys_of_version_2_are_not_visited_again(cluster, monkeypatch, 
     assert 0 < report["result"].pop("recorded_state_count") < RING_SIZE
     assert report.pop("result") == {"state_count": RING_SIZE}
     assert report == {"label_count": RING_SIZE, "wide_key_count": RING_SIZE}
+
+
+NEW_FINGERPRINT = pytest.mark.xfail(reason="the buckets now count for the problem's fingerprint", strict=True)
+
+
+@pytest.mark.parametrize("arguments", [[], pytest.param([100], marks=NEW_FINGERPRINT)])
+def test_problem_of_version_2_with_an_empty_reserved_set_resumes(cluster, monkeypatch, arguments):
+    unpack_sample(cluster, "version-2-reserved")
+    monkeypatch.setenv("LIFELINE_SAMPLE_HAS_RESERVED_SET", "1")
+    process = run_job(cluster, KEY_PROGRAM, *arguments)
+    process.assert_exit_code(0)
+    assert json.loads(process.read_stdout())["result"] == 100
 
 
 def test_job_of_version_2_with_a_character_array_key_is_refused_and_kept(cluster):
