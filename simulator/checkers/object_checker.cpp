@@ -28,6 +28,10 @@ class ReplicaReader final : public CallExecutor {
             dynamic_cast<ObjectMachine&>(process.get_node().get_replicas().at(shard)->get_machine());
         const OperationResult result =
             machine.get_state().get_store().execute_operation(make_operation(*call), true);
+        if (result.status == CallStatus::has_home) {
+          call->key.address.home_index = decode<std::uint32_t>(result.bytes);
+          return start_call(call, false);
+        }
         return complete_call(*call, result.status, result.bytes);
       }
     }

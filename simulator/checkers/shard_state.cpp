@@ -4,6 +4,7 @@
 #include "keys/key_machine.hpp"
 #include "lifeline/detail/codec.hpp"
 #include "model/model_keys.hpp"
+#include "objects/object_machine.hpp"
 #include "tasks/record_keeper.hpp"
 #include "tasks/task_machine.hpp"
 
@@ -172,13 +173,15 @@ ShardStates read_snapshot_states(const StoredSnapshot& snapshot, const Workload&
   ShardStates states;
   const std::vector<ShardConfig>& shards = snapshot.state.shards;
   for (const ShardConfig& shard : shards) {
-    if (shard.kind == ShardKind::objects) {
-      states[shard.id] = {};
-      continue;
-    }
-    Replica replica(shard.kind == ShardKind::keys
-                        ? std::unique_ptr<ShardMachine>(std::make_unique<KeyMachine>())
-                        : std::make_unique<TaskMachine>(application));
+    Replica replica([&]() -> std::unique_ptr<ShardMachine> {
+      if (shard.kind == ShardKind::objects) {
+        return std::make_unique<ObjectMachine>(get_inline_executor());
+      }
+      if (shard.kind == ShardKind::keys) {
+        return std::make_unique<KeyMachine>();
+      }
+      return std::make_unique<TaskMachine>(application);
+    }());
     for (const Bytes& piece : snapshot.pieces.at(shard.id)) {
       replica.restore_piece(piece);
     }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "objects/update_forwarder.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -99,7 +101,11 @@ void TerminationDetector::defer_views_while_idle() {
 }
 
 std::optional<IdleSummary> TerminationDetector::summarize_node(const Query& query) {
-  return tasks_.summarize_if_idle(query.collects_results);
+  std::optional<IdleSummary> summary = tasks_.summarize_if_idle(query.collects_results);
+  if (summary) {
+    summary->counters.merge(count_forwarded_updates(replication_));
+  }
+  return summary;
 }
 
 PendingValue<IdleSummary> TerminationDetector::combine_summaries(std::vector<Summary> summaries) const {

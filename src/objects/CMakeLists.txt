@@ -24,6 +24,7 @@ lifeline_add_layer(objects
     object_state.cpp
     object_store.cpp
     object_store_accumulators.cpp
+    object_store_held_updates.cpp
     object_store_marks.cpp
     object_store_references.cpp
     object_table.cpp
@@ -37,6 +38,7 @@ lifeline_add_layer(objects
     sequential_access.cpp
     type_registry.cpp
     update_combiner.cpp
+    update_forwarder.cpp
     word_store.cpp
     worker_access.cpp
   DEPENDS lifeline_values external_xxhash)

@@ -23,13 +23,19 @@ void CallRouter::submit_call(CallPointer call) {
   if (is_broadcast(*call)) {
     return broadcast_call(call);
   }
+  // R86: the calls of clients and of set-up code are ordered, so all references to a name take one path.
+  if (settings_.is_client || call->set_up_step != 0) {
+    call->key.address.home_index = 0;
+  }
   const ObjectKey key = call->key;
   if (key.address.home_index != 0 || key.group != 0) {
     return push_call(std::move(call));
   }
+  // A step that ran before its name was bound is recorded on the shard of the name.
+  const auto entry = call->set_up_step == 0 ? home_indices_.find(key.address) : home_indices_.end();
   if (const auto binding = bindings_.find(key.address); binding != bindings_.end()) {
     binding->second.push_back(std::move(call));
-  } else if (const auto entry = home_indices_.find(key.address); entry != home_indices_.end()) {
+  } else if (entry != home_indices_.end()) {
     call->key.address.home_index = entry->second;
     push_call(std::move(call));
   } else if (const NodeId home{std::exchange(call->home_node_id, 0)}; home != NodeId::none) {
@@ -49,7 +55,7 @@ void CallRouter::push_call(CallPointer call) {
   const std::optional<std::uint32_t> index = table_.find_shard_index(address);
   if (!index) {
     // A client can learn a home index from a reply before it has the routes of that view.
-    return unrouted_calls_.push_back(std::move(call));
+    return redirected_calls_.push_back(std::move(call));
   }
   const auto split_index = std::ranges::find_if(split_stream_indices_, [&](std::uint32_t other) {
     return table_.routes[other].root_index == table_.routes[*index].root_index &&
@@ -60,9 +66,8 @@ void CallRouter::push_call(CallPointer call) {
 }
 
 void CallRouter::start_binding(const ObjectKey& key, std::uint32_t home_index) {
-  // A monitor appends nothing to the log. Its read is answered with `has_home`, and serves equally well.
-  CallPointer call =
-      make_call(key, 0, settings_.is_monitor ? Opcode::read : Opcode::bind, encode(home_index));
+  CallPointer call = make_call(key, 0, Opcode::bind, encode(home_index));
+  call->is_read_only = settings_.is_monitor;  // It only asks for the home.
   call->on_done = [this](const Call& binding) {
     finish_binding(binding.key, binding.status, binding.result);
   };
@@ -74,7 +79,7 @@ void CallRouter::finish_binding(const ObjectKey& key, CallStatus status, BytesVi
   if (binding.empty()) {
     return;
   }
-  if (status == CallStatus::ok && !settings_.is_monitor && decode<std::uint32_t>(result) != 0) {
+  if (status == CallStatus::ok && decode<std::uint32_t>(result) != 0) {
     home_indices_[key.address] = decode<std::uint32_t>(result);
   }
   const bool has_failed = status != CallStatus::ok && !home_indices_.contains(key.address);
@@ -125,13 +130,16 @@ void CallRouter::on_result(const CallPointer& call, OperationResult result) {
   ++result_count_;
   if (result.status == CallStatus::has_home && call->key.address.home_index == 0) {
     const auto home_index = decode<std::uint32_t>(result.bytes);
-    if (home_indices_.emplace(call->key.address, home_index).second &&
+    if (call->set_up_step == 0 && home_indices_.emplace(call->key.address, home_index).second &&
         bindings_.try_emplace(call->key.address).second) {
       start_binding(call->key, 0);
     }
     call->key.address.home_index = home_index;
-    push_call(call);
-  } else if (result.status == CallStatus::ok && result.bytes.size() >= piece_bytes && !call->on_done) {
+    return push_call(call);
+  }
+  // A client outlives the run, and with it the index, so its `create` returns a reference without one.
+  call->key.address.home_index = settings_.is_client ? 0 : call->key.address.home_index;
+  if (result.status == CallStatus::ok && result.bytes.size() >= piece_bytes && !call->on_done) {
     executor_.post_job([call, bytes = SharedBytes::retain_range(result.bytes)] {
       complete_call(*call, CallStatus::ok, bytes.get_view());
     });
@@ -151,6 +159,9 @@ void CallRouter::reroute_calls() {
   });
   for (CallPointer& call : calls) {
     is_broadcast(*call) ? complete_call(*call, CallStatus::reply_full) : push_call(std::move(call));
+  }
+  for (CallPointer& call : std::exchange(redirected_calls_, {})) {
+    push_call(std::move(call));
   }
   for (CallPointer& call : std::exchange(unrouted_calls_, {})) {
     submit_call(std::move(call));
@@ -182,7 +193,9 @@ void CallRouter::set_routes(RoutingTable table) {
 void CallRouter::reject_home(NodeId node) {
   if (const auto entry = awaited_homes_.extract(node)) {
     for (const ObjectKey& key : entry.mapped()) {
-      finish_binding(key, CallStatus::unknown_node, {});
+      // Earlier calls may still be on their way to a home that the name has already.
+      home_indices_.contains(key.address) ? start_binding(key, 0)
+                                          : finish_binding(key, CallStatus::unknown_node, {});
     }
   }
 }
@@ -230,6 +243,7 @@ void CallRouter::begin_phase(std::uint64_t phase_index) {
 
 void CallRouter::complete_all_calls(CallStatus status, BytesView detail, bool ends_sessions) {
   std::vector<CallPointer> calls = std::exchange(unrouted_calls_, {});
+  std::ranges::move(std::exchange(redirected_calls_, {}), std::back_inserter(calls));
   for (RequestStream& stream : streams_) {
     stream.take_calls(calls, ends_sessions);
   }
@@ -249,7 +263,7 @@ std::vector<NodeId> CallRouter::get_requested_homes() const {
 }
 
 bool CallRouter::is_idle() const {
-  return unrouted_calls_.empty() && awaited_homes_.empty() &&
+  return !needs_pool() && bindings_.empty() &&
          (!may_have_calls_ || std::ranges::all_of(streams_, &RequestStream::is_idle));
 }
 

@@ -11,7 +11,8 @@
 namespace lifeline::detail {
 
 /// Sends each call to the home that the sender's own view names. Nothing is forwarded: when the shard of a
-/// name answers that the object has a chosen home, the sender remembers it and calls that home itself.
+/// name answers that the object has a chosen home, the sender remembers it and calls that home itself. A name
+/// keeps its home for good. Only the calls of tasks use the home index of their reference (R86).
 class CallRouter {
  public:
   /// `executor` copies large results into their calls.
@@ -39,7 +40,7 @@ class CallRouter {
   void reject_home(NodeId node);
 
   [[nodiscard]] const RoutingTable& get_routes() const { return table_; }
-  [[nodiscard]] bool needs_pool() const { return !unrouted_calls_.empty(); }
+  [[nodiscard]] bool needs_pool() const { return !unrouted_calls_.empty() || !redirected_calls_.empty(); }
   [[nodiscard]] std::vector<NodeId> get_requested_homes() const;
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] std::uint64_t get_result_count() const { return result_count_; }
@@ -61,7 +62,8 @@ class CallRouter {
   /// The streams whose shard has split, in order. Each takes all calls for its previous range until its
   /// batches are answered, so that no call overtakes another.
   std::vector<std::uint32_t> split_stream_indices_;
-  std::vector<CallPointer> unrouted_calls_;  ///< They wait for the pool, or for the end of those splits.
+  std::vector<CallPointer> unrouted_calls_;    ///< They wait for the pool, or for the end of those splits.
+  std::vector<CallPointer> redirected_calls_;  ///< They wait for the route of their chosen home.
   boost::unordered_flat_map<ObjectAddress, std::uint32_t, AddressHash> home_indices_;
   /// While a `bind` is on its way, later calls wait here, so that they overtake none to the shard of the
   /// name.

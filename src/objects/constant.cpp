@@ -64,9 +64,8 @@ Bytes fetch_constant(Caller caller, ConstantHandle handle, Opcode opcode) {
                          [&](std::uint32_t index) { return make_chunk_call(handle, index, opcode); });
 }
 
-void destroy_constant(Caller caller, ConstantHandle handle) {
-  caller.start_call(make_chunk_call(handle, 0, Opcode::destroy_group), &decode_call_result<void>)
-      .get_result();
+CallPointer make_destruction_call(ConstantHandle handle) {
+  return make_chunk_call(handle, 0, Opcode::destroy_group);
 }
 
 }  // namespace lifeline::detail

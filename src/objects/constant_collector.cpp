@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "replication/shard_machine.hpp"
@@ -49,10 +50,14 @@ void ConstantCollector::collect_constants(const Phase& phase) {
     return;
   }
   std::set<ConstantId> garbage = candidates;
-  remove_reachable_ids(scan_all_objects(candidates), garbage);
+  std::set<ConstantId> held_ids = scan_all_objects(candidates);
+  // A later scan may follow set-up code that has read a reference, and then overwritten it.
+  std::tie(held_ids, registry_.object_size) = decode<std::pair<std::set<ConstantId>, std::uint64_t>>(
+      call_registry(Opcode::agree_on_value, encode(held_ids, registry_.object_size)));
+  remove_reachable_ids(std::move(held_ids), garbage);
   for (const ConstantId id : candidates) {
     if (garbage.contains(id)) {
-      destroy_constant(caller_, registry_.entries.extract(id).mapped().handle);
+      run_step(make_destruction_call(registry_.entries.extract(id).mapped().handle));
     } else {
       registry_.entries.at(id).is_held_by_objects = true;
     }
@@ -122,12 +127,17 @@ void ConstantCollector::save_registry() {
 Bytes ConstantCollector::call_registry(Opcode opcode, Bytes argument) {
   // No name of a user's object has this seed.
   const ObjectKey key{.address = make_address({}, constant_registry_type)};
+  return run_step(make_call(key, constant_registry_type, opcode, std::move(argument)));
+}
+
+Bytes ConstantCollector::run_step(CallPointer call) {
+  call->set_up_step = ++last_step_;
   return caller_
-      .start_call<Bytes>(make_call(key, constant_registry_type, opcode, std::move(argument)),
-                         [](const Call& call) {
-                           return call.status == CallStatus::not_found ? Bytes()
-                                                                       : Bytes(get_call_result(call));
-                         })
+      .start_call<Bytes>(
+          std::move(call),
+          [](const Call& completed) {
+            return completed.status == CallStatus::not_found ? Bytes() : Bytes(get_call_result(completed));
+          })
       .get_result();
 }
 

@@ -17,8 +17,9 @@ namespace lifeline::detail {
 /// so the shards also report those that reached them meanwhile (R85).
 class ConstantCollector {
  public:
-  /// Collects unless an earlier run of the set-up code of `phase` has. The calls of `caller` are no set-up
-  /// steps.
+  /// Executions of the set-up code of `phase` may repeat and overlap. So the collector's updates are steps
+  /// too, with numbers of their own, and all executions adopt the outcome of the first scan. `caller` does
+  /// not number its calls.
   ConstantCollector(Caller caller, const Phase& phase);
 
   /// Records a constant with the encoding `bytes` that did not exist before. A constant that is not recorded
@@ -49,10 +50,12 @@ class ConstantCollector {
   std::set<ConstantId> scan_all_objects(std::set<ConstantId> ids);
   /// Returns the concatenated results.
   Bytes call_all_shards(Opcode opcode, Bytes argument);
+  Bytes run_step(CallPointer call);
   Bytes call_registry(Opcode opcode, Bytes argument = {});
 
   Caller caller_;
   std::uint64_t phase_index_;
+  std::uint64_t last_step_ = std::uint64_t{1} << 63U;
   Registry registry_;
   ReferenceFinder finder_;  ///< For the ids of `registry_` at the start, and the new ones.
   bool is_registry_stored_ = false;

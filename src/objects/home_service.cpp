@@ -13,10 +13,6 @@ constexpr std::size_t max_request_byte_count = std::size_t{256} << 20U;
 constexpr std::size_t max_client_reply_count = 4096;
 constexpr std::size_t max_client_reply_byte_count = std::size_t{64} << 20U;
 
-ObjectMachine& get_machine(const Primary& primary) {
-  return static_cast<ObjectMachine&>(primary.get_replica().get_machine());
-}
-
 std::size_t get_size(const ObjectRequest& request) {
   return 1024 + request.operations.size();
 }
@@ -114,15 +110,15 @@ std::optional<std::vector<std::uint32_t>> HomeService::poll_trial(Primary& prima
                                                                   const QueuedRequest& queued) {
   std::vector<std::uint32_t> failed_indices;
   if (queued.trial_id != 0) {
-    ObjectMachine& machine = get_machine(primary);
+    ObjectMachine& machine = get_object_machine(primary);
     ShardTrial& current = trials_[queued.request.shard_index];
     if (const Epoch term = primary.get_config().term; current.id != queued.trial_id || current.term != term) {
       current = {.id = queued.trial_id, .term = term, .trial = machine.start_trial(queued.request)};
     }
-    if (!machine.has_finished(current.trial)) {
+    if (!machine.has_finished(current.trial.ticket)) {
       return std::nullopt;
     }
-    failed_indices = *current.trial.failed_indices;
+    failed_indices = *current.trial.value;
   }
   if (queued.request.kind == ObjectRequest::Kind::in_session) {
     trials_.erase(queued.request.shard_index);
@@ -132,7 +128,7 @@ std::optional<std::vector<std::uint32_t>> HomeService::poll_trial(Primary& prima
 
 void HomeService::execute_request(Primary& primary, const Requester& requester,
                                   const ObjectRequest& request) {
-  ObjectMachine& machine = get_machine(primary);
+  ObjectMachine& machine = get_object_machine(primary);
   ObjectMachine::Result<std::optional<ObjectReply>> result;
   bool needs_confirmations = false;
   if (request.kind == ObjectRequest::Kind::probe) {
@@ -207,7 +203,7 @@ std::optional<std::string> HomeService::poll() {
   std::optional<std::string> failure;
   is_applying_earlier_terms_ = false;
   for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
-    ObjectMachine& machine = get_machine(*primary);
+    ObjectMachine& machine = get_object_machine(*primary);
     is_applying_earlier_terms_ |= !primary->has_applied_earlier_terms();
     if (std::optional<std::string> cause = machine.get_failure()) {
       failure = std::move(cause);
@@ -235,7 +231,7 @@ void HomeService::expire_sessions() {
     // A shard that has just arrived may have had an expiry on its previous primary.
     const bool is_settled = primary->get_config().term <= expiry_epoch_;
     if (!is_first && is_settled && !context_.get_view().snapshot_origin.is_final && primary->is_serving() &&
-        get_machine(*primary).get_session_count() > 0) {
+        get_object_machine(*primary).get_session_count() > 0) {
       primary->submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::expire_sessions}),
                               Urgency::deferred);
     }
@@ -246,14 +242,14 @@ void HomeService::expire_sessions() {
 std::uint64_t HomeService::get_object_count() const {
   std::uint64_t object_count = 0;
   for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
-    object_count += get_machine(*primary).get_object_count();
+    object_count += get_object_machine(*primary).get_object_count();
   }
   return object_count;
 }
 
 std::optional<std::string> HomeService::describe_provisional_read() const {
   for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
-    if (std::optional<std::string> text = get_machine(*primary).describe_provisional_read()) {
+    if (std::optional<std::string> text = get_object_machine(*primary).describe_provisional_read()) {
       return text;
     }
   }
@@ -262,7 +258,7 @@ std::optional<std::string> HomeService::describe_provisional_read() const {
 
 std::optional<std::string> HomeService::get_display_value() const {
   for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
-    if (std::optional<std::string> value = get_machine(*primary).get_display_value()) {
+    if (std::optional<std::string> value = get_object_machine(*primary).get_display_value()) {
       return value;
     }
   }

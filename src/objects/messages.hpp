@@ -27,7 +27,8 @@ struct ObjectRequest {
     in_session,
     probe,
     acknowledgement,
-    expire_sessions
+    expire_sessions,
+    forward_updates
   };
 
   Kind kind = Kind::read_only;
@@ -51,6 +52,10 @@ struct SessionOpening {
   NodeId owner = NodeId::none;
   std::vector<NodeId> members;  ///< In order. Unless empty, the sessions of all other nodes are closed.
 };
+
+/// The primary puts this into the `operations` of a `forward_updates` command: packed batches of held
+/// updates, with the shards of their homes.
+using ForwardedUpdates = std::vector<std::pair<ShardId, SharedBytes>>;
 
 struct ObjectReply {
   static constexpr MessageType type = MessageType::object_reply;
@@ -102,6 +107,7 @@ struct MembershipConfirmation {
   static constexpr MessageType type = MessageType::membership_confirmation;
   static constexpr Lane lane = Lane::control;
   Time query_time{};
+  std::optional<Duration> directory_check_age;  ///< See Environment::find_directory_check_time.
 };
 
 /// The only message of an external client. It subscribes the client to the recipient's ClientRoutes.

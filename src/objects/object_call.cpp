@@ -35,7 +35,7 @@ constexpr std::array status_texts{
     StatusText{"unreachable", "no member answers, so the operation may or may not have taken effect"},
     StatusText{"cancelled", "the task was rolled back"},
     StatusText{"null_reference", "the reference was constructed without a name"},
-    StatusText{"has_home", "the object has a chosen home; use the reference that `create` returned"},
+    StatusText{"has_home", "the object has a chosen home"},
     StatusText{"reply_full", "the reply has no room for the result"},
     StatusText{"became_provisional", "the task that stored the value has not committed"},
     StatusText{"still_provisional", "no task that stored the value has committed"},

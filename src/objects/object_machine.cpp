@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "objects/packed_updates.hpp"
+#include "replication/primary.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {
@@ -55,6 +56,7 @@ void ObjectMachine::Shared::publish_status() {
   object_count.store(store.get_object_count(), relaxed);
   session_count.store(state.get_session_count(), relaxed);
   has_bound_updates.store(store.has_bound_updates(), relaxed);
+  has_held_updates.store(store.has_held_updates(), relaxed);
   has_display_change.store(store.has_display_change(), relaxed);
   std::optional<std::string> read_text = store.describe_provisional_read();
   if (const bool has_text = read_text || !store.get_failure().empty();
@@ -86,8 +88,14 @@ void ObjectMachine::run_operation(const Predicate& is_brief, std::size_t byte_co
       byte_count);
 }
 
-void ObjectMachine::apply_command(BytesView command, ChannelWriter& /*channels*/) {
-  reply_ = execute_request(decode<ObjectRequest>(command));
+void ObjectMachine::apply_command(BytesView command, ChannelWriter& channels) {
+  auto request = decode<ObjectRequest>(command);
+  if (request.kind == ObjectRequest::Kind::forward_updates) {
+    for (auto& [home, batch] : decode<ForwardedUpdates>(request.operations.get_view())) {
+      channels.send_payload(home, std::move(batch));
+    }
+  }
+  reply_ = execute_request(std::move(request));
 }
 
 ObjectMachine::Result<std::optional<ObjectReply>> ObjectMachine::execute_request(ObjectRequest request) {
@@ -104,7 +112,14 @@ ObjectMachine::Trial ObjectMachine::start_trial(ObjectRequest request) {
   run_operation(is_never_brief, byte_count, [indices, request = std::move(request)](Shared& shared) {
     *indices = shared.state.run_trial(request);
   });
-  return {.failed_indices = indices, .ticket = strand_.get_last_ticket()};
+  return {.value = indices, .ticket = strand_.get_last_ticket()};
+}
+
+ObjectMachine::PendingResult<Bytes> ObjectMachine::list_held_updates() {
+  auto batch = std::make_shared<Bytes>();
+  run_operation(is_never_brief, 0,
+                [batch](Shared& shared) { *batch = shared.state.get_store().list_held_updates(); });
+  return {.value = batch, .ticket = strand_.get_last_ticket()};
 }
 
 void ObjectMachine::apply_delivery(ShardId /*source*/, BytesView payload, ChannelWriter& /*channels*/) {
@@ -190,6 +205,10 @@ std::optional<std::string> ObjectMachine::get_display_value() const {
 ObjectState& ObjectMachine::get_state() {
   check_invariant(strand_.is_idle(), "the state of a shard belongs to its pending operations");
   return shared_->state;
+}
+
+ObjectMachine& get_object_machine(const Primary& primary) {
+  return static_cast<ObjectMachine&>(primary.get_replica().get_machine());
 }
 
 }  // namespace lifeline::detail

@@ -37,14 +37,19 @@ class ObjectMachine final : public ShardMachine {
   /// A request that is not a command of the log must be of kind `read_only`.
   Result<std::optional<ObjectReply>> execute_request(ObjectRequest request);
 
-  struct Trial {
-    Result<std::vector<std::uint32_t>> failed_indices;
+  /// `value` is valid once has_finished(ticket).
+  template <typename Value>
+  struct PendingResult {
+    Result<Value> value;
     Strand::Ticket ticket = 0;
   };
+  using Trial = PendingResult<std::vector<std::uint32_t>>;
 
   /// Starts ObjectState::run_trial behind the pending operations.
   Trial start_trial(ObjectRequest request);
-  [[nodiscard]] bool has_finished(const Trial& trial) const { return strand_.has_finished(trial.ticket); }
+  /// Starts ObjectStore::list_held_updates behind the pending operations.
+  PendingResult<Bytes> list_held_updates();
+  [[nodiscard]] bool has_finished(Strand::Ticket ticket) const { return strand_.has_finished(ticket); }
 
   /// Returns null if no watched record has changed since the last call.
   Result<std::vector<BoundUpdate>> take_bound_updates();
@@ -56,6 +61,7 @@ class ObjectMachine final : public ShardMachine {
 
   [[nodiscard]] std::uint64_t get_object_count() const { return shared_->object_count; }
   [[nodiscard]] std::size_t get_session_count() const { return shared_->session_count; }
+  [[nodiscard]] bool has_held_updates() const { return shared_->has_held_updates; }
   [[nodiscard]] std::optional<std::string> get_failure() const;
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
   [[nodiscard]] std::optional<std::string> get_display_value() const;
@@ -75,6 +81,7 @@ class ObjectMachine final : public ShardMachine {
     std::atomic<std::uint64_t> object_count = 0;
     std::atomic<std::size_t> session_count = 0;
     std::atomic<bool> has_bound_updates = false;
+    std::atomic<bool> has_held_updates = false;
     std::atomic<bool> has_display_change = false;
     std::atomic<bool> has_error_text = false;  ///< `failure` or `provisional_read` has a value.
     std::mutex text_mutex;
@@ -93,5 +100,10 @@ class ObjectMachine final : public ShardMachine {
   Strand::Ticket bound_ticket_ = 0;    ///< Of the latest take_bound_updates().
   Strand::Ticket display_ticket_ = 0;  ///< Of the latest update_display_value().
 };
+
+class Primary;
+
+/// Requires the primary of an object shard.
+ObjectMachine& get_object_machine(const Primary& primary);
 
 }  // namespace lifeline::detail

@@ -26,7 +26,8 @@ ObjectService::ObjectService(MemberContext& context, Messenger& messenger, Failu
              .announce_bounds =
                  [this](std::uint64_t phase_index, const std::vector<BoundUpdate>& updates) {
                    bounds_.merge_updates(phase_index, updates);
-                 }}) {
+                 }}),
+      forwarder_(replication, router_.get_routes()) {
   messenger.register_handler(this, &ObjectService::on_request);
   messenger.register_handler(this, &ObjectService::on_reply);
   messenger.register_handler(this, &ObjectService::on_term_query);
@@ -215,6 +216,7 @@ void ObjectService::poll(Report& report, const std::function<bool()>& has_other_
   if (std::optional<std::string> failure = home_.poll()) {
     failure_ = std::move(failure);
   }
+  forwarder_.poll();
   bounds_.poll();
 
   const RoutingTable& table = router_.get_routes();

@@ -9,6 +9,7 @@
 #include "objects/constant_cache.hpp"
 #include "objects/home_service.hpp"
 #include "objects/read_batcher.hpp"
+#include "objects/update_forwarder.hpp"
 
 namespace lifeline::detail {
 
@@ -42,9 +43,10 @@ class ObjectService final : private RequestSender {
   /// Returns the routes. If the pool does not exist, they are empty, and the next report requests it.
   const RoutingTable& request_routes();
 
-  /// Whether a deferred update has failed at this home, or still may, so that the phase must not complete.
+  /// Whether a deferred update has failed at this home, still may, or has yet to reach its home, so that the
+  /// phase must not complete.
   [[nodiscard]] bool blocks_completion() const {
-    return failure_.has_value() || home_.is_applying_earlier_terms();
+    return failure_.has_value() || home_.is_applying_earlier_terms() || !forwarder_.is_idle();
   }
 
   [[nodiscard]] ObjectGateway& get_gateway() const { return gateway_; }
@@ -73,6 +75,7 @@ class ObjectService final : private RequestSender {
   BoundSpreader bounds_;
   ConstantCache constants_;
   HomeService home_;
+  UpdateForwarder forwarder_;
   std::optional<std::uint64_t> phase_index_;
   std::deque<CallPointer> calls_;    ///< Bounded by the workers' CallWindow.
   std::deque<ObjectReply> replies_;  ///< Bounded by the batches that the router has sent.

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "objects/packed_updates.hpp"
 #include "objects/request_stream.hpp"
 
 namespace lifeline::detail {
@@ -18,8 +19,12 @@ static_assert(max_idle_interval_count < UINT8_MAX);
 /// R81: once a reply has this size, the remaining operations of the batch are returned to the sender.
 constexpr std::size_t max_reply_size = std::size_t{2} << 20U;
 
-/// R82: while the sessions keep this much, a batch ends at `large_reply_size`, and no larger result is kept.
-constexpr std::uint64_t max_kept_reply_bytes = std::uint64_t{32} << 20U;
+/// R82: while the sessions keep this much, a batch ends at `large_reply_size`. No larger result that is
+/// harmless to repeat is kept beyond it, so readers leave the rest of `max_kept_reply_bytes` to updates.
+constexpr std::uint64_t max_kept_read_bytes = std::uint64_t{16} << 20U;
+
+/// While the sessions keep this much, an update with a result above `large_reply_size` waits.
+constexpr std::uint64_t max_kept_reply_bytes = 2 * max_kept_read_bytes;
 
 struct CaptureHeader {
   std::uint32_t version = format_version;
@@ -104,6 +109,11 @@ std::optional<ObjectReply> ObjectState::execute_request(const ObjectRequest& req
         release_replies(entry->second, request.lowest_outstanding);
       }
       break;
+    case ObjectRequest::Kind::forward_updates:
+      for (const auto& [home, batch] : decode<ForwardedUpdates>(request.operations.get_view())) {
+        store_.remove_held_updates(unpack_updates(batch.get_view()));
+      }
+      break;
     case ObjectRequest::Kind::expire_sessions:
       for (auto& [id, session] : sessions_) {
         ++session.idle_interval_count;
@@ -118,7 +128,8 @@ std::optional<ObjectReply> ObjectState::execute_request(const ObjectRequest& req
 
 bool ObjectState::is_brief_request(const ObjectRequest& request) const {
   return request.kind == ObjectRequest::Kind::open_session ||
-         store_.is_brief_batch(request.operations.get_view());
+         (request.kind != ObjectRequest::Kind::forward_updates &&
+          store_.is_brief_batch(request.operations.get_view()));
 }
 
 ObjectReply ObjectState::open_session(const ObjectRequest& request) {
@@ -175,7 +186,7 @@ ObjectState::BatchResults ObjectState::execute_batch(const ObjectRequest& reques
     return {};
   }
   const bool is_read_only = request.kind == ObjectRequest::Kind::read_only;
-  const bool is_over_budget = !is_read_only && reply_bytes_ >= max_kept_reply_bytes;
+  const bool is_over_budget = !is_read_only && reply_bytes_ >= max_kept_read_bytes;
   Bytes results;
   Encoder encoder(results);
   std::optional<SharedBytes> kept_results;
@@ -183,7 +194,8 @@ ObjectState::BatchResults ObjectState::execute_batch(const ObjectRequest& reques
   std::uint32_t index = 0;
   store_.prefetch_objects(request.operations.get_view());
   visit_operations(request.operations.get_view(), [&](Operation operation) {
-    is_partial |= results.size() >= (is_over_budget ? large_reply_size : max_reply_size);
+    is_partial |=
+        kept_results.has_value() || results.size() >= (is_over_budget ? large_reply_size : max_reply_size);
     if (is_partial) {
       return;
     }
@@ -194,11 +206,13 @@ ObjectState::BatchResults ObjectState::execute_batch(const ObjectRequest& reques
     } else if (operation.set_up_step != 0) {
       result = store_.execute_set_up_step(operation, request.phase_index);
     } else {
-      operation.max_update_result_size = is_over_budget ? large_reply_size : SIZE_MAX;
+      operation.max_update_result_size = reply_bytes_ >= max_kept_reply_bytes ? large_reply_size : SIZE_MAX;
       result = store_.execute_operation(operation);
     }
     is_partial = result.status == CallStatus::reply_full;
-    if (is_over_budget && result.bytes.size() > large_reply_size) {
+    if (!is_read_only && result.bytes.size() > large_reply_size &&
+        reply_bytes_ + results.size() + result.bytes.size() > max_kept_read_bytes &&
+        (operation.set_up_step != 0 || !store_.has_result_of_update())) {
       kept_results = make_partial_results(results);
     }
     if (!is_partial) {

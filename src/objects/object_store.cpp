@@ -219,6 +219,7 @@ CallStatus ObjectStore::store_state(const ObjectKey& key, TypeId type, BytesView
 }
 
 OperationResult ObjectStore::execute_operation(const Operation& operation, bool is_read_only) {
+  has_result_of_update_ = false;
   if (operation.key.address.id_high == 0 || is_hidden_group(operation.key.group)) {
     return {CallStatus::null_reference};
   }
@@ -243,8 +244,8 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
   }
   const std::optional<StoredObject> found_object = find_object(operation.key);
   const StoredObject* object = found_object ? &*found_object : nullptr;
-  if (operation.opcode == Opcode::bind && !is_read_only) {
-    return bind_home(operation, object);
+  if (operation.opcode == Opcode::bind) {
+    return bind_home(operation, object, is_read_only);
   }
   if (object != nullptr && object->type == home_record_type) {
     return {CallStatus::has_home, object->state};
@@ -318,6 +319,7 @@ OperationResult ObjectStore::execute_update(const Operation& operation, const St
       if (is_equal && result_.size() > operation.max_update_result_size) {
         return {CallStatus::reply_full};
       }
+      has_result_of_update_ = is_equal;
       return {is_equal ? store(argument.get_remainder()) : CallStatus::ok, result_};
     }
     case Opcode::get_or_insert:
@@ -335,6 +337,8 @@ OperationResult ObjectStore::execute_update(const Operation& operation, const St
     case Opcode::note_provisional_read:
       note_provisional_read(operation);
       return {};
+    case Opcode::agree_on_value:
+      return {CallStatus::ok, operation.argument};
     case Opcode::destroy:
       if (object != nullptr) {
         erase_mark(operation.key.address);
@@ -390,6 +394,7 @@ OperationResult ObjectStore::execute_registered(const Operation& operation, cons
   if (result_.size() > operation.max_update_result_size) {
     return {CallStatus::reply_full};
   }
+  has_result_of_update_ = true;
   const CallStatus status =
       is_read_only ? CallStatus::read_only : store_state(operation.key, type, new_state_);
   if (is_accumulation && status == CallStatus::ok) {
@@ -398,12 +403,13 @@ OperationResult ObjectStore::execute_registered(const Operation& operation, cons
   return {status, status == CallStatus::ok ? result_ : BytesView()};
 }
 
-OperationResult ObjectStore::bind_home(const Operation& operation, const StoredObject* object) {
+OperationResult ObjectStore::bind_home(const Operation& operation, const StoredObject* object,
+                                       bool is_read_only) {
   constexpr BytesView no_home("\0\0\0\0", sizeof(ObjectAddress::home_index));
   if (object != nullptr) {
     return {CallStatus::ok, object->type == home_record_type ? object->state : no_home};
   }
-  if (operation.argument.size() != no_home.size() || operation.argument == no_home) {
+  if (is_read_only || operation.argument.size() != no_home.size() || operation.argument == no_home) {
     return {CallStatus::ok, no_home};
   }
   ++summary_.home_record_count;
@@ -441,7 +447,8 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
   }
   const ObjectKey step = make_step_key(operation.set_up_step);
   const std::uint64_t operation_hash =
-      hash_set_up_step(operation.key.address, operation.opcode, operation.argument);
+      hash_set_up_step(operation.key.address, operation.opcode,
+                       operation.opcode == Opcode::agree_on_value ? BytesView() : operation.argument);
   if (const std::optional<StoredObject> record = find_object(step)) {
     return record->type == operation_hash ? decode<OperationResult>(record->state)
                                           : OperationResult{CallStatus::nondeterministic_set_up};
@@ -463,6 +470,9 @@ void ObjectStore::apply_deferred_updates(BytesView batch) {
       return apply_deferred_updates(operation.argument);
     }
     const OperationResult result = execute_operation(operation);
+    if (result.status == CallStatus::has_home) {
+      return hold_update(operation, decode<std::uint32_t>(result.bytes));
+    }
     if (is_success(result.status) || !summary_.failure.empty()) {
       return;
     }

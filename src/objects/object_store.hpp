@@ -28,6 +28,10 @@ class ObjectStore {
   /// std::bad_alloc, which may affect one replica only and so cannot be a result.
   OperationResult execute_operation(const Operation& operation, bool is_read_only = false);
 
+  /// Whether the latest execute_operation() was an update whose large result a repetition would not give
+  /// again.
+  [[nodiscard]] bool has_result_of_update() const { return has_result_of_update_; }
+
   /// For an operation that no other replica executes. Returns `allocation_failure` instead of throwing.
   OperationResult execute_unreplicated(const Operation& operation, bool is_read_only = false);
 
@@ -49,6 +53,14 @@ class ObjectStore {
 
   /// Applies a batch of deferred updates. They have no caller, so an error is kept for get_failure().
   void apply_deferred_updates(BytesView batch);
+
+  /// R87: whether the store holds deferred updates that reached it by the name of an object with a chosen
+  /// home.
+  [[nodiscard]] bool has_held_updates() const;
+  /// Returns a plain batch of some of them, with their home indices.
+  [[nodiscard]] Bytes list_held_updates() const;
+  /// `batch` is a part of such a list, and has the oldest updates of its objects.
+  void remove_held_updates(BytesView batch);
 
   /// Empty unless a deferred update has failed, which fails the job.
   [[nodiscard]] const std::string& get_failure() const { return summary_.failure; }
@@ -92,7 +104,8 @@ class ObjectStore {
   static constexpr std::uint64_t provisional_read_group =
       6;  ///< The names of the marked objects that were read.
 
-  static constexpr std::uint64_t budget_group = 8;  ///< See object_store_accumulators.cpp.
+  static constexpr std::uint64_t budget_group = 8;        ///< See object_store_accumulators.cpp.
+  static constexpr std::uint64_t held_update_group = 10;  ///< For each object, a plain batch of its updates.
 
   static bool is_hidden_group(std::uint64_t group) { return group != 0 && group % 2 == 0; }
 
@@ -124,7 +137,8 @@ class ObjectStore {
   OperationResult execute_update(const Operation& operation, const StoredObject* object);
   OperationResult execute_registered(const Operation& operation, const StoredObject* object,
                                      bool is_read_only);
-  OperationResult bind_home(const Operation& operation, const StoredObject* object);
+  OperationResult bind_home(const Operation& operation, const StoredObject* object, bool is_read_only);
+  void hold_update(Operation operation, std::uint32_t home_index);
   void destroy_group(std::uint64_t group);
 
   void reset_budget(const ObjectAddress& address, TypeId type, std::size_t state_size);
@@ -168,6 +182,7 @@ class ObjectStore {
   std::optional<std::unique_ptr<ReferenceFinder>> tracking_finder_;
   Bytes new_state_;
   Bytes result_;
+  bool has_result_of_update_ = false;
   bool has_restored_summary_ = false;
 };
 

@@ -115,7 +115,9 @@ void WorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
   if (!is_set_up && proposer_) {
     track_provisional_value(*call);
   }
-  call->set_up_step = is_set_up ? ++set_up_step_count_ : 0;
+  if (is_set_up) {
+    call->set_up_step = ++set_up_step_count_;
+  }
   const std::size_t argument_bytes = call->argument.size();
   gateway_->submit_call(generation_, call);
   limit_pending_calls(call, argument_bytes);

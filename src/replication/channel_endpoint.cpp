@@ -1,5 +1,6 @@
 #include "replication/channel_endpoint.hpp"
 
+#include <algorithm>
 #include <set>
 
 #include "lifeline/detail/codec.hpp"
@@ -28,7 +29,12 @@ void ChannelEndpoint::on_data(NodeId sender, ChannelData data) {
     context_.trace_branch("payload_of_deleted_shard_refused");
     return;
   }
-  if (primary_.is_congested()) {
+  // R87: an object shard passes some payloads on, and so also the back pressure of their homes.
+  const bool has_backlog =
+      primary_.get_config().kind == ShardKind::objects &&
+      std::ranges::any_of(primary_.get_replica().get_channels().outboxes,
+                          [](const auto& entry) { return entry.second.size() >= window_item_count; });
+  if (has_backlog || primary_.is_congested()) {
     return;  // The sender's next probe finds the gap.
   }
   std::uint64_t sequence = primary_.get_replica().get_channels().get_received_count(data.source);

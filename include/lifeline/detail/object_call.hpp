@@ -62,6 +62,7 @@ enum class Opcode : std::uint32_t {
   find_references = 14,          ///< Returns the constants to which the objects of all shards refer.
   track_references = 15,         ///< All shards begin to record which of these constants any argument names.
   take_tracked_references = 16,  ///< Ends that, and returns the recorded ones.
+  agree_on_value = 17,  ///< Returns its argument; as a repeated step of set-up code, that of the first.
   // The object's type registers these.
   describe = 32,   ///< Returns the JSON members that `lifeline client` prints.
   get_bound = 33,  ///< Returns the value of a record.

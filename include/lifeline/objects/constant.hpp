@@ -32,7 +32,7 @@ inline const bool constant_registration = enable_constant_collection();
 
 ConstantHandle store_constant(SetupCaller caller, const ObjectType& type, BytesView bytes);
 Bytes fetch_constant(Caller caller, ConstantHandle handle, Opcode opcode);
-void destroy_constant(Caller caller, ConstantHandle handle);
+CallPointer make_destruction_call(ConstantHandle handle);
 
 }  // namespace detail
 
@@ -69,7 +69,9 @@ class GlobalRef<Constant<T>> {
     return detail::decode<T>(detail::fetch_constant(caller, handle_, detail::Opcode::read));
   }
 
-  void destroy(detail::SetupCaller caller) const { detail::destroy_constant(caller, handle_); }
+  void destroy(detail::SetupCaller caller) const {
+    caller.start_call(detail::make_destruction_call(handle_), &detail::decode_call_result<void>).get_result();
+  }
 
  private:
   detail::ConstantHandle handle_;

@@ -180,6 +180,24 @@ TEST_F(LargeReplies, UnansweredReadersFillOnlyTheBudgetAndGetTheirResultsLater) 
   EXPECT_LT(peak_kept_bytes, 34 * mebibyte);
 }
 
+TEST_F(LargeReplies, UnansweredReadersDelayNoUpdate) {
+  for (const std::size_t size : {40 * mebibyte, value_size, large_reply_size / 2}) {
+    for (int count = 0; count < (size > value_size ? 1 : 60); ++count) {
+      Sender& reader = add_sender();
+      reader.loses_results = true;
+      for (std::size_t byte_count = 0; byte_count < mebibyte; byte_count += size) {
+        reader.start_call(make_log_call(Inspect{size}));
+      }
+      reader.exchange_messages();
+      reader.exchange_messages();
+    }
+  }
+  Sender& client = add_sender();
+  for (std::uint64_t count = 0; count < 3; ++count) {
+    EXPECT_EQ(get_count(client.run_call(make_log_call(Increment{value_size}))), count);
+  }
+}
+
 TEST_F(LargeReplies, UpdatesWithLargeResultsWaitForTheBudgetAndApplyOnce) {
   std::vector<std::pair<Sender*, CallPointer>> writers;
   for (int count = 0; count < 100; ++count) {

@@ -17,12 +17,21 @@ class ConstantCollection : public testing::Test {
   template <typename... References>
   void run_set_up(std::uint64_t phase_index, const std::function<void(SetupContext&)>& set_up,
                   const References&... references) {
-    const Phase phase{.index = phase_index, .input = SharedBytes(encode('x', references...))};
-    phase_index_ = phase_index;
+    phase_ = {.index = phase_index, .input = SharedBytes(encode('x', references...))};
     gateway_->begin_generation(phase_index);
-    access_.begin_phase(phase);
-    access_.run_set_up(phase, [&] {
-      SetupContext context(&access_);
+    execute_set_up(access_, set_up);
+  }
+
+  /// Runs `set_up` as another execution in the current phase, whose first one has not ended.
+  void run_overlapping_set_up(const std::function<void(SetupContext&)>& set_up) {
+    WorkerAccess access(gateway_);
+    execute_set_up(access, set_up);
+  }
+
+  void execute_set_up(WorkerAccess& access, const std::function<void(SetupContext&)>& set_up) const {
+    access.begin_phase(phase_);
+    access.run_set_up(phase_, [&] {
+      SetupContext context(&access);
       set_up(context);
       return PhaseOutcome{};
     });
@@ -49,13 +58,13 @@ class ConstantCollection : public testing::Test {
       before_call(*call, store_);
       const Operation operation = make_operation(*call);
       const OperationResult result = call->set_up_step != 0
-                                         ? store_.execute_set_up_step(operation, phase_index_)
+                                         ? store_.execute_set_up_step(operation, phase_.index)
                                          : store_.execute_operation(operation);
       complete_call(*call, result.status, result.bytes);
     }
   }
 
-  std::uint64_t phase_index_ = 0;
+  Phase phase_;
   ObjectStore store_;
   std::shared_ptr<ObjectGateway> gateway_ = std::make_shared<ObjectGateway>([this] { execute_calls(); });
   WorkerAccess access_{gateway_};
@@ -137,6 +146,41 @@ TEST_F(ConstantCollection, KeepsAllCandidatesIfAShardIsNewerThanTheScan) {
   };
   run_set_up(2, do_nothing);
   EXPECT_TRUE(exists(candidate));
+}
+
+TEST_F(ConstantCollection, OverlappingExecutionsBothStoreTheFirstConstant) {
+  TextRef first;
+  const auto store_constant = [&](SetupContext& context) { first = {context, std::string("first")}; };
+  run_set_up(0, [&](SetupContext& context) {
+    store_constant(context);
+    run_overlapping_set_up(store_constant);
+  });
+  EXPECT_TRUE(exists(first));
+  run_set_up(2, do_nothing);
+  EXPECT_FALSE(exists(first));
+}
+
+TEST_F(ConstantCollection, LateScanDestroysNothingThatAnotherExecutionHasReadOrStoredAgain) {
+  const GlobalRef<Register<TextRef>> holder("holder");
+  run_set_up(0, [&](SetupContext& context) {
+    std::ignore = holder.create(context, TextRef(context, std::string("overwritten")));
+    std::ignore = TextRef(context, std::string("stored again"));
+  });
+  TextRef overwritten;
+  TextRef stored_again;
+  const auto set_up = [&](SetupContext& context) {
+    overwritten = holder.read(context);
+    holder.write(context, TextRef());
+    stored_again = {context, std::string("stored again")};
+  };
+  bool has_overlapped = false;
+  before_call = [&](const Call& call, ObjectStore& /*store*/) {
+    if (call.opcode == Opcode::track_references && !std::exchange(has_overlapped, true)) {
+      run_overlapping_set_up(set_up);
+    }
+  };
+  run_set_up(2, set_up);
+  EXPECT_TRUE(has_overlapped && exists(overwritten) && exists(stored_again));
 }
 
 TEST_F(ConstantCollection, RepeatedSetUpCodeKeepsWhatItsFirstRunStoredOrOverwrote) {
