@@ -24,6 +24,11 @@ bool differs_only_in_phase(const View& left, const View& right) {
          left.voters == right.voters && left.shards == right.shards && left.recovery == right.recovery;
 }
 
+/// R79: whether `view` has outdated a leaver's request to end the run, after which clients may be answered.
+bool is_outdated_evacuation(RunState state, bool may_continue, const View& view) {
+  return state == RunState::suspended && may_continue && !view.is_vacating;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(MemberContext& context, Messenger& messenger, FailureDetector& detector,
@@ -84,7 +89,8 @@ void Coordinator::on_view() {
   recovery_.merge(view.recovery);
   recovery_.discard_late_save(view.recovery);
   recovery_.suspension = view.recovery.suspension ? view.recovery.suspension : recovery_.suspension;
-  if (outcome_ && (outcome_->state == RunState::finished || outcome_->state == RunState::lost)) {
+  if (outcome_ && (outcome_->state == RunState::finished || outcome_->state == RunState::lost ||
+                   is_outdated_evacuation(outcome_->state, outcome_->may_continue, view))) {
     outcome_.reset();
   }
   // A view that only begins a phase gives the planner nothing new, unless it has displaced a planned one.
@@ -168,7 +174,8 @@ void Coordinator::on_report(Report report) {
     recovery_.discard_late_save(context_.get_view().recovery);
     needs_plan_ |= recovery_ != context_.get_view().recovery;
   }
-  if (report.end && !outcome_) {
+  if (report.end && !outcome_ &&
+      !is_outdated_evacuation(report.end->state, report.end->may_continue, context_.get_view())) {
     propose_outcome({.state = report.end->state,
                      .text = SharedBytes(report.end->cause),
                      .may_continue = report.end->may_continue});

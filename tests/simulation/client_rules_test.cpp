@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/check.hpp"
+#include "membership/messages.hpp"
 #include "objects/messages.hpp"
 #include "scenario.hpp"
 
@@ -133,6 +134,18 @@ TEST_P(ClientRules, R79ReplacementAnswersClientsOnceItHasEveryShard) {
   EXPECT_EQ(wait_for_call(start_increment())->result, encode(0L));
   EXPECT_GT(std::ranges::max(get_pool().replicas), last_leaver);
   wait_until([&] { return get_cluster().get_live_processes().size() == 1; });
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_P(ClientRules, R79LateRequestOfALeaverDoesNotEndARunThatHasResumed) {
+  replace_all_nodes(1s);
+  EXPECT_EQ(wait_for_call(start_increment())->result, encode(0L));
+  const EndRequest request{
+      .state = RunState::suspended, .cause = "every node has left", .may_continue = true};
+  Process& sender = get_cluster().get_process(get_view().members.front().id);
+  inject_message(sender, get_coordinator(), Report{.end = request});
+  get_cluster().run_for(1s);
+  ASSERT_FALSE(get_view().has_ended());
   EXPECT_EQ(read_counter(), 1);
 }
 
