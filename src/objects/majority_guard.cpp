@@ -13,7 +13,8 @@ MajorityGuard::MajorityGuard(MemberContext& context, Messenger& messenger)
 }
 
 bool MajorityGuard::permits_reply(Time commit_time) {
-  const JobSettings& settings = context_.get_settings();
+  // R58: the voters may have shortened a long lease to the default, and a minority does not learn of that.
+  const JobSettings settings{.lease = std::min(context_.get_settings().lease, JobSettings().lease)};
   const Duration validity = settings.get_suspicion_timeout();
   // The renewal is early, so that a busy client never waits for it.
   if (majority_time_ < commit_time - validity / 2 && context_.is_due(next_query_time_)) {

@@ -65,6 +65,18 @@ class ClientRules : public Scenario {
     return count;
   }
 
+  void isolate_pool_with_client(Duration duration) {
+    const ProcessList minority = get_processes(get_pool().replicas);
+    std::set<EndpointIndex> side{get_objects().get_client().get_endpoint()};
+    std::ranges::transform(minority, std::inserter(side, side.end()), &Process::get_endpoint);
+    get_faults().block_packets({.matches =
+                                    [side](const Packet& packet) {
+                                      return side.contains(packet.source) !=
+                                             side.contains(packet.destination);
+                                    }},
+                               minority, duration);
+  }
+
   /// Stores 4 MB of objects.
   void create_large_objects(NodeId home = NodeId::none) {
     for (int index = 0; index < 40; ++index) {
@@ -152,14 +164,7 @@ TEST_P(ClientRules, R79LateRequestOfALeaverDoesNotEndARunThatHasResumed) {
 TEST_P(ClientRules, R80MinorityWithAllReplicasOfAShardAnswersNoClient) {
   start_run(9, 30s);
   create_counter();
-  const ProcessList minority = get_processes(get_pool().replicas);
-  std::set<EndpointIndex> side{get_objects().get_client().get_endpoint()};
-  std::ranges::transform(minority, std::inserter(side, side.end()), &Process::get_endpoint);
-  get_faults().block_packets({.matches =
-                                  [side](const Packet& packet) {
-                                    return side.contains(packet.source) != side.contains(packet.destination);
-                                  }},
-                             minority, 8s);
+  isolate_pool_with_client(8s);
   const Time start_time = get_cluster().get_time();
   const auto has_lasted = [&](Duration duration) {
     return get_cluster().get_time() >= start_time + duration;
@@ -171,6 +176,18 @@ TEST_P(ClientRules, R80MinorityWithAllReplicasOfAShardAnswersNoClient) {
   EXPECT_EQ(call->is_done, 0U);
   // The call that was pending at the end of the first lease counts too.
   EXPECT_EQ(decode<std::int64_t>(wait_for_call(call, 20s)->result), early_count + 1);
+}
+
+TEST_P(ClientRules, R80MinorityStopsAnsweringBeforeAShortenedLeaseEnds) {
+  get_settings().job.lease = 30s;
+  start_run(9, 30s);
+  create_counter();
+  isolate_pool_with_client(8s);
+  get_cluster().run_for(JobSettings().lease);
+  const CallPointer call = start_increment();
+  get_cluster().run_for(5s);
+  EXPECT_EQ(call->is_done, 0U);
+  EXPECT_EQ(wait_for_call(call, 20s)->result, encode(0L));
 }
 
 TEST_P(ClientRules, R83AllocationThatFailsOnOneReplicaFailsOnAll) {
