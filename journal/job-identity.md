@@ -10,7 +10,7 @@ A job id has two parts.
 | Part | Changes | Compared for |
 |---|---|---|
 | Lineage | Never. It is the first start time in nanoseconds, so racing founders and old directories agree on it. | Files: `job.json`, `result.json`, `contacts.json` |
-| Instance | When a founder finds `job.json` at another path or inode. It is random. | Connections, together with the lineage |
+| Instance | When a founder finds `job.json` in a directory with another inode number, or another directory at the recorded path. It is random. | Connections, together with the lineage |
 
 The dialer's id is in its hello, so a connection costs no further round trip. The acceptor sends its own only if the two differ. A process
 without an id is admitted, takes the id of the first member that answers, and announces it on the connections that it already has.

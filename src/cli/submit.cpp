@@ -279,7 +279,10 @@ void record_command(const JobDirectory& directory, const SlurmQueue& queue,
   const std::filesystem::path path = directory.get_path() / "slurm" / "command";
   const DirectoryState state = directory.read_state();
   const std::optional<std::string> recorded = read_shared_file(path);
-  const bool is_other_command = recorded && *recorded != command && *recorded != join_for_shell(words);
+  // The job directory may have moved together with the program, or alone.
+  const std::filesystem::path absolute_path = directory.get_path() / "slurm" / "absolute-command";
+  const bool is_other_command = recorded && *recorded != command &&
+                                read_shared_file(absolute_path).value_or(*recorded) != join_for_shell(words);
   if (is_other_command && state.description && !state.result) {
     throw ArgumentError(fmt::format(
         "the job was submitted with another command: {}\nChoose another --job-dir, or delete {} if only node "
@@ -296,6 +299,7 @@ void record_command(const JobDirectory& directory, const SlurmQueue& queue,
         "`scancel --name {}` and wait until they have ended.",
         recorded ? "with another command: " + *recorded : "before it was deleted", queue.get_job_name()));
   }
+  replace_file(absolute_path, join_for_shell(words));
   replace_file(path, command);
 }
 

@@ -4,6 +4,7 @@
 
 #include "os/files.hpp"
 #include "os/system.hpp"
+#include "storage/job_identity.hpp"
 #include "storage/run_liveness.hpp"
 
 namespace lifeline::detail {
@@ -64,7 +65,9 @@ DirectoryState DirectoryFollower::follow_state() {
 }
 
 bool DirectoryFollower::is_contact_file_stale() const {
-  return contacts_ && read_time_ >= change_time_ + min_stale_timeout;
+  return contacts_ && read_time_ >= change_time_ + min_stale_timeout &&
+         !has_shared_file(
+             get_seed_member_flag_path(directory_, directory_.read_unchecked_state().run_number));
 }
 
 }  // namespace lifeline::detail

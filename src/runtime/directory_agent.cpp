@@ -1,13 +1,16 @@
 #include "runtime/directory_agent.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <tuple>
 #include <utility>
 
+#include "os/files.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "storage/job_identity.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -80,6 +83,14 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const
   joiner_interval_ = joiner_backoff_.take_delay();
   std::optional<RunContacts> contacts;
   if (is_writer_) {
+    if (!view->has_shared_directory()) {
+      disk_thread_->post_operation([path = get_seed_member_flag_path(*directory_, run_number_)] {
+        try {
+          const FileDescriptor file(path, O_WRONLY | O_CREAT);
+        } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the pass reports the cause.
+        }
+      });
+    }
     contacts = {.addresses = sample_contacts(*view, random_generator_),
                 .lease_ms = static_cast<std::uint64_t>(node.get_job()->settings.lease / 1ms),
                 .refresh_unix_time_ns = get_unix_time_ns(),

@@ -495,6 +495,14 @@ std::optional<ResultDocument> JobDirectory::read_private_result(JobId job_id) co
 ResultDocument JobDirectory::record_private_result(ResultDocument document) const {
   restrict_write_access(path_);
   const JobId job_id = document.fingerprints.job_id;
+  // A foreign result.json would keep an unfinished job of this directory from resuming.
+  if (const DirectoryState state = read_unchecked_state();
+      state.run_number > 0 && !state.result && !state.has_damaged_result &&
+      state.get_fingerprints().job_id.lineage != job_id.lineage) {
+    replace_file(path_ / fmt::format("result-{}.json", format_job_id(job_id)), document.text,
+                 {.is_durable = true});
+    return document;
+  }
   return write_result(std::move(document), [&] { return read_private_result(job_id); });
 }
 

@@ -91,3 +91,14 @@ def test_same_command_finds_its_job_in_a_moved_project(cluster, slurm, options):
         slurm.wait_for_calls("squeue", 3)
         slurm.stop_submitters()
     assert len(list(project.glob("*/slurm"))) == 1
+
+
+def test_same_command_takes_over_in_a_moved_job_directory(cluster, slurm):
+    shutil.copy("/bin/true", cluster.directory / "search")
+    slurm.start_submitter(JOB_OPTION, program=["./search"])
+    wait_for_full_allocation(slurm)
+    slurm.stop_submitters()
+    (cluster.directory / "archive").mkdir()
+    cluster.job_directory.rename(cluster.directory / "archive/job")
+    submitter = slurm.start_submitter("--job-dir=archive/job", program=["./search"])
+    wait_until(lambda: "2 running" in submitter.read_stderr(), "the takeover")

@@ -78,3 +78,18 @@ def test_launcher_whose_node_is_killed_prints_the_result(cluster, search, start_
     search.accelerate()
     search.release_final_task()
     assert_result(launchers, search.get_result())
+
+
+@pytest.mark.xfail(reason="the directory's job.json has the id of the killed job", strict=True)
+def test_launcher_prints_the_result_in_the_directory_of_an_earlier_founder(cluster, start_launcher):
+    cluster.program = "object-host"
+    arguments = ["--stop-file", cluster.directory / "stop"]
+    earlier_founder = cluster.start_node("--job-dir", "a1", *arguments)
+    earlier_founder.wait_for_event("first_task")
+    earlier_founder.kill_session()
+    start_time = time.time()
+    launchers = [start_launcher("a", 2, index, start_time, "--nodes", 2, *arguments) for index in range(2)]
+    cluster.job_directory = cluster.directory / "a0"
+    cluster.wait_for_status(lambda status: len(status["nodes"]) == 2, "two members")
+    (cluster.directory / "stop").touch()
+    assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]

@@ -168,11 +168,14 @@ def test_seed_node_takes_nothing_from_the_directory_of_an_earlier_job(cluster, e
         founder = job.start_node()
         seed_node = job.start_seed_node(founder)
         documents.append(job.finish_job(founder, seed_node))
-        for text in (seed_node.read_stdout(), (earlier_job.directory / "result.json").read_text()):
+        file_name = "result.json" if earlier_end == "finished" else f"result-{documents[-1]['job_id']}.json"
+        for text in (seed_node.read_stdout(), (earlier_job.directory / file_name).read_text()):
             assert json.loads(text)["job_id"] == documents[-1]["job_id"]
-    paths = earlier_job.directory.glob("*result.json*")
+    paths = earlier_job.directory.glob("*result*.json*")
     kept_ids = [json.loads(path.read_text())["job_id"] for path in paths]
     assert sorted(kept_ids) == sorted(document["job_id"] for document in documents)
+    if earlier_end == "killed":
+        earlier_job.finish_job(earlier_job.start_node())
 
 
 def test_processes_of_a_job_whose_directory_is_reused_stop(cluster, start_client):
@@ -226,6 +229,7 @@ def test_job_id_survives_a_restart_and_changes_in_a_copy(cluster):
     first_id = json.loads((job.directory / "job.json").read_text())["job_id"]
     copy = Job(cluster, "copy", problem_name="a")
     shutil.copytree(job.directory, copy.directory)
+    job.directory = job.directory.rename(cluster.directory / "other-path")
     node, copy_node = job.start_node(), copy.start_node()
     assert job.finish_job(node)["job_id"] == first_id
     copy_id = copy.finish_job(copy_node)["job_id"]
@@ -258,3 +262,19 @@ def test_node_joins_from_the_directory_after_only_seed_nodes_have_remained(clust
     shutil.copytree(job.directory, copy.directory)
     cluster.start_node("--job-dir", copy.directory, *job.token_option).assert_exit_code(1)
     assert job.finish_job(job.start_node(), seed_node)["statistics"]["run_count"] == 1
+
+
+def test_job_that_has_moved_on_to_seed_nodes_is_not_taken_for_suspended(cluster):
+    job = Job(cluster, "a")
+    node = job.start_node()
+    for name in ("first", "second"):
+        successor = job.start_seed_node(node, name)
+        wait_until((job.directory / "run-1/has-seed-members").exists, "the record of a seed node")
+        node.send_signal(signal.SIGTERM)
+        node.assert_exit_code(0)
+        node = successor
+    for tool in [job.start_tool(command, "--timeout-s", 7) for command in ("wait", "cancel")]:
+        tool.assert_exit_code(1)
+    assert not (job.directory / "result.json").exists()
+    job.stop_file.touch()
+    node.assert_exit_code(0)
