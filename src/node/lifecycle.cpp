@@ -142,6 +142,19 @@ Time Node::Lifecycle::get_finish_deadline() const {
   return leave_start_time_ + timeout - std::clamp(preferred_handover_time, timeout / 4, timeout / 2);
 }
 
+/// Until then, a process with a notice waits for its admission. One that exits before a pending admission is
+/// a crashed member for the run, so it waits as long as it could still leave in order.
+Time Node::Lifecycle::get_admission_deadline(const Joiner& joiner) const {
+  if (leave_start_time_ == never) {
+    return never;
+  }
+  if (is_frozen_holder_) {
+    return leave_start_time_ + options_.leave_timeout;
+  }
+  const Time deadline = leave_start_time_ + std::min(admission_timeout, options_.leave_timeout);
+  return joiner.awaits_decision() ? std::max(deadline, get_finish_deadline()) : deadline;
+}
+
 bool Node::Lifecycle::agree_on_search(const View& view) {
   if (dependencies_.search_agreement == nullptr) {
     return false;
@@ -170,12 +183,7 @@ Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
   }
   const Time now = get_time();
   const Time download_time = poll_join_values(joiner);
-  // A process that exits before a pending admission is a crashed member for the run.
-  const Duration waiting_time = joiner.awaits_decision()
-                                    ? options_.leave_timeout * 19 / 20
-                                    : std::min(admission_timeout, options_.leave_timeout);
-  const Duration leave_timeout = is_frozen_holder_ ? options_.leave_timeout : waiting_time;
-  const Time leave_deadline = leave_start_time_ == never ? never : leave_start_time_ + leave_timeout;
+  const Time leave_deadline = get_admission_deadline(joiner);
   if (const std::optional<std::string>& refusal = joiner.get_refusal()) {
     finish_run(ExitReason::join_refused, *refusal);
   } else if (is_frozen_holder_ && now >= leave_deadline) {

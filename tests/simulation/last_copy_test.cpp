@@ -1,5 +1,8 @@
 // The named scenarios of rules R54 to R58: notices, joins and evictions that overlap a silence. Most exceed
 // the fault budget, so each asserts its outcome itself.
+#include <gmock/gmock.h>
+
+#include "core/check.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {
@@ -188,6 +191,22 @@ TEST_P(LastCopy, R56FrozenHoldersWithANoticeHandOver) {
     expect_exits(holders, ExitReason::left);
     EXPECT_EQ(finish_run(), RunStatus::finished);
   }
+}
+
+TEST_P(LastCopy, LossCheckerCatchesFrozenHoldersThatNeverRejoin) {
+  start_run_with_clients(7);
+  LossChecker checker(get_cluster(), get_faults().get_budget());
+  get_cluster().add_observer(checker);
+  const ProcessList holders = get_processes(get_config(select_shard(ShardKind::objects)).replicas);
+  get_faults().pause_processes(holders, 4s);
+  // The defect: no evicted process joins again. The injector does not know it, so it excuses nothing.
+  get_cluster().get_network().add_interceptor(
+      [](Packet& packet) { packet.is_dropped |= packet.get_type() == MessageType::join_request; });
+  get_cluster().run_for(3900ms);
+  get_faults().reclaim_processes(holders);
+  EXPECT_EQ(finish_run(), RunStatus::lost);
+  EXPECT_THAT([&] { checker.check_outcome(); },
+              testing::ThrowsMessage<CheckFailure>(testing::StartsWith("avoidable loss")));
 }
 
 TEST_P(LastCopy, R56FrozenHolderThatIsNotAdmittedReportsNoSuccess) {
