@@ -115,7 +115,8 @@ void FailureDetector::record_exits(const std::set<NodeId>& nodes) {
   for (const NodeId node : nodes) {
     // This node may end the run before its next heartbeat, and its neighbors may have no other source.
     if (view.is_voter(node) && exited_voters_.insert(node).second &&
-        exited_voters_.size() * 2 >= view.voters.size()) {
+        exited_voters_.size() == (view.voters.size() + 1) / 2) {
+      majority_exit_time_ = context_.get_time();
       ping_all_nodes();
     }
   }
@@ -515,7 +516,12 @@ bool FailureDetector::is_quorum_lost() const {
   // R30: a voter that only refuses connections may be behind a firewall, whichever others have exited.
   const auto exit_count =
       std::ranges::count_if(exited_voters_, [this](NodeId id) { return is_refusing(id); });
-  return exit_count * 2 >= std::ssize(context_.get_view().voters) || quorum_tracker_.is_expired();
+  // They may have left in order, after evicting this node. The run's contacts must have time to say so (R56).
+  const JobSettings& settings = context_.get_settings();
+  const bool has_asked_contacts =
+      context_.get_time() - settings.lease - settings.get_heartbeat_interval() >= majority_exit_time_;
+  return (exit_count * 2 >= std::ssize(context_.get_view().voters) && has_asked_contacts) ||
+         quorum_tracker_.is_expired();
 }
 
 bool FailureDetector::have_neighbors_reached(Epoch epoch) const {

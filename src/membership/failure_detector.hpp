@@ -140,6 +140,7 @@ class FailureDetector {
   std::map<NodeId, Peer> peers_;
   std::vector<Suspicion> suspicions_;
   std::set<NodeId> exited_voters_;
+  Time majority_exit_time_ = Time::min();  ///< When the exits reached half of the voters.
   Time next_check_time_;
   Time last_poll_time_;
   Time last_answer_time_;  ///< Of any peer, or the latest check without peers.

@@ -209,6 +209,24 @@ TEST_P(LastCopy, LossCheckerCatchesFrozenHoldersThatNeverRejoin) {
               testing::ThrowsMessage<CheckFailure>(testing::StartsWith("avoidable loss")));
 }
 
+TEST_P(LastCopy, R56FrozenHolderReturnsAfterAllItsVotersHaveLeft) {
+  get_settings().job.replica_count = 1;
+  start_run_with_clients(3, 30s);
+  const ProcessList voters = get_processes(get_view().voters);
+  const ProcessList leavers{voters.at(0), voters.at(1)};
+  // The holder's connections report the exits, but no member's message reaches it.
+  block_packets(
+      [endpoint = voters.at(2)->get_endpoint()](const Packet& packet) {
+        return packet.destination == endpoint && packet.message.size() > 1;
+      },
+      6s);
+  get_cluster().run_for(5500ms);
+  get_cluster().start_process();
+  get_faults().reclaim_processes(leavers);
+  expect_exits(leavers, ExitReason::left);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(LastCopy, R56FrozenHolderThatIsNotAdmittedReportsNoSuccess) {
   start_run_with_clients(7);
   const ProcessList holders = get_processes(get_config(select_shard(ShardKind::objects)).replicas);
