@@ -1,6 +1,5 @@
 #include "faults/fault_budget.hpp"
 
-#include <map>
 #include <set>
 
 namespace lifeline::detail::simulator {
@@ -14,13 +13,16 @@ bool is_small(const Process& process) {
   return process.get_spec().memory_limit_bytes < unlimited_memory_bytes;
 }
 
-/// With three or more racks, one that could hold a majority of seven voters can reduce them to five.
-std::size_t get_maximum_voter_count(const Cluster& cluster) {
-  std::map<std::string, std::size_t> rack_sizes;
-  for (const Process& process : cluster.get_processes()) {
-    ++rack_sizes[process.get_spec().failure_domain];
+/// Seven, unless `view` has five voters although seven members stay, which keeps a majority out of one rack.
+std::size_t get_maximum_voter_count(const View& view) {
+  std::multiset<std::string> racks;
+  for (const Member& member : view.members) {
+    if (!member.is_leaving) {
+      racks.insert(member.process.failure_domain);
+    }
   }
-  return rack_sizes.size() >= 3 && std::ranges::max(std::views::values(rack_sizes)) >= 4 ? 5 : 7;
+  const bool has_three_racks = std::set(racks.begin(), racks.end()).size() >= 3;
+  return view.voters.size() == 5 && racks.size() >= 7 && has_three_racks ? 5 : 7;
 }
 
 }  // namespace
@@ -112,7 +114,8 @@ bool FaultBudget::is_within_tolerance(const Fault& fault, const std::vector<Proc
     }
   }
   const std::size_t tolerated_count = std::min<std::size_t>(
-      job.replica_count - 1, (std::min(staying_count, get_maximum_voter_count(*cluster_)) - 1) / 2);
+      job.replica_count - 1,
+      (std::min(staying_count, get_maximum_voter_count(cluster_->get_latest_view())) - 1) / 2);
   if (impaired_indices.size() <= tolerated_count) {
     return true;
   }

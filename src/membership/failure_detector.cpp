@@ -3,6 +3,13 @@
 #include <fmt/format.h>
 
 namespace lifeline::detail {
+namespace {
+
+/// A process with unread data and no sentinel yet sends no FIN. So refusals that last this long count as
+/// exits, if any exit was seen.
+constexpr Duration max_refusal_duration = std::chrono::seconds(10);
+
+}  // namespace
 
 FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
     : context_(context),
@@ -520,7 +527,12 @@ bool FailureDetector::is_quorum_lost() const {
   const JobSettings& settings = context_.get_settings();
   const bool has_asked_contacts =
       context_.get_time() - settings.lease - settings.get_heartbeat_interval() >= majority_exit_time_;
-  return (exit_count * 2 >= std::ssize(context_.get_view().voters) && has_asked_contacts) ||
+  const std::vector<NodeId>& voters = context_.get_view().voters;
+  const auto refusal_count = std::ranges::count_if(voters, [this](NodeId id) { return is_refusing(id); });
+  const bool is_exit_likely =
+      refusal_count * 2 >= std::ssize(voters) && quorum_tracker_.get_quorum_age() >= max_refusal_duration &&
+      (!exited_voters_.empty() || std::ranges::any_of(std::views::values(peers_), &Peer::has_closed));
+  return ((exit_count * 2 >= std::ssize(voters) || is_exit_likely) && has_asked_contacts) ||
          quorum_tracker_.is_expired();
 }
 
