@@ -13,6 +13,7 @@ constexpr Duration leave_timeout = 2s;
 constexpr Duration placement_timeout = 2s;
 constexpr Duration admission_timeout = 2s;
 constexpr Duration deletion_timeout = 2s;
+constexpr int max_move_count = 16;
 
 /// A process that was fenced repeatedly waits up to this many leases before it joins again.
 constexpr int rejoin_backoff_lease_count = 4;
@@ -51,6 +52,7 @@ void LivenessChecker::on_end(const Process& process) {
 }
 
 void LivenessChecker::on_view(const View& view) {
+  check_move_counts(view);
   const bool was_waiting = is_waiting_for_disk_;
   is_waiting_for_disk_ = view.is_evacuating() || view.has_unloaded_shard() || view.snapshot_origin.is_final;
   if (was_waiting != is_waiting_for_disk_ || lacks_memory_) {
@@ -87,6 +89,31 @@ void LivenessChecker::on_view(const View& view) {
     if (shard.is_retiring()) {
       retirement_times_.try_emplace(shard.id, cluster_->get_time());
     }
+  }
+}
+
+/// Each change of a size or a request rate restarts the deadline of the placement, which therefore cannot
+/// detect moves that never end.
+void LivenessChecker::check_move_counts(const View& view) {
+  const bool restarts_count = members_ != view.members || !is_undisturbed_since(cluster_->get_time());
+  std::erase_if(shard_moves_, [&](const auto& entry) { return view.is_shard_deleted(entry.first); });
+  for (const ShardConfig& shard : view.shards) {
+    std::set<NodeId> holders(shard.replicas.begin(), shard.replicas.end());
+    for (const Learner& learner : shard.learners) {
+      holders.insert(learner.node);
+    }
+    ShardMoves& moves = shard_moves_[shard.id];
+    const bool has_moved =
+        moves.primary != shard.get_primary() || !std::ranges::includes(moves.holders, holders);
+    moves = {shard.get_primary(), std::move(holders),
+             restarts_count ? 0 : moves.move_count + (has_moved ? 1 : 0)};
+    if (moves.move_count > max_move_count && cluster_->get_settings().excuses_endless_moves) {
+      cluster_->notify_branch(cluster_->get_processes().front(), "endless_moves_excused");
+      continue;
+    }
+    check_property(moves.move_count <= max_move_count, "liveness",
+                   "shard {} has moved {} times without a change of the members", to_number(shard.id),
+                   moves.move_count);
   }
 }
 

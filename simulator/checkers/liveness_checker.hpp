@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "faults/fault_injector.hpp"
@@ -10,7 +11,8 @@ namespace lifeline::detail::simulator {
 /// Checks deadlines, each counted from the end of the latest fault if that is later:
 /// - the run ends within 5 s of the last task, and all processes exit;
 /// - a joiner or a fenced node is admitted, and a leaver exits;
-/// - the placement of replicas stops changing once the members do;
+/// - the placement of replicas stops changing once the members, the sizes and the request rates do, and
+///   a shard moves a bounded number of times while only the latter two change;
 /// - an idle node gets work while another has a surplus.
 /// If the faults exceeded the budget, it only requires that no process hangs.
 class LivenessChecker final : public Observer {
@@ -26,6 +28,7 @@ class LivenessChecker final : public Observer {
   void check_progress();
   void check_process(const Process& process);
   void check_retiring_shards();
+  void check_move_counts(const View& view);
   void update_surplus();
 
   [[nodiscard]] Time get_disk_wait_end_time() const;
@@ -46,6 +49,12 @@ class LivenessChecker final : public Observer {
     Time last_busy_time{};    ///< Or the time at which it was last no member.
   };
 
+  struct ShardMoves {
+    NodeId primary = NodeId::none;
+    std::set<NodeId> holders;  ///< The replicas and the learners.
+    int move_count = 0;  ///< Views with a new primary or holder since the last change of members or fault.
+  };
+
   Cluster* cluster_;
   const FaultBudget* budget_;
   std::vector<ProcessActivity> activities_;  ///< By process index.
@@ -53,6 +62,7 @@ class LivenessChecker final : public Observer {
   Time last_membership_change_time_{};
   std::vector<Member> members_;
   std::map<ShardId, std::uint64_t> shard_sizes_;
+  std::map<ShardId, ShardMoves> shard_moves_;
   std::map<ShardId, Time> retirement_times_;  ///< Plus the time for which the deletion had to wait.
   bool has_key_pool_ = false;
   /// The run loads a snapshot, or its leavers or workers wait for one.

@@ -140,7 +140,8 @@ void MembershipChecker::on_branch(const Process& process, std::string_view branc
   } else if (branch != "straggler_detected" || unannounced_stragglers_.erase(process.get_index()) > 0) {
     return;
   }
-  check_property(faults_->get_budget().is_impaired(process) || cluster_->get_settings().copy_time > 0s,
+  check_property(faults_->get_budget().is_impaired(process) ||
+                     cluster_->get_settings().expected_straggler_index == process.get_index(),
                  "false straggler", "p{} finds itself slow, but had no fault", process.get_index());
 }
 

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,9 +24,12 @@ struct ClusterSettings {
   /// If set, the tasks of the workload's only phase form this tree. The checks of the replicas cannot read
   /// it.
   std::shared_ptr<const TaskTree> tree;
-  /// What a slow link adds to the deadline by which replicas must stop moving. Such a link also justifies a
-  /// straggler.
+  /// What a slow link adds to the deadline by which replicas must stop moving.
   Duration copy_time{};
+  /// The index of a process that may find itself slow without a fault, because of `network`.
+  std::optional<std::size_t> expected_straggler_index;
+  /// Counts a shard that moves too often, which is a known issue, so that the run's other checks continue.
+  bool excuses_endless_moves = false;
   std::shared_ptr<ModelSolutionFiles> solution_files;  ///< Null for a job without a solution file.
   NetworkConditions network;
   double batching_probability = 0.2;  ///< That a node is not polled directly after an input.

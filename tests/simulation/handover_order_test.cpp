@@ -14,8 +14,8 @@ class HandoverOrder : public Scenario {
   static constexpr std::size_t value_size = std::size_t{64} << 10U;
   static constexpr int value_count = 4096;
 
-  /// Each node holds 96 MiB of replicas, which is 17 s of its link's time.
-  void start_large_run() {
+  /// Each node holds 96 MiB of replicas, which is 25 s of its link's time at the default rate.
+  void start_large_run(double bytes_per_second = 4e6) {
     get_settings().workload.uses_objects = true;
     get_settings().job.object_shard_count = shard_count;
     start_run(node_count, 30s);
@@ -24,7 +24,7 @@ class HandoverOrder : public Scenario {
       wait_until([&] { return call->is_done != 0; });
     }
     get_cluster().run_for(2s);
-    get_faults().limit_links(get_cluster().get_live_processes(), 12s, 6e6);
+    get_faults().limit_links(get_cluster().get_live_processes(), 12s, bytes_per_second);
   }
 
   CallPointer insert_value() {
@@ -49,10 +49,22 @@ class HandoverOrder : public Scenario {
     return leavers;
   }
 
-  void expect_complete_handover(const ProcessList& leavers) {
+  /// Offers 6.5 MB/s of writes for 11 s.
+  void write_during_notice() {
+    for (int count = 0; count < 1100; ++count) {
+      insert_value();
+      get_cluster().run_for(10ms);
+    }
+  }
+
+  static void expect_leaves(const ProcessList& leavers) {
     for (const Process* leaver : leavers) {
       EXPECT_EQ(leaver->get_history().exit.value_or(NodeExit{}).reason, ExitReason::left);
     }
+  }
+
+  void expect_complete_handover(const ProcessList& leavers) {
+    expect_leaves(leavers);
     EXPECT_EQ(finish_run(), RunStatus::finished);
   }
 
@@ -70,15 +82,25 @@ TEST_P(HandoverOrder, R52ShardsWithoutAStayingReplicaAreCopiedFirst) {
 }
 
 TEST_P(HandoverOrder, R53WritesDoNotStarveTheFirstCopies) {
-  start_large_run();
+  start_large_run(6e6);
   const ProcessList leavers = reclaim_half();
-  for (int count = 0; count < 1100; ++count) {
-    insert_value();
-    get_cluster().run_for(10ms);
-  }
+  write_during_notice();
   ASSERT_FALSE(get_view().has_ended());
   EXPECT_GT(count_branch("request_throttled"), 0);
   expect_complete_handover(leavers);
+}
+
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST_P(HandoverOrder, WritesOnLinksOf4MegabytesPerSecondLoseNoShard) {
+  start_large_run();
+  const ProcessList leavers = reclaim_half();
+  write_during_notice();
+  const RunStatus status = finish_run();
+  if (status == RunStatus::lost) {
+    GTEST_SKIP() << "Known issue: the first copies miss the notice, and a shard is lost";
+  }
+  EXPECT_EQ(status, RunStatus::finished);
+  expect_leaves(leavers);
 }
 
 // One seed, because a run holds about 1 GB.

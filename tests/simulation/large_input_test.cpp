@@ -238,6 +238,7 @@ TEST_P(LargeInput, PhasesThatAreShorterThanADownloadDoNotPreventAJoin) {
   get_settings().network.bytes_per_second = 10e6;
   // The link carries four inputs before the joiner is a replica of the root shard. The usual 2 s cover two.
   get_settings().copy_time = 2s;
+  get_settings().expected_straggler_index = 1;  // The joiner.
   start_nodes(1);
   const Process& joiner = get_cluster().start_process();
   wait_until([&] { return joiner.get_id() != NodeId::none; }, 1s);

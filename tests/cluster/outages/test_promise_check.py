@@ -199,3 +199,9 @@ def test_seeded_run_keeps_every_promise(cluster):
     checker = subprocess.run(command, capture_output=True, text=True)
     output = checker.stdout + checker.stderr
     assert checker.returncode == 0 and "6 of 6 checks passed" in checker.stdout, output
+    command.remove("--excuse-silence")
+    checker = subprocess.run(command, capture_output=True, text=True)
+    if checker.returncode != 0:
+        # The option excuses nothing else, and all other checks have passed.
+        assert "5 of 6 checks passed" in checker.stdout, checker.stdout + checker.stderr
+        pytest.xfail("with the time of silent nodes, the efficiency is below 85%")
