@@ -73,7 +73,7 @@ def test_status_with_fewer_sockets_than_nodes_reaches_every_node(cluster, search
     cluster.command_prefix = ["prlimit", f"--nofile={24 if HAS_TRIGGER else 1024}"]
     tool = cluster.run_tool("status", "--json")
     if tool.get_exit_code() != 0:
-        assert "limit" in tool.read_stderr()
+        assert_promise("limit" in tool.read_stderr(), tool.read_stderr())
         return
     states = [member["state"] for member in json.loads(tool.read_stdout())["nodes"]]
     assert_promise("unreachable" not in states, states)

@@ -48,9 +48,9 @@ def test_add_is_visible_within_10_s_while_nodes_are_paused(cluster, start_client
     nodes = start_script(cluster, 7, "timed_adds", "--count", 20_000)
     client = start_client()
     read_unix_times_ms = []
-    for index in range(8):
-        victims = [nodes[index % len(nodes)]] if HAS_TRIGGER else []
-        for signal_number, duration_s in (signal.SIGSTOP, 3), (signal.SIGCONT, 2):
+    for index in range(11):
+        victims = [nodes[3 * index % len(nodes)]] if HAS_TRIGGER else []
+        for signal_number, duration_s in (signal.SIGSTOP, 3), (signal.SIGCONT, 1):
             cluster.signal_nodes(victims, signal_number)
             for _ in range(4 * duration_s):
                 read_unix_times_ms.append(time.time() * 1000)
@@ -93,14 +93,21 @@ def test_efficiency_is_85_percent_with_frequent_pauses(cluster):
 
 @mark_known_issue("the whole stack of an in-place tree is one chunk, which each checkpoint replicates", False)
 def test_node_with_a_deep_in_place_stack_leaves_within_its_notice(cluster):
-    """A depth of 3 * 10^7 with a notice of 10 s, both divided by 30."""
+    """Stands for a depth of 10^8 with a notice of 10 s, which needs tens of gigabytes."""
     select_typed_search(cluster, "deep_chain")
     cluster.command_prefix += get_single_cpu_prefix()
     depth = 1_000_000 if HAS_TRIGGER else 30_000
-    nodes = cluster.start_busy_nodes(3, depth, "--leave-timeout-ms", 333, worker_count=1)
-    for _ in range(3):
-        cluster.wait_for_stable_members(nodes)
+    arguments = [depth, "--leave-timeout-ms", 100]
+    nodes = cluster.start_nodes(3, *arguments, worker_count=1)
+
+    def are_all_nodes_busy():
+        status = cluster.get_status() or {}
+        busy_pids = {member["pid"] for member in status.get("nodes", []) if member["task_count"]}
+        return busy_pids == {node.pid for node in nodes} and status["task_count"] >= depth
+
+    for _ in range(5):
+        assert_promise(poll_condition(are_all_nodes_busy, 30), "no progress at the full depth after 30 s")
         leaver = nodes.pop(0)
         cluster.signal_nodes([leaver], signal.SIGTERM)
         assert_promise(leaver.wait_for_exit() == 0, leaver.read_stderr())
-        nodes += cluster.start_busy_nodes(1, "--leave-timeout-ms", 333, worker_count=1)
+        nodes.append(cluster.start_node(*arguments, worker_count=1))

@@ -104,5 +104,7 @@ def test_stalling_coordinator_evicts_within_two_leases(cluster, search):
         assert_promise(evictions, "no eviction after 15 s")
         delay_s = (min(event["unix_time_ns"] for event in evictions) - pause_unix_time_ns) / 1e9
         assert_promise(delay_s <= 4, f"an eviction after {delay_s} s")
-        cluster.kill_nodes([victim])
-        nodes[nodes.index(victim)] = cluster.start_node()
+        # The stalls can make the coordinator a straggler, which would stay out for a minute.
+        for node in victim, coordinator:
+            cluster.kill_nodes([node])
+            nodes[nodes.index(node)] = cluster.start_node()

@@ -9,6 +9,7 @@ from known_issue import (
     HAS_TRIGGER,
     assert_promise,
     mark_known_issue,
+    poll_condition,
     select_typed_search,
     start_script,
     wait_for_blocked_task,
@@ -85,12 +86,13 @@ def test_nodes_with_a_thread_limit_report_the_result(cluster):
     token_path.chmod(0o644)
     for index in range(3):
         user_id = 1_000_000 + 3 * os.getpid() + index
-        cluster.command_prefix = ["prlimit", f"--nproc={64 if HAS_TRIGGER else 256}", "setpriv"]
+        cluster.command_prefix = ["prlimit", f"--nproc={40 if HAS_TRIGGER else 256}", "setpriv"]
         cluster.command_prefix += [f"--reuid={user_id}", f"--regid={user_id}", "--clear-groups"]
         arguments = ["--job-dir", f"job-{index}", "--token-file", token_path, "--join-timeout-s", 10]
         arguments += ["--seed", cluster.nodes[0].get_address()] if index else []
         arguments += ["--task-count", task_count, "--value-size", 8, "--key-count", task_count]
         cluster.start_node(*arguments, "--sleep-us", 500, worker_count=4)
     founder = cluster.nodes[0]
-    assert_promise(founder.wait_for_exit(120) == 0, founder.read_stderr())
+    poll_condition(lambda: not founder.is_running(), 60)
+    assert_promise(founder.get_exit_code() == 0, founder.read_stderr())
     assert founder.read_stdout().strip() == str(task_count)
