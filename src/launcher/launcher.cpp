@@ -427,6 +427,15 @@ bool has_running_member(const LauncherSettings& settings, const JobDirectory& di
   return false;
 }
 
+void record_launched_job(const JobDirectory& directory, std::uint32_t run_number,
+                         const Fingerprints& fingerprints, BytesView problem) {
+  try {
+    directory.restrict_to_run(run_number)
+        .record_job({.fingerprints = fingerprints, .start_unix_time_ns = get_unix_time_ns()}, problem);
+  } catch (const SupersededError&) {  // NOLINT(bugprone-empty-catch): the founder of that run records it.
+  }
+}
+
 ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory) {
   directory.create_directory();
   const Bytes& problem = *settings.node.problem;
@@ -445,7 +454,7 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
     directory.check_ownership();
     SnapshotCatalog(directory).check_directory(state);
     // The nodes take the problem from here, so an input file is read once and may be a pipe.
-    directory.record_job({.fingerprints = fingerprints, .start_unix_time_ns = get_unix_time_ns()}, problem);
+    record_launched_job(directory, state.run_number, fingerprints, problem);
     Launcher launcher(settings, directory, fingerprints,
                       settings.machine ? &relay.emplace(settings, fingerprints) : nullptr);
     have_nodes_succeeded = launcher.run_nodes();

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <array>
-#include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <sstream>
 
 #include "client/job_client.hpp"
 #include "launcher/launcher.hpp"
@@ -84,7 +84,7 @@ struct FaultCounts {
 
 std::vector<nlohmann::json> read_json_lines(const std::filesystem::path& path) {
   std::vector<nlohmann::json> lines;
-  std::ifstream file(path);
+  std::istringstream file(read_file_if_present(path).value_or(""));
   for (std::string line; std::getline(file, line);) {
     if (nlohmann::json value = nlohmann::json::parse(line, nullptr, false); value.is_object()) {
       lines.push_back(std::move(value));

@@ -103,6 +103,8 @@ struct SolutionLocation {
   std::string path;  ///< Absolute. Empty if the job has no solution file.
   /// The partial files of earlier runs belong to the job directory from which this one was copied.
   std::uint32_t first_owned_run_number = 1;
+  /// The files of earlier runs came with a transfer, so another job directory may have the same claim (R68).
+  std::uint32_t first_local_run_number = 1;
 };
 
 /// The constant part of a job. A joiner receives it with its first view.

@@ -30,7 +30,7 @@ namespace {
 }
 
 /// NFS reports ESTALE for a file that another machine has replaced since its lookup, and during a failover.
-/// It never proves absence. The last attempt is after about 2 s.
+/// Like EINTR, it never proves absence. The last attempt is after about 2 s.
 template <typename Operation>
 auto retry_stale_operation(const Operation& operation) {
   constexpr unsigned max_attempt_count = 18;
@@ -39,7 +39,8 @@ auto retry_stale_operation(const Operation& operation) {
     try {
       return operation();
     } catch (const std::system_error& error) {
-      if (error.code().value() != ESTALE || attempt_count == max_attempt_count) {
+      if ((error.code().value() != ESTALE && error.code().value() != EINTR) ||
+          attempt_count == max_attempt_count) {
         throw;
       }
     }
@@ -47,9 +48,18 @@ auto retry_stale_operation(const Operation& operation) {
   }
 }
 
+/// FUSE and Lustre report EINTR even for a signal with SA_RESTART.
+int open_file(const std::filesystem::path& path, int flags, mode_t mode = 0) {
+  while (true) {
+    if (const int number = ::open(path.c_str(), flags, mode); number >= 0 || errno != EINTR) {
+      return number;
+    }
+  }
+}
+
 /// An NFS client caches the absence of a name until it revalidates the directory, which opening it forces.
 void revalidate_directory(const std::filesystem::path& directory) {
-  if (const int number = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); number >= 0) {
+  if (const int number = open_file(directory, O_RDONLY | O_DIRECTORY | O_CLOEXEC); number >= 0) {
     ::close(number);
   } else if (errno != ENOENT && errno != ENOTDIR && errno != EACCES) {
     throw_file_error("open", directory);
@@ -85,7 +95,7 @@ void TemporaryFile::rename_to(const std::filesystem::path& target) const {
 }
 
 FileDescriptor::FileDescriptor(const std::filesystem::path& path, int flags, mode_t mode)
-    : path_(path), number_(::open(path.c_str(), flags | O_CLOEXEC, mode)) {
+    : path_(path), number_(open_file(path, flags | O_CLOEXEC, mode)) {
   if (number_ < 0) {
     throw_file_error("open", path);
   }
@@ -193,10 +203,10 @@ std::string read_file(const std::filesystem::path& path, std::size_t max_size) {
   contents.reserve(std::min<std::size_t>(file.read_size(), max_size));
   std::array<char, 16384> buffer{};
   while (const ssize_t size = ::read(file.get_number(), buffer.data(), buffer.size())) {
-    if (size < 0) {
+    if (size < 0 && errno != EINTR) {
       throw_file_error("read", path);
     }
-    contents.append(buffer.data(), static_cast<std::size_t>(size));
+    contents.append(buffer.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0)));
     if (contents.size() > max_size) {
       throw_file_error(fmt::format("read more than {} bytes from", max_size), path, EFBIG);
     }

@@ -97,6 +97,12 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const
                 .job_id = node.get_job()->fingerprints.job_id,
                 .recovery_timeout_ms = node.get_job()->settings.recovery_timeout / 1ms,
                 .lacks_quorum = node.needs_contacts()};
+    contacts->has_seed_members = !view->has_shared_directory();
+    if (std::ranges::none_of(view->shards, [](const ShardConfig& shard) { return shard.replicas.empty(); })) {
+      const MemoryLimits limits = view->sum_memory_limits(true);
+      contacts->total_memory_bytes = limits.total_bytes;
+      contacts->max_memory_bytes = limits.max_bytes;
+    }
     if (const std::optional<Duration> age = start_watch.get_start_age(now)) {
       contacts->start_age_ms = *age / 1ms;
     }

@@ -290,6 +290,9 @@ class NodeProcess {
         settings_.solution_path, job.run_number);
     job.settings.key_version = choose_key_version(description, point);
     description.has_version_1_names = job.settings.key_version == KeyVersion::version_1;
+    if (point.has_detached_predecessor && description.solutions) {
+      description.solutions->location.first_owned_run_number = job.run_number;
+    }
     job.fingerprints = description.fingerprints;
     job.start_unix_time_ns = description.start_unix_time_ns;
     job.solutions = description.solutions.value_or(SolutionRecord{}).location;
@@ -302,7 +305,9 @@ class NodeProcess {
       return;
     }
     if (point.loses_client_operations) {
-      directory_.write_run_end(job.run_number, make_blocked_run_end(point.description));
+      directory_.write_run_end(job.run_number, point.has_detached_predecessor
+                                                   ? make_detached_run_end(point.description)
+                                                   : make_blocked_run_end(point.description));
       return;
     }
     RecoveryFiles(directory_).record_start(std::move(description), job.run_number, point);

@@ -29,6 +29,7 @@ std::string format_job_description(const JobDescription& description) {
   if (const std::optional<SolutionRecord>& solutions = description.solutions) {
     json["solutions"] = {{"path", solutions->location.path},
                          {"first_owned_run", solutions->location.first_owned_run_number},
+                         {"first_local_run", solutions->location.first_local_run_number},
                          {"job_directory", solutions->job_directory},
                          {"job_directory_inode", solutions->job_directory_inode},
                          {"output_directory_inode", solutions->output_directory_inode}};
@@ -74,7 +75,8 @@ std::optional<JobDescription> parse_job_description(const std::string& text) {
       const Json& solutions = json.at("solutions");
       description.solutions = {.location = {.path = solutions.at("path"),
                                             .first_owned_run_number = std::max(
-                                                solutions.at("first_owned_run").get<std::uint32_t>(), 1U)},
+                                                solutions.at("first_owned_run").get<std::uint32_t>(), 1U),
+                                            .first_local_run_number = solutions.value("first_local_run", 1U)},
                                .job_directory = solutions.at("job_directory"),
                                .job_directory_inode = solutions.at("job_directory_inode"),
                                .output_directory_inode = solutions.at("output_directory_inode")};

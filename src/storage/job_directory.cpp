@@ -31,6 +31,13 @@ void to_json(nlohmann::json& json, const RunContacts& contacts) {
   if (contacts.lacks_quorum) {
     json["lacks_quorum"] = true;
   }
+  if (contacts.has_seed_members) {
+    json["has_seed_members"] = true;
+  }
+  if (contacts.total_memory_bytes > 0) {
+    json["total_memory_bytes"] = contacts.total_memory_bytes;
+    json["max_memory_bytes"] = contacts.max_memory_bytes;
+  }
 }
 
 void from_json(const nlohmann::json& json, RunContacts& contacts) {
@@ -47,6 +54,9 @@ void from_json(const nlohmann::json& json, RunContacts& contacts) {
     contacts.recovery_timeout_ms = json.at("recovery_timeout_ms").get<std::uint64_t>();
   }
   contacts.lacks_quorum = json.value("lacks_quorum", false);
+  contacts.has_seed_members = json.value("has_seed_members", false);
+  contacts.total_memory_bytes = json.value("total_memory_bytes", std::uint64_t{0});
+  contacts.max_memory_bytes = json.value("max_memory_bytes", std::uint64_t{0});
 }
 
 // NOLINTNEXTLINE(readability-identifier-naming)
@@ -461,6 +471,11 @@ void JobDirectory::sync_job(const std::string& problem_fingerprint) const {
   if (::access((path_ / "..").c_str(), R_OK) == 0) {
     sync_path(path_ / "..");
   }
+}
+
+std::optional<RunContacts> JobDirectory::read_contacts(std::uint32_t run_number) const {
+  const std::filesystem::path path = get_run_path(run_number) / contacts_name;
+  return has_shared_file(path) ? read_record<RunContacts>(path) : std::nullopt;
 }
 
 void JobDirectory::write_contacts(std::uint32_t run_number, const RunContacts& contacts) const {

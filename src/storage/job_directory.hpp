@@ -41,7 +41,11 @@ struct RunContacts {
   std::optional<std::uint64_t> start_age_ms;
   JobId job_id;                                      ///< Of the processes at `addresses`.
   std::optional<std::uint64_t> recovery_timeout_ms;  ///< Absent if `addresses` is empty, and in old files.
-  bool lacks_quorum = false;  ///< The writer has not heard from a majority of the voters for some time.
+  bool lacks_quorum = false;      ///< The writer has not heard from a majority of the voters for some time.
+  bool has_seed_members = false;  ///< The run can continue on members that lack this directory.
+  /// The sum and the maximum of the members' memory limits. Both are 0 unless the members hold every shard.
+  std::uint64_t total_memory_bytes = 0;
+  std::uint64_t max_memory_bytes = 0;
 
   friend bool operator==(const RunContacts&, const RunContacts&) = default;
 };
@@ -153,6 +157,8 @@ class JobDirectory {
   /// Flushes the files that record_job and establish_token wrote, which they skip for a fast start.
   void sync_job(const std::string& problem_fingerprint) const;
 
+  /// Returns nothing if the file is missing or damaged.
+  [[nodiscard]] std::optional<RunContacts> read_contacts(std::uint32_t run_number) const;
   void write_contacts(std::uint32_t run_number, const RunContacts& contacts) const;
   void write_run_end(std::uint32_t run_number, const RunEnd& run_end) const;
 

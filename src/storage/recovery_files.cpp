@@ -188,13 +188,30 @@ void RecoveryFiles::write_waiver(std::uint32_t run_number, SnapshotName restart_
       dump_json(nlohmann::json{{"run", restart_point.run_number}, {"snapshot", restart_point.id}}) + '\n');
 }
 
+void RecoveryFiles::apply_last_member_memory(MemoryLimits& memory, std::uint32_t first_run_number,
+                                             std::uint32_t last_run_number) const {
+  for (std::uint32_t run = last_run_number; run >= first_run_number; --run) {
+    if (const RunContacts contacts = directory_->read_contacts(run).value_or(RunContacts{});
+        contacts.total_memory_bytes > 0) {
+      memory.total_bytes = std::min(memory.total_bytes, contacts.total_memory_bytes);
+      memory.max_bytes = std::min(memory.max_bytes, contacts.max_memory_bytes);
+      return;
+    }
+  }
+}
+
 RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description,
                                                std::uint32_t last_run_number) const {
   RestartPoint point{catalog_.choose_snapshot(description, last_run_number)};
   const SnapshotName origin = point.snapshots.empty() ? SnapshotName{} : point.snapshots.front();
   if (!point.snapshots.empty()) {
     point.description = describe_snapshot(origin);
+    apply_last_member_memory(point.state.snapshot.member_memory, origin.run_number, last_run_number);
   }
+  // Members with this directory delete those markers when they see the run end.
+  point.has_detached_predecessor =
+      directory_->read_contacts(description.run_number).value_or(RunContacts{}).has_seed_members &&
+      has_unsaved_client_operations(description.run_number);
   for (std::uint32_t run = last_run_number; run > 0 && !has_waiver(run); --run) {
     point.state.crashed_processes.merge(list_crashes(run));
     std::set<ProcessNonce> memory_crashes = list_memory_crashes(run, MemoryConsumer::tasks);

@@ -24,6 +24,8 @@ struct RestartPoint : SnapshotChoice {
   std::string description = "the root tasks";
   /// A start from this point would take back what an external client wrote or read.
   bool loses_client_operations = false;
+  /// The previous run may still be running, on members that were started with --seed.
+  bool has_detached_predecessor = false;
   bool has_memory_crash = false;  ///< One of `state.crashed_processes` ran out of memory.
   /// The runs, from that of the snapshot on, in which replicas have exhausted the memory of a process.
   std::size_t exhausted_run_count = 0;
@@ -77,6 +79,9 @@ class RecoveryFiles {
   [[nodiscard]] bool has_waiver(std::uint32_t run_number) const;
   /// Returns nothing if the waiver is absent, damaged, or of a release that named no restart point.
   [[nodiscard]] std::optional<SnapshotName> read_waiver(std::uint32_t run_number) const;
+  /// Lowers `memory`, which suffices for a snapshot of `first_run_number`, to that of the job's last members.
+  void apply_last_member_memory(MemoryLimits& memory, std::uint32_t first_run_number,
+                                std::uint32_t last_run_number) const;
   void write_no_marker(std::uint32_t run_number, bool is_durable) const;
   /// Returns the highest marker of the run. Throws UnreadableJobError if `must_have_record` and the run has
   /// neither a marker nor the file that says so.

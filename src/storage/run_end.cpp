@@ -58,6 +58,16 @@ RunEnd make_blocked_run_end(std::string_view restart_point) {
                            restart_point)};
 }
 
+RunEnd make_detached_run_end(std::string_view restart_point) {
+  RunEnd end = make_blocked_run_end(restart_point);
+  end.cause = fmt::format(
+      "it may still be running on members that were started with --seed, so give one of them as --seed to "
+      "join "
+      "it. If none remains, {}",
+      end.cause);
+  return end;
+}
+
 NodeId find_private_founder(const View& view) {
   const auto founder = std::ranges::min_element(view.members, {}, [&view](const Member& member) {
     return std::tuple(member.is_leaving, !member.process.has_shared_directory,

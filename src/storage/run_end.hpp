@@ -31,6 +31,9 @@ bool is_restarting(const View& view);
 /// `restart_point` is "the root tasks" or names a snapshot.
 RunEnd make_blocked_run_end(std::string_view restart_point);
 
+/// Like make_blocked_run_end, if the previous run may continue on members without the job directory.
+RunEnd make_detached_run_end(std::string_view restart_point);
+
 /// Returns the member that founds the next run because no staying member has the job directory, or `none`.
 NodeId find_private_founder(const View& view);
 

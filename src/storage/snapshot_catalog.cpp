@@ -9,6 +9,7 @@
 #include "lifeline/detail/codec.hpp"
 #include "os/files.hpp"
 #include "storage/snapshot_files.hpp"
+#include "storage/solution_location.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -126,6 +127,11 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
             program != description.fingerprints.program) {
           throw DecodeError(fmt::format("{}: another build, {}, has saved it", manifest_name, program));
         }
+        // The backup that brought that job.json has then replaced a lost partial file, too.
+        if (has_list && candidate->run_number > description.run_number &&
+            has_lost_partial_file(*directory_, description, candidate->run_number, last_run_number)) {
+          throw DecodeError("its partial solution file is missing");
+        }
         choice.state = std::move(*state);
         std::copy_if(candidate, candidates.end(), std::back_inserter(choice.snapshots),
                      [this](SnapshotName snapshot) { return has_manifest(snapshot); });
@@ -179,11 +185,19 @@ void SnapshotCatalog::add_snapshot(SnapshotName snapshot) const {
   const auto first_displaced = std::next(
       snapshots.begin(), static_cast<std::ptrdiff_t>(std::min(kept_snapshot_count, snapshots.size())));
   if (is_current) {
-    description->snapshots.assign(snapshots.begin(), first_displaced);
+    const std::vector<SnapshotName> listed_snapshots =
+        std::exchange(description->snapshots, {snapshots.begin(), first_displaced});
     try {
       directory_->restrict_to_run(snapshot.run_number).write_description(*description);
     } catch (const SupersededError&) {
       return;
+    } catch (const std::system_error&) {
+      // Each further attempt would add a complete snapshot.
+      std::vector<SnapshotName> unlisted_snapshots;
+      std::copy_if(first_displaced, snapshots.end(), std::back_inserter(unlisted_snapshots),
+                   [&](SnapshotName other) { return std::ranges::count(listed_snapshots, other) == 0; });
+      delete_snapshots(unlisted_snapshots);
+      throw;
     }
   }
   delete_snapshots({first_displaced, snapshots.end()});

@@ -1,6 +1,7 @@
 #include "storage/solution_location.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -36,11 +37,50 @@ fs::path relocate_path(const JobDirectory& directory, const SolutionRecord& reco
   return is_same_file_name(relocated_path, path) ? path : relocated_path;
 }
 
+/// The partial files of a job, which their names identify among those of other jobs.
+class PartialFiles {
+ public:
+  PartialFiles(const JobDirectory& directory, std::uint64_t start_unix_time_ns, std::uint32_t last_run_number)
+      : job_{.start_unix_time_ns = start_unix_time_ns, .run_number = last_run_number} {
+    for (std::uint32_t run_number = 1; run_number <= last_run_number; ++run_number) {
+      job_.run_nonces.push_back(directory.read_run_nonce(run_number));
+    }
+  }
+
+  [[nodiscard]] bool has_files(const fs::path& final_path, std::uint32_t first_run_number = 1) const {
+    JobDefinition job = job_;
+    job.solutions.path = final_path;
+    return job.run_number > 0 && SolutionParts(job).has_files(first_run_number);
+  }
+
+ private:
+  JobDefinition job_;
+};
+
+/// Release 0.1 did not record the job directory. Returns the path with the job's files that is closest to it,
+/// among those that end like `original_path`.
+fs::path find_closest_path(const JobDirectory& directory, const PartialFiles& files,
+                           const fs::path& original_path) {
+  const fs::path canonical_path = fs::weakly_canonical(original_path);
+  for (fs::path ancestor = fs::canonical(directory.get_path());
+       *canonical_path.lexically_relative(ancestor).begin() == ".."; ancestor = ancestor.parent_path()) {
+    fs::path suffix;
+    for (fs::path rest = original_path; rest.has_filename(); rest = rest.parent_path()) {
+      suffix = suffix.empty() ? rest.filename() : rest.filename() / suffix;
+      if (const fs::path path = ancestor / suffix;
+          ::access(path.parent_path().c_str(), R_OK | W_OK) == 0 && files.has_files(path)) {
+        return path;
+      }
+    }
+  }
+  return original_path;
+}
+
 /// `recorded_path` has passed through JSON, so only `original_path` keeps bytes that are not UTF-8.
-fs::path choose_path(const fs::path& original_path, const fs::path& recorded_path,
+fs::path choose_path(const PartialFiles& files, const fs::path& original_path, const fs::path& recorded_path,
                      const fs::path& relocated_path, const fs::path& requested_path) {
   for (const fs::path& path : {requested_path, relocated_path, recorded_path, original_path}) {
-    if (path.empty() || !has_partial_solutions(path)) {
+    if (path.empty() || !files.has_files(path)) {
       continue;
     }
     if (!requested_path.empty() && path != requested_path) {
@@ -58,13 +98,19 @@ fs::path choose_path(const fs::path& original_path, const fs::path& recorded_pat
   return fs::exists(recorded_path.parent_path()) ? recorded_path : relocated_path;
 }
 
-/// Whether `record` is of a copy of the job directory that still uses the original's output directory.
-bool shares_partial_files(const SolutionRecord& previous, const SolutionRecord& record) {
+/// R68: sets the runs whose files `record`, of run `run_number`, may take over and may shorten.
+void assign_ownership(const SolutionRecord& previous, SolutionRecord& record, std::uint32_t run_number) {
   std::error_code ignored;
   const bool has_original = fs::exists(fs::path(previous.job_directory) / "job.json", ignored) &&
                             !fs::equivalent(previous.job_directory, record.job_directory, ignored);
-  return record.output_directory_inode == previous.output_directory_inode &&
-         (record.job_directory_inode != previous.job_directory_inode || has_original);
+  const bool is_copy = record.job_directory_inode != previous.job_directory_inode || has_original;
+  const bool has_same_output = record.output_directory_inode == previous.output_directory_inode;
+  record.location.first_owned_run_number =
+      is_copy && has_same_output ? run_number
+                                 : std::min(previous.location.first_owned_run_number, run_number);
+  record.location.first_local_run_number =
+      is_copy || !has_same_output ? run_number
+                                  : std::min(previous.location.first_local_run_number, run_number);
 }
 
 void record_verification(const JobDirectory& directory, const ResultDocument& result) {
@@ -98,21 +144,39 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
   if (original_path.empty()) {
     return std::nullopt;
   }
-  const fs::path path = previous ? choose_path(original_path, previous->location.path,
-                                               relocate_path(directory, *previous), requested_path)
-                                 : choose_path(original_path, original_path, original_path, requested_path);
+  const PartialFiles files(
+      directory, directory.read_description().value_or(JobDescription{}).start_unix_time_ns, run_number - 1);
+  const fs::path path = previous
+                            ? choose_path(files, original_path, previous->location.path,
+                                          relocate_path(directory, *previous), requested_path)
+                            : choose_path(files, original_path, original_path,
+                                          run_number > 1 ? find_closest_path(directory, files, original_path)
+                                                         : fs::path(original_path),
+                                          requested_path);
   SolutionRecord record;
   record.location.path = path;
   record.job_directory = fs::canonical(directory.get_path());
   record.job_directory_inode = read_inode_number(directory.get_path());
   record.output_directory_inode = read_inode_number(path.parent_path());
   if (previous) {
-    record.location.first_owned_run_number =
-        shares_partial_files(*previous, record)
-            ? run_number
-            : std::min(previous->location.first_owned_run_number, run_number);
+    assign_ownership(*previous, record, run_number);
+  } else {
+    // Nothing tells whether this directory is a copy, so a file at the original path stays as it is.
+    record.location.first_owned_run_number = is_same_file_name(path, original_path) ? run_number : 1;
+    record.location.first_local_run_number = run_number;
   }
   return record;
+}
+
+bool has_lost_partial_file(const JobDirectory& directory, const JobDescription& description,
+                           std::uint32_t run_number, std::uint32_t last_run_number) {
+  if (!description.solutions) {
+    return false;
+  }
+  const PartialFiles files(directory, description.start_unix_time_ns, last_run_number);
+  const fs::path path = choose_path(files, {}, description.solutions->location.path,
+                                    relocate_path(directory, *description.solutions), {});
+  return files.has_files(path) && !files.has_files(path, run_number);
 }
 
 void verify_solution_file(const JobDirectory& directory, const ResultDocument& result,
@@ -120,44 +184,36 @@ void verify_solution_file(const JobDirectory& directory, const ResultDocument& r
   if (!result.solutions) {
     return;
   }
-  std::vector<fs::path> paths{requested_path.empty() ? result.solutions->path : requested_path};
+  fs::path path = requested_path.empty() ? result.solutions->path : requested_path;
   const std::optional<JobDescription> description = directory.read_description();
   if (requested_path.empty() && description && description->solutions) {
-    if (const fs::path path = relocate_path(directory, *description->solutions);
-        path != paths.front() && has_shared_file(path)) {
-      paths.insert(paths.begin(), path);
+    // A copy's own file is the one that its user will read, whatever the original holds.
+    if (const fs::path relocated_path = relocate_path(directory, *description->solutions);
+        has_shared_file(relocated_path)) {
+      path = relocated_path;
     }
   }
-  std::optional<SolutionDigest> first_digest;
-  for (const fs::path& path : paths) {
-    if (has_shared_file(path)) {
-      const FileDescriptor file(path, O_RDONLY);
-      const std::optional<SolutionDigest> digest = read_solution_digest(
-          file, {{.size = file.read_size()}},
-          [](std::uint64_t /*read_size*/) { return is_leave_requested() || get_interrupt_count() > 0; });
-      if (!digest) {
-        print_diagnostic(fmt::format("the check of {} was stopped; run the finished job again to repeat it",
-                                     path.string()));
-        return;
-      }
-      if (*digest == result.solutions->digest) {
-        record_verification(directory, result);
-        return;
-      }
-      first_digest = first_digest.value_or(*digest);
-    }
+  const std::string advice = fmt::format(
+      "; the job has finished with the result in {}, and wrote to {}; {}give another path of that file as "
+      "--solutions",
+      directory.get_result_path().string(), result.solutions->path,
+      description && description->solutions ? "" : "without an intact job.json, ");
+  if (!has_shared_file(path)) {
+    throw_missing_solutions(path, advice);
   }
-  const std::string advice =
-      fmt::format("; the job has finished with the result in {}, and wrote to {}{}",
-                  directory.get_result_path().string(), result.solutions->path,
-                  description && description->solutions
-                      ? ""
-                      : "; without an intact job.json, give its new path as --solutions");
-  if (!first_digest) {
-    throw_missing_solutions(paths.front(), advice);
+  const FileDescriptor file(path, O_RDONLY);
+  const std::optional<SolutionDigest> digest = read_solution_digest(
+      file, {{.size = file.read_size()}},
+      [](std::uint64_t /*read_size*/) { return is_leave_requested() || get_interrupt_count() > 0; });
+  if (!digest) {
+    print_diagnostic(
+        fmt::format("the check of {} was stopped; run the finished job again to repeat it", path.string()));
+  } else if (*digest == result.solutions->digest) {
+    record_verification(directory, result);
+  } else {
+    throw_changed_solutions(path, describe_solution_digest(result.solutions->digest),
+                            describe_solution_digest(*digest), advice);
   }
-  throw_changed_solutions(paths.front(), describe_solution_digest(result.solutions->digest),
-                          describe_solution_digest(*first_digest), advice);
 }
 
 void complete_solution_check(const JobDirectory& directory, const ResultDocument& result) {

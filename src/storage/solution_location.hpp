@@ -23,6 +23,10 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
                                                const std::string& original_path,
                                                const std::string& requested_path, std::uint32_t run_number);
 
+/// Returns whether the job has a partial file of a run before `run_number`, and of no later one.
+bool has_lost_partial_file(const JobDirectory& directory, const JobDescription& description,
+                           std::uint32_t run_number, std::uint32_t last_run_number);
+
 /// Reads the solution file of `result`, if it has one. Throws std::runtime_error unless the file is intact.
 /// Records a success in a document that has `is_verified` false. A notice or an interrupt stops the reading
 /// with a diagnostic.

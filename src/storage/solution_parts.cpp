@@ -72,7 +72,9 @@ SolutionDigest read_segment_digest(const FileDescriptor& file, SolutionRange ran
 }  // namespace
 
 SolutionParts::SolutionParts(const JobDefinition& job)
-    : final_path_(job.solutions.path), first_owned_run_number_(job.solutions.first_owned_run_number) {
+    : final_path_(job.solutions.path),
+      first_owned_run_number_(job.solutions.first_owned_run_number),
+      first_local_run_number_(std::max(first_owned_run_number_, job.solutions.first_local_run_number)) {
   for (std::uint32_t run_number = 1; run_number <= job.run_number; ++run_number) {
     run_ids_.push_back(
         fmt::format("{:x}-{}", job.start_unix_time_ns ^ job.get_run_nonce(run_number), run_number));
@@ -102,17 +104,31 @@ std::vector<SolutionParts::SideFile> SolutionParts::list_side_files(std::string_
   return files;
 }
 
+bool SolutionParts::has_files(std::uint32_t first_run_number) const {
+  const std::vector<std::string> names = list_directory(final_path_.parent_path());
+  for (std::uint32_t run_number = first_run_number; run_number <= get_run_number(); ++run_number) {
+    const std::string part_name = get_part_path(run_number).filename();
+    const std::string side_prefix = get_side_path(run_number, "").filename();
+    if (std::ranges::any_of(names, [&](const std::string& name) {
+          return name == part_name || name.starts_with(side_prefix);
+        })) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::vector<fs::path> SolutionParts::list_all_parts() const {
   return list_siblings(final_path_, get_part_prefix(final_path_));
 }
 
 void SolutionParts::remove_files(std::uint32_t end_run_number) const {
-  for (std::uint32_t run_number = first_owned_run_number_; run_number < end_run_number; ++run_number) {
+  for (std::uint32_t run_number = first_local_run_number_; run_number < end_run_number; ++run_number) {
     ::unlink(get_part_path(run_number).c_str());
   }
   try {
     for (const SideFile& file : list_side_files("")) {
-      if (file.run_number < end_run_number) {
+      if (file.run_number >= first_local_run_number_ && file.run_number < end_run_number) {
         ::unlink(file.path.c_str());
       }
     }
@@ -128,11 +144,6 @@ WriteIntent::WriteIntent(const SolutionParts& parts, std::uint64_t end_offset)
 
 WriteIntent::~WriteIntent() {
   ::unlink(path_.c_str());
-}
-
-bool has_partial_solutions(const fs::path& final_path) {
-  return !list_siblings(final_path, get_part_prefix(final_path)).empty() ||
-         !list_siblings(final_path, get_side_prefix(final_path)).empty();
 }
 
 void read_file_range(const FileDescriptor& file, SolutionRange range,

@@ -37,21 +37,27 @@ class SolutionParts {
   [[nodiscard]] std::uint32_t get_run_number() const { return run_ids_.size(); }
   /// The files of earlier runs belong to the job directory from which this one was copied.
   [[nodiscard]] std::uint32_t get_first_owned_run_number() const { return first_owned_run_number_; }
+  /// The files of earlier runs came with a transfer, and another job directory may need all their lines.
+  [[nodiscard]] std::uint32_t get_first_local_run_number() const { return first_local_run_number_; }
   [[nodiscard]] std::filesystem::path get_part_path(std::uint32_t run_number) const;
   [[nodiscard]] std::filesystem::path get_side_path(std::uint32_t run_number, std::string_view name) const;
 
   /// Returns the hidden files of the owned runs whose own name starts with `prefix`.
   [[nodiscard]] std::vector<SideFile> list_side_files(std::string_view prefix) const;
 
+  /// Returns whether a run from `first_run_number` on has a partial or an intermediate file.
+  [[nodiscard]] bool has_files(std::uint32_t first_run_number = 1) const;
+
   /// Returns the partial files of any job with this final path.
   [[nodiscard]] std::vector<std::filesystem::path> list_all_parts() const;
 
-  /// Removes the files of the owned runs below `end_run_number`. Ignores errors.
+  /// Removes the files of the local runs below `end_run_number`. Ignores errors.
   void remove_files(std::uint32_t end_run_number) const;
 
  private:
   std::filesystem::path final_path_;
   std::uint32_t first_owned_run_number_;
+  std::uint32_t first_local_run_number_;
   std::vector<std::string> run_ids_;  ///< "ID-N" of runs 1 to the current one.
 };
 
@@ -72,9 +78,6 @@ class WriteIntent {
  private:
   std::filesystem::path path_;
 };
-
-/// Returns whether any job has a partial or an intermediate file for `final_path`.
-bool has_partial_solutions(const std::filesystem::path& final_path);
 
 /// Passes the bytes of `range` that the file has to `consume` in parts, until that returns false.
 void read_file_range(const FileDescriptor& file, SolutionRange range,

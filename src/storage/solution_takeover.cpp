@@ -98,17 +98,22 @@ class Takeover {
     for (std::uint32_t run = std::max(saved_.run_number, parts_.get_first_owned_run_number());
          run <= run_number_; ++run) {
       const fs::path staged_path = parts_.get_side_path(run, staged_name);
-      if (const fs::path path = parts_.get_part_path(run); run < run_number_ && check_owned_file(path)) {
+      if (const fs::path path = parts_.get_part_path(run);
+          run < run_number_ && check_owned_file(path) && may_shorten_file(path, run)) {
         ::unlink(staged_path.c_str());  // Further names of that file, if its run was interrupted.
         ::unlink(parts_.get_side_path(run, target_name).c_str());
         return adopt_file(path, run);
       }
-      if (check_owned_file(staged_path)) {
+      if (check_owned_file(staged_path) && may_shorten_file(staged_path, run)) {
         return adopt_file(staged_path, run);
       }
     }
     // The job directory from which this one was copied may have continued, or finished.
-    std::vector<fs::path> paths{parts_.get_part_path(saved_.run_number)};
+    std::vector<fs::path> paths;
+    for (std::uint32_t run = saved_.run_number; run < run_number_; ++run) {
+      paths.push_back(parts_.get_part_path(run));
+      paths.push_back(parts_.get_side_path(run, staged_name));
+    }
     if (saved_.digest) {
       std::ranges::copy(parts_.list_all_parts(), std::back_inserter(paths));
       paths.push_back(parts_.get_final_path());
@@ -139,6 +144,12 @@ class Takeover {
     return is_intact;
   }
 
+  /// R68: further lines in a transferred file may be the saved work of another job directory. One with the
+  /// same or an earlier snapshot finds its lines by their digest, under any name.
+  [[nodiscard]] bool may_shorten_file(const fs::path& path, std::uint32_t run_number) const {
+    return run_number >= parts_.get_first_local_run_number() || fs::file_size(path) <= saved_.assigned_size;
+  }
+
   bool adopt_file(const fs::path& path, std::uint32_t source_run_number) {
     rename_file(path, staged_path_);
     if (!continue_in_staged_file()) {
@@ -150,7 +161,9 @@ class Takeover {
     }
     // The runs of release 0.1 each left a copy. Intents stay, as they may concern the adopted file.
     for (std::uint32_t run = parts_.get_first_owned_run_number(); run < source_run_number; ++run) {
-      if (!rejected_digests_.contains(parts_.get_part_path(run))) {
+      if (!rejected_digests_.contains(parts_.get_part_path(run)) &&
+          (run >= parts_.get_first_local_run_number() ||
+           (!saved_.digest && source_run_number < parts_.get_first_local_run_number()))) {
         ::unlink(parts_.get_part_path(run).c_str());
       }
     }
@@ -284,7 +297,10 @@ SolutionDigest take_over_solutions(const SolutionParts& parts, const WrittenSolu
     return Takeover(parts, saved).create_part();
   }
   parts.remove_files(parts.get_run_number());
-  const FileDescriptor file(parts.get_part_path(parts.get_run_number()), O_WRONLY | O_CREAT);
+  const fs::path part_path = parts.get_part_path(parts.get_run_number());
+  const FileDescriptor file(part_path, O_WRONLY | O_CREAT);
+  // The publication needs a hard link, and must not be the first to find that there are none.
+  link_unless_present(part_path, TemporaryFile(part_path).get_path());
   sync_path(parts.get_final_path().parent_path());
   return {};
 }

@@ -66,11 +66,21 @@ def test_job_resumes_although_each_rename_outlasts_the_timeouts(cluster, search,
     old_nodes[0].assert_exit_code(75)
     (faults / "slow-renames").write_text("5500")
     nodes = cluster.start_nodes(3)
-    for node in nodes:
-        node.wait_for_event("joined", timeout_s=120)
+    cluster.wait_for_members(nodes, timeout_s=120)
     (faults / "slow-renames").unlink()
     cluster.wait_for_progress(nodes)
     search.finish_job(old_nodes, run_count=len(list_runs(cluster)))
+
+
+def test_snapshots_do_not_accumulate_while_the_description_cannot_be_written(cluster, search, faults):
+    (node,) = search.start_job(1, "--snapshot-interval-s", 0.05)
+    listed_snapshot_count = 2
+    node.wait_for_event("snapshot_saved", listed_snapshot_count)
+    (faults / "fail-job.json").touch()
+    node.wait_for_event("snapshot_failed", 8)
+    assert len(list(cluster.job_directory.glob("run-1/snapshot-*/manifest"))) <= listed_snapshot_count + 3
+    (faults / "fail-job.json").unlink()
+    search.finish_job()
 
 
 @pytest.mark.parametrize("fault", ["stale listing", "missing marker"])

@@ -3,7 +3,7 @@ lifeline_add_test(os_test
   DEPENDS lifeline_os lifeline_transport)
 
 lifeline_add_test(network_file_test SOURCES network_file_test.cpp DEPENDS lifeline_os)
-target_link_options(network_file_test PRIVATE "LINKER:--wrap=close,--wrap=link,--wrap=rename")
+target_link_options(network_file_test PRIVATE "LINKER:--wrap=close,--wrap=link,--wrap=open,--wrap=rename")
 
 # Injects faults into the file operations of whole processes, for the cluster tests.
 add_library(file-faults MODULE file_faults.cpp)

@@ -3,6 +3,7 @@
 //   stop-NAME     the process that removes this file stops itself before it renames a file to NAME
 //   slow-renames  each rename takes the number of milliseconds in this file
 //   full-disk     each rename fails with ENOSPC
+//   fail-NAME     so does each rename to NAME
 //   stale-NAME    each listing of a directory NAME fails with ESTALE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -36,13 +37,14 @@ Function* find_next_function(const char* name) {
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" int rename(const char* source, const char* target) noexcept {
-  if (::unlink(get_fault_path("stop-" + fs::path(target).filename().string()).c_str()) == 0) {
+  const std::string name = fs::path(target).filename();
+  if (::unlink(get_fault_path("stop-" + name).c_str()) == 0) {
     static_cast<void>(std::raise(SIGSTOP));
   }
   if (int delay_ms = 0; std::ifstream(get_fault_path("slow-renames")) >> delay_ms) {
     std::this_thread::sleep_for(std::chrono::milliseconds(delay_ms));
   }
-  if (fs::exists(get_fault_path("full-disk"))) {
+  if (fs::exists(get_fault_path("full-disk")) || fs::exists(get_fault_path("fail-" + name))) {
     errno = ENOSPC;
     return -1;
   }

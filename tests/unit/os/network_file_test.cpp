@@ -1,10 +1,11 @@
-// The file operations under the errors that close(2), link(2) and rename(2) document for NFS. The linker
-// routes those calls through the wrappers below.
+// The file operations under the errors that close(2), link(2), open(2) and rename(2) document for NFS. The
+// linker routes those calls through the wrappers below.
 #include <gtest/gtest.h>
 
 #include <cerrno>
 #include <filesystem>
 #include <system_error>
+#include <vector>
 
 #include "os/files.hpp"
 
@@ -12,6 +13,7 @@ namespace {
 
 int close_error = 0;
 bool retransmits_requests = false;
+std::vector<int> open_errors;  ///< Of the next calls.
 
 }  // namespace
 
@@ -19,6 +21,7 @@ bool retransmits_requests = false;
 extern "C" {
 int __real_close(int descriptor);
 int __real_link(const char* source, const char* target);
+int __real_open(const char* path, int flags, mode_t mode);
 int __real_rename(const char* source, const char* target);
 
 int __wrap_close(int descriptor) {
@@ -35,6 +38,15 @@ int __wrap_link(const char* source, const char* target) {
   return retransmits_requests ? __real_link(source, target) : result;
 }
 
+int __wrap_open(const char* path, int flags, mode_t mode) {
+  if (open_errors.empty()) {
+    return __real_open(path, flags, mode);
+  }
+  errno = open_errors.back();
+  open_errors.pop_back();
+  return -1;
+}
+
 int __wrap_rename(const char* source, const char* target) {
   const int result = __real_rename(source, target);
   return retransmits_requests ? __real_rename(source, target) : result;
@@ -49,6 +61,7 @@ class NetworkFile : public testing::Test {
  protected:
   void TearDown() override {
     close_error = 0;
+    open_errors.clear();
     retransmits_requests = false;
   }
 
@@ -68,6 +81,22 @@ TEST_F(NetworkFile, WriteErrorAtCloseKeepsTheOldContents) {
   EXPECT_THROW(create_file_exclusively(directory_ / "other", "new"), std::system_error);
   EXPECT_EQ(read_file(path_), "old");
   EXPECT_EQ(count_files(), 1);
+}
+
+TEST_F(NetworkFile, InterruptedOrStaleOpenIsRepeated) {
+  open_errors = {EINTR, EINTR};
+  replace_file(path_, "text");
+  open_errors = {ESTALE, EINTR, ESTALE};
+  EXPECT_EQ(read_file_if_present(path_), "text");
+}
+
+TEST_F(NetworkFile, LastingErrorIsNoAbsence) {
+  replace_file(path_, "text");
+  open_errors.assign(1000, ESTALE);
+  EXPECT_THROW(read_file_if_present(path_), std::system_error);
+  open_errors.assign(1000, EIO);
+  EXPECT_THROW(has_shared_file(path_), std::system_error);
+  EXPECT_THROW(LivenessFile::is_abandoned(path_), std::system_error);
 }
 
 TEST_F(NetworkFile, RetransmittedRequestsSucceed) {

@@ -49,6 +49,7 @@ class Scheduler {
   }
 
   [[nodiscard]] bool hides_write_intents() const { return options_->hides_write_intents; }
+  [[nodiscard]] bool refuses_links() const { return options_->refuses_links; }
 
  private:
   /// Mostly a few calls, and often enough for a whole operation.
@@ -124,6 +125,10 @@ int __wrap_open(const char* path, int flags, mode_t mode) {
 }
 
 int __wrap_link(const char* source, const char* target) {
+  if (thread_scheduler != nullptr && thread_scheduler->refuses_links()) {
+    errno = EPERM;
+    return -1;
+  }
   return schedule_call([&] { return __real_link(source, target); });
 }
 

@@ -17,6 +17,7 @@ struct ScheduleOptions {
   std::uint64_t seed = 0;
   std::function<void()> on_call;     ///< Runs before each call, while no other thread does.
   bool hides_write_intents = false;  ///< A defect that the tests must detect: no intent file is created.
+  bool refuses_links = false;        ///< As exFAT does.
 };
 
 /// Returns when all processes have returned. Process i + 1 starts after a random number of calls of process

@@ -228,6 +228,31 @@ TEST(SolutionFile, CopyOfTheJobAndTheOriginalFinishInAnyOrder) {
   }
 }
 
+TEST(SolutionFile, R68TransferredFileWithFurtherLinesIsNeitherShortenedNorDeleted) {
+  for (const bool has_saved_lines : {true, false}) {
+    const SavedJob job;
+    const Bytes contents = read_file(job.get_part_path(1));
+    JobDefinition definition = job.make_job(2);
+    definition.solutions.first_local_run_number = 2;
+    if (has_saved_lines) {
+      const Bytes expected = job.finish_run(definition);
+      EXPECT_EQ(read_file(job.get_path()), expected);
+    } else {
+      SolutionFile(definition).open_file({});
+    }
+    SolutionFile(definition).remove_parts();
+    EXPECT_EQ(read_file(job.get_part_path(1)), contents);
+  }
+}
+
+TEST(SolutionFile, DirectoryWithoutHardLinksFailsTheOpening) {
+  const SavedJob job;
+  const auto open_file = [&] {
+    EXPECT_THAT([&] { job.get_file(2).open_file({}); }, ThrowsMessage<std::system_error>(HasSubstr("link")));
+  };
+  run_interleaved({{.run = open_file}}, {.refuses_links = true});
+}
+
 TEST(SolutionFile, MoveAwayFromAWriterNeedsNoSecondCopy) {
   const SavedJob job(100'000);
   const WriteIntent intent(SolutionParts(job.make_job(1)), UINT64_MAX);

@@ -1,0 +1,109 @@
+"""A job that was moved, copied or restored uses its own solution files, and changes no other job's."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from processes import wait_until
+from saved_job import PROGRAM, Project, make_saved_project, read_files
+
+
+def unpack_version_1_project(cluster):
+    shutil.unpack_archive(Path(__file__).parent / "snapshots/version-1-solutions.tar.gz", cluster.directory)
+    project = Project(cluster, cluster.directory / "project")
+    project.run_tool("restart", "--accept-build").assert_exit_code(0)
+    return project
+
+
+def test_job_that_is_moved_beside_another_keeps_its_own_path(cluster):
+    project = make_saved_project(cluster, 1)
+    other = Project(cluster, cluster.directory / "other")
+    other.suspend_after_progress(*other.get_arguments())
+    other_files = read_files(other.solution_path.parent)
+    project.job_directory = project.job_directory.rename(other.directory / "moved-job")
+    project.assert_resumed()
+    assert read_files(other.solution_path.parent) == other_files
+
+
+@pytest.mark.parametrize("is_backup_older", [True, False])
+def test_backup_and_original_both_finish_after_a_transfer(cluster, is_backup_older):
+    source = make_saved_project(cluster, 1)
+    shutil.copytree(source.job_directory, source.directory / "backup")
+    project = Project(cluster, shutil.copytree(source.directory, cluster.directory / "transferred"))
+    shutil.rmtree(source.directory)
+    (part_path,) = project.list_parts()
+    if is_backup_older:  # The lines that the original has written since.
+        part_path.write_bytes(part_path.read_bytes() + b"later line\n" * 100_000)
+    contents = part_path.read_bytes()
+    backup = Project(cluster, project.directory)
+    backup.job_directory = project.directory / "backup"
+    backup.suspend_after_progress()
+    backup.assert_resumed()
+    assert not is_backup_older or part_path.read_bytes() == contents
+    project.assert_resumed()
+
+
+def test_damaged_file_of_a_copy_fails_the_check_beside_an_intact_original(cluster):
+    project = make_saved_project(cluster, 1)
+    project.assert_resumed()
+    copy = Project(cluster, shutil.copytree(project.directory, cluster.directory / "copy"))
+    copy.assert_exact_answer(copy.resume_job())
+    copy.solution_path.write_bytes(copy.solution_path.read_bytes()[:1000])
+    process = copy.resume_job()
+    process.assert_exit_code(1)
+    assert f"{copy.solution_path} was changed" in process.read_stderr()
+
+
+@pytest.mark.parametrize("is_newer_file_lost", [True, False])
+def test_backup_that_is_restored_over_a_newer_job_resumes(cluster, is_newer_file_lost):
+    project = make_saved_project(cluster, 1)
+    backup_directory = shutil.copytree(project.directory, cluster.directory / "backup")
+    project.suspend_after_progress()
+    if is_newer_file_lost:
+        project.list_parts()[0].unlink()
+    shutil.copytree(backup_directory, project.directory, dirs_exist_ok=True)
+    process = project.resume_job()
+    project.assert_exact_answer(process)
+    assert f"from snapshot 1 of run {1 if is_newer_file_lost else 2}" in process.read_stderr()
+
+
+def test_job_of_release_0_1_finds_the_partial_file_that_was_copied_with_it(cluster):
+    unpack_version_1_project(cluster).assert_resumed()
+
+
+def test_copy_of_an_upgraded_job_without_a_new_snapshot_finds_its_lines(cluster):
+    project = unpack_version_1_project(cluster)
+    node = cluster.start_node("--job-dir", project.job_directory, *project.get_arguments(), program=PROGRAM)
+    wait_until(lambda: [path for path in project.list_parts() if path.name.endswith("-3")], "the takeover")
+    node.send_signal(signal.SIGKILL)
+    node.wait_for_exit()
+    original_directory = project.job_directory
+    project.job_directory = shutil.copytree(original_directory, project.directory / "copy")
+    shutil.rmtree(original_directory)
+    project.assert_resumed()
+
+
+def test_run_on_seed_members_survives_a_restart_on_the_abandoned_directory(cluster):
+    project = Project(cluster, cluster.directory / "project")
+    project.solution_path.parent.mkdir(parents=True)
+    cluster.program, cluster.job_directory = PROGRAM, project.job_directory
+    (node,) = cluster.start_busy_nodes(1, *project.get_arguments(), worker_count=1)
+    for index in range(2):  # The contact file then names no member.
+        options = ["--seed", node.get_address(), "--token-file", project.job_directory / "token"]
+        successor = cluster.start_node(*options, "--job-dir", f"private-{index}", worker_count=1)
+        successor.wait_for_event("first_task")
+        contacts_path = project.job_directory / "run-1/contacts.json"
+        wait_until(lambda: "has_seed_members" in contacts_path.read_text(), "a refresh of the contact file")
+        cluster.remove_nodes([node])
+        node = successor
+    cluster.signal_nodes([node], signal.SIGSTOP)  # So that the run does not finish meanwhile.
+    (part_path,) = project.list_parts()
+    refused_node = cluster.start_node()
+    refused_node.assert_exit_code(75)
+    assert "may still be running on members that were started with --seed" in refused_node.read_stderr()
+    project.run_tool("restart").assert_exit_code(0)
+    project.assert_exact_answer(project.resume_job())
+    assert part_path.exists()
+    node.send_signal(signal.SIGCONT)
+    node.assert_exit_code(0)
