@@ -1,3 +1,4 @@
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -23,6 +24,21 @@ constexpr std::size_t max_pending_count = 16384;
 /// Lets a caller write millions of requests before it reads the first reply.
 constexpr std::size_t max_output_size = std::size_t{256} << 20U;
 
+/// Waits for some bytes of the standard input, and returns their count. Returns 0 at its end.
+std::size_t read_input(std::span<char> buffer) {
+  while (true) {
+    if (const ssize_t size = ::read(STDIN_FILENO, buffer.data(), buffer.size()); size >= 0) {
+      return static_cast<std::size_t>(size);
+    }
+    if (errno == EAGAIN) {  // Another process can make an inherited pipe or terminal non-blocking.
+      pollfd input{.fd = STDIN_FILENO, .events = POLLIN};
+      ::poll(&input, 1, -1);
+    } else if (errno != EINTR) {
+      throw std::system_error(errno, std::generic_category(), "cannot read the standard input");
+    }
+  }
+}
+
 /// One thread reads and parses the requests, one runs the connection, and one writes the replies.
 class ClientPipeline {
  public:
@@ -33,14 +49,10 @@ class ClientPipeline {
     std::string input;
     std::vector<char> block(std::size_t{1} << 16U);
     for (bool is_last = false; !is_last;) {
-      const ssize_t size = ::read(STDIN_FILENO, block.data(), block.size());
-      if (size < 0 && errno == EINTR) {
-        continue;
-      }
-      is_last = size <= 0;
+      const std::size_t size = read_input(block);
+      is_last = size == 0;
       std::vector<RequestLine> requests;
-      split_lines(is_last ? "\n" : std::string_view(block.data(), static_cast<std::size_t>(size)), input,
-                  requests);
+      split_lines(is_last ? "\n" : std::string_view(block.data(), size), input, requests);
       std::unique_lock lock(mutex_);
       has_changed_.wait(
           lock, [this] { return pending_count_ < max_pending_count && output_.size() < max_output_size; });
@@ -94,7 +106,7 @@ class ClientPipeline {
       if (end == std::string_view::npos) {
         return;
       }
-      if (line.find_first_not_of(" \t\r") != std::string::npos) {
+      if (line.size() > max_request_line_size || line.find_first_not_of(" \t\r") != std::string::npos) {
         requests.push_back(parse_request_line(line));
       }
       line.clear();

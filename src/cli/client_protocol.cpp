@@ -85,6 +85,9 @@ RequestLine parse_request_line(std::string_view line) {
     if (line.size() > max_request_line_size) {
       throw InputError("the line is longer than 1 MiB");
     }
+    if (line.find('\0') != std::string_view::npos) {  // The parser would take it for the end.
+      throw InputError("the line contains a zero byte");
+    }
     const Json request = Json::parse(line);
     if (!request.is_object()) {
       throw InputError("a request must be a JSON object");

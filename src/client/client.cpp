@@ -14,6 +14,9 @@
 namespace lifeline {
 namespace {
 
+/// Longer than any job, and short enough that a deadline in nanoseconds does not overflow.
+constexpr std::chrono::years max_timeout{100};
+
 constexpr auto background_interval = std::chrono::milliseconds(10);
 
 void check_thread_runs_no_task() {
@@ -101,7 +104,8 @@ class Client::Executor final : public detail::CallExecutor {
  public:
   explicit Executor(const ClientOptions& options)
       : key_version_(make_location(options), options.timeout),
-        connection_(make_location(options), options.timeout, options.is_monitor),
+        connection_(make_location(options), std::min<std::chrono::milliseconds>(options.timeout, max_timeout),
+                    options.is_monitor),
         thread_([this](const std::stop_token& stop_token) { run_in_background(stop_token); }) {}
 
   void start_call(const detail::CallPointer& call, bool /*is_set_up*/) override {

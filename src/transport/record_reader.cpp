@@ -5,12 +5,15 @@
 #include "lifeline/detail/codec.hpp"
 #include "transport/socket.hpp"
 
+#include "transport/thread_buffer.hpp"
+
 namespace lifeline::detail {
 
 ReceivedBytes receive_bytes(int descriptor, int flags) {
   using Buffer = std::array<char, 128 * 1024>;
   // All connections of a thread share it, so an idle connection holds no buffer.
-  static thread_local const auto buffer = std::make_unique_for_overwrite<Buffer>();
+  static const ThreadBuffer<Buffer> buffers;
+  Buffer* const buffer = &buffers.get_buffer();
   const ssize_t size = recv(descriptor, buffer->data(), buffer->size(), flags);
   if (size > 0) {
     return {.bytes = std::span(*buffer).first(size), .may_have_more = size == std::ssize(*buffer)};

@@ -4,6 +4,8 @@
 
 #include "transport/socket.hpp"
 
+#include "transport/thread_buffer.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -13,7 +15,8 @@ constexpr std::size_t target_write_size = 64 * 1024;
 }  // namespace
 
 bool RecordWriter::encrypt_messages(SendQueue& queue, WriteOutcome& outcome) {
-  static thread_local Bytes record;
+  static const ThreadBuffer<Bytes> records;
+  Bytes& record = records.get_buffer();
   bool has_more = true;
   while (has_more && output_.size() < target_write_size) {
     record.clear();
@@ -29,7 +32,8 @@ bool RecordWriter::encrypt_messages(SendQueue& queue, WriteOutcome& outcome) {
 
 WriteOutcome RecordWriter::write_socket(int descriptor, SendQueue* queue, std::size_t max_size) {
   // The connections of a thread borrow it, so an idle connection holds no buffer.
-  static thread_local Bytes spare_output;
+  static const ThreadBuffer<Bytes> spare_outputs;
+  Bytes& spare_output = spare_outputs.get_buffer();
   if (output_.empty()) {
     output_.swap(spare_output);
   }
