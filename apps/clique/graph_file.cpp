@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <boost/algorithm/string/find.hpp>
 
 #include "clique/dimacs.hpp"
@@ -108,10 +107,12 @@ bool has_count_header(const std::vector<Edge>& pairs, std::size_t line_number) {
 
 /// Whether the current line, which names the columns, can stand for `vertex vertex weight`.
 bool names_weighted_edge(const LineReader& reader) {
-  return reader.get_field_count() >= 3 && !reader.has_empty_first_cell() &&
-         std::ranges::none_of(std::array{"target", "to", "dst", "destination"}, [&](std::string_view name) {
-           return reader.get_field_count() == 3 && reader.has_keyword(2, name);
-         });
+  const auto has_name = [&reader](std::size_t index, std::initializer_list<std::string_view> names) {
+    return reader.get_field_count() == 3 &&
+           std::ranges::any_of(names, [&](std::string_view name) { return reader.has_keyword(index, name); });
+  };
+  return reader.get_field_count() >= 3 && !has_name(0, {"id", "idx", "index", "row", "edge", "edge_id"}) &&
+         !has_name(2, {"target", "to", "dst", "destination", "v", "node2", "vertex2"});
 }
 
 /// Starts at the first line with an edge. Fields after the two vertices are ignored.
@@ -158,10 +159,12 @@ Graph parse_graph(std::string_view contents) {
   if (reader.get_field_count() >= 2 && !reader.is_number(0) && !reader.is_number(1)) {
     const std::size_t line_number = reader.get_line_number();
     const bool allows_weights = names_weighted_edge(reader);
+    const bool has_unnamed_column = reader.has_empty_first_cell();
     if (!reader.read_line()) {
       reader.throw_error("the file ends after the column names of an edge list");
     }
-    if (reader.get_field_count() == 3 && !allows_weights) {
+    if (reader.get_field_count() == 3 &&
+        (!allows_weights || (has_unnamed_column && !reader.has_empty_first_cell()))) {
       throw_index_column_error(line_number);
     }
   }

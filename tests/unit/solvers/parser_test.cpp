@@ -154,8 +154,9 @@ TEST(Parsers, ReadEdgeListsAndKeepTheirVertexNumbers) {
 
 TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {
   const std::string rows = "0,101,102\n1,101,103\n2,102,103\n";
-  for (const std::string header : {",source,target\n", "\"\",\"source\",\"target\"\n", "source target\n",
-                                   "\tFrom Node\tTo Node\n", "id,source,target\n", ",0,1\n"}) {
+  for (const std::string header :
+       {",source,target\n", "\"\",\"source\",\"target\"\n", "source target\n", "\tFrom Node\tTo Node\n",
+        "id,source,target\n", ",0,1\n", "index,u,v\n", "id,node1,node2\n"}) {
     EXPECT_THAT(std::bind_front(normalize_graph, header + rows),
                 ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
         << header;
@@ -163,6 +164,7 @@ TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {
   for (const std::string header : {"source,target,weight\n", "From Node,To Node,Edge Weight\n"}) {
     EXPECT_EQ(clique::parse_graph(header + rows), clique::parse_graph(rows)) << header;
   }
+  EXPECT_EQ(clique::parse_graph("\tfrom\tto\tweight\n\t1\t2\t5\n"), clique::parse_graph("1 2\n"));
 }
 
 TEST(Parsers, TakeTheFirstLineForCountsOnlyIfTheyMatchTheVertices) {
