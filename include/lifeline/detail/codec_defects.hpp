@@ -69,6 +69,11 @@ std::string find_empty_class_defect() {
   return is_overwritten ? "zeroed the byte under an empty class in " + describe_type<T>() : "";
 }
 
+template <typename... Parts>
+constexpr bool has_empty_class(TypeList<Parts...> /*parts*/) {
+  return (is_empty_opaque_value<Parts>() || ...);
+}
+
 /// Registers the defects of T itself, and not those of its parts.
 template <typename T>
 void register_value_defects() {
@@ -76,11 +81,10 @@ void register_value_defects() {
   if constexpr (is_large_padded_class<T>) {
     static_cast<void>(&defect_finder_registration<&find_padding_defect<T, false>>);
   } else if constexpr (encoding == Encoding::tuple || encoding == Encoding::aggregate) {
-    constexpr bool has_empty_class = []<typename... Parts>(TypeList<Parts...>) {
-      return (is_empty_opaque_value<Parts>() || ...);
-    }(list_parts<T>());
-    if constexpr (requires { requires has_empty_class && std::is_default_constructible_v<T>; }) {
-      static_cast<void>(&defect_finder_registration<&find_empty_class_defect<T>>);
+    if constexpr (has_empty_class(decltype(list_parts<T>())())) {
+      if constexpr (std::is_default_constructible_v<T>) {
+        static_cast<void>(&defect_finder_registration<&find_empty_class_defect<T>>);
+      }
     }
   }
 }
