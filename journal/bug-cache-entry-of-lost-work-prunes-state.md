@@ -16,6 +16,6 @@ the test uses real processes.
 **Not chosen.** Committing a pruning together with the visit would make each publication wait for the node's other workers,
 against R8.
 
-**Cost.** Every leave and crash empties all caches, and the remembered entries of tables. Each worker then makes a new bag.
+**Cost.** Every leave and crash empties all caches, and the remembered entries of tables.
 
 **Test.** `test_repeated_task_sees_no_earlier_entry_of_its_new_node`

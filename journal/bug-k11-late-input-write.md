@@ -10,6 +10,7 @@
 
 **Not chosen.** A check before each checkpoint would make the network thread wait for a file server.
 
-**Cost.** One `fstat` for each mapped file and publication.
+**Cost.** One `fstat` for each mapped file and publication. While the file's server stalls, and no attributes are cached, the
+workers wait for it, even if all pages are in memory.
 
 **Test.** `test_write_to_the_copy_of_a_node_fails_the_job_before_the_periodic_check`

@@ -78,7 +78,9 @@ std::optional<std::string> find_result_difference(const std::string& expected_do
   for (const json& change : json::diff(expected, actual)) {
     // An appended array element has the path ".../-", so the whole array is reported.
     json::json_pointer path(change.at("path").get<std::string>());
-    bool is_ignored = false;
+    // A search with a target stops at any solution that is good enough.
+    bool is_ignored =
+        path == json::json_pointer("/value") && expected.contains("is_found") && expected.contains("witness");
     for (json::json_pointer ancestor = path; !ancestor.empty(); ancestor.pop_back()) {
       is_ignored |= ignored_fields.contains(ancestor.back());
     }

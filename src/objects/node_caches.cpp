@@ -91,12 +91,14 @@ class ShardedByteStore final : public ByteStore {
 }  // namespace
 
 std::shared_ptr<CacheStore> NodeCaches::open_store(const Name& name, const CacheLayout& layout,
-                                                   std::uint64_t generation) {
+                                                   std::uint64_t generation, std::uint64_t epoch) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(entries_, [&](const auto& entry) {
-    return entry.first != name && entry.second.last_generation + max_unused_generation_count < generation;
+    return entry.first.first < epoch ||
+           (entry.first.second != name &&
+            entry.second.last_generation + max_unused_generation_count < generation);
   });
-  Entry& entry = entries_[name];
+  Entry& entry = entries_[{epoch, name}];
   entry.last_generation = std::max(entry.last_generation, generation);
   if (!entry.store) {
     entry.max_bytes = choose_max_bytes(layout);

@@ -22,9 +22,11 @@ class NodeCaches {
   explicit NodeCaches(MemoryReader read_available_bytes = {})
       : read_available_bytes_(std::move(read_available_bytes)) {}
 
-  /// Creates the store if necessary, and drops those that recent generations have not opened.
+  /// Creates the store if necessary, and drops those that recent generations have not opened. Each `epoch`
+  /// has stores of its own. Those of earlier epochs last while a worker holds them, since its running task
+  /// may rely on them.
   std::shared_ptr<CacheStore> open_store(const Name& name, const CacheLayout& layout,
-                                         std::uint64_t generation);
+                                         std::uint64_t generation, std::uint64_t epoch);
 
  private:
   struct Entry {
@@ -37,7 +39,7 @@ class NodeCaches {
 
   MemoryReader read_available_bytes_;
   std::mutex mutex_;
-  std::map<Name, Entry> entries_;
+  std::map<std::pair<std::uint64_t, Name>, Entry> entries_;  ///< By epoch and name.
 };
 
 }  // namespace lifeline::detail

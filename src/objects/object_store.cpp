@@ -510,7 +510,8 @@ std::optional<std::string> ObjectStore::read_display_value() {
 std::vector<BoundUpdate> ObjectStore::take_bound_updates() {
   std::vector<BoundUpdate> updates;
   for (const ObjectAddress& address : std::exchange(changed_records_, {})) {
-    if (const std::optional<StoredObject> record = find_object({.address = address})) {
+    if (const std::optional<StoredObject> record = find_object({.address = address});
+        record && record->is_watched) {
       updates.push_back({.address = address,
                          .type = resolve_layout_id(record->type),
                          .record = Bytes(record->state),

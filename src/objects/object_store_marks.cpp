@@ -75,6 +75,9 @@ OperationResult ObjectStore::execute_provisional_update(const Operation& operati
     }
     store_mark(address, mark);
     result.status = has_changed ? CallStatus::became_provisional : CallStatus::still_provisional;
+  } else if (previous_mark && opcode == Opcode::combine && is_record_type(operation.type)) {
+    // A worse value can still be the best committed one, so its task must confirm it.
+    result.status = CallStatus::still_provisional;
   }
   return result;
 }

@@ -63,6 +63,12 @@ void WorkerAccess::begin_phase(const Phase& phase) {
   set_up_step_count_ = wait_ns_ = 0;
 }
 
+void WorkerAccess::set_cache_epoch(std::uint64_t cache_epoch) {
+  if (std::exchange(cache_epoch_, cache_epoch) != cache_epoch) {
+    exchange_cache_scope(cache_scope_);
+  }
+}
+
 WorkerAccess::CacheScope WorkerAccess::exchange_cache_scope(CacheScope scope) {
   clear_caches();
   open_caches_.clear();
@@ -197,7 +203,7 @@ const CacheHandle* WorkerAccess::load_cache(ObjectAddress address, const void* t
   }
   auto& [store, handle] = open_caches_[{address, type}];
   if (!store) {
-    store = cache_scope_.caches->open_store({address, type}, layout, cache_scope_.generation);
+    store = cache_scope_.caches->open_store({address, type}, layout, cache_scope_.generation, cache_epoch_);
     handle = {.store = store.get(), .generation = cache_scope_.generation};
   }
   return &handle;

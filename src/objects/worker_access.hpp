@@ -21,6 +21,7 @@ class WorkerAccess : public ObjectAccess {
       : gateway_(std::move(gateway)), cache_scope_{.caches = std::move(caches)} {}
 
   void begin_phase(const Phase& phase) override;
+  void set_cache_epoch(std::uint64_t cache_epoch) override;
   PhaseOutcome run_set_up(const Phase& phase, const std::function<PhaseOutcome()>& set_up) override;
   Bytes take_deferred_updates() override;
   [[nodiscard]] bool may_have_deferred_updates() const override {
@@ -68,6 +69,7 @@ class WorkerAccess : public ObjectAccess {
 
   std::shared_ptr<ObjectGateway> gateway_;
   CacheScope cache_scope_;
+  std::uint64_t cache_epoch_ = 0;
   std::map<NodeCaches::Name, std::pair<std::shared_ptr<CacheStore>, CacheHandle>> open_caches_;
   CallWindow window_;
   SpinWaiter spin_waiter_;

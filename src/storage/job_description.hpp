@@ -36,7 +36,7 @@ struct JobDescription {
   std::uint32_t run_number = 1;
   std::vector<SnapshotName> snapshots;  ///< The job's saved work, latest first (R25).
   std::optional<SolutionRecord> solutions;
-  bool has_version_1_names = false;              ///< As in JobDefinition.
+  bool has_version_1_names = false;              ///< The job began with snapshot format 1.
   std::string directory_fingerprint;             ///< Of the directory for which the job id was assigned.
   std::map<std::string, std::int64_t> settings;  ///< See merge_job_options.
   /// From this run on, each that has chosen its restart point has a marker or says that it has none (R66).

@@ -73,17 +73,9 @@ void Scheduler::reset(std::uint64_t chunk_origin) {
   invalidate_bags();
 }
 
-void Scheduler::begin_execution(const Phase& phase) {
+void Scheduler::begin_phase(const Phase& phase) {
   phase_ = std::make_shared<const Phase>(
       Phase{.index = phase.index, .input = phase.input, .execution_number = phase_->execution_number + 1});
-}
-
-void Scheduler::clear_caches() {
-  begin_execution(*phase_);
-}
-
-void Scheduler::begin_phase(const Phase& phase) {
-  begin_execution(phase);
   has_begun_phase_ = true;
   requests_.get_share_throttle().reset();
 }
@@ -225,8 +217,10 @@ Grant Scheduler::assign_chunk(Time now) {
   const std::uint32_t thread_index = threads_.take_idle_thread();
   permits_.acquire_permit();
   requests_.record_batch_start(thread_index, now);
-  Assignment assignment{
-      .chunk = chunk_pool_.take_chunk(thread_index).bytes, .phase = phase_, .grant_time = now};
+  Assignment assignment{.chunk = chunk_pool_.take_chunk(thread_index).bytes,
+                        .phase = phase_,
+                        .cache_epoch = cache_epoch_,
+                        .grant_time = now};
   requests_.record_bag_size(thread_index, assignment.chunk.size());
   if (count_busy_workers() > started_worker_count_) {
     ++started_worker_count_;

@@ -16,6 +16,7 @@ namespace lifeline::detail {
 struct Assignment {
   SharedBytes chunk;
   std::shared_ptr<const Phase> phase;  ///< Every reset() and begin_phase() makes a new object.
+  std::uint64_t cache_epoch = 0;
   WorkerClock::time_point grant_time;
   bool is_first_task = false;
   bool makes_all_workers_busy = false;
@@ -69,7 +70,7 @@ class Scheduler {
   // Workers describes these.
   void reset(std::uint64_t chunk_origin);
   void begin_phase(const Phase& phase);
-  void clear_caches();
+  void clear_caches() { ++cache_epoch_; }
   void request_publication();
   void request_chunks(std::uint32_t thief_worker_count) { thief_worker_count_ = thief_worker_count; }
   Progress collect_progress();
@@ -130,7 +131,6 @@ class Scheduler {
   void update_demand();
   void update_backlog();
   void make_idle(std::uint32_t thread_index);
-  void begin_execution(const Phase& phase);
   void invalidate_bags();
   void clear_publication_request(std::uint32_t thread_index);
 
@@ -141,6 +141,7 @@ class Scheduler {
   RunPermits permits_;
   std::vector<ThreadRecord> thread_records_;
   std::shared_ptr<const Phase> phase_ = std::make_shared<const Phase>();
+  std::uint64_t cache_epoch_ = 0;
   bool has_begun_phase_ = false;  ///< Since reset().
   Duration task_duration_{};      ///< The mean in the latest publication that had tasks.
   std::uint32_t thief_worker_count_ = 0;

@@ -138,6 +138,9 @@ void Worker::run_assignment(const Assignment& assignment) {
     phase_ = assignment.phase;
     pacing_.begin_phase(time_);
   }
+  if (service_) {
+    service_->set_cache_epoch(assignment.cache_epoch);
+  }
   is_isolated_ = false;
   bag_->load_chunk(assignment.chunk.get_view());
   statistics_.publishing_worker_ns += count_nanoseconds(advance_time());

@@ -30,6 +30,24 @@ def test_fenced_node_sees_no_entry_of_its_abandoned_task(cluster):
     assert (cluster.directory / "inserted").exists()
 
 
+@pytest.mark.xfail(reason="a rolled-back task keeps its worker until it returns", strict=True)
+def test_only_worker_of_a_rejoined_node_runs_tasks_beside_its_abandoned_one(cluster):
+    cluster.program = PROGRAM
+    arguments = ["--control", cluster.directory, "--lease-ms", 1000]
+    working_node = cluster.start_node(*arguments, worker_count=1)
+    other_nodes = cluster.start_nodes(2, *arguments, worker_count=0)
+    cluster.wait_for_stable_members([working_node, *other_nodes])
+    wait_until((cluster.directory / "first").exists, "the first execution of the root")
+    cluster.signal_nodes([working_node], signal.SIGSTOP)
+    cluster.wait_for_members(other_nodes)
+    cluster.signal_nodes([working_node], signal.SIGCONT)
+    cluster.wait_for_members(cluster.nodes)
+    try:
+        wait_until((cluster.directory / "repeated").exists, "the repetition of the root", 2)
+    finally:
+        cluster.kill_processes()
+
+
 @pytest.mark.sanitizer
 def test_count_is_exact_through_a_crash_and_a_leave(cluster):
     cluster.program = PROGRAM

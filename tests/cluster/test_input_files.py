@@ -152,6 +152,23 @@ def test_write_through_a_mapping_fails_the_job(cluster, table, directory):
     cluster.kill_processes()
 
 
+@pytest.mark.xfail(reason="only the reporting node hashes a file in memory at the end", strict=False)
+def test_late_write_through_a_mapping_of_the_copy_of_a_node_fails_the_job(cluster, table):
+    arguments = ["--task-count", 10]
+    founder = cluster.start_node("--table", table, *arguments, worker_count=0)
+    cluster.wait_for_stable_members([founder, *cluster.start_nodes(2, worker_count=0)])
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        os.ftruncate(file.fileno(), 8 * ENTRY_COUNT)
+        with mmap.mmap(file.fileno(), 0) as contents:
+            contents[:] = table.read_bytes()
+            cluster.signal_nodes(cluster.nodes, signal.SIGSTOP)
+            cluster.start_node("--table", file.name, *arguments, worker_count=1).wait_for_event("listening")
+            contents[:] = bytes(8 * ENTRY_COUNT)
+            cluster.signal_nodes(cluster.nodes, signal.SIGCONT)
+            document = cluster.wait_for_result()
+    assert document["state"] == "failed"
+
+
 def test_unusable_files_are_input_errors(cluster, table):
     os.mkfifo(cluster.directory / "pipe")
     table.write_bytes(b"123456789")

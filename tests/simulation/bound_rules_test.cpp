@@ -101,6 +101,14 @@ TEST_P(BoundRules, R27OthersPruneByAValueOnlyOnceItsProposerCommits) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(BoundRules, R27CommittedUpdateBehindAProvisionalValueBecomesTheBound) {
+  block_checkpoints(1s);
+  proposer->get_objects().visit_solution(exact, best_value);
+  wait_until([&] { return get_observed_record(exact) == best_value; }, 20ms);
+  const Future<void> update = exact.bound.update_async(get_coordinator().get_objects(), best_value - 4);
+  wait_until([&] { return get_observed_bound(exact) == best_value - 4; }, 500ms);
+}
+
 TEST_P(BoundRules, R27ProposalIsConfirmedWithoutAPeriodicCheckpoint) {
   for (std::int64_t value = best_value; value < best_value + 20; value += 4) {
     proposer->get_objects().visit_solution(exact, value);
@@ -120,6 +128,7 @@ TEST_P(BoundRules, R28BoundOfARolledBackTaskIsDiscarded) {
   observer = &get_cluster().start_process();
   wait_until([&] { return observer->get_workers().get_load().busy_worker_count > 0; });
   get_cluster().run_for(100ms);
+  EXPECT_LT(get_observed_record(tolerant), best_value - 1);
   EXPECT_TRUE(observer->get_objects().visit_solution(tolerant, best_value));
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }

@@ -27,9 +27,6 @@ ObjectAddress make_address(BytesView name, std::uint64_t seed = 0);
 /// Like make_address(), and remembers `name` for error messages.
 ObjectAddress make_named_address(BytesView name);
 
-/// Whether the job began with format version 1, whose names of objects and entries its snapshots still have.
-bool has_version_1_names();
-
 struct ObjectKey {
   ObjectAddress address;
   std::uint64_t group = 0;  ///< The `id_high` of the table to which the object belongs; otherwise 0.
@@ -71,7 +68,7 @@ enum class Opcode : std::uint32_t {
   update_min = 36,
   update_max = 37,
   encode_key = 38,             ///< Returns the encoding that all values equal to the state share.
-  get_provisional_bound = 39,  ///< Returns the nearest value that is worse than that of a record.
+  get_provisional_bound = 39,  ///< Like get_bound. A type has it if its proposals are provisional.
   first_user_opcode = 256,
 };
 

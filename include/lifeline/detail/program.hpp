@@ -58,6 +58,9 @@ class WorkerService {
   /// back. Must discard the deferred updates that have not been taken.
   virtual void begin_phase(const Phase& phase) = 0;
 
+  /// Called before each chunk. Its tasks share cache entries only with tasks of the same `cache_epoch`.
+  virtual void set_cache_epoch(std::uint64_t /*cache_epoch*/) {}
+
   /// Calls `set_up`, which is the set-up code of `phase`.
   virtual PhaseOutcome run_set_up(const Phase& /*phase*/, const std::function<PhaseOutcome()>& set_up) {
     return set_up();

@@ -5,6 +5,7 @@
 // of it.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -226,7 +227,9 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     const bool may_report = [&]<typename... Search>(std::variant<Search...>*) {
       return (SearchPhases<Search>::finishes_with_report(phase) || ...);
     }(static_cast<Searches*>(nullptr));
-    if (!may_report && result.size() < min_large_result_size) {
+    // Acquire: pairs with the store in get_searches(), which then neither runs nor waits for `make_search`.
+    if (has_searches_.load(std::memory_order_acquire) && !may_report &&
+        result.size() < min_large_result_size) {
       return Program::start_finishing_phase(phase, result);
     }
     return start_finishing_parts(phase, {result});
@@ -322,6 +325,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
         hash_derived_data(hasher, *searches_);
       }
       search_fingerprint_ = hasher.finish_hash();
+      has_searches_.store(true, std::memory_order_release);
     }
     return *searches_;
   }
@@ -359,6 +363,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   mutable std::mutex search_mutex_;
   mutable std::optional<Problem> problem_;  ///< The search may point into it.
   mutable std::optional<Searches> searches_;
+  mutable std::atomic<bool> has_searches_ = false;
   mutable std::uint64_t search_fingerprint_ = 0;
   mutable std::mutex round_mutex_;
   mutable SharedBytes round_input_;

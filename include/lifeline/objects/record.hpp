@@ -159,8 +159,8 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
     }
   }
 
-  /// Returns the best value that this node knows, or `worst_value`. It may lag behind the record. While the
-  /// task of another worker that found the value has not committed, returns the next worse value.
+  /// Returns the best value that this node knows, or `worst_value`. It may lag behind the record. The value
+  /// of another worker counts once its task has committed.
   [[nodiscard]] Value get_cached_bound(detail::TaskCaller caller) const {
     return watch_bound(caller).get_value();
   }
@@ -175,7 +175,7 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
     return CachedBound<Value>(*static_cast<const detail::BoundCell*>(cell));
   }
 
-  /// Returns a local copy that is at least as good as every bound that this node has returned in this round.
+  /// Returns a local copy that is at least as good as every bound that this task has got.
   [[nodiscard]] State get_cached_record(detail::TaskCaller caller) const {
     static_cast<void>(watch_bound(caller));
     return detail::decode<State>(caller.access->get_cached_record(this->get_address()));
@@ -195,12 +195,8 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
     [[nodiscard]] Value apply(const State& state) const { return state.value.value_or(get_worst_value()); }
   };
 
-  struct GetProvisionalBound {
+  struct GetProvisionalBound : GetBound {
     static constexpr detail::Opcode opcode = detail::Opcode::get_provisional_bound;
-    [[nodiscard]] Value apply(const State& state) const {
-      const Value value = GetBound().apply(state);
-      return detail::get_adjacent_value(value, !IsMaximum).value_or(value);
-    }
   };
 
   static void require_record_operations() {

@@ -26,6 +26,34 @@ struct Traversal {
   }
 };
 
+struct ThreadRecordingProblem {
+  struct Search : Traversal<false> {
+    static void execute(const Task& /*path*/, Context<Search>& /*context*/) {}
+    static std::optional<int> set_up_next_round(int /*round*/, const Result& /*result*/,
+                                                SetupContext& /*context*/) {
+      return std::nullopt;
+    }
+    using Round = int;
+  };
+
+  static inline std::atomic<std::thread::id> constructing_thread;
+
+  static Search make_search() {
+    constructing_thread = std::this_thread::get_id();
+    return {};
+  }
+};
+
+TEST(Program, NetworkThreadDoesNotConstructTheSearchAtTheEndOfARound) {
+  const PendingValue<PhaseOutcome> poll_outcome =
+      load_program(ThreadRecordingProblem())->start_finishing_phase({}, {});
+  while (!poll_outcome()) {
+    std::this_thread::yield();
+  }
+  EXPECT_NE(ThreadRecordingProblem::constructing_thread, std::thread::id());
+  EXPECT_NE(ThreadRecordingProblem::constructing_thread, std::this_thread::get_id());
+}
+
 TEST(Program, RunsChildrenInTheDeclaredOrder) {
   EXPECT_EQ(run_sequential(*load_program(Traversal<false>())).result_json,
             R"({"order":"r r1 r11 r10 r0 r01 r00 "})");

@@ -16,6 +16,13 @@ TEST(ResultComparisonTest, AcceptsRoundingAndOtherWitnesses) {
   EXPECT_EQ(compare_results(R"([{"witness":[1,2]}])", R"([{"witness":[3,4,5]}])"), "equal");
 }
 
+TEST(ResultComparisonTest, AcceptsAnyValueThatReachesATarget) {
+  const std::string expected = R"({"is_found":true,"value":112,"witness":[1]})";
+  EXPECT_EQ(compare_results(expected, R"({"is_found":true,"value":111,"witness":[2]})"), "equal");
+  EXPECT_NE(compare_results(expected, R"({"is_found":false,"value":null,"witness":null})"), "equal");
+  EXPECT_NE(compare_results(R"({"value":112,"witness":[1]})", R"({"value":111,"witness":[1]})"), "equal");
+}
+
 TEST(ResultComparisonTest, NamesTheFirstDifference) {
   EXPECT_EQ(compare_results("1", "2"), "result is 2, but the sequential search gives 1");
   EXPECT_EQ(compare_results(R"({"a":[1]})", R"({"a":[1,2]})"),

@@ -29,6 +29,25 @@ std::size_t restore_capture(StateCapture& capture, Target& target) {
   return max_piece_size;
 }
 
+/// A backup never takes its updates, and may become the primary.
+TEST(ObjectStore, AnnouncesNoRecreatedRecordThatNobodyWatches) {
+  using State = MinimumRecord<std::int64_t>;
+  ObjectStore store;
+  const auto execute = [&store](Opcode opcode, BytesView argument) {
+    Operation operation = make_test_operation(0, opcode, argument);
+    operation.type = get_type_id<State>();
+    ASSERT_EQ(store.execute_operation(operation).status, CallStatus::ok);
+  };
+  execute(Opcode::watch, encode(State{}));
+  execute(Opcode::write, encode(State{5}));
+  execute(Opcode::destroy, {});
+  execute(Opcode::create, encode(State{}));
+  EXPECT_TRUE(store.take_bound_updates().empty());
+  execute(Opcode::watch, encode(State{}));
+  execute(Opcode::write, encode(State{4}));
+  EXPECT_EQ(store.take_bound_updates().size(), 1);
+}
+
 TEST(ObjectStore, MatchesAMapAndCapturesAreUnaffectedByLaterChanges) {
   constexpr std::uint64_t key_count = 20'000;
   using Model = std::map<std::uint64_t, Bytes>;

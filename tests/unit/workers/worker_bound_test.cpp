@@ -1,6 +1,7 @@
-// The cached bound and record of a worker whose proposals reach nobody.
+// What a worker's bounds and caches hold after a rollback.
 #include <gmock/gmock.h>
 
+#include "lifeline/cache.hpp"
 #include "lifeline/global_ref.hpp"
 #include "objects/worker_access.hpp"
 
@@ -38,6 +39,25 @@ TEST_F(WorkerBoundTest, ProposalEndsATaskWhoseBoundCannotImprove) {
   gateway->begin_generation(0);
   EXPECT_THAT([&] { record.propose(context, 4, 7); },
               testing::ThrowsMessage<std::exception>(testing::HasSubstr("cancelled")));
+}
+
+TEST_F(WorkerBoundTest, RunningTaskKeepsItsCacheWhileLaterChunksGetAnEmptyOne) {
+  const Cache<int, int> cache("cache");
+  const auto caches = std::make_shared<NodeCaches>();
+  WorkerAccess earlier_access(gateway, caches);
+  WorkerAccess later_access(gateway, caches);
+  BagContext<Search> earlier({.signal = &signal}, result, round, &earlier_access);
+  BagContext<Search> later({.signal = &signal}, result, round, &later_access);
+  earlier_access.begin_phase({.execution_number = 1});
+  later_access.begin_phase({.execution_number = 1});
+  cache.insert(earlier, 1, 10);
+  EXPECT_EQ(cache.find(later, 1), 10);
+  later_access.set_cache_epoch(1);
+  EXPECT_EQ(cache.find(later, 1), std::nullopt);
+  cache.insert(later, 1, 20);
+  cache.insert(earlier, 1, 30);
+  EXPECT_EQ(cache.find(earlier, 1), 30);
+  EXPECT_EQ(cache.find(later, 1), 20);
 }
 
 }  // namespace
