@@ -23,13 +23,13 @@ class SpeculationRules : public Scenario {
     get_settings().workload.uses_objects = true;
     start_run(6);
     victim = get_non_voters().back();
-    const auto first_endpoint = static_cast<EndpointIndex>(get_cluster().get_processes().size());
+    thief = &get_cluster().start_process();
+    second_thief = &get_cluster().start_process();
+    const EndpointIndex first_endpoint = thief->get_endpoint();
     get_cluster().get_network().add_interceptor([this, first_endpoint](Packet& packet) {
       packet.is_dropped |= drops_requests && packet.source >= first_endpoint &&
                            packet.get_type() == MessageType::steal_request;
     });
-    thief = &get_cluster().start_process();
-    second_thief = &get_cluster().start_process();
     get_cluster().run_for(200ms);
     ASSERT_FALSE(is_busy(*thief));
   }
@@ -182,7 +182,10 @@ TEST_P(SpeculationRules, R40NodesThatWaitForALateCommitPassOnNothing) {
   request_work(*second_thief, *thief);
   EXPECT_FALSE(is_busy(*second_thief));
   get_cluster().run_for(600ms);
-  request_work(*second_thief, *victim);
+  // At any one time the victim may have no task to spare, and must then steal before it can send any.
+  for (int request_count = 0; request_count < 40 && !is_busy(*second_thief); ++request_count) {
+    request_work(*second_thief, *victim);
+  }
   EXPECT_TRUE(is_busy(*second_thief));
   expect_exact_end();
 }
