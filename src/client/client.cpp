@@ -45,8 +45,8 @@ detail::JobLocation make_location(const ClientOptions& options) {
 /// Asks the job for its key version, once, on a connection of its own.
 class JobKeyVersion final : public detail::KeyVersionSource {
  public:
-  JobKeyVersion(detail::JobLocation location, detail::Duration timeout)
-      : location_(std::move(location)), timeout_(timeout) {
+  JobKeyVersion(std::function<detail::JobLocation()> get_location, detail::Duration timeout)
+      : get_location_(std::move(get_location)), timeout_(timeout) {
     detail::add_key_version_source(*this);
   }
   ~JobKeyVersion() override { detail::remove_key_version_source(*this); }
@@ -78,7 +78,7 @@ class JobKeyVersion final : public detail::KeyVersionSource {
     const std::scoped_lock lock(mutex_);
     if (!version_) {
       try {
-        const auto run = detail::JobClient(location_).fetch_description(timeout_);
+        const auto run = detail::JobClient(get_location_()).fetch_description(timeout_);
         version_ = run ? std::optional(run->settings.key_version) : std::nullopt;
       } catch (const std::runtime_error& error) {
         detail::throw_object_error(detail::CallStatus::unreachable, error.what());
@@ -90,7 +90,7 @@ class JobKeyVersion final : public detail::KeyVersionSource {
     return *version_;
   }
 
-  detail::JobLocation location_;
+  std::function<detail::JobLocation()> get_location_;
   detail::Duration timeout_;
   std::mutex mutex_;
   std::optional<detail::KeyVersion> version_;
@@ -103,9 +103,8 @@ class JobKeyVersion final : public detail::KeyVersionSource {
 class Client::Executor final : public detail::CallExecutor {
  public:
   explicit Executor(const ClientOptions& options)
-      : key_version_(make_location(options), options.timeout),
-        connection_(make_location(options), std::min<std::chrono::milliseconds>(options.timeout, max_timeout),
-                    options.is_monitor),
+      : connection_(make_location(options), get_timeout(options), options.is_monitor),
+        key_version_([this] { return get_location(); }, get_timeout(options)),
         thread_([this](const std::stop_token& stop_token) { run_in_background(stop_token); }) {}
 
   void start_call(const detail::CallPointer& call, bool /*is_set_up*/) override {
@@ -128,6 +127,15 @@ class Client::Executor final : public detail::CallExecutor {
   }
 
  private:
+  static detail::Duration get_timeout(const ClientOptions& options) {
+    return std::min<std::chrono::milliseconds>(options.timeout, max_timeout);
+  }
+
+  detail::JobLocation get_location() {
+    const std::scoped_lock lock(mutex_);
+    return connection_.get_current_location();
+  }
+
   void run_until_done(const detail::Call& call) {
     spin_waiter_.spin_until([&] {
       run_handlers(false);
@@ -159,9 +167,9 @@ class Client::Executor final : public detail::CallExecutor {
     }
   }
 
-  JobKeyVersion key_version_;
   std::mutex mutex_;
   detail::ObjectConnection connection_;
+  JobKeyVersion key_version_;  ///< Its functions may lock `mutex_`.
   detail::CallWindow window_;
   detail::SpinWaiter spin_waiter_;
   std::jthread thread_;

@@ -37,6 +37,15 @@ void ObjectConnection::connect_to_job(const std::string& token, JobId job_id) {
                                    const std::string& cause) { on_failure(address, cause); }});
 }
 
+JobLocation ObjectConnection::get_current_location() const {
+  JobLocation location = location_;
+  if (!location.seeds.empty() && session_.has_reached_job()) {
+    location.seeds.assign(session_.get_contacts().begin(), session_.get_contacts().end());
+    location.fingerprints.job_id = transport_->get_job_id();
+  }
+  return location;
+}
+
 void ObjectConnection::on_message(const Address& source, BytesView message) {
   transport_->adopt_job_id(source);
   session_.on_message(source, message);

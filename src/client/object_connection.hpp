@@ -23,6 +23,9 @@ class ObjectConnection final : private Environment {
 
   void fail_calls(std::string_view cause) { session_.fail_calls(CallStatus::unreachable, cause); }
 
+  /// Returns where the job is now: with its id, and with the latest contacts in place of any seeds.
+  [[nodiscard]] JobLocation get_current_location() const;
+
   /// Another thread may post to it.
   asio::io_context& get_io_context() { return io_context_; }
 

@@ -15,6 +15,7 @@ class ClientSession final : private RequestSender {
   ClientSession(Environment& environment, bool is_monitor);
 
   void add_contacts(const std::vector<Address>& addresses);
+  [[nodiscard]] const std::deque<Address>& get_contacts() const { return contacts_; }
   void submit_call(CallPointer call);
   void on_message(const Address& source, BytesView message);
 

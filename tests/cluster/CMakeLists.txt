@@ -21,6 +21,7 @@ lifeline_add_program(object-host NO_INSTALL SOURCES object_host.cpp DEPENDS life
 lifeline_add_program(object-load NO_INSTALL SOURCES object_load.cpp
                      DEPENDS lifeline::lifeline lifeline_simulation CLI11::CLI11)
 lifeline_add_program(exit-client NO_INSTALL SOURCES exit_client.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(seed-client NO_INSTALL SOURCES seed_client.cpp DEPENDS lifeline::lifeline)
 add_library(failing-close MODULE failing_close.cpp)
 set_target_properties(failing-close PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_library(documented_fragments OBJECT documented_fragments.cpp)

@@ -51,6 +51,16 @@ def test_client_with_the_greatest_timeout_works_in_a_static_destructor(job):
     assert client.read_stdout() == "0 0\n1 0\n"
 
 
+def test_client_learns_the_key_version_after_its_seed_has_left(job):
+    (seed,) = job.cluster.nodes
+    command = [BIN_DIRECTORY / "seed-client", seed.get_address(), job.cluster.job_directory / "token"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as client:
+        assert client.stdout.readline() == "0\n"
+        job.start_nodes(2)
+        job.cluster.remove_nodes([seed])
+        assert client.communicate(timeout=DEFAULT_TIMEOUT_S)[0] == "1\n"
+
+
 def test_report_fails_if_its_file_cannot_be_closed(cluster):
     cluster.start_node("--tree", "T1").assert_exit_code(0)
     cluster.command_prefix = ["env", f"LD_PRELOAD={BIN_DIRECTORY / 'libfailing-close.so'}"]
