@@ -111,3 +111,11 @@ def test_node_with_a_deep_in_place_stack_leaves_within_its_notice(cluster):
         cluster.signal_nodes([leaver], signal.SIGTERM)
         assert_promise(leaver.wait_for_exit() == 0, leaver.read_stderr())
         nodes.append(cluster.start_node(*arguments, worker_count=1))
+
+
+@mark_known_issue("a keyed state makes all of its children without a publication", True)
+def test_children_of_a_wide_keyed_state_commit_before_the_last_is_made(cluster):
+    select_typed_search(cluster, "wide_root")
+    cluster.start_node("--keys" if HAS_TRIGGER else "--default-problem").wait_for_event("first_task")
+    has_progress = poll_condition(lambda: (cluster.get_status() or {}).get("task_count", 0) > 100, 5)
+    assert_promise(has_progress, "no child has committed after 5 s")

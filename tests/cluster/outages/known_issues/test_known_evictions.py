@@ -108,3 +108,16 @@ def test_stalling_coordinator_evicts_within_two_leases(cluster, search):
         for node in victim, coordinator:
             cluster.kill_nodes([node])
             nodes[nodes.index(node)] = cluster.start_node()
+
+
+@mark_known_issue("only a signal excuses the exception of a leaving node", False)
+def test_exception_of_a_leaving_straggler_does_not_fail_the_job(cluster):
+    select_typed_search(cluster, "throwing_leaves")
+    nodes = cluster.start_busy_nodes(4, worker_count=4)
+    cluster.wait_for_stable_members(nodes)
+    if HAS_TRIGGER:
+        with throttle_process(nodes[-1]):
+            poll_condition(lambda: nodes[-1].read_events("slow"), 20)
+    else:
+        nodes[-1].send_signal(signal.SIGTERM)
+    assert_promise(not poll_condition(cluster.has_ended, 5), "the job has failed")

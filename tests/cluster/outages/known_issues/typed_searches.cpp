@@ -226,6 +226,54 @@ struct DeepChain {
   }
 };
 
+/// A root with 600,000 children, each of which takes 1 ms to make.
+struct WideRoot {
+  struct State {
+    Integer index = 0;
+    Integer child_count = 0;
+  };
+  using Result = Integer;
+
+  bool has_keys = false;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add_flag("--keys", "Each state has a key", has_keys);
+  }
+
+  [[nodiscard]] auto make_search() const { return lifeline::Enumeration(*this); }
+  [[nodiscard]] static State make_root() { return {}; }
+  [[nodiscard]] std::optional<Integer> get_key(const State& state) const {
+    return has_keys ? std::optional(state.index) : std::nullopt;
+  }
+  static bool make_next_child(State& parent, State& child) {
+    std::this_thread::sleep_for(1ms);
+    child = {.index = ++parent.child_count};
+    return parent.index == 0 && parent.child_count <= 600'000;
+  }
+  static void visit(const State& /*state*/, Result& result) { ++result; }
+};
+
+/// A tree that outlasts any test. Its leaves take over 0.1 s, and throw once their node is leaving.
+struct ThrowingLeaves {
+  using Task = Integer;  ///< The height of the subtree.
+  using Result = Integer;
+
+  [[nodiscard]] static Task make_root() { return 20; }
+
+  static void execute(Task task, lifeline::Context<ThrowingLeaves>& context) {
+    if (task > 0) {
+      context.spawn(task - 1);
+      return context.spawn(task - 1);
+    }
+    for (int step = 0; step < 1000; ++step) {
+      if (context.is_leaving()) {
+        throw std::runtime_error("the node is leaving");
+      }
+      std::this_thread::sleep_for(100us);
+    }
+  }
+};
+
 template <typename Problem>
 int run_search(int argc, char** argv) {
   return lifeline::run_main<Problem>(argc, argv);
@@ -235,9 +283,10 @@ int run_search(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   const std::map<std::string, int (*)(int, char**)> searches{
-      {"slow_combine", run_search<SlowCombine>}, {"private_weight", run_search<PrivateWeightProblem>},
-      {"range_count", run_search<RangeCount>},   {"keyed_chain", run_search<KeyedChain>},
-      {"deep_chain", run_search<DeepChain>},
+      {"slow_combine", run_search<SlowCombine>},       {"private_weight", run_search<PrivateWeightProblem>},
+      {"range_count", run_search<RangeCount>},         {"keyed_chain", run_search<KeyedChain>},
+      {"deep_chain", run_search<DeepChain>},           {"wide_root", run_search<WideRoot>},
+      {"throwing_leaves", run_search<ThrowingLeaves>},
   };
   const char* const name = std::getenv("SEARCH_NAME");
   return searches.at(name != nullptr ? name : "")(argc, argv);
