@@ -177,13 +177,14 @@ TEST_P(SpeculationRules, R11ProposalOfADroppedCheckpointCommitsWithTheNext) {
 TEST_P(SpeculationRules, R40NodesThatWaitForALateCommitPassOnNothing) {
   block_commits();
   request_work(*thief, *victim);
+  ASSERT_TRUE(is_busy(*thief));
   get_cluster().run_for(get_settings().job.get_retry_interval() + 10ms);
   request_work(*second_thief, *victim);
   request_work(*second_thief, *thief);
   EXPECT_FALSE(is_busy(*second_thief));
   get_cluster().run_for(600ms);
   // At any one time the victim may have no task to spare, and must then steal before it can send any.
-  for (int request_count = 0; request_count < 40 && !is_busy(*second_thief); ++request_count) {
+  for (int request_count = 0; request_count < 3 && !is_busy(*second_thief); ++request_count) {
     request_work(*second_thief, *victim);
   }
   EXPECT_TRUE(is_busy(*second_thief));
