@@ -15,6 +15,14 @@
 #include "os/kernel_file.hpp"
 #include "os/system.hpp"
 
+// AddressSanitizer defines these. Unless it knows the stack, an exception leaves that stack's frames
+// poisoned. NOLINTBEGIN(*-reserved-identifier, cert-dcl37-c, cert-dcl51-cpp, readability-identifier-naming)
+extern "C" [[gnu::weak]] void __sanitizer_start_switch_fiber(void** fake_stack, const void* bottom,
+                                                             std::size_t size);
+extern "C" [[gnu::weak]] void __sanitizer_finish_switch_fiber(void* fake_stack, const void** previous_bottom,
+                                                              std::size_t* previous_size);
+// NOLINTEND(*-reserved-identifier, cert-dcl37-c, cert-dcl51-cpp, readability-identifier-naming)
+
 namespace lifeline::detail {
 namespace {
 
@@ -55,6 +63,27 @@ std::size_t count_thread_local_bytes() {
   return byte_count;
 }
 
+struct StackRange {
+  const void* bottom = nullptr;
+  std::size_t size = 0;
+};
+
+/// `fake_stack` is null if the current stack is not used again.
+void begin_stack_switch(void** fake_stack, StackRange next_stack) {
+  if (&__sanitizer_start_switch_fiber != nullptr) {
+    __sanitizer_start_switch_fiber(fake_stack, next_stack.bottom, next_stack.size);
+  }
+}
+
+/// Returns the previous stack.
+StackRange finish_stack_switch(void* fake_stack) {
+  StackRange previous_stack;
+  if (&__sanitizer_finish_switch_fiber != nullptr) {
+    __sanitizer_finish_switch_fiber(fake_stack, &previous_stack.bottom, &previous_stack.size);
+  }
+  return previous_stack;
+}
+
 }  // namespace
 
 void set_default_stack_size(std::size_t extra_size) {
@@ -93,8 +122,16 @@ void call_on_new_stack(const std::function<void()>& function) {
   ::getcontext(&callee);
   callee.uc_stack = {.ss_sp = stack, .ss_flags = 0, .ss_size = size};
   callee.uc_link = &caller;
-  ::makecontext(&callee, +[] { (*called_function)(); }, 0);
+  const auto run_function = +[] {
+    const StackRange caller_stack = finish_stack_switch(nullptr);
+    (*called_function)();
+    begin_stack_switch(nullptr, caller_stack);
+  };
+  ::makecontext(&callee, run_function, 0);
+  void* fake_stack = nullptr;
+  begin_stack_switch(&fake_stack, {.bottom = stack, .size = size});
   ::swapcontext(&caller, &callee);
+  finish_stack_switch(fake_stack);
   called_function = nullptr;
   ::munmap(stack, size);
 }
