@@ -20,6 +20,7 @@
 #include <new>
 
 #include "os/crash_handler.hpp"
+#include "wire/thread_reserve.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name): the names
 // are those of the C library.
@@ -145,7 +146,13 @@ extern "C" {
                                         ? &__pthread_create_2_1
                                         : find_library_function<decltype(pthread_create)>("pthread_create");
   auto* const start = new (std::nothrow) ThreadStart{function, argument, get_thread_role().origin};
-  const int error = start == nullptr ? EAGAIN : create_thread(thread, attributes, run_thread, start);
+  if (start == nullptr) {
+    return EAGAIN;
+  }
+  int error = create_thread(thread, attributes, run_thread, start);
+  while (error == EAGAIN && wait_for_reserved_slot()) {
+    error = create_thread(thread, attributes, run_thread, start);
+  }
   if (error != 0) {
     delete start;
   }

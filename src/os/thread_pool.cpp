@@ -14,6 +14,7 @@
 
 #include "os/signals.hpp"
 #include "os/system.hpp"
+#include "wire/thread_reserve.hpp"
 #include "wire/user_code.hpp"
 
 namespace lifeline::detail {
@@ -45,12 +46,19 @@ class ThreadPool final : public Executor {
     if (thread_count_ == max_thread_count_) {
       return;
     }
-    try {
+    const auto start_thread = [this] {
       std::thread([this] {
         mark_runtime_thread();
         context_.run();
       }).detach();
       ++thread_count_;
+    };
+    if (thread_count_ >= spare_thread_count) {
+      start_optional_thread(start_thread);
+      return;
+    }
+    try {
+      start_thread();
     } catch (const std::system_error&) {
       if (thread_count_ == 0) {
         throw;  // With at least one thread, the jobs only take longer.

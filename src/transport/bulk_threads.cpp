@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <asio/post.hpp>
 
+#include "wire/thread_reserve.hpp"
 #include "wire/user_code.hpp"
 
 namespace lifeline::detail {
@@ -29,14 +30,13 @@ BulkThreads::BulkThreads(const TransportOptions& options, const TransportCounter
       takes_single_stream_(options.posts_single_stream) {}
 
 BulkThreads::Pool::Pool(std::size_t thread_count) {
-  try {
-    while (threads.size() < thread_count) {
-      threads.emplace_back([this] {
-        mark_runtime_thread();
-        io_context.run();
-      });
-    }
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): see `threads`.
+  const auto start_thread = [this] {
+    threads.emplace_back([this] {
+      mark_runtime_thread();
+      io_context.run();
+    });
+  };
+  while (threads.size() < thread_count && start_optional_thread(start_thread)) {
   }
 }
 

@@ -9,6 +9,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "wire/thread_reserve.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -113,12 +115,7 @@ bool WorkerThreads::start_spare_thread(const SpareSlot& slot) {
   if (resident_bytes > max_resident_bytes_) {
     return false;
   }
-  try {
-    start_thread(slot.thread_index);
-    return true;
-  } catch (const std::exception&) {  // The process has reached its limit of threads or memory.
-    return false;
-  }
+  return start_optional_thread([&] { start_thread(slot.thread_index); });
 }
 
 void WorkerThreads::release_ended_threads() {

@@ -70,7 +70,7 @@ class SearchBag final : public WorkerBag {
   }
 
   [[nodiscard]] bool is_empty() const override { return bag_.size() == 0; }
-  [[nodiscard]] std::uint64_t estimate_encoded_size() const override { return bag_.size() * entry_size_; }
+  [[nodiscard]] std::uint64_t estimate_encoded_size() const override { return estimate_size(bag_.size()); }
 
   void split_shares(std::uint32_t share_count, std::vector<EncodedBag>& output) override {
     const std::size_t old_count = output.size();
@@ -205,7 +205,18 @@ class SearchBag final : public WorkerBag {
   }
 
   void record_entry_size(const Bag& bag, std::size_t encoded_size) {
-    entry_size_ = std::max<std::size_t>(1, encoded_size / std::max<std::size_t>(1, bag.size()));
+    entry_size_ =
+        static_cast<double>(encoded_size) / static_cast<double>(std::max<std::size_t>(1, bag.size()));
+  }
+
+  static std::size_t clamp_to_size(double value) { return static_cast<std::size_t>(std::min(value, 0x1p62)); }
+
+  [[nodiscard]] std::size_t estimate_size(std::size_t entry_count) const {
+    return clamp_to_size(static_cast<double>(entry_count) * entry_size_);
+  }
+
+  [[nodiscard]] std::size_t estimate_entry_count(std::size_t size) const {
+    return clamp_to_size(static_cast<double>(size) / entry_size_);
   }
 
   EncodedBag encode_bag(const Bag& bag) {
@@ -216,7 +227,7 @@ class SearchBag final : public WorkerBag {
 
   [[nodiscard]] EncodedBag encode_chunk(const Bag& bag) const {
     EncodedBag encoded;
-    encoded.bytes.reserve((bag.size() * entry_size_) + 16);
+    encoded.bytes.reserve(estimate_size(std::min(bag.size(), 2 * get_chunk_entry_count())) + 16);
     Encoder(encoded.bytes).write(std::tuple<ChunkKind, const Bag&>(ChunkKind::bag, bag));
     if constexpr (has_priority) {
       encoded.priority =
@@ -253,19 +264,25 @@ class SearchBag final : public WorkerBag {
   }
 
   [[nodiscard]] std::size_t get_chunk_entry_count() const {
-    return std::max(std::clamp<std::size_t>(max_shared_chunk_size / entry_size_, 1, 4),
-                    target_chunk_size / entry_size_);
+    return std::max(std::clamp<std::size_t>(estimate_entry_count(max_shared_chunk_size), 1, 4),
+                    estimate_entry_count(target_chunk_size));
   }
 
   void spill_bag(Bag& bag, std::vector<EncodedBag>& output) {
     // The children of a task may be far larger than the entries that were encoded last.
     if constexpr (requires { bag.sample_entry_size(); }) {
-      entry_size_ = bag.size() > 1 ? bag.sample_entry_size() : entry_size_;
+      entry_size_ = bag.size() > 1 ? static_cast<double>(bag.sample_entry_size()) : entry_size_;
+    } else if (HasBag<Search> && bag.size() > 2 * get_chunk_entry_count()) {
+      // A few bytes may stand for any number of entries, as those of a range do.
+      encode_bag(bag);
     }
-    const std::size_t entry_count = get_chunk_entry_count();
+    cut_bag(bag, get_chunk_entry_count(), output);
+  }
+
+  void cut_bag(Bag& bag, std::size_t entry_count, std::vector<EncodedBag>& output) {
     while (bag.size() > 2 * entry_count) {
       if constexpr (can_split_top) {
-        if (bag.size() * entry_size_ >= min_parallel_bag_size) {
+        if (estimate_size(bag.size()) >= min_parallel_bag_size) {
           spill_in_parallel(bag, entry_count, output);
         } else {
           keep_top(bag, entry_count, 1, output);
@@ -277,7 +294,7 @@ class SearchBag final : public WorkerBag {
           return;
         }
         if (share.size() < size) {
-          spill_bag(share, output);
+          cut_bag(share, entry_count, output);
         }
         output.push_back(encode_bag(share));
       }
@@ -304,7 +321,7 @@ class SearchBag final : public WorkerBag {
     const std::size_t first_index = output.size();
     output.resize(first_index + ((bag.size() + count - 1) / count));
     const std::size_t chunks_per_iteration =
-        std::max<std::size_t>(1, max_shared_chunk_size / (count * entry_size_));
+        std::max<std::size_t>(1, estimate_entry_count(max_shared_chunk_size) / count);
     std::size_t end_index = output.size();
     std::mutex mutex;
     run_parallel_loop(((end_index - first_index) / chunks_per_iteration) + 1, [&](std::size_t /*iteration*/) {
@@ -330,7 +347,7 @@ class SearchBag final : public WorkerBag {
   Bag bag_{};
   WorkerResult<Result> result_;
   std::size_t released_task_count_ = 0;
-  std::size_t entry_size_ = 32;  ///< Encoded bytes per entry in the last encoded or loaded bag.
+  double entry_size_ = 32;  ///< Encoded bytes per entry in the last encoded or loaded bag.
 };
 
 }  // namespace lifeline::detail

@@ -245,8 +245,13 @@ class BranchAndBound {
       detail::check_comparable(solution.value, "the objective value of a solution");
       detail::check_comparable(solution.witness, "the witness of a solution");
       if (is_improvement(solution.value)) {
-        search_.incumbent_.propose(context_, solution.value,
-                                   {solution.witness, detail::get_display_value(space_, solution.value)});
+        detail::IncumbentWitness<Witness, Output> witness{solution.witness,
+                                                          detail::get_display_value(space_, solution.value)};
+        // A solution that fits no object prunes only in this bag and in those that are split from it.
+        constexpr std::size_t max_witness_size = detail::max_object_size - 1024;
+        if (detail::encode(witness).size() <= max_witness_size) {
+          search_.incumbent_.propose(context_, solution.value, std::move(witness));
+        }
       }
       add_solution(std::move(solution));
     }

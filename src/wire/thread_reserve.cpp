@@ -1,0 +1,81 @@
+#include "wire/thread_reserve.hpp"
+
+#include <pthread.h>
+
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <exception>
+#include <thread>
+
+#include "wire/user_code.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr int reserve_size = 12;
+
+/// An attempt to fill the reserve occupies the free slots for a moment, so it is rare at the limit.
+constexpr std::chrono::seconds refill_delay(10);
+
+/// The kernel frees the slot of a released thread only after that thread has run.
+constexpr std::chrono::milliseconds thread_exit_timeout(500);
+
+// A forked child may use this state, so it has no mutex.
+std::atomic<int> reserved_count = 0;
+std::atomic<std::uint32_t> release_count = 0;
+std::atomic<Clock::time_point> release_time = Clock::time_point::min();
+thread_local bool is_starting_optional_thread = false;
+
+void fill_reserve() {
+  const std::uint32_t previous_release_count = release_count;
+  while (reserved_count < reserve_size && release_count == previous_release_count) {
+    ++reserved_count;
+    std::thread([previous_release_count] {
+      mark_runtime_thread();
+      pthread_setname_np(pthread_self(), "thread-reserve");
+      release_count.wait(previous_release_count);
+    }).detach();
+  }
+}
+
+void release_reserve() {
+  if (reserved_count > 0) {
+    release_time = Clock::now();
+    ++release_count;
+    reserved_count = 0;
+    release_count.notify_all();
+  }
+}
+
+}  // namespace
+
+bool start_optional_thread(const std::function<void()>& start_thread) {
+  if (Clock::now() < release_time.load() + refill_delay) {
+    return false;
+  }
+  bool has_started = false;
+  is_starting_optional_thread = true;
+  try {
+    fill_reserve();
+    start_thread();
+    has_started = true;
+  } catch (const std::exception&) {  // The process has reached its limit of threads or memory.
+    release_reserve();
+  }
+  is_starting_optional_thread = false;
+  return has_started;
+}
+
+bool wait_for_reserved_slot() {
+  release_reserve();
+  if (is_starting_optional_thread || Clock::now() > release_time.load() + thread_exit_timeout) {
+    return false;
+  }
+  std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  return true;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,16 @@
+// Keeps the threads that only gain speed from exhausting a limit of threads or of address space. The reserve
+// consists of blocked threads, which end as soon as any thread cannot start. See journal/bug-thread-limit.md.
+#pragma once
+
+#include <functional>
+
+namespace lifeline::detail {
+
+/// Calls `start_thread` only if the process can start further threads afterwards. Returns false if it cannot,
+/// or if `start_thread` throws.
+bool start_optional_thread(const std::function<void()>& start_thread);
+
+/// To be called after a thread could not start. Releases the reserve, and returns whether to try again.
+bool wait_for_reserved_slot();
+
+}  // namespace lifeline::detail
