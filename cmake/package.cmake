@@ -21,7 +21,7 @@ install(TARGETS lifeline_library lifeline_headers ${layers} EXPORT lifeline-targ
         INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(EXPORT lifeline-targets NAMESPACE lifeline:: DESTINATION ${package_directory})
 install(DIRECTORY include/lifeline TYPE INCLUDE)
-write_basic_package_version_file(lifeline-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(lifeline-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/lifeline-config.cmake cmake/public_dependencies.cmake
               ${PROJECT_BINARY_DIR}/lifeline-config-version.cmake
         DESTINATION ${package_directory})

@@ -19,3 +19,4 @@ lifeline_add_program(lifeline
     time_chart.cpp
     wait.cpp
   DEPENDS lifeline_launcher)
+set_source_files_properties(main.cpp PROPERTIES COMPILE_DEFINITIONS LIFELINE_VERSION="${PROJECT_VERSION}")

@@ -8,6 +8,7 @@
 int main(int argc, char** argv) {
   using namespace lifeline::detail;
   CLI::App application("Observes and controls a job. Each subcommand has its own --help.");
+  application.set_version_flag("--version", "lifeline " LIFELINE_VERSION);
   std::map<std::string, CommandAction> actions;
   const auto add_command = [&](const std::string& name, const std::string& help, auto define_command) {
     actions[name] = define_command(*application.add_subcommand(name, help));

@@ -329,3 +329,9 @@ def test_cancel_ends_the_job_without_waiting_for_tasks(cluster, is_suspended):
     waiter.assert_exit_code(1)
     assert json.loads(waiter.read_stdout())["state"] == "cancelled"
     cluster.start_node().assert_exit_code(1)
+
+
+def test_tool_reports_the_latest_version_of_the_changelog(cluster):
+    changelog = (Path(__file__).parents[2] / "CHANGELOG.md").read_text()
+    version = next(line.split()[1] for line in changelog.splitlines() if line.startswith("## "))
+    assert cluster.run_process("lifeline", "--version").read_stdout() == f"lifeline {version}\n"

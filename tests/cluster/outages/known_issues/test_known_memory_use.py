@@ -20,7 +20,6 @@ def get_object_bytes(status):
     return sum(shard["memory_bytes"] for shard in list_object_shards(status))
 
 
-@mark_known_issue("a bag is split into chunks, and their buffers are reserved, by `size()`", False)
 def test_bag_of_one_long_range_needs_little_memory(cluster):
     select_typed_search(cluster, "range_count")
     cluster.command_prefix += get_single_cpu_prefix()

@@ -64,7 +64,6 @@ def test_rollback_check_accepts_branch_and_bound_with_optional_keys(cluster):
         process.assert_exit_code(0)
 
 
-@mark_known_issue("the witness of the incumbent is limited to the 16 MiB of an object", True)
 def test_knapsack_packs_more_than_4194304_items(cluster):
     item_count = 4_300_000
     capacity = 4_200_000 if HAS_TRIGGER else 4_100_000
@@ -75,7 +74,6 @@ def test_knapsack_packs_more_than_4194304_items(cluster):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a limit of threads for one process needs an unused user id")
-@mark_known_issue("spare threads exhaust the limit before essential threads have started", False)
 def test_nodes_with_a_thread_limit_report_the_result(cluster):
     """A node of 4 workers needs about 17 threads, and starts up to 60 more while tasks wait for the table."""
     task_count = 50_000
