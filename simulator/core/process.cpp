@@ -112,6 +112,14 @@ void Process::update_thread_times() {
   }
 }
 
+void Process::set_directory_readable(bool is_readable) {
+  directory_loss_time_ = is_readable ? never : std::min(directory_loss_time_, get_time());
+}
+
+std::optional<Time> Process::find_directory_check_time() const {
+  return spec_.has_shared_directory ? std::optional(std::min(directory_loss_time_, get_time())) : std::nullopt;
+}
+
 ResourceUsage Process::read_usage() {
   update_thread_times();
   ResourceUsage usage = cluster_->get_network().get_link_usage(get_endpoint());

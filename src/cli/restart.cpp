@@ -1,9 +1,13 @@
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/job_options.hpp"
 #include "cli/subcommands.hpp"
+#include "objects/majority_guard.hpp"
 #include "os/console.hpp"
 #include "os/system.hpp"
+#include "runtime/run_storage.hpp"
 #include "storage/recovery_files.hpp"
 #include "storage/run_liveness.hpp"
 #include "storage/snapshot_catalog.hpp"
@@ -48,6 +52,14 @@ std::uint32_t claim_ended_run(const JobOptions& job, const DirectoryState& state
   return run_number;
 }
 
+/// R116: returns once no run before `run_number`, which has been claimed, can answer a client.
+void wait_for_directory_leases(const JobDirectory& directory, std::uint32_t run_number) {
+  if (RecoveryFiles(directory).may_answer_clients(run_number)) {
+    const FounderHeartbeat heartbeat(directory, run_number);
+    std::this_thread::sleep_for(directory_lease * 9 / 8);  // The members' clocks may be slower.
+  }
+}
+
 /// Returns the earliest start whose loss the user accepts. That precedes the latest snapshot only after a
 /// founder has reported it.
 SnapshotName find_accepted_point(const JobDirectory& directory, const DirectoryState& state) {
@@ -82,6 +94,7 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   const SnapshotName restart_point =
       options.starts_from_root ? SnapshotName{} : find_accepted_point(directory, state);
   const std::uint32_t run_number = claim_ended_run(job, state, options);
+  wait_for_directory_leases(directory, run_number);
   RecoveryFiles(directory).write_waiver(run_number, restart_point);
   if (options.accepts_build || options.starts_from_root) {
     JobDescription description = directory.read_description().value_or(

@@ -180,7 +180,8 @@ void HomeService::release_client_replies() {
   for (; !client_replies_.empty(); client_replies_.pop_front()) {
     const auto& [address, reply, commit_time] = client_replies_.front();
     // A minority requests no marker, which would block the restart although no client was answered.
-    if (!majority_guard_.permits_reply(commit_time) || !hooks_.permits_client_reply()) {
+    if (!majority_guard_.permits_reply(commit_time) || !hooks_.permits_client_reply() ||
+        !majority_guard_.has_directory_lease(commit_time)) {
       return;
     }
     client_reply_byte_count_ -= reply.results.size();

@@ -5,6 +5,14 @@
 #include <vector>
 
 namespace lifeline::detail {
+namespace {
+
+/// R58: the voters may have shortened a long lease to the default, and a minority does not learn of that.
+JobSettings get_shortened_settings(const MemberContext& context) {
+  return {.lease = std::min(context.get_settings().lease, JobSettings().lease)};
+}
+
+}  // namespace
 
 MajorityGuard::MajorityGuard(MemberContext& context, Messenger& messenger)
     : context_(context), messenger_(messenger) {
@@ -13,25 +21,53 @@ MajorityGuard::MajorityGuard(MemberContext& context, Messenger& messenger)
 }
 
 bool MajorityGuard::permits_reply(Time commit_time) {
-  // R58: the voters may have shortened a long lease to the default, and a minority does not learn of that.
-  const JobSettings settings{.lease = std::min(context_.get_settings().lease, JobSettings().lease)};
-  const Duration validity = settings.get_suspicion_timeout();
+  const Duration validity = get_shortened_settings(context_).get_suspicion_timeout();
   // The renewal is early, so that a busy client never waits for it.
-  if (majority_time_ < commit_time - validity / 2 && context_.is_due(next_query_time_)) {
-    next_query_time_ = context_.schedule_after(settings.get_retry_interval());
-    for (const NodeId voter : context_.get_view().voters) {
-      messenger_.send(voter, MembershipQuery{context_.get_time()});
-    }
+  if (majority_time_ < commit_time - validity / 2) {
+    send_queries();
   }
   return majority_time_ >= commit_time - validity;
 }
 
+bool MajorityGuard::has_directory_lease(Time commit_time) {
+  if (directory_check_time_ >= commit_time - directory_lease ||
+      context_.get_view().find_directory_holder() == nullptr) {
+    return true;
+  }
+  context_.trace_branch("client_waits_for_directory_lease");
+  send_queries();
+  return false;
+}
+
+void MajorityGuard::send_queries() {
+  if (!context_.is_due(next_query_time_)) {
+    return;
+  }
+  next_query_time_ = context_.schedule_after(get_shortened_settings(context_).get_retry_interval());
+  const View& view = context_.get_view();
+  const MembershipQuery query{context_.get_time()};
+  for (const NodeId voter : view.voters) {
+    messenger_.send(voter, query);
+  }
+  if (const Member* holder = view.find_directory_holder(); holder != nullptr && !view.is_voter(holder->id)) {
+    messenger_.send(holder->id, query);
+  }
+}
+
 // Membership has rejected the query if the view of this node lacks its sender.
 void MajorityGuard::on_query(const Sender& sender, const MembershipQuery& query) {
-  messenger_.send(sender.id, MembershipConfirmation{query.send_time});
+  MembershipConfirmation confirmation{.query_time = query.send_time};
+  if (const std::optional<Time> check_time = context_.get_environment().find_directory_check_time()) {
+    confirmation.directory_check_age = context_.get_environment().get_time() - *check_time;
+  }
+  messenger_.send(sender.id, confirmation);
 }
 
 void MajorityGuard::on_confirmation(const Sender& sender, const MembershipConfirmation& confirmation) {
+  if (confirmation.directory_check_age) {
+    directory_check_time_ =
+        std::max(directory_check_time_, confirmation.query_time - *confirmation.directory_check_age);
+  }
   const View& view = context_.get_view();
   Time& query_time = query_times_[sender.id];
   query_time = std::max(query_time, confirmation.query_time);

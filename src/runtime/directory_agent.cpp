@@ -24,6 +24,12 @@ Duration get_member_interval(const View& view) {
   return std::max<Duration>(5s, 25ms * view.members.size());
 }
 
+/// R116: the members that MajorityGuard queries, once the run has clients.
+bool must_renew_directory_lease(const View& view, NodeId node) {
+  const Member* holder = view.find_directory_holder();
+  return view.recovery.requested_marker && (view.is_voter(node) || (holder != nullptr && holder->id == node));
+}
+
 }  // namespace
 
 NodeId get_contact_writer(const View& view) {
@@ -59,6 +65,7 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const
   } else if (std::exchange(epoch_, view->epoch) != view->epoch) {
     const bool was_writer = std::exchange(is_writer_, get_contact_writer(*view) == node.get_id());
     is_pass_requested_ |= is_writer_;
+    renews_directory_lease_ = must_renew_directory_lease(*view, node.get_id());
     if (is_writer_ && !was_writer) {
       last_pass_time_ = now - min_pass_interval;
     }
@@ -66,7 +73,7 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const
   Duration interval = joiner_interval_;
   if (is_member && is_pass_requested_) {
     interval = min_pass_interval;
-  } else if (is_writer_) {
+  } else if (is_writer_ || (is_member && renews_directory_lease_)) {
     interval = contact_refresh_interval;
   } else if (is_member && !start_watch.needs_observations()) {
     interval = get_member_interval(*view);

@@ -342,7 +342,13 @@ void RunSession::on_observation(const DirectoryObservation& observation, Time no
   if (state.result || is_directory_reused || state.run_number > options_.run_number ||
       (state.run_number == options_.run_number && (state.run_end || state.has_mixed_run))) {
     end_session(SessionEnd::Reason::superseded);
-  } else if (node_.get_id() == NodeId::none) {
+    return;
+  }
+  // The mount point of a file system that is no longer mounted shows no successor either.
+  if (state.run_number == options_.run_number) {
+    directory_check_time_ = observation.read_time;
+  }
+  if (node_.get_id() == NodeId::none) {
     watch_liveness(observation, now);
   } else {
     liveness_ = {};

@@ -98,6 +98,7 @@ class RunSession final : private Environment {
   Executor& get_executor() override { return get_thread_pool(); }
   ResourceUsage read_usage() override;
   void start_cpu_load(Duration duration) override { cpu_meter_.start_load(duration); }
+  [[nodiscard]] std::optional<Time> find_directory_check_time() const override { return directory_check_time_; }
   void log_event(std::string_view event, std::string_view detail) override;
 
   TransportCallbacks make_transport_callbacks();
@@ -140,6 +141,7 @@ class RunSession final : private Environment {
   SnapshotMonitor snapshot_monitor_{node_, *context_};
   ContactProber prober_;
   std::optional<DirectoryAgent> directory_agent_;
+  std::optional<Time> directory_check_time_;
   RunLiveness liveness_ = options_.liveness;
   std::optional<RunContacts> outage_contacts_;  ///< See RunLiveness::record_quorum_loss.
   StartWatch start_watch_{options_.failed_start_count, options_.is_established};

@@ -482,6 +482,10 @@ void JobDirectory::write_contacts(std::uint32_t run_number, const RunContacts& c
   replace_file(get_run_path(run_number) / contacts_name, format_record(contacts));
 }
 
+bool JobDirectory::has_run_end(std::uint32_t run_number) const {
+  return has_shared_file(get_run_path(run_number) / run_end_name);
+}
+
 void JobDirectory::write_run_end(std::uint32_t run_number, const RunEnd& run_end) const {
   replace_file(get_run_path(run_number) / run_end_name, format_record(run_end));
 }

@@ -160,6 +160,7 @@ class JobDirectory {
   /// Returns nothing if the file is missing or damaged.
   [[nodiscard]] std::optional<RunContacts> read_contacts(std::uint32_t run_number) const;
   void write_contacts(std::uint32_t run_number, const RunContacts& contacts) const;
+  [[nodiscard]] bool has_run_end(std::uint32_t run_number) const;
   void write_run_end(std::uint32_t run_number, const RunEnd& run_end) const;
 
   /// Returns nothing if the file is missing, is damaged, or belongs to another job than job.json.

@@ -136,6 +136,15 @@ bool RecoveryFiles::has_unsaved_client_operations(std::uint32_t run_number) cons
   }
 }
 
+bool RecoveryFiles::may_answer_clients(std::uint32_t last_run_number) const {
+  for (std::uint32_t run = last_run_number; run > 0 && !has_waiver(run); --run) {
+    if (!directory_->has_run_end(run) && has_unsaved_client_operations(run)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool RecoveryFiles::has_snapshot(std::uint32_t last_run_number) const {
   for (std::uint32_t run = last_run_number; run > 0; --run) {
     if (!catalog_.list_complete_snapshots(run).empty()) {

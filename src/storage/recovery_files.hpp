@@ -59,6 +59,8 @@ class RecoveryFiles {
   /// Returns whether the run has a marker and no later snapshot, or its marker may be missing. Loads nothing,
   /// so it trusts each manifest.
   [[nodiscard]] bool has_unsaved_client_operations(std::uint32_t run_number) const;
+  /// Returns whether one of runs 1 to `last_run_number` may be alive with a marker that permits replies.
+  [[nodiscard]] bool may_answer_clients(std::uint32_t last_run_number) const;
   /// Returns whether one of runs 1 to `last_run_number` has a snapshot with a manifest.
   [[nodiscard]] bool has_snapshot(std::uint32_t last_run_number) const;
 

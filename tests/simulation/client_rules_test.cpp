@@ -3,6 +3,7 @@
 
 #include "core/check.hpp"
 #include "membership/messages.hpp"
+#include "objects/majority_guard.hpp"
 #include "objects/messages.hpp"
 #include "scenario.hpp"
 
@@ -188,6 +189,20 @@ TEST_P(ClientRules, R80MinorityStopsAnsweringBeforeAShortenedLeaseEnds) {
   get_cluster().run_for(5s);
   EXPECT_EQ(call->is_done, 0U);
   EXPECT_EQ(wait_for_call(call, 20s)->result, encode(0L));
+}
+
+TEST_P(ClientRules, R116ClientsWaitUntilSomeVoterReadsTheDirectory) {
+  start_run(9, 40s);
+  create_counter();
+  for (const Member& member : get_view().members) {
+    get_cluster().get_process(member.id).set_directory_readable(false);
+  }
+  get_cluster().run_for(directory_lease * 9 / 8);
+  const CallPointer call = start_increment();
+  get_cluster().run_for(5s);
+  EXPECT_EQ(call->is_done, 0U);
+  get_cluster().get_process(get_view().voters.back()).set_directory_readable(true);
+  EXPECT_EQ(wait_for_call(call, 1s)->result, encode(0L));
 }
 
 TEST_P(ClientRules, R83AllocationThatFailsOnOneReplicaFailsOnAll) {

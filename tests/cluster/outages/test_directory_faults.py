@@ -10,6 +10,8 @@ import pytest
 
 from processes import BIN_DIRECTORY, wait_until
 
+DIRECTORY_LEASE_S = 4
+
 
 @pytest.fixture(name="faults")
 def preload_file_faults(cluster):
@@ -164,3 +166,52 @@ def test_upgrade_step_accepts_no_loss_that_was_not_reported(cluster, search, sta
     cluster.start_busy_nodes(1)
     assert start_client().run_operation("read", "x") == 1
     search.finish_job(cluster.nodes[:-1], run_count=3)
+
+
+def start_seed_client(cluster, node, start_client):
+    """The client, and all later processes, have no file faults."""
+    cluster.command_prefix = []
+    client = start_client("--seed", node.get_address(), "--token-file", cluster.job_directory / "token")
+    client.run_operation("create", "x", value=0)
+    return client
+
+
+def test_run_without_its_directory_answers_no_client_after_a_restart(cluster, search, faults, start_client):
+    """The old nodes cannot list the job directory, and the tool cannot reach them while they are paused."""
+    nodes = search.start_job(3)
+    client = start_seed_client(cluster, nodes[0], start_client)
+    (faults / f"stale-{cluster.job_directory.name}").touch()
+    cluster.signal_nodes(nodes, signal.SIGSTOP)
+    cluster.run_tool("restart").assert_exit_code(0)
+    cluster.signal_nodes(nodes, signal.SIGCONT)
+    client.send_request("fetch_add", "x", value=1)
+    reply = client.read_reply(timeout_s=3)
+    assert reply is None or not reply["ok"]
+    cluster.kill_processes()
+
+
+def test_restart_outlasts_the_directory_lease_and_keeps_a_waiting_node(cluster, search, start_client):
+    nodes = search.start_job(1)
+    start_seed_client(cluster, nodes[0], start_client)
+    cluster.kill_nodes(nodes)
+    start_time = time.monotonic()
+    tool = cluster.start_process("lifeline", "restart", "--job-dir", cluster.job_directory, "--timeout-s", 1)
+    wait_until(lambda: "run-2" in list_runs(cluster), "the claim of run 2")
+    node = cluster.start_node()
+    tool.assert_exit_code(0)
+    assert time.monotonic() - start_time > DIRECTORY_LEASE_S
+    cluster.wait_for_progress([node])
+    search.finish_job(run_count=3)
+
+
+def test_client_waits_until_the_directory_is_readable_again(cluster, search, faults, start_client):
+    nodes = search.start_job(3)
+    client = start_seed_client(cluster, nodes[0], start_client)
+    fault_path = faults / f"stale-{cluster.job_directory.name}"
+    fault_path.touch()
+    time.sleep(DIRECTORY_LEASE_S + 0.5)
+    client.send_request("fetch_add", "x", value=1)
+    assert client.read_reply(timeout_s=1) is None
+    fault_path.unlink()
+    assert client.read_reply()["value"] == 0
+    search.finish_job()
