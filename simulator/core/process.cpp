@@ -117,7 +117,8 @@ void Process::set_directory_readable(bool is_readable) {
 }
 
 std::optional<Time> Process::find_directory_check_time() const {
-  return spec_.has_shared_directory ? std::optional(std::min(directory_loss_time_, get_time())) : std::nullopt;
+  return spec_.has_shared_directory ? std::optional(std::min(directory_loss_time_, get_time()))
+                                    : std::nullopt;
 }
 
 ResourceUsage Process::read_usage() {

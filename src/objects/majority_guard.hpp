@@ -32,8 +32,8 @@ class MajorityGuard {
 
   MemberContext& context_;
   Messenger& messenger_;
-  std::map<NodeId, Time> query_times_;  ///< Of the latest query that each voter has confirmed.
-  Time majority_time_ = Time::min();    ///< A majority has confirmed queries from this time or later.
+  std::map<NodeId, Time> query_times_;       ///< Of the latest query that each voter has confirmed.
+  Time majority_time_ = Time::min();         ///< A majority has confirmed queries from this time or later.
   Time directory_check_time_ = Time::min();  ///< Some member has found no later run at this time or later.
   Time next_query_time_{};
 };

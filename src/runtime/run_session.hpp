@@ -98,7 +98,9 @@ class RunSession final : private Environment {
   Executor& get_executor() override { return get_thread_pool(); }
   ResourceUsage read_usage() override;
   void start_cpu_load(Duration duration) override { cpu_meter_.start_load(duration); }
-  [[nodiscard]] std::optional<Time> find_directory_check_time() const override { return directory_check_time_; }
+  [[nodiscard]] std::optional<Time> find_directory_check_time() const override {
+    return directory_check_time_;
+  }
   void log_event(std::string_view event, std::string_view detail) override;
 
   TransportCallbacks make_transport_callbacks();
