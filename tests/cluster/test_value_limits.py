@@ -33,7 +33,6 @@ def test_nan_key_in_a_map_that_is_not_empty_fails_the_job(cluster, monkeypatch):
 
 
 @pytest.mark.skipif(shutil.which("g++-12") is None, reason="needs GCC 12")
-@pytest.mark.xfail(reason="GCC 12 sees a private array of pointers only from -O2 on", strict=True)
 def test_private_array_of_pointers_is_refused_without_optimization():
     options = ["-std=c++20", "-O0", "-S", "-o", "/dev/null", "-DPOINTER_ARRAY_IN_TASK"]
     options += [f"-I{REPOSITORY}/include"]

@@ -1,36 +1,78 @@
-// Finds the pointers in a class that GCC's constant evaluation overlooks: those in a private array, and those
-// in a packed class (journal/bug-k9-hidden-pointers.md).
+// Finds the pointers in a class that PointerFree overlooks: those in a packed class, and with GCC those in a
+// private array (journal/bug-k9-hidden-pointers.md).
 #pragma once
 
 #include <cstdint>
 #include <new>
-#include <utility>
+#include <type_traits>
 
 namespace lifeline::detail {
+
+#define LIFELINE_HIDDEN_POINTER_MESSAGE                                                                   \
+  "lifeline: a serialized class contains a pointer or a view, which is invalid on another node; store a " \
+  "value or an index, or specialize `lifeline::is_pointer_free` if it never holds an address"
 
 #ifdef __clang__
 
 template <typename T>
-void reject_hidden_pointers() {}
+void inspect_fields(const T* value);
+
+/// Never runs. __builtin_dump_struct passes a field that it can print, such as a pointer, as an lvalue, and
+/// the address of any other as an rvalue. Its own strings are arrays.
+template <typename Argument>
+void inspect_argument() {
+  if constexpr (std::is_pointer_v<Argument>) {
+    using Field = std::remove_cv_t<std::remove_all_extents_t<std::remove_pointer_t<Argument>>>;
+    inspect_argument<Field&>();
+    if constexpr (std::is_class_v<Field> || std::is_union_v<Field>) {
+      static_cast<void>(&inspect_fields<Field>);
+    }
+  } else {
+    static_assert(!std::is_pointer_v<std::remove_cvref_t<Argument>>, LIFELINE_HIDDEN_POINTER_MESSAGE);
+  }
+}
+
+template <typename... Arguments>
+void inspect_arguments(Arguments&&... /*arguments*/) {  // NOLINT(*-missing-std-forward)
+  (inspect_argument<Arguments>(), ...);
+}
+
+template <typename T>
+void inspect_fields(const T* value) {
+  // The builtin refuses a bit-field that it cannot print, such as one of an enum.
+  if constexpr (requires { __builtin_dump_struct(value, inspect_arguments); }) {
+    __builtin_dump_struct(value, inspect_arguments);
+  }
+}
+
+template <typename T>
+void reject_hidden_pointers() {
+  if constexpr (alignof(T) < alignof(void*) && sizeof(T) >= sizeof(void*)) {
+    static_cast<void>(&inspect_fields<T>);
+  }
+}
 
 #else
 
 /// No class of a user has a field of this type.
 enum class UnrelatedWord : std::uintptr_t {};
 
-[[gnu::error(
-    "lifeline: a serialized class contains a pointer or a view, which is invalid on another node; store a "
-    "value "
-    "or an index, or specialize `lifeline::is_pointer_free` if it never holds an address")]] void
-report_hidden_pointer();
+[[gnu::error(LIFELINE_HIDDEN_POINTER_MESSAGE)]] void report_hidden_pointer();
 
 /// Never runs. For type-based alias analysis, a store of a T can change a `void*` but no UnrelatedWord only
-/// if T has a field of a pointer type. Without that analysis, which -O2 enables, this finds nothing.
+/// if T has a field of a pointer type. Without -O, nothing is inlined here, so the store must call no
+/// function, not even std::move.
 template <typename T>
-[[gnu::used, gnu::noipa]] void probe_aliasing(T* target, T* source, void** pointer, UnrelatedWord* word) {
+[[gnu::used, gnu::noipa, gnu::optimize("O2", "strict-aliasing")]] void probe_aliasing(T* target, T* source,
+                                                                                      void** pointer,
+                                                                                      UnrelatedWord* word) {
   *pointer = nullptr;
   *word = UnrelatedWord{};
-  ::new (static_cast<void*>(target)) T(std::move(*source));
+  if constexpr (std::is_trivially_move_assignable_v<T>) {
+    *target = static_cast<T&&>(*source);
+  } else {
+    ::new (static_cast<void*>(target)) T(static_cast<T&&>(*source));
+  }
   if (__builtin_constant_p(*word) && !__builtin_constant_p(*pointer == nullptr)) {
     report_hidden_pointer();
   }
@@ -44,5 +86,7 @@ void reject_hidden_pointers() {
 }
 
 #endif
+
+#undef LIFELINE_HIDDEN_POINTER_MESSAGE
 
 }  // namespace lifeline::detail

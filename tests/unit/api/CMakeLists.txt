@@ -24,6 +24,7 @@ lifeline_add_mistake_test(POINTER_IN_TASK "Task contains a pointer or a view")
 lifeline_add_mistake_test(VIEW_IN_TASK "Task contains a pointer or a view")
 lifeline_add_mistake_test(OPAQUE_TASK "Task is not serializable")
 lifeline_add_mistake_test(HIDDEN_POINTER_IN_TASK "Task contains a class that may hide a pointer")
+lifeline_add_mistake_test(POINTER_UNDER_PRAGMA_PACK "a serialized class contains a pointer" -O0 -S -o /dev/null)
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   # Only the optimizer of GCC finds these.
   lifeline_add_mistake_test(POINTER_ARRAY_IN_TASK "a serialized class contains a pointer" -O2 -S -o /dev/null)

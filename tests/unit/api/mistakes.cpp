@@ -26,6 +26,14 @@ struct Search {
       Cursor() : position(nullptr) {}
       const int* position;
     } cursor;
+#elif defined(POINTER_UNDER_PRAGMA_PACK)
+#pragma pack(push, 4)
+    class Cursor {
+      [[maybe_unused]] int step_ : 4 = 1;
+      [[maybe_unused]] const int* bounds_[2] = {};
+    };
+#pragma pack(pop)
+    Cursor cursor;
 #elif defined(DERIVED_CONTAINER_IN_TASK)
     struct Path : std::vector<int> {
       int length;
