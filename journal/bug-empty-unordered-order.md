@@ -9,7 +9,7 @@ Found by a model that tested e13a3b1.
 - **Fix.** Only a container that is like a default-constructed one has no layout. The sign of the encoded load factor says whether
   the threshold is set; it is read at its offset in the ABI, since no member returns it. `check` compares states after `undo_move`
   without layouts, so that an emptied container equals a new one.
-- **Cost.** 10 bytes for an empty container with buckets. A problem that holds one has a new fingerprint, so an upgraded
-  job resumes only without problem arguments. That is open; `test_problem_of_version_2_with_an_empty_reserved_set_resumes` shows it.
+- **Cost.** 10 bytes for an empty container with buckets. A problem that holds one has a
+  [new fingerprint](bug-upgraded-job-refuses-its-arguments.md).
 - **Test.** `BucketLayout.DecodedSetKeepsTheOrderOfTheOriginalThroughLaterOperations` applies equal random operations to a
   container and to its decoded copy.

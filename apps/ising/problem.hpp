@@ -1,5 +1,7 @@
 #pragma once
 
+#include <tuple>
+
 #include "ising/component_search.hpp"
 
 namespace solvers::ising {
@@ -14,6 +16,9 @@ struct Problem {
   void declare_arguments(lifeline::Arguments& arguments);
   void validate();
   [[nodiscard]] std::variant<Search, ComponentSearch> make_search() const;
+
+  /// Omits the method that validate() has chosen, which differs between releases.
+  [[nodiscard]] auto tie_parsed_input() const { return std::tie(instance, options, convention); }
 
   /// The last two fields are omitted while they have their defaults, as in the snapshots of version 0.1.
   void encode(lifeline::Encoder& encoder) const;

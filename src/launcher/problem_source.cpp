@@ -5,6 +5,8 @@
 #include "os/system.hpp"
 #include "program/mapped_files.hpp"
 #include "program/parsed_files.hpp"
+#include "storage/snapshot_catalog.hpp"
+#include "storage/snapshot_files.hpp"
 #include "storage/solution_location.hpp"
 
 namespace lifeline::detail {
@@ -29,6 +31,36 @@ Invocation make_invocation(const Program& program, const ArgumentValues& values)
     file.argument = get_last_name(file.argument);
   }
   return invocation;
+}
+
+bool is_job_of_earlier_release(const JobDirectory& directory) {
+  const SnapshotCatalog catalog(directory);
+  const std::optional<SnapshotName> name = catalog.find_latest_snapshot();
+  const std::optional<SnapshotReader> reader =
+      name ? SnapshotReader::open_snapshot(catalog.get_snapshot_path(*name)) : std::nullopt;
+  return reader && reader->get_key_version() < KeyVersion::version_3;
+}
+
+/// Returns the job's problem if an earlier release has encoded the arguments of `parsed` in that way. The
+/// saved tasks belong to that encoding.
+std::optional<Bytes> find_problem_of_earlier_release(const Program& program, const JobDirectory& directory,
+                                                     BytesView parsed) {
+  try {
+    const std::string fingerprint = directory.find_problem_fingerprint(directory.read_state());
+    if (fingerprint.empty() || fingerprint == compute_fingerprint(parsed) ||
+        !is_job_of_earlier_release(directory)) {
+      return std::nullopt;
+    }
+    std::optional<Bytes> recorded = directory.read_problem(fingerprint);
+    if (recorded &&
+        read_solution_path(program, *recorded).empty() == read_solution_path(program, parsed).empty() &&
+        program.encode_problem_input(*recorded) == program.encode_problem_input(parsed)) {
+      return recorded;
+    }
+  } catch (
+      const std::exception&) {  // NOLINT(bugprone-empty-catch): the node reports the damage or the mismatch.
+  }
+  return std::nullopt;
 }
 
 void use_recorded_solution_path(const Program& program, NodeSettings& settings) {
@@ -57,9 +89,16 @@ void use_recorded_solution_path(const Program& program, NodeSettings& settings) 
 void parse_problem_arguments(const Program& program, const ArgumentValues& values, NodeSettings& settings) {
   settings.problem = program.parse_problem(values);
   settings.invocation = make_invocation(program, values);
+  const bool has_directory = !settings.job_directory.empty() && settings.is_job_directory_current();
+  if (has_directory) {
+    if (auto recorded = find_problem_of_earlier_release(program, JobDirectory(settings.job_directory),
+                                                        *settings.problem)) {
+      settings.problem = std::move(recorded);
+    }
+  }
   if (std::string path = read_solution_path(program, *settings.problem); !path.empty()) {
     settings.solution_path = std::move(path);
-    if (!settings.job_directory.empty() && settings.is_job_directory_current()) {
+    if (has_directory) {
       use_recorded_solution_path(program, settings);
     }
   }

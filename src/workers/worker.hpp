@@ -33,6 +33,7 @@ class Worker final : private WaitListener {
   void on_wait() override;
   void begin_blocking() override;
   std::chrono::nanoseconds end_blocking() override;
+  void end_batch() override { requests_->raise_signal(); }
 
   /// Each of these ends with the worker idle.
   void run_assignment(const Assignment& assignment);
@@ -44,6 +45,7 @@ class Worker final : private WaitListener {
   void report_bag_size();
   void serve_requests();
   [[nodiscard]] bool must_publish_records() const;
+  [[nodiscard]] bool has_confirmations() const { return service_ && service_->has_confirmations(); }
   void run_batch(std::uint32_t signal);
   void publish_bag(NextStep next_step);
   Publication start_publication();

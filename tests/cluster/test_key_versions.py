@@ -60,10 +60,18 @@ def test_negative_keys_of_version_2_are_not_visited_again(cluster, monkeypatch, 
     assert report == {"label_count": RING_SIZE, "wide_key_count": RING_SIZE}
 
 
-NEW_FINGERPRINT = pytest.mark.xfail(reason="the buckets now count for the problem's fingerprint", strict=True)
+def test_ising_job_of_version_1_with_two_components_resumes_with_its_arguments(cluster):
+    """Version 1 searched all components in one tree. Its `sequential` gave the expected optimum."""
+    unpack_sample(cluster, "version-1-ising")
+    process = run_job(cluster, "lifeline-ising", "components.txt", "--convention", "minus")
+    process.assert_exit_code(1)
+    assert "different problem" in process.read_stderr()
+    process = run_job(cluster, "lifeline-ising", "components.txt")
+    process.assert_exit_code(0)
+    assert json.loads(process.read_stdout())["result"]["optimum"] == -332
 
 
-@pytest.mark.parametrize("arguments", [[], pytest.param([100], marks=NEW_FINGERPRINT)])
+@pytest.mark.parametrize("arguments", [[], [100]])
 def test_problem_of_version_2_with_an_empty_reserved_set_resumes(cluster, monkeypatch, arguments):
     unpack_sample(cluster, "version-2-reserved")
     monkeypatch.setenv("LIFELINE_SAMPLE_HAS_RESERVED_SET", "1")

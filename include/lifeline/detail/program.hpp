@@ -28,6 +28,9 @@ class WaitListener {
   /// These enclose the sleep. The second returns the time in which the thread did not count as a worker.
   virtual void begin_blocking() = 0;
   virtual std::chrono::nanoseconds end_blocking() = 0;
+
+  /// Makes the running task the last one of its batch. Any thread may call it while that task waits.
+  virtual void end_batch() = 0;
 };
 
 /// False if the program's set-up code never uses its WorkerService, and so can run on any thread.
@@ -46,6 +49,11 @@ class WorkerService {
   /// Called by another thread while a task runs; a relaxed load suffices. Only if it returns false can that
   /// thread publish for the worker.
   [[nodiscard]] virtual bool may_have_deferred_updates() const { return true; }
+
+  /// Whether take_deferred_updates() would confirm or report a provisional value, which
+  /// may_have_deferred_updates() does not count. The first such task ends its batch. So if this is false
+  /// before a batch, another thread can publish the completed tasks without their service.
+  [[nodiscard]] virtual bool has_confirmations() const { return false; }
 
   /// Returns the time that tasks have waited for objects since the last call, less the time that
   /// WaitListener::end_blocking has returned.
@@ -78,6 +86,10 @@ struct YieldCondition {
   /// A relaxed load suffices, because the flag carries no data.
   [[nodiscard]] bool is_leaving() const {
     return is_halted != nullptr && is_halted->load(std::memory_order_relaxed);
+  }
+
+  [[gnu::noinline, gnu::cold]] void wait_for_inspection() const {
+    const std::scoped_lock lock(*inspection_mutex);
   }
 };
 
@@ -184,7 +196,8 @@ class WorkerBag {
   /// Called by another thread during process_tasks(), at most once per call of that. The caller holds
   /// `inspection_mutex`, has changed the signal, and has then caused a memory barrier on the worker's thread,
   /// so the worker starts no further task. Encodes all tasks but the running one into `output`, or returns
-  /// nothing if the worker is between tasks, may be changing its result, or has key records.
+  /// nothing if the worker is between tasks, or may be changing its result or its key records. After a
+  /// success, the caller may use take_key_records() while it holds the mutex.
   virtual std::optional<RunningTask> isolate_running_task(std::vector<EncodedBag>& /*output*/) {
     return std::nullopt;
   }
@@ -207,6 +220,13 @@ class Program : public Application {
   /// Parses one value per element of describe_arguments(), reads the input files, and returns the encoded
   /// problem. Throws InputError, also for a missing positional argument. The message names the argument.
   [[nodiscard]] virtual Bytes parse_problem(const ArgumentValues& values) const = 0;
+
+  /// Returns the input from which `problem` was parsed, without the path of the solution file, and without
+  /// what differs between releases. Runs the problem's `decode`, and throws its errors.
+  [[nodiscard]] virtual Bytes encode_problem_input(BytesView problem) const { return Bytes(problem); }
+
+  /// Whether the search stops at any solution that is good enough, so that its `value` depends on timing.
+  [[nodiscard]] virtual bool stops_at_target() const { return false; }
 
   /// Whether describe_arguments() includes `solutions_option`.
   [[nodiscard]] virtual bool can_emit_solutions() const { return false; }

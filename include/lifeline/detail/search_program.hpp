@@ -205,6 +205,31 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     }
   }
 
+  [[nodiscard]] Bytes encode_problem_input(BytesView encoded_problem) const override {
+    Decoder decoder(encoded_problem);
+    if constexpr (emits_solutions) {
+      decoder.read<std::string>();
+    }
+    const auto problem = decode<Problem>(decoder.get_remainder());
+    if constexpr (requires { problem.tie_parsed_input(); }) {
+      return encode_contents(problem.tie_parsed_input());
+    } else {
+      return encode_contents(problem);
+    }
+  }
+
+  [[nodiscard]] bool stops_at_target() const override {
+    return std::visit(
+        [](const auto& search) -> bool {
+          if constexpr (requires { search.stops_at_target(); }) {
+            return search.stops_at_target();
+          } else {
+            return false;
+          }
+        },
+        get_searches());
+  }
+
   [[nodiscard]] bool can_emit_solutions() const override { return emits_solutions; }
   [[nodiscard]] std::string get_solution_path() const override { return solution_path_; }
 
