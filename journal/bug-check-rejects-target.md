@@ -6,8 +6,10 @@
 
 **Cause.** With a target, the value depends on timing, as the witness does.
 
-**Fix.** The field `value` of a result that also has `is_found` and `witness` is not compared. `is_found` still is.
+**Fix.** The field `value` is not compared if the search `stops_at_target()`. `is_found` still is.
 
-**Cost.** A user's own report with these three fields is checked less.
+**Failed attempt.** Recognizing such a result by the fields `is_found` and `witness` also hid a wrong `value` in a user's own report.
 
-**Test.** `ResultComparisonTest.AcceptsAnyValueThatReachesATarget`
+**Cost.** None.
+
+**Test.** `ResultComparisonTest.AcceptsAnyValueThatReachesATarget`, `ComparesTheValueOfASearchWithoutATarget`

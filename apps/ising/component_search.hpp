@@ -79,6 +79,7 @@ class ComponentSearch : public lifeline::BranchAndBound<ComponentSpace> {
     return make_next_round(round, result);
   }
 
+  [[nodiscard]] bool stops_at_target() const { return options_.target.has_value(); }
   [[nodiscard]] Round make_first_round() const;
   [[nodiscard]] std::optional<Round> make_next_round(const Round& round, const Result& result) const;
   [[nodiscard]] Bag make_root_bag(const Round& round) const;

@@ -72,15 +72,14 @@ std::string abbreviate_value(const json& value) {
 std::optional<std::string> find_result_difference(const std::string& expected_document,
                                                   const std::string& actual_document,
                                                   const std::set<std::string>& ignored_fields,
-                                                  double tolerance) {
+                                                  double tolerance, bool has_target) {
   const json expected = parse_result(expected_document);
   const json actual = parse_result(actual_document);
   for (const json& change : json::diff(expected, actual)) {
     // An appended array element has the path ".../-", so the whole array is reported.
     json::json_pointer path(change.at("path").get<std::string>());
     // A search with a target stops at any solution that is good enough.
-    bool is_ignored =
-        path == json::json_pointer("/value") && expected.contains("is_found") && expected.contains("witness");
+    bool is_ignored = has_target && path == json::json_pointer("/value");
     for (json::json_pointer ancestor = path; !ancestor.empty(); ancestor.pop_back()) {
       is_ignored |= ignored_fields.contains(ancestor.back());
     }

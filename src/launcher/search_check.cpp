@@ -295,7 +295,8 @@ class SearchCheck {
       return fmt::format("the {} emitted solutions differ from the {} of the sequential search",
                          solutions.line_count, reference_solutions_.line_count);
     }
-    return find_result_difference(reference_.text, document, settings_.ignored_fields, settings_.tolerance);
+    return find_result_difference(reference_.text, document, settings_.ignored_fields, settings_.tolerance,
+                                  program_.stops_at_target());
   }
 
   const CheckSettings& settings_;

@@ -18,6 +18,7 @@ RollbackAccess::RollbackAccess(std::optional<std::string> kept_family)
 
 void RollbackAccess::begin_speculation() {
   is_speculating_ = true;
+  has_improved_bound_ = false;
   // A rollback that emptied the caches would make a search that relies on them exponential, or endless.
   committed_cache_scope_ = exchange_cache_scope({speculative_caches_, proposer_.term + 1});
 }
@@ -27,6 +28,7 @@ void RollbackAccess::on_call(const Call& call) {
     return;
   }
   has_update_ = true;
+  has_improved_bound_ |= call.opcode == Opcode::combine && is_record_type(call.type);
   const std::uint64_t id_high = call.key.group != 0 ? call.key.group : call.key.address.id_high;
   const std::string name = find_object_name(id_high).value_or("(unknown name)");
   // The names go to a JSON document and to a command line.

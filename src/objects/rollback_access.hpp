@@ -22,6 +22,9 @@ class RollbackAccess final : public SequentialAccess {
   void begin_speculation();
   bool roll_back(std::uint64_t phase_index);
 
+  /// Whether the last rolled-back execution has improved a bound that is not provisional, as a skeleton does.
+  [[nodiscard]] bool has_improved_bound() const { return has_improved_bound_; }
+
   /// Throws std::runtime_error if a job would fail at the end of this phase (R28).
   void check_provisional_reads();
 
@@ -45,6 +48,7 @@ class RollbackAccess final : public SequentialAccess {
   CacheScope committed_cache_scope_;  ///< Set during a speculation.
   bool is_speculating_ = false;
   bool has_update_ = false;
+  bool has_improved_bound_ = false;
   std::vector<PreviousState> undo_log_;
   std::map<std::string, std::string> updated_objects_;
 };

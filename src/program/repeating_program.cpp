@@ -36,7 +36,8 @@ class RepeatingBag final : public WorkerBag {
     const std::uint64_t task_count = bag_->process_tasks(batch);
     access_->commit_updates();
     RecordBlocks records = bag_->take_key_records();
-    if (scope_ == RollbackScope::task) {
+    // With a better bound, the batch prunes more, and reaches states that its first execution has not.
+    if (scope_ == RollbackScope::task && !access_->has_improved_bound()) {
       check_repeated_spawns(std::span(records_).subspan(first_block_index), records);
     }
     std::ranges::move(records, std::back_inserter(records_));

@@ -112,6 +112,9 @@ class BranchAndBound {
 
   [[nodiscard]] const Space& get_space() const { return space_; }
 
+  /// For `check`, which then does not compare the result's `value`.
+  [[nodiscard]] bool stops_at_target() const { return options_.target.has_value(); }
+
   /// For the fingerprint of the search.
   [[nodiscard]] std::tuple<const Space&, const Options&> tie_parts() const { return {space_, options_}; }
 

@@ -5,9 +5,9 @@
 namespace lifeline::detail {
 namespace {
 
-std::string compare_results(const std::string& expected, const std::string& actual) {
+std::string compare_results(const std::string& expected, const std::string& actual, bool has_target = false) {
   return find_result_difference("{\"result\":" + expected + "}", "{\"result\":" + actual + "}", {"witness"},
-                                1e-9)
+                                1e-9, has_target)
       .value_or("equal");
 }
 
@@ -18,9 +18,15 @@ TEST(ResultComparisonTest, AcceptsRoundingAndOtherWitnesses) {
 
 TEST(ResultComparisonTest, AcceptsAnyValueThatReachesATarget) {
   const std::string expected = R"({"is_found":true,"value":112,"witness":[1]})";
-  EXPECT_EQ(compare_results(expected, R"({"is_found":true,"value":111,"witness":[2]})"), "equal");
-  EXPECT_NE(compare_results(expected, R"({"is_found":false,"value":null,"witness":null})"), "equal");
+  EXPECT_EQ(compare_results(expected, R"({"is_found":true,"value":111,"witness":[2]})", true), "equal");
+  EXPECT_NE(compare_results(expected, R"({"is_found":false,"value":null,"witness":null})", true), "equal");
   EXPECT_NE(compare_results(R"({"value":112,"witness":[1]})", R"({"value":111,"witness":[1]})"), "equal");
+}
+
+TEST(ResultComparisonTest, ComparesTheValueOfASearchWithoutATarget) {
+  EXPECT_EQ(compare_results(R"({"is_found":true,"value":112,"witness":[1]})",
+                            R"({"is_found":true,"value":111,"witness":[1]})"),
+            "result/value is 111, but the sequential search gives 112");
 }
 
 TEST(ResultComparisonTest, NamesTheFirstDifference) {
