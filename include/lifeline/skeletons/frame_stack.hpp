@@ -97,12 +97,12 @@ class FrameStack {
         } else if (--end == base) [[unlikely]] {
           break;
         }
-      } while (!context.should_yield(task_count));
+      } while (!context.should_yield(task_count) && !is_interrupted(visitor));
       size_ = static_cast<std::size_t>(end - base);
       if (needs_batch) {
         push_children(visitor);
       }
-    } while (size_ > 0 && !context.should_yield(task_count));
+    } while (size_ > 0 && !context.should_yield(task_count) && !is_interrupted(visitor));
     // A single frame cannot be split, so a state whose children are all leaves would stay with one worker.
     if (size_ == 1 && get_top().is_visited) {
       expand_top(visitor);
@@ -214,6 +214,16 @@ class FrameStack {
 
   [[gnu::noinline]] void add_slot() { frames_.emplace_back(); }
 
+  /// A visitor that passes children elsewhere yields by returning a placeholder, which is not visited.
+  template <typename Visitor>
+  static bool is_interrupted(const Visitor& visitor) {
+    if constexpr (requires { visitor.has_interrupted_parent; }) {
+      return visitor.has_interrupted_parent;
+    } else {
+      return false;
+    }
+  }
+
   template <typename Visitor>
   static bool make_child(Visitor& visitor, Frame& parent, Frame& child) {
     if (!visitor.make_next_child(parent.state, child.state)) {
@@ -224,7 +234,7 @@ class FrameStack {
       child.child_count = 0;
     }
     child.batch_size = 1;
-    child.is_visited = false;
+    child.is_visited = is_interrupted(visitor);
     return true;
   }
 
@@ -241,7 +251,8 @@ class FrameStack {
       running_state_ = &frames_[parent_index].state;
       has_child = make_child(visitor, frames_[parent_index], top[1]);
       size_ += has_child ? 1 : 0;
-    } while (has_child && size_ < end_index && std::chrono::steady_clock::now() < deadline);
+    } while (has_child && !is_interrupted(visitor) && size_ < end_index &&
+             std::chrono::steady_clock::now() < deadline);
     // An exhausted parent is reversed with its children, which moves it to the top, and is popped.
     std::reverse(frames_.data() + parent_index + (has_child ? 1 : 0), frames_.data() + size_);
     size_ -= has_child ? 0 : 1;

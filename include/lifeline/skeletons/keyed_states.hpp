@@ -8,6 +8,9 @@
 
 namespace lifeline::detail {
 
+/// A state that leaves for the owner of its key is no task of its bag, which yields after this many of them.
+inline constexpr std::uint64_t max_spawns_per_batch = 4096;
+
 /// Spawns `make_bag()` under the key of `state`, and returns true, unless the state has no key.
 ///
 /// The bag must hold no Summary: a spawn survives a rollback, and the witness of a best value does not (R11).
@@ -33,7 +36,8 @@ bool spawn_by_key(const Space& space, const auto& context, const typename Space:
 /// The state of a FrameStack for a space with `make_next_child` and `get_key`.
 template <typename State>
 struct KeyedState {
-  /// The root is the only child of a start frame, so that it passes through its key like any other state.
+  /// The root is the only child of a start frame, so that it passes through its key like any other state. A
+  /// frame of the kind `finished_start` has no children.
   enum class Kind : std::uint8_t { state, start, finished_start };
 
   State state{};
@@ -51,6 +55,8 @@ struct KeyedVisitor {
   Context& context;
   Visitor visitor;
   Bag spawned_bag{};  ///< Empty between calls. It keeps its slot.
+  std::uint64_t spawn_count = 0;
+  bool has_interrupted_parent = false;  ///< The last child is a placeholder, and its parent may have more.
 
   static void begin_search() {}
 
@@ -64,8 +70,14 @@ struct KeyedVisitor {
 
   bool make_next_child(State& parent, State& child) {
     child.kind = State::Kind::state;
+    has_interrupted_parent = false;
     while (make_any_child(parent, child)) {
       if (!spawn_child(child)) {
+        return true;
+      }
+      if (++spawn_count >= max_spawns_per_batch || context.should_yield(0)) [[unlikely]] {
+        child.kind = State::Kind::finished_start;
+        has_interrupted_parent = true;
         return true;
       }
     }

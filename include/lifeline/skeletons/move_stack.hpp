@@ -62,6 +62,7 @@ class MoveStack {
     MoveRecursion recursion(search.space_, std::move(visitor), context.get_yield_condition(), saved_levels_);
     ChildMaker<decltype(visitor)> child_maker{&recursion.get_visitor(), applied_path_.get()};
     std::uint64_t task_count = 0;
+    std::uint64_t spawn_count = 0;
     do {
       if (frames_.get_top().is_visited) {
         frames_.expand_top(child_maker);
@@ -70,6 +71,8 @@ class MoveStack {
         const bool is_single_step = HasKeys<Space> || applied_path_->is_verifying();
         task_count +=
             search_top(recursion, is_single_step ? 1 : context.get_yield_condition().task_limit - task_count);
+      } else if (++spawn_count == max_spawns_per_batch) {
+        break;
       }
     } while (frames_.size() > 0 && !context.should_yield(task_count));
     // With its next state on top, the bag can be split, and report() is the path of its next task.
