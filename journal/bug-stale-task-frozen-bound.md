@@ -9,6 +9,8 @@
 **Fix.** A proposal in an earlier generation throws `cancelled`, like every other operation there. A rolled-back task that
 proposes nothing still runs to its end with its last bound, and one that waits in a loop for a better bound never ends.
 
-**Cost.** None.
+Such a task cannot be stopped, so it now adds a run permit until it returns, and a spare thread replaces its worker.
 
-**Test.** `WorkerBoundTest.ProposalEndsATaskWhoseBoundCannotImprove`
+**Cost.** Abandoned tasks share the CPUs with their replacements.
+
+**Test.** `WorkerBoundTest.ProposalEndsATaskWhoseBoundCannotImprove`, `test_only_worker_of_a_rejoined_node_runs_tasks_beside_its_abandoned_one`
