@@ -15,11 +15,13 @@
 #include <cerrno>
 #include <csignal>
 #include <cstdarg>
+#include <cstdio>
 #include <cstdlib>
 #include <memory>
 #include <new>
 
 #include "os/crash_handler.hpp"
+#include "program/derived_data.hpp"
 #include "wire/thread_reserve.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name): the names
@@ -27,6 +29,9 @@
 
 /// Defined only in a static executable, which has no dlsym().
 extern "C" [[gnu::weak]] decltype(pthread_create) __pthread_create_2_1;
+
+/// Another name of the C library's fopen(), for a static executable.
+extern "C" FILE* _IO_fopen(const char* path, const char* mode);
 
 extern "C" void lifeline_disable_thread_binding(int argc, char** argv, char** environment);
 
@@ -158,6 +163,22 @@ extern "C" {
   }
   return error;
 }
+
+/// Shows which files `make_search` reads, also with a std::ifstream.
+[[gnu::weak]] FILE* fopen64(const char* path, const char* mode) {
+  static const auto open_file = find_library_function<FILE*(const char*, const char*)>("fopen64");
+  FILE* const file = (open_file != nullptr ? open_file : _IO_fopen)(path, mode);
+  if (file != nullptr && *mode == 'r') {
+    record_opened_file(::fileno(file));
+  }
+  return file;
+}
+
+#ifndef __USE_FILE_OFFSET64  // That makes it another name of fopen64().
+[[gnu::weak]] FILE* fopen(const char* path, const char* mode) {
+  return ::fopen64(path, mode);
+}
+#endif
 
 /// The original makes the whole process ignore SIGINT while it waits. Ctrl-C would then kill only the
 /// children, and their tasks would count.

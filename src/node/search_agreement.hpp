@@ -9,6 +9,10 @@
 
 namespace lifeline::detail {
 
+/// These bits of a search's fingerprint cover the files that `make_search` has read. They are 0 if it has
+/// read none, as on a node that has computed a table which the others load, and are then not compared.
+inline constexpr std::uint64_t file_fingerprint_mask = (std::uint64_t{1} << 28U) - 1;
+
 /// Keeps a process from using its search until the job has the same fingerprint of it. The first fingerprint
 /// that a member reports becomes the job's. Thread-safe.
 class SearchAgreement {

@@ -41,6 +41,28 @@ def test_strict_pruning_by_a_read_survives_a_crash(cluster):
 
 
 @mark_known_issue("the fingerprint of derived data omits private fields", True)
+def test_node_with_other_environment_in_private_fields_changes_no_result(cluster, monkeypatch):
+    select_typed_search(cluster, "private_weight")
+    monkeypatch.setenv("WEIGHT", "1")
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    monkeypatch.setenv("WEIGHT", "1000" if HAS_TRIGGER else "1")
+    joiner = cluster.start_node(worker_count=1)
+    wait_until(lambda: not joiner.is_running() or joiner.read_events("first_task"), "a refusal or a task")
+    (cluster.directory / "accelerate").touch()
+    document = cluster.wait_for_result()
+    assert_promise(document["result"] == 2**16, document)
+
+
+def test_nodes_that_read_an_equal_file_or_none_are_admitted(cluster, monkeypatch):
+    select_typed_search(cluster, "private_weight")
+    (cluster.directory / "weight").write_text("1")
+    cluster.start_busy_nodes(2, "--default-problem", worker_count=1)
+    monkeypatch.setenv("WEIGHT", "1")
+    cluster.wait_for_tasks([cluster.start_node(worker_count=1)])
+    (cluster.directory / "accelerate").touch()
+    assert cluster.wait_for_result()["result"] == 2**16
+
+
 def test_node_with_other_private_derived_data_changes_no_result(cluster):
     select_typed_search(cluster, "private_weight")
     weight_path = cluster.directory / "weight"
@@ -54,7 +76,6 @@ def test_node_with_other_private_derived_data_changes_no_result(cluster):
     assert_promise(document["result"] == 2**16, document)
 
 
-@mark_known_issue("the comparison of two batches ignores that the second prunes by a better bound", False)
 def test_rollback_check_accepts_branch_and_bound_with_optional_keys(cluster):
     select_typed_search(cluster, "keyed_chain")
     for seed in range(1, 9):

@@ -59,13 +59,19 @@ struct SlowCombine {
   }
 };
 
-/// Adds the number in the file `weight`, which is read into a private field, for each of 2^16 leaves.
+/// Adds a private field for each of 2^16 leaves: the number in the variable WEIGHT, or in the file `weight`.
 class PrivateWeight {
  public:
   using Task = Integer;  ///< The height of the subtree.
   using Result = Integer;
 
-  PrivateWeight() : weights_(1) { std::ifstream("weight") >> weights_.front(); }
+  PrivateWeight() : weights_(1) {
+    if (const char* const text = std::getenv("WEIGHT")) {  // NOLINT(concurrency-mt-unsafe)
+      weights_.front() = std::stoull(text);
+    } else {
+      std::ifstream("weight") >> weights_.front();
+    }
+  }
 
   [[nodiscard]] static Task make_root() { return 16; }
 
