@@ -10,8 +10,8 @@ found the value again. With a tolerance, a worse solution can prune it. So the c
 [repeated-tasks.md](repeated-tasks.md) held only for tolerances below the distance of two solutions.
 
 **Fix.** R27 now gives other workers only committed values as bounds. Every pruning then rests on a solution that is in the
-result, or on the same worker's earlier progress. `get_cached_record` still has the provisional value, for tasks that copy it into
-their result. The scenarios of R11, R27, R28, R38 and R39 had observed the spreading through the bound; they now observe it
+result, or on the same worker's earlier progress. `get_cached_record` first kept the provisional value, so pruning by it had the same bug. It now follows
+the bound, and `get_provisional_record` serves tasks that copy the solution into their result. The scenarios of R11, R27, R28, R38 and R39 had observed the spreading through the bound; they now observe it
 through the record.
 
 **Not chosen.** Freezing the bound after a rollback: the first execution may have seen an older bound than the committed one, so

@@ -8,9 +8,13 @@
 generation in the same stores. That suits a task that is rolled back, whose inserts are then dropped, but these tasks were still
 wanted.
 
-**Fix.** Each cache epoch has stores of its own. A worker changes to the current epoch when it takes a chunk, and keeps the
-earlier stores until then.
+**Fix.** Each cache epoch has a partition of the one store. A worker changes to the current epoch when it takes a chunk, and keeps the
+earlier partition until then. A bucket adds the partition to the 7-bit tag of a key, so entries are no larger. A partition that no worker holds is
+cleared and reused.
 
-**Cost.** A node can hold a cache more than once until its running bags end.
+**Failed attempt.** A store for each epoch took 205 MiB for a limit of 32 MiB with 12 workers.
 
-**Test.** `WorkerBoundTest.RunningTaskKeepsItsCacheWhileLaterChunksGetAnEmptyOne`
+**Cost.** One pass over the cache after each leave or crash. A node whose threads are in over 128 epochs at once starts a second store.
+
+**Test.** `WorkerBoundTest.RunningTaskKeepsItsCacheWhileLaterChunksGetAnEmptyOne`, `WorkersOfManyEpochsSeeOnlyTheirOwnEntries`,
+`NodeCaches.TasksThatOutlastLeavesStayWithinTheLimitOfOneCache`

@@ -48,7 +48,7 @@ struct BoundEcho {
 
   /// No task commits during the measurement, so the cached bound would not improve.
   [[nodiscard]] std::int64_t get_cached_value(Context& context) const {
-    return bound.get_cached_record(context).value.value_or(0);
+    return bound.get_provisional_record(context).value.value_or(0);
   }
 
   void measure_echoes(Context& context) const {

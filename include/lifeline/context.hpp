@@ -55,10 +55,6 @@ struct StackStorage {
     std::atomic_signal_fence(std::memory_order_seq_cst);
     return condition.signal->load(std::memory_order_relaxed) != condition.expected_signal;
   }
-
-  [[gnu::noinline, gnu::cold]] void wait_for_inspection() const {
-    const std::scoped_lock lock(*condition.inspection_mutex);
-  }
 };
 
 }  // namespace detail
@@ -92,22 +88,12 @@ class Context : public TaskEnvironment<Search> {
     }
   }
 
-  /// For `add({value})` on a Minimum or Maximum, where std::optional would narrow `value` unchecked.
-  template <typename Value>
-    requires detail::is_specialization<Result, Extremum> &&
-             std::is_convertible_v<const Value&, decltype(Result::value)>
-  void add(std::initializer_list<Value> values) {
-    for (const Value& value : values) {
-      get_result().combine({detail::convert_exactly<decltype(Result::value)>(value)});
-    }
-  }
-
   /// This worker's partial result, for updates in place. It restarts from `Result{}` between tasks at any
   /// time.
   [[nodiscard]] Result& get_result() {
     if constexpr (!detail::SmallResult<Result>) {
       if (storage_->forbid_inspection()) [[unlikely]] {
-        storage_->wait_for_inspection();
+        storage_->condition.wait_for_inspection();
       }
     }
     return *result_;

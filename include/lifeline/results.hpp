@@ -21,7 +21,7 @@
 
 #include "lifeline/arguments.hpp"
 #include "lifeline/detail/codec.hpp"
-#include "lifeline/detail/exact.hpp"
+#include "lifeline/detail/exact_optional.hpp"
 
 namespace lifeline {
 
@@ -157,7 +157,7 @@ struct WrappingSum {
 template <typename T, typename Compare>
 struct Extremum {
   static_assert(std::is_class_v<Compare>, "lifeline: `Compare` must be a struct with `operator()`");
-  std::optional<T> value;
+  detail::OptionalValue<T> value;
 
   void add(detail::ExactParameter<T> candidate) { add<T>(candidate); }
 

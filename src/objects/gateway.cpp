@@ -59,12 +59,15 @@ std::shared_ptr<WorkerBound> ObjectGateway::watch_bound(std::uint64_t generation
 }
 
 Bytes ObjectGateway::get_record(std::uint64_t generation, const ObjectAddress& address,
-                                const WorkerBound& worker) const {
+                                const WorkerBound& worker, RecordScope scope) const {
   const std::scoped_lock lock(mutex_);
   if (generation != generation_) {
     throw_object_error(CallStatus::cancelled);
   }
-  return combine_records(worker.type, bounds_.at(remove_home(address)).get_state().record, worker.own_record);
+  const BoundUpdate& state = bounds_.at(remove_home(address)).get_state();
+  return combine_records(
+      worker.type, scope == RecordScope::committed ? state.get_committed_record() : BytesView(state.record),
+      worker.own_record);
 }
 
 void ObjectGateway::add_own_record(std::uint64_t generation, const ObjectAddress& address,

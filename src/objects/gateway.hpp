@@ -44,7 +44,7 @@ class ObjectGateway {
   std::shared_ptr<WorkerBound> watch_bound(std::uint64_t generation, const BoundUpdate& empty_record);
   /// Returns the best record that the node or `worker` knows.
   [[nodiscard]] Bytes get_record(std::uint64_t generation, const ObjectAddress& address,
-                                 const WorkerBound& worker) const;
+                                 const WorkerBound& worker, RecordScope scope) const;
   /// Lets `worker` prune by `record`, which its running task has found. Throws in an earlier generation,
   /// whose bounds no longer improve, so that the task ends.
   void add_own_record(std::uint64_t generation, const ObjectAddress& address, WorkerBound& worker,

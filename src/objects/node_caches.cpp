@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <numeric>
 
 #include "wire/hash.hpp"
 
@@ -62,6 +63,21 @@ class ShardedByteStore final : public ByteStore {
     shard.recent_bytes += entry_bytes;
   }
 
+  void clear_partition(std::uint8_t partition) override {
+    const auto is_in_partition = [&](const auto& entry) {
+      return entry.first.ends_with(static_cast<char>(partition));
+    };
+    for (Shard& shard : shards_) {
+      const std::scoped_lock lock(shard.mutex);
+      erase_if(shard.recent_entries, is_in_partition);
+      erase_if(shard.older_entries, is_in_partition);
+      shard.recent_bytes = 0;
+      for (const auto& [key, value] : shard.recent_entries) {
+        shard.recent_bytes += key.size() + value.size() + entry_overhead_bytes;
+      }
+    }
+  }
+
  private:
   static constexpr std::uint64_t min_shard_bytes = std::uint64_t{2} << 20U;
   static constexpr std::uint64_t max_shard_count = 4096;
@@ -90,26 +106,50 @@ class ShardedByteStore final : public ByteStore {
 
 }  // namespace
 
-std::shared_ptr<CacheStore> NodeCaches::open_store(const Name& name, const CacheLayout& layout,
-                                                   std::uint64_t generation, std::uint64_t epoch) {
+std::shared_ptr<const CachePartition> NodeCaches::open_partition(const Name& name, const CacheLayout& layout,
+                                                                 std::uint64_t generation,
+                                                                 std::uint64_t epoch) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(entries_, [&](const auto& entry) {
-    return entry.first.first < epoch ||
-           (entry.first.second != name &&
-            entry.second.last_generation + max_unused_generation_count < generation);
+    return entry.first != name && entry.second.last_generation + max_unused_generation_count < generation;
   });
-  Entry& entry = entries_[{epoch, name}];
-  entry.last_generation = std::max(entry.last_generation, generation);
-  if (!entry.store) {
-    entry.max_bytes = choose_max_bytes(layout);
-    if (layout.has_fixed_size) {
-      entry.store =
-          std::make_shared<WordStore>(layout.key_word_count, layout.value_word_count, entry.max_bytes);
-    } else {
-      entry.store = std::make_shared<ShardedByteStore>(entry.max_bytes);
+  Entry& entry = entries_[name];
+  free_earlier_partitions(entry, epoch);
+  if (!entry.partitions.contains(epoch)) {
+    if (entry.free_indices.empty()) {
+      create_store(entry, layout);
     }
+    entry.partitions[epoch] =
+        std::make_shared<CachePartition>(CachePartition{entry.store, entry.free_indices.back()});
+    entry.free_indices.pop_back();
   }
-  return entry.store;
+  entry.last_generation = std::max(entry.last_generation, generation);
+  return entry.partitions.at(epoch);
+}
+
+void NodeCaches::free_earlier_partitions(Entry& entry, std::uint64_t epoch) {
+  std::erase_if(entry.partitions, [&](const auto& element) {
+    const auto& [partition_epoch, partition] = element;
+    const bool is_unused = partition_epoch < epoch && partition.use_count() == 1;
+    if (is_unused) {
+      entry.store->clear_partition(partition->index);
+      entry.free_indices.push_back(partition->index);
+    }
+    return is_unused;
+  });
+}
+
+void NodeCaches::create_store(Entry& entry, const CacheLayout& layout) const {
+  entry = {};
+  entry.max_bytes = choose_max_bytes(layout);
+  if (layout.has_fixed_size) {
+    entry.store =
+        std::make_shared<WordStore>(layout.key_word_count, layout.value_word_count, entry.max_bytes);
+  } else {
+    entry.store = std::make_shared<ShardedByteStore>(entry.max_bytes);
+  }
+  entry.free_indices.resize(CacheStore::partition_count);
+  std::iota(entry.free_indices.begin(), entry.free_indices.end(), std::uint8_t{0});
 }
 
 /// The other stores may still grow to their limits.

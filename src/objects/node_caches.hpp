@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "lifeline/detail/cache_store.hpp"
 #include "lifeline/detail/object_access.hpp"
@@ -12,6 +13,12 @@ namespace lifeline::detail {
 
 /// Returns how many more bytes the process can use. May be empty.
 using MemoryReader = std::function<std::int64_t()>;
+
+/// The entries of one cache epoch in a store.
+struct CachePartition {
+  std::shared_ptr<CacheStore> store;
+  std::uint8_t index = 0;
+};
 
 /// The stores of the caches that a set of workers shares. Thread-safe.
 class NodeCaches {
@@ -23,23 +30,27 @@ class NodeCaches {
       : read_available_bytes_(std::move(read_available_bytes)) {}
 
   /// Creates the store if necessary, and drops those that recent generations have not opened. Each `epoch`
-  /// has stores of its own. Those of earlier epochs last while a worker holds them, since its running task
-  /// may rely on them.
-  std::shared_ptr<CacheStore> open_store(const Name& name, const CacheLayout& layout,
-                                         std::uint64_t generation, std::uint64_t epoch);
+  /// has its own partition. That of an earlier epoch lasts while a worker holds it, since its running task
+  /// may rely on it.
+  std::shared_ptr<const CachePartition> open_partition(const Name& name, const CacheLayout& layout,
+                                                       std::uint64_t generation, std::uint64_t epoch);
 
  private:
   struct Entry {
     std::shared_ptr<CacheStore> store;
     std::uint64_t max_bytes = 0;
     std::uint64_t last_generation = 0;
+    std::map<std::uint64_t, std::shared_ptr<const CachePartition>> partitions;  ///< By epoch.
+    std::vector<std::uint8_t> free_indices;  ///< The partitions of `store` that are empty and unused.
   };
 
+  static void free_earlier_partitions(Entry& entry, std::uint64_t epoch);
+  void create_store(Entry& entry, const CacheLayout& layout) const;
   [[nodiscard]] std::uint64_t choose_max_bytes(const CacheLayout& layout) const;
 
   MemoryReader read_available_bytes_;
   std::mutex mutex_;
-  std::map<std::pair<std::uint64_t, Name>, Entry> entries_;  ///< By epoch and name.
+  std::map<Name, Entry> entries_;
 };
 
 }  // namespace lifeline::detail

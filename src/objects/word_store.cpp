@@ -45,6 +45,22 @@ WordStore::~WordStore() {
   ::munmap(words_, mapped_bytes_);
 }
 
+/// A concurrent split moves entries only to later buckets, so the loop reaches them.
+void WordStore::clear_partition(std::uint8_t partition) {
+  for (std::size_t index = 0; index < (mask_.load(std::memory_order_acquire) + 1) * group_size_; ++index) {
+    const Bucket bucket = get_bucket_at(index, slot_size_);
+    bucket.lock();
+    for (Word flags = bucket.load_word(tags_index) & high_bits; flags != 0; flags &= flags - 1) {
+      const std::size_t slot = get_first_slot(flags);
+      const std::span<const Word> key(bucket.words + bucket.get_offset(slot), key_size_);
+      if (bucket.load_tag(slot) == get_tag(hash_key(key), partition)) {
+        bucket.store_tag(slot, 0);
+      }
+    }
+    bucket.unlock();
+  }
+}
+
 void WordStore::grow_if_loaded(Word generation, Word hash) {
   const Word mask = mask_.load(std::memory_order_relaxed);
   if (is_growing_.load(std::memory_order_relaxed)) {
@@ -83,7 +99,7 @@ void WordStore::split_bucket(Bucket bucket) {
     if (const Bucket target = get_bucket(hash, mask, slot_size_); target.words != bucket.words) {
       target.lock();
       target.store_word(generation_index, bucket.load_word(generation_index));
-      target.store_tag(slot, get_tag(hash));
+      target.store_tag(slot, bucket.load_tag(slot));
       target.store_words(target.get_offset(slot), entry);
       target.unlock();
       bucket.store_tag(slot, 0);

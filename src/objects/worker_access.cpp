@@ -83,10 +83,17 @@ Bytes WorkerAccess::take_deferred_updates() {
   return batch;
 }
 
+void WorkerAccess::announce_confirmation() {
+  if (wait_listener_ != nullptr && confirmations_.is_empty()) {
+    wait_listener_->end_batch();
+  }
+}
+
 /// The callbacks cannot outlive this object, because a task waits for its calls.
 void WorkerAccess::track_provisional_value(Call& call) {
   if (call.is_guarded_read) {
     call.on_provisional = [this](const Call& read, bool /*has_changed_object*/) {
+      announce_confirmation();
       confirmations_.add_read(read.key.address, read.type, read.result);
     };
   } else if (stores_bound(call)) {
@@ -97,6 +104,7 @@ void WorkerAccess::track_provisional_value(Call& call) {
     }
     make_call_provisional(call, *proposer_);
     call.on_provisional = [this, is_record](const Call& update, bool has_changed_object) {
+      announce_confirmation();
       confirmations_.add_update(update.key.address, update.type,
                                 decode<ProvisionalUpdate>(update.argument).operand, has_changed_object);
       if (is_record) {
@@ -169,8 +177,8 @@ const BoundCell* WorkerAccess::load_bound(ObjectAddress address, TypeId type,
   return &bound->cell;
 }
 
-Bytes WorkerAccess::get_cached_record(ObjectAddress address) {
-  return gateway_->get_record(generation_, address, *bounds_.at(remove_home(address)));
+Bytes WorkerAccess::get_cached_record(ObjectAddress address, RecordScope scope) {
+  return gateway_->get_record(generation_, address, *bounds_.at(remove_home(address)), scope);
 }
 
 void WorkerAccess::add_own_record(ObjectAddress address, BytesView record) {
@@ -188,6 +196,7 @@ void WorkerAccess::propose_record(ObjectAddress address, TypeId type, BytesView 
     add_own_record(address, record);
   }
   if (proposal.mark) {
+    announce_confirmation();
     confirmations_.add_update(address, type, record, false);
     gateway_->request_checkpoint();
   }
@@ -201,10 +210,13 @@ const CacheHandle* WorkerAccess::load_cache(ObjectAddress address, const void* t
   if (address.id_high == 0) {
     throw_object_error(CallStatus::null_reference);
   }
-  auto& [store, handle] = open_caches_[{address, type}];
-  if (!store) {
-    store = cache_scope_.caches->open_store({address, type}, layout, cache_scope_.generation, cache_epoch_);
-    handle = {.store = store.get(), .generation = cache_scope_.generation};
+  auto& [partition, handle] = open_caches_[{address, type}];
+  if (!partition) {
+    partition =
+        cache_scope_.caches->open_partition({address, type}, layout, cache_scope_.generation, cache_epoch_);
+    handle = {.store = partition->store.get(),
+              .generation = cache_scope_.generation,
+              .partition = partition->index};
   }
   return &handle;
 }

@@ -24,9 +24,7 @@ class WorkerAccess : public ObjectAccess {
   void set_cache_epoch(std::uint64_t cache_epoch) override;
   PhaseOutcome run_set_up(const Phase& phase, const std::function<PhaseOutcome()>& set_up) override;
   Bytes take_deferred_updates() override;
-  [[nodiscard]] bool may_have_deferred_updates() const override {
-    return ObjectAccess::may_have_deferred_updates() || !confirmations_.is_empty();
-  }
+  [[nodiscard]] bool has_confirmations() const override { return !confirmations_.is_empty(); }
   std::uint64_t take_wait_ns() override { return std::exchange(wait_ns_, 0); }
   void set_wait_listener(WaitListener& listener) override { wait_listener_ = &listener; }
 
@@ -34,7 +32,7 @@ class WorkerAccess : public ObjectAccess {
   void wait_for_call(const Call& call) override;
 
   const BoundCell* load_bound(ObjectAddress address, TypeId type, Bytes (*encode_empty_record)()) override;
-  Bytes get_cached_record(ObjectAddress address) override;
+  Bytes get_cached_record(ObjectAddress address, RecordScope scope) override;
   void propose_record(ObjectAddress address, TypeId type, BytesView record) override;
   const void* load_constant(ObjectAddress address, TypeId type, std::uint32_t chunk_count,
                             ConstantDecoder decode_constant) override;
@@ -64,13 +62,15 @@ class WorkerAccess : public ObjectAccess {
   class BlockingScope;
 
   void track_provisional_value(Call& call);
+  /// Precedes every addition to `confirmations_`.
+  void announce_confirmation();
   void record_wait(std::chrono::steady_clock::time_point start_time);
   void limit_pending_calls(const CallPointer& call, std::size_t argument_bytes);
 
   std::shared_ptr<ObjectGateway> gateway_;
   CacheScope cache_scope_;
   std::uint64_t cache_epoch_ = 0;
-  std::map<NodeCaches::Name, std::pair<std::shared_ptr<CacheStore>, CacheHandle>> open_caches_;
+  std::map<NodeCaches::Name, std::pair<std::shared_ptr<const CachePartition>, CacheHandle>> open_caches_;
   CallWindow window_;
   SpinWaiter spin_waiter_;
   WaitListener* wait_listener_ = nullptr;

@@ -15,4 +15,5 @@ lifeline_add_layer(program
     solution_path.cpp
     spawn_comparison.cpp
     tree_sampler.cpp
+    writer_detector.cpp
   DEPENDS lifeline_keys lifeline_node lifeline_os nlohmann_json::nlohmann_json)

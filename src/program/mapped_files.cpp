@@ -13,14 +13,17 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <system_error>
 #include <thread>
 
 #include "lifeline/arguments.hpp"
 #include "lifeline/detail/parallel_loop.hpp"
 #include "lifeline/input_file.hpp"
+#include "os/background_thread.hpp"
 #include "os/files.hpp"
 #include "os/system.hpp"
+#include "program/writer_detector.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -33,7 +36,7 @@ constexpr Duration watch_interval = std::chrono::milliseconds(500);
 /// The watcher waits this many times the duration of a pass over the contents before the next pass.
 constexpr int rehash_interval_factor = 100;
 
-enum class Comparison : std::uint8_t { status, contents };
+enum class Comparison : std::uint8_t { cached_status, status, contents };
 
 [[noreturn]] void throw_last_error() {
   throw std::system_error(errno, std::generic_category());
@@ -43,19 +46,22 @@ class OpenFile {
  public:
   /// O_NONBLOCK keeps the opening of a named pipe from waiting for its writer.
   OpenFile(const std::string& argument, const std::filesystem::path& path)
-      : descriptor_(path, O_RDONLY | O_NONBLOCK), status_(read_status()) {
-    if (!S_ISREG(status_.st_mode)) {
+      : descriptor_(path, O_RDONLY | O_NONBLOCK), status_(read_status(Comparison::status)) {
+    if (!S_ISREG(status_.stx_mode)) {
       throw InputError("expected a regular file, which each node maps");
     }
     // A write through a mapping sets the modification time only if its page is clean. A file system that
     // cannot flush has no dirty pages.
     ::fdatasync(descriptor_.get_number());
-    const auto size = static_cast<std::size_t>(status_.st_size);
+    if (is_in_memory()) {
+      writer_detector_.emplace(descriptor_.get_number());
+    }
+    const auto size = static_cast<std::size_t>(status_.stx_size);
     file_.info = {.argument = argument,
                   .path = std::filesystem::absolute(path).string(),
                   .size = size,
                   .fingerprint = read_fingerprint(size)};
-    if (has_changed()) {
+    if (has_other_status(Comparison::status)) {
       throw InputError("the file changed while it was read");
     }
     if (size > 0) {
@@ -70,30 +76,68 @@ class OpenFile {
   [[nodiscard]] const MappedFile& get_file() const { return file_; }
 
   /// A file that was renamed, replaced or deleted keeps its contents in the mapping, and has not changed.
-  [[nodiscard]] bool has_changed() const {
-    const struct stat status = read_status();
-    return status.st_size != status_.st_size || status.st_mtim.tv_sec != status_.st_mtim.tv_sec ||
-           status.st_mtim.tv_nsec != status_.st_mtim.tv_nsec;
+  [[nodiscard]] bool has_changed(Comparison comparison) const {
+    if (has_other_status(comparison)) {
+      return true;
+    }
+    return writer_detector_ &&
+           (!protect_contents() || (comparison == Comparison::contents && has_other_contents()));
   }
 
-  /// A file system in memory sets no modification time for a write through a mapping.
-  [[nodiscard]] bool has_untimed_change() const {
+ private:
+  [[nodiscard]] struct statx read_status(Comparison comparison) const {
+    const int flags = AT_EMPTY_PATH | (comparison == Comparison::cached_status ? AT_STATX_DONT_SYNC : 0);
+    struct statx status{};
+    if (::statx(descriptor_.get_number(), "", flags, STATX_TYPE | STATX_SIZE | STATX_MTIME, &status) != 0) {
+      throw_last_error();
+    }
+    return status;
+  }
+
+  [[nodiscard]] bool has_other_status(Comparison comparison) const {
+    const struct statx status = read_status(comparison);
+    return status.stx_size != status_.stx_size || status.stx_mtime.tv_sec != status_.stx_mtime.tv_sec ||
+           status.stx_mtime.tv_nsec != status_.stx_mtime.tv_nsec;
+  }
+
+  [[nodiscard]] bool has_other_contents() const {
+    return read_fingerprint(file_.info.size) != file_.info.fingerprint;
+  }
+
+  /// Such a file system sets no modification time for a write through a mapping.
+  [[nodiscard]] bool is_in_memory() const {
     struct statfs status{};
     if (::fstatfs(descriptor_.get_number(), &status) != 0) {
       throw_last_error();
     }
-    const bool is_in_memory =
-        status.f_type == TMPFS_MAGIC || status.f_type == RAMFS_MAGIC || status.f_type == HUGETLBFS_MAGIC;
-    return is_in_memory && read_fingerprint(file_.info.size) != file_.info.fingerprint;
+    return status.f_type == TMPFS_MAGIC || status.f_type == RAMFS_MAGIC || status.f_type == HUGETLBFS_MAGIC;
   }
 
- private:
-  [[nodiscard]] struct stat read_status() const {
-    struct stat status{};
-    if (::fstat(descriptor_.get_number(), &status) != 0) {
-      throw_last_error();
+  /// Tasks share the pages of a file in memory only while it has no writer. Returns false if they may have
+  /// read a change.
+  [[nodiscard]] bool protect_contents() const {
+    const std::scoped_lock lock(copy_mutex_);
+    if (!is_copy_exact_ && !file_.contents.empty() && writer_detector_.value().may_have_had_writer()) {
+      is_copy_exact_ = false;
+      if (!has_other_contents()) {
+        replace_mapping_by_copy();
+        is_copy_exact_ = !has_other_contents();  // Tasks have read the shared pages until the replacement.
+      }
     }
-    return status;
+    return is_copy_exact_.value_or(true);
+  }
+
+  /// The copy takes the address of the mapping atomically, so tasks may read meanwhile.
+  void replace_mapping_by_copy() const {
+    const std::size_t size = file_.contents.size();
+    void* const copy = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (copy != MAP_FAILED) {
+      read_block(0, {static_cast<char*>(copy), size});
+    }
+    if (copy == MAP_FAILED || ::mprotect(copy, size, PROT_READ) != 0 ||
+        ::mremap(copy, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, file_.contents.data()) == MAP_FAILED) {
+      throw std::bad_alloc();
+    }
   }
 
   /// Reading through the mapping would add the whole file to the resident size of the process, and would turn
@@ -114,7 +158,7 @@ class OpenFile {
     return compute_fingerprint(encode(segment_fingerprints));
   }
 
-  void read_block(std::size_t offset, std::string& block) const {
+  void read_block(std::size_t offset, std::span<char> block) const {
     for (std::size_t read_size = 0; read_size < block.size();) {
       const ssize_t count = ::pread(descriptor_.get_number(), block.data() + read_size,
                                     block.size() - read_size, static_cast<off_t>(offset + read_size));
@@ -129,8 +173,11 @@ class OpenFile {
   }
 
   FileDescriptor descriptor_;
-  struct stat status_;
+  struct statx status_;
   MappedFile file_;
+  std::optional<WriterDetector> writer_detector_;  ///< Only for a file in memory.
+  mutable std::mutex copy_mutex_;
+  mutable std::optional<bool> is_copy_exact_;  ///< Empty while the file has had no writer.
 };
 
 class FileRegistry {
@@ -172,7 +219,11 @@ std::optional<std::string> describe_changed_file(Comparison comparison) {
     const std::string& path = file->get_file().info.path;
     bool has_changed = false;
     try {
-      has_changed = file->has_changed() || (comparison == Comparison::contents && file->has_untimed_change());
+      has_changed = file->has_changed(comparison);
+    } catch (const std::bad_alloc&) {
+      return fmt::format(
+          "{}{} may be open for writing, and this node has no memory for a copy of its {} bytes",
+          changed_file_prefix, path, file->get_file().info.size);
     } catch (const InputError&) {  // The file has become shorter.
       has_changed = true;
     } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): an outage of the disk is no change.
@@ -189,6 +240,30 @@ void throw_if_changed(Comparison comparison) {
     throw std::runtime_error(*cause);
   }
 }
+
+/// All requests that arrive during one check share the next.
+class BackgroundChecker {
+ public:
+  std::shared_future<void> start_check() {
+    const std::scoped_lock lock(mutex_);
+    if (!next_check_.valid()) {
+      const auto check = std::make_shared<std::packaged_task<void()>>([this] {
+        if (const std::scoped_lock start_lock(mutex_); next_check_.valid()) {
+          next_check_ = {};
+        }
+        check_mapped_files();
+      });
+      next_check_ = check->get_future();
+      thread_.post_operation([check] { (*check)(); });
+    }
+    return next_check_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::shared_future<void> next_check_;  ///< Valid until it starts.
+  BackgroundThread thread_;
+};
 
 }  // namespace
 
@@ -236,6 +311,19 @@ void map_job_files(const std::vector<MappedFileInfo>& files) {
 
 void check_mapped_files() {
   throw_if_changed(Comparison::status);
+}
+
+void check_cached_file_status() {
+  throw_if_changed(Comparison::cached_status);
+}
+
+std::shared_future<void> start_checking_mapped_files() {
+  if (FileRegistry::get_instance().list_files().empty()) {
+    return {};
+  }
+  // Never destroyed, because it may wait for a file server until the process exits.
+  static auto* const checker = new BackgroundChecker();
+  return checker->start_check();
 }
 
 void verify_mapped_files() {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,6 +32,12 @@ bool are_job_files_mapped(const std::vector<MappedFileInfo>& files);
 /// Maps each of a job's `files` from the job's path, unless this process was given its own path for that
 /// argument. Throws std::runtime_error with the cause if a file is missing or has other contents.
 void map_job_files(const std::vector<MappedFileInfo>& files);
+
+/// Like check_mapped_files(), but never waits for a file server, and so can miss a write to a remote file.
+void check_cached_file_status();
+
+/// Runs check_mapped_files() on another thread. The future is not valid if no file is mapped.
+std::shared_future<void> start_checking_mapped_files();
 
 /// Starts a thread that calls `on_change` once, with the cause, after a mapped file was written to. Does
 /// nothing if no file is mapped, or if the thread exists.

@@ -4,7 +4,7 @@
 #include <thread>
 #include <utility>
 
-#include "lifeline/input_file.hpp"
+#include "program/mapped_files.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -102,7 +102,7 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
   }
   std::optional<RunningTask> running_task;
   try {
-    check_mapped_files();
+    check_cached_file_status();
     running_task = bag_->isolate_running_task(released_bags_);
   } catch (...) {  // Nothing has changed yet. The worker reports the error when it encodes these tasks.
     running_task.reset();
@@ -118,6 +118,8 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
   Publication publication = start_publication();
   publication.held_chunk = make_chunk(std::move(running_task->bag));
   publication.detached_entry_count = running_task->result.detached_entry_count;
+  // These include the records of the running task, which no rollback would take back either.
+  publication.key_records = bag_->take_key_records();
   const std::optional<PublicationReceipt> receipt =
       scheduler_->publish(index_, std::move(publication), NextStep::run_isolated_task, 0);
   if (receipt &&
@@ -248,6 +250,7 @@ void Worker::serve_requests() {
   } else if (is_isolated_ || !released_bags_.empty() || bag_->get_solution_size() >= solution_block_size ||
              must_publish_records() ||
              pacing_.is_publication_due(time_, requests_->has_publication_request(index_) ||
+                                                   has_confirmations() ||
                                                    bag_->count_result_entries() >= max_private_entry_count)) {
     publish_bag(NextStep::continue_chunk);
   }
@@ -269,7 +272,7 @@ void Worker::run_batch(std::uint32_t signal) {
                                  .task_limit = is_isolated_ ? 1 : pacing_.get_task_limit(share_wait),
                                  .inspection_mutex = &inspection_mutex_,
                                  .is_halted = &requests_->get_halt_flag()};
-  if (!is_isolated_ && bag_->allows_inspection()) {
+  if (!is_isolated_ && bag_->allows_inspection() && !has_confirmations()) {
     batch_state_ = BatchState::running;
   }
   released_duration_ = {};
@@ -308,7 +311,7 @@ Publication Worker::start_publication() {
 }
 
 void Worker::publish_bag(NextStep next_step) {
-  check_mapped_files();  // Nothing that tasks have computed from a changed file may count.
+  check_cached_file_status();  // Nothing that tasks have computed from a changed file may count.
   const bool has_split = claimed_share_count_ > 0;
   std::optional<Chunk> held_chunk;
   if (is_idle_step(next_step)) {

@@ -71,7 +71,7 @@ struct RepeatedSearch {
   [[nodiscard]] static Task make_root() { return 1; }
 
   void execute(const Task& task, Context& context) const {
-    if (pattern == "gap" && task > 1) {
+    if (pattern.starts_with("gap") && task > 1) {
       return search_with_gap(task, context);
     }
     if (task == heuristic_task) {
@@ -105,14 +105,17 @@ struct RepeatedSearch {
   void search_with_gap(Task task, Context& context) const {
     const auto visit_cost = [&](int cost) {
       constexpr int gap = 10;
-      if (cost < std::min(record.get_cached_bound(context), no_bound) - gap) {
+      const int bound = pattern == "gap" ? record.get_cached_bound(context)
+                                         : record.get_cached_record(context).value.value_or(no_bound);
+      if (cost < std::min(bound, no_bound) - gap) {
         record.propose(context, cost);
         context.add({std::pair(cost, task)});
       }
     };
     if (task == 3) {
-      wait_while(
-          [&] { return record.get_cached_record(context).value != 90 && !has_control_file("repeated"); });
+      wait_while([&] {
+        return record.get_provisional_record(context).value != 90 && !has_control_file("repeated");
+      });
       visit_cost(82);
     } else if (std::filesystem::create_directory(control_directory + "/proposed")) {
       visit_cost(90);

@@ -42,8 +42,9 @@ def test_witness_survives_a_crash(cluster, pattern):
     assert_optimum_found(cluster)
 
 
-def test_result_of_a_search_with_a_gap_stays_within_it_after_a_crash(cluster):
-    proposer, _ = start_blocked_proposer(cluster, "gap")
+@pytest.mark.parametrize("pattern", ["gap", "gap_by_cached_record"])
+def test_result_of_a_search_with_a_gap_stays_within_it_after_a_crash(cluster, pattern):
+    proposer, _ = start_blocked_proposer(cluster, pattern)
     cluster.wait_for_status(lambda status: status["task_count"] >= 2, "the commit of the other task")
     cluster.kill_nodes([proposer])
     assert cluster.wait_for_result()["result"]["optimum"][0] in (82, 90)

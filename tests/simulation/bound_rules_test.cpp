@@ -48,7 +48,7 @@ class BoundRules : public Scenario {
   }
 
   std::optional<std::int64_t> get_observed_record(const ModelOptimization& optimization) {
-    return optimization.bound.get_cached_record(observer->get_objects()).value;
+    return optimization.bound.get_provisional_record(observer->get_objects()).value;
   }
 
   /// The observer reads a register while the proposer's update of it cannot commit.
@@ -80,11 +80,11 @@ TEST_P(BoundRules, R11DroppedCheckpointLeavesNoBoundWithoutAWitness) {
   // Another worker of the node, which would repeat the task.
   ModelObjects worker(proposer->get_objects().get_gateway());
   worker.get_access().begin_phase({.index = get_view().phase.index});
-  EXPECT_EQ(exact.bound.get_cached_record(worker).value, best_value);
+  EXPECT_EQ(exact.bound.get_provisional_record(worker).value, best_value);
   EXPECT_LT(exact.bound.get_cached_bound(worker), best_value - 1);
   get_faults().announce_leaves({proposer});
   wait_for_branch("provisional_record_discarded");
-  wait_until([&] { return exact.bound.get_cached_record(worker).value < best_value - 1; }, 100ms);
+  wait_until([&] { return exact.bound.get_provisional_record(worker).value < best_value - 1; }, 100ms);
   crash_proposer();
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }

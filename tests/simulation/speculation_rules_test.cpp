@@ -54,7 +54,7 @@ class SpeculationRules : public Scenario {
 
   /// Unlike the cached bound, this includes a provisional value.
   std::int64_t get_observed_value() {
-    return tolerant.bound.get_cached_record(get_coordinator().get_objects()).value.value_or(INT64_MIN);
+    return tolerant.bound.get_provisional_record(get_coordinator().get_objects()).value.value_or(INT64_MIN);
   }
 
   void expect_exact_end() {

@@ -2,6 +2,7 @@
 //
 // Every operation names a *generation*, and sees only the entries of that one. A later generation replaces
 // entries as it goes, so starting one costs nothing, and a thread of an earlier one changes nothing.
+// The *partitions* of a generation do not see each other's entries either, but exist side by side.
 #pragma once
 
 #include <atomic>
@@ -16,10 +17,15 @@ namespace lifeline::detail {
 
 class CacheStore {
  public:
+  static constexpr std::size_t partition_count = 128;
+
   virtual ~CacheStore() = default;
+
+  /// Removes the entries of `partition`, which no thread may use meanwhile.
+  virtual void clear_partition(std::uint8_t partition) = 0;
 };
 
-/// For keys and values of any size.
+/// For keys and values of any size. The last byte of a key is its partition.
 class ByteStore : public CacheStore {
  public:
   virtual bool find_entry(std::uint64_t generation, BytesView key, Bytes& value) = 0;
@@ -38,8 +44,10 @@ class WordStore final : public CacheStore {
   WordStore(const WordStore&) = delete;
   WordStore& operator=(const WordStore&) = delete;
 
+  void clear_partition(std::uint8_t partition) override;
+
   template <std::size_t KeySize, std::size_t ValueSize>
-  [[gnu::always_inline]] bool find_entry(Word generation, std::span<const Word, KeySize> key,
+  [[gnu::always_inline]] bool find_entry(Word generation, Word partition, std::span<const Word, KeySize> key,
                                          std::span<Word, ValueSize> value) const {
     const Word hash = hash_key(key);
     // Relaxed: a lookup in any bucket is valid, and at worst a miss.
@@ -49,8 +57,9 @@ class WordStore final : public CacheStore {
     __builtin_prefetch(bucket.words + (2 * words_per_cache_line));
     for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
       const Word version = bucket.load_word(version_index);
-      const std::size_t offset =
-          bucket.load_word(generation_index) == generation ? bucket.find_key(hash, key) : 0;
+      const std::size_t offset = bucket.load_word(generation_index) == generation
+                                     ? bucket.find_key(get_tag(hash, partition), key)
+                                     : 0;
       if (offset == 0) {
         return false;
       }
@@ -65,7 +74,8 @@ class WordStore final : public CacheStore {
   }
 
   template <std::size_t KeySize, std::size_t ValueSize>
-  [[gnu::always_inline]] void insert_entry(Word generation, std::span<const Word, KeySize> key,
+  [[gnu::always_inline]] void insert_entry(Word generation, Word partition,
+                                           std::span<const Word, KeySize> key,
                                            std::span<const Word, ValueSize> value) {
     const Word hash = hash_key(key);
     const Bucket bucket = lock_bucket(hash, key.size() + value.size());
@@ -77,14 +87,14 @@ class WordStore final : public CacheStore {
       bucket.store_word(tags_index, 0);
       bucket.store_word(generation_index, generation);
     }
-    std::size_t offset = bucket.find_key(hash, key);
+    std::size_t offset = bucket.find_key(get_tag(hash, partition), key);
     bool is_full = false;
     if (offset == 0) {
       const Word empty_flags = ~bucket.load_word(tags_index) & high_bits;
       is_full = empty_flags == 0;
       const std::size_t slot =
           is_full ? (hash + (bucket.load_word(version_index) / 2)) % slot_count : get_first_slot(empty_flags);
-      bucket.store_tag(slot, get_tag(hash));
+      bucket.store_tag(slot, get_tag(hash, partition));
       offset = bucket.get_offset(slot);
       bucket.store_words(offset, key);
     }
@@ -107,7 +117,10 @@ class WordStore final : public CacheStore {
   static constexpr std::size_t tags_index = 2;  ///< A byte of each slot's hash, or 0 if it is empty.
   static constexpr std::size_t header_size = 3;
 
-  static Word get_tag(Word hash) { return ((hash >> 25U) & 0x7FU) | 0x80U; }
+  /// One key has a different tag in each partition, so a slot needs no field for its partition.
+  static Word get_tag(Word hash, Word partition) {
+    return (((hash >> 25U) + partition) % partition_count) | 0x80U;
+  }
   static std::size_t get_first_slot(Word flags) {
     return static_cast<std::size_t>(std::countr_zero(flags)) / 8;
   }
@@ -131,15 +144,20 @@ class WordStore final : public CacheStore {
       }
     }
 
+    [[nodiscard]] Word load_tag(std::size_t slot) const {
+      return (load_word(tags_index) >> (8 * slot)) & 0xFFU;
+    }
+
     void store_tag(std::size_t slot, Word tag) const {
       store_word(tags_index, (load_word(tags_index) & ~(Word{0xFF} << (8 * slot))) | (tag << (8 * slot)));
     }
 
-    /// Returns the offset of `key`, or 0.
-    [[nodiscard, gnu::always_inline]] std::size_t find_key(Word hash, const auto& key) const {
-      const Word differences = load_word(tags_index) ^ (get_tag(hash) * low_bits);
-      // An empty slot differs in its high bit, so it never matches.
-      for (Word flags = (differences - low_bits) & ~differences & high_bits; flags != 0; flags &= flags - 1) {
+    /// Returns the offset of `key` with `tag`, or 0.
+    [[nodiscard, gnu::always_inline]] std::size_t find_key(Word tag, const auto& key) const {
+      const Word differences = load_word(tags_index) ^ (tag * low_bits);
+      // An empty slot differs in its high bit, so it never matches. No byte borrows from the next.
+      for (Word flags = ~((differences | high_bits) - low_bits) & ~differences & high_bits; flags != 0;
+           flags &= flags - 1) {
         const std::size_t offset = get_offset(get_first_slot(flags));
         Word difference = 0;
         for (std::size_t index = 0; index < key.size(); ++index) {

@@ -91,6 +91,9 @@ class TypedDeferredBuffer final : public DeferredBuffer {
 /// The bytes of the best value that a node knows for one record, padded with zeros.
 using BoundCell = std::atomic<std::uint64_t>;
 
+/// Which solutions of other workers a local copy of a record includes.
+enum class RecordScope : std::uint8_t { committed, provisional };
+
 using ConstantDecoder = std::shared_ptr<const void> (*)(BytesView);
 
 /// Its address differs for each `Kind`.
@@ -134,7 +137,7 @@ class ObjectAccess : public WorkerService, public CallExecutor {
   }
 
   virtual const BoundCell* load_bound(ObjectAddress address, TypeId type, Bytes (*encode_empty_record)()) = 0;
-  virtual Bytes get_cached_record(ObjectAddress address) = 0;
+  virtual Bytes get_cached_record(ObjectAddress address, RecordScope scope) = 0;
   /// Requires an earlier load_bound().
   virtual void propose_record(ObjectAddress address, TypeId type, BytesView record) = 0;
   virtual const void* load_constant(ObjectAddress address, TypeId type, std::uint32_t chunk_count,

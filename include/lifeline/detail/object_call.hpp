@@ -113,6 +113,7 @@ class CacheStore;
 struct CacheHandle {
   CacheStore* store = nullptr;
   std::uint64_t generation = 0;
+  std::uint8_t partition = 0;
 };
 
 /// One invocation. From its start until `is_done`, the caller reads and writes no other field.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "lifeline/detail/block_writer.hpp"
+#include "lifeline/detail/program.hpp"
 #include "lifeline/detail/spawn_key.hpp"
 
 namespace lifeline::detail {
@@ -13,6 +14,10 @@ namespace lifeline::detail {
 /// before the first record.
 class RecordBuffer {
  public:
+  /// During the batch, another thread may call take_blocks() as WorkerBag::isolate_running_task describes,
+  /// unless is_writing().
+  void begin_batch(const YieldCondition& condition) { condition_ = condition; }
+
   template <typename Key, typename Task>
   [[gnu::always_inline]] void add_unique(const Key& key, const Task& task) {
     if constexpr (is_raw<Task>() && sizeof(Task) <= word_size) {
@@ -46,15 +51,14 @@ class RecordBuffer {
     return words_.get_byte_count() + records_.get_byte_count();
   }
 
-  /// For a thread that inspects the worker. The inspection orders it after the completed tasks.
-  [[nodiscard]] bool may_have_records() const { return has_records_.load(std::memory_order_relaxed); }
+  /// Acquire: pairs with end_writing().
+  [[nodiscard]] bool is_writing() const { return is_writing_.load(std::memory_order_acquire); }
 
   RecordBlocks take_blocks() {
     RecordBlocks blocks;
-    if (may_have_records()) {
+    if (get_byte_count() > 0) {
       words_.move_blocks(blocks);
       records_.move_blocks(blocks);
-      has_records_.store(false, std::memory_order_relaxed);
     }
     return blocks;
   }
@@ -70,22 +74,38 @@ class RecordBuffer {
     return encode_spawn_key(key, key_scratch_);
   }
 
+  /// As in StackStorage::forbid_inspection, either this thread sees the changed signal, or the inspecting
+  /// thread sees `is_writing_`.
+  [[gnu::always_inline]] void begin_writing() {
+    is_writing_.store(true, std::memory_order_relaxed);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    if (condition_.inspection_mutex != nullptr &&
+        condition_.signal->load(std::memory_order_relaxed) != condition_.expected_signal) [[unlikely]] {
+      condition_.wait_for_inspection();
+    }
+  }
+
+  [[gnu::always_inline]] void end_writing() { is_writing_.store(false, std::memory_order_release); }
+
   [[gnu::always_inline]] void add_word(BytesView word) {
-    has_records_.store(true, std::memory_order_relaxed);
+    begin_writing();
     words_.add_encoding(word);
+    end_writing();
   }
 
   [[gnu::always_inline]] void add_encoded_record(const KeyRecord& record) {
     if (record.has_word_key() && !record.task) {
       return add_word(record.key);
     }
-    has_records_.store(true, std::memory_order_relaxed);
+    begin_writing();
     records_.add_record(record);
+    end_writing();
   }
 
   BlockWriter words_{RecordFormat::words};
   BlockWriter records_{RecordFormat::general};
-  std::atomic<bool> has_records_ = false;
+  YieldCondition condition_;
+  std::atomic<bool> is_writing_ = false;
   std::uint64_t word_scratch_ = 0;
   Bytes key_scratch_;
   Bytes task_scratch_;

@@ -66,6 +66,7 @@ class SearchBag final : public WorkerBag {
   std::uint64_t process_tasks(const YieldCondition& condition) override {
     BagContext<Search> context(condition, result_.begin_change(), *round_, service_,
                                has_solution_file_ ? &solutions_ : nullptr, &records_);
+    records_.begin_batch(condition);
     return bag_.process(*search_, context);
   }
 
@@ -127,7 +128,7 @@ class SearchBag final : public WorkerBag {
   std::optional<RunningTask> isolate_running_task(std::vector<EncodedBag>& output) override {
     if constexpr (is_inspectable) {
       if (auto inspection = bag_.inspect_running_task(result_.get_value());
-          inspection && !records_.may_have_records()) {
+          inspection && !records_.is_writing()) {
         released_task_count_ = inspection->stack.size() - 1;
         isolate_top(inspection->stack, output);
         EncodedBag held_bag = encode_bag(inspection->stack);

@@ -32,11 +32,11 @@ class TypedCache {
       -> std::optional<decltype(convert(BytesView()))> {
     if constexpr (has_fixed_size) {
       const auto key_words = encode_words(key, key_role);
-      if (WordsOf<Value> words;
-          get_store().find_entry(handle_.generation, std::span(key_words), std::span(words))) {
+      if (WordsOf<Value> words; get_store().find_entry(handle_.generation, handle_.partition,
+                                                       std::span(key_words), std::span(words))) {
         return convert(get_encoding_view<Value>(words));
       }
-    } else if (Bytes bytes; get_store().find_entry(handle_.generation, encode_key(key, key_role), bytes)) {
+    } else if (Bytes bytes; get_store().find_entry(handle_.generation, encode_store_key(key), bytes)) {
       return convert(bytes);
     }
     return std::nullopt;
@@ -52,7 +52,7 @@ class TypedCache {
       encoding.copy(reinterpret_cast<char*>(words.data()), get_fixed_size<Value>());
       insert_words(key, words);
     } else {
-      get_store().insert_entry(handle_.generation, encode_key(key, key_role), encoding);
+      get_store().insert_entry(handle_.generation, encode_store_key(key), encoding);
     }
   }
 
@@ -81,13 +81,20 @@ class TypedCache {
     return access.load_cache(address, type, layout);
   }
 
+  [[nodiscard]] Bytes encode_store_key(const Key& key) const {
+    Bytes bytes = encode_key(key, key_role);
+    bytes.push_back(static_cast<char>(handle_.partition));
+    return bytes;
+  }
+
   [[nodiscard]] auto& get_store() const {
     return static_cast<std::conditional_t<has_fixed_size, WordStore, ByteStore>&>(*handle_.store);
   }
 
   [[gnu::always_inline]] void insert_words(const Key& key, const auto& value_words) const {
     const auto key_words = encode_words(key, key_role);
-    get_store().insert_entry(handle_.generation, std::span(key_words), std::span(value_words));
+    get_store().insert_entry(handle_.generation, handle_.partition, std::span(key_words),
+                             std::span(value_words));
   }
 
   CacheHandle handle_;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <type_traits>
 
+#include "lifeline/detail/exact_optional.hpp"
 #include "lifeline/detail/numbers.hpp"
 #include "lifeline/objects/reference.hpp"
 
@@ -41,7 +42,7 @@ struct Record {
     }
   }();
 
-  std::optional<Value> value;  ///< Empty until the first solution.
+  detail::OptionalValue<Value> value;  ///< Empty until the first solution.
   Witness witness{};
 
   static constexpr bool is_better(Value left, Value right) { return IsMaximum ? left > right : left < right; }
@@ -110,33 +111,6 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
  public:
   using GlobalRef::ObjectRef::ObjectRef;
 
-  /// The fields of a Record in braces. Unlike a Record, it does not narrow the value unchecked.
-  struct InitialState {
-    detail::Exact<std::optional<Value>> value;
-    Witness witness{};
-  };
-
-  GlobalRef create(detail::Caller caller, const InitialState& state,
-                   Home home = {}) const {  // NOLINT(modernize-use-nodiscard)
-    return create_async(caller, state, home).get_result();
-  }
-
-  Future<GlobalRef> create_async(detail::Caller caller, const InitialState& state, Home home = {}) const {
-    const std::optional<Value>& value = state.value;
-    return create_async(caller, State{value, state.witness}, home);
-  }
-
-  template <std::convertible_to<State> Source>
-  GlobalRef create(detail::Caller caller, const Source& state,
-                   Home home = {}) const {  // NOLINT(modernize-use-nodiscard)
-    return create_async(caller, state, home).get_result();
-  }
-
-  template <std::convertible_to<State> Source>
-  Future<GlobalRef> create_async(detail::Caller caller, const Source& state, Home home = {}) const {
-    return GlobalRef::ObjectRef::create_async(caller, state, home);
-  }
-
   /// Stores the solution if it is better. Returns once that is committed. Throws std::domain_error for a NaN.
   void update(detail::Caller caller, ValueParameter value, Witness witness = {}) const {
     update_async(caller, value, std::move(witness)).get_result();
@@ -175,13 +149,24 @@ class GlobalRef<Record<Value, Witness, IsMaximum>>
     return CachedBound<Value>(*static_cast<const detail::BoundCell*>(cell));
   }
 
-  /// Returns a local copy that is at least as good as every bound that this task has got.
+  /// Returns the cached bound with its witness. It is at least as good as every bound that this task has got.
   [[nodiscard]] State get_cached_record(detail::TaskCaller caller) const {
-    static_cast<void>(watch_bound(caller));
-    return detail::decode<State>(caller.access->get_cached_record(this->get_address()));
+    return get_local_record(caller, detail::RecordScope::committed);
+  }
+
+  /// Also includes the solutions of tasks that have not committed. A rollback can take those back, so a task
+  /// that prunes by this value must first add the solution to its own result.
+  [[nodiscard]] State get_provisional_record(detail::TaskCaller caller) const {
+    return get_local_record(caller, detail::RecordScope::provisional);
   }
 
  private:
+  [[nodiscard]] State get_local_record(detail::TaskCaller caller, detail::RecordScope scope) const {
+    static_cast<void>(watch_bound(caller));
+    const detail::Bytes record = caller.access->get_cached_record(this->get_address(), scope);
+    return record.empty() ? State{} : detail::decode<State>(record);
+  }
+
   /// Unlike the constant `worst_value`, this stays infinite with -Ofast.
   static Value get_worst_value() { return detail::get_extreme_value<Value>(!IsMaximum); }
 

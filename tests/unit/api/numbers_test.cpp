@@ -221,6 +221,41 @@ TEST(Numbers, BracesDoNotHideANarrowingConversion) {
             "5");
 }
 
+TEST(Numbers, ConstructedExtremumIsExactOrRefused) {
+  const std::int64_t large = (std::int64_t{1} << 32U) + 1;
+  using Best = Minimum<std::pair<int, std::string>>;
+  EXPECT_THROW(std::ignore = Minimum<int>{large}, std::range_error);
+  EXPECT_THROW(std::ignore = Maximum<int>{.value = std::optional(large)}, std::range_error);
+  EXPECT_THROW(Minimum<int>().value = large, std::range_error);
+  EXPECT_THROW(std::ignore = Best{std::pair(large, "pair")}, std::range_error);
+  EXPECT_THROW((std::ignore = Best{{{large, "braces"}}}), std::range_error);
+  EXPECT_THROW((Best().value = {large, "assignment"}), std::range_error);
+  Best best{{{std::int64_t{5}, "exact"}}};
+  EXPECT_EQ(best.value->first, 5);
+  best.value = {};
+  EXPECT_FALSE(best.value);
+  static_assert(Minimum<int>{5}.value == 5 && std::is_trivially_copyable_v<Minimum<int>>);
+}
+
+TEST(Numbers, ValueOfAnExtremumComparesAndEncodesAsAnOptional) {
+  const auto compare_values = [](const auto& left, const auto& right) {
+    return std::tuple(left == right, left != right, (left < right), left <= right, (left > right),
+                      left >= right, std::is_lt(left <=> right));
+  };
+  const std::vector<std::optional<int>> values{std::nullopt, 1, 2};
+  for (const std::optional<int>& left : values) {
+    const Minimum<int> minimum{left};
+    EXPECT_EQ(detail::encode(minimum), detail::encode(left));
+    EXPECT_EQ(compare_values(minimum.value, 1), compare_values(left, 1));
+    EXPECT_EQ(compare_values(minimum.value, std::nullopt), compare_values(left, std::nullopt));
+    for (const std::optional<int>& right : values) {
+      EXPECT_EQ(compare_values(minimum.value, right), compare_values(left, right));
+      EXPECT_EQ(compare_values(right, minimum.value), compare_values(right, left));
+      EXPECT_EQ(compare_values(minimum.value, Maximum<int>{right}.value), compare_values(left, right));
+    }
+  }
+}
+
 TEST(Numbers, ValueThatItsParameterCannotHoldIsRefused) {
   const auto throws_for = [](const char* value) { return ThrowsMessage<std::range_error>(HasSubstr(value)); };
   constexpr std::int64_t large = (std::int64_t{1} << 60U) + 1;

@@ -1,6 +1,7 @@
 // What a worker's bounds and caches hold after a rollback.
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <set>
 
 #include "lifeline/cache.hpp"
@@ -62,16 +63,53 @@ TEST_F(WorkerBoundTest, RunningTaskKeepsItsCacheWhileLaterChunksGetAnEmptyOne) {
   EXPECT_EQ(cache.find(later, 1), 20);
 }
 
+TEST_F(WorkerBoundTest, CachedRecordOmitsTheProvisionalValueOfAnotherWorker) {
+  WorkerAccess other_access(gateway);
+  other_access.begin_phase({});
+  BagContext<Search> other({.signal = &signal}, result, round, &other_access);
+  record.propose(other, 5, 7);
+  EXPECT_EQ(record.get_cached_record(other).value, 5);
+  EXPECT_EQ(record.get_cached_record(context).value, std::nullopt);
+  EXPECT_EQ(record.get_provisional_record(context).witness, 7);
+}
+
+/// Each of 12 workers outlasts 11 epochs, and each partition is reused many times.
+TEST_F(WorkerBoundTest, WorkersOfManyEpochsSeeOnlyTheirOwnEntries) {
+  constexpr int worker_count = 12;
+  const Cache<int, int> word_cache("words");
+  const Cache<std::string, int> byte_cache("bytes");
+  const auto caches = std::make_shared<NodeCaches>();
+  std::deque<WorkerAccess> workers;
+  for (int index = 0; index < worker_count; ++index) {
+    workers.emplace_back(gateway, caches).begin_phase({.execution_number = 1});
+  }
+  for (int epoch = 0; epoch < 1000; ++epoch) {
+    WorkerAccess& worker = workers[epoch % worker_count];
+    BagContext<Search> task({.signal = &signal}, result, round, &worker);
+    if (const int previous_epoch = epoch - worker_count; previous_epoch >= 0) {
+      ASSERT_EQ(word_cache.find(task, 1).value_or(previous_epoch), previous_epoch);
+      ASSERT_EQ(byte_cache.find(task, "key"), previous_epoch);
+    }
+    worker.set_cache_epoch(epoch);
+    ASSERT_EQ(word_cache.find(task, 1), std::nullopt);
+    ASSERT_EQ(byte_cache.find(task, "key"), std::nullopt);
+    word_cache.insert(task, 1, epoch);
+    byte_cache.insert(task, "key", epoch);
+    ASSERT_EQ(word_cache.find(task, 1), epoch);
+  }
+}
+
 TEST(NodeCaches, TasksThatOutlastLeavesStayWithinTheLimitOfOneCache) {
   NodeCaches caches;
   const CacheLayout layout{.max_bytes = std::uint64_t{32} << 20U, .memory_divisor = 2};
+  std::vector<std::shared_ptr<const CachePartition>> held_partitions(12);
   std::set<std::shared_ptr<CacheStore>> stores;
-  for (std::uint64_t epoch = 0; epoch < 12; ++epoch) {
-    stores.insert(caches.open_store({}, layout, 1, epoch));
+  for (std::uint64_t epoch = 0; epoch < 1000; ++epoch) {
+    auto& partition = held_partitions[epoch % held_partitions.size()];
+    partition = caches.open_partition({}, layout, 1, epoch);
+    stores.insert(partition->store);
   }
-  if (stores.size() > 1) {
-    GTEST_SKIP() << "expected failure: " << stores.size() << " stores each have the whole limit";
-  }
+  EXPECT_EQ(stores.size(), 1U);
 }
 
 }  // namespace

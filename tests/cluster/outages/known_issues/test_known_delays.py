@@ -24,7 +24,6 @@ MAX_ADD_LAG_S = 10
 
 
 @pytest.mark.parametrize("script", ["long_task_with_key", "long_task_with_proposal"])
-@mark_known_issue("an unpublished key or proposal of the running task prevents the inspection", False)
 def test_work_behind_a_long_task_is_released(cluster, script):
     start_script(cluster, 1, script, "--count", CHAIN_LENGTH, worker_count=2)
     wait_for_blocked_task(cluster)
@@ -113,7 +112,6 @@ def test_node_with_a_deep_in_place_stack_leaves_within_its_notice(cluster):
         nodes.append(cluster.start_node(*arguments, worker_count=1))
 
 
-@mark_known_issue("a keyed state makes all of its children without a publication", True)
 def test_children_of_a_wide_keyed_state_commit_before_the_last_is_made(cluster):
     select_typed_search(cluster, "wide_root")
     cluster.start_node("--keys" if HAS_TRIGGER else "--default-problem").wait_for_event("first_task")
