@@ -8,9 +8,7 @@
 
 **Fix.** A worker checks the file before each publication, so no result that was computed after a write can count.
 
-**Not chosen.** A check before each checkpoint would make the network thread wait for a file server.
-
-**Cost.** One `fstat` for each mapped file and publication. While the file's server stalls, and no attributes are cached, the
-workers wait for it, even if all pages are in memory.
+**Cost.** One `statx` for each mapped file and publication. The first form of the check
+[stopped the workers](bug-stalled-file-server-stops-workers.md) while the file's server stalled.
 
 **Test.** `test_write_to_the_copy_of_a_node_fails_the_job_before_the_periodic_check`

@@ -7,8 +7,12 @@ Found by a model that tested e13a3b1.
 - **Cause.** `std::less` makes a NaN equivalent to every key. The lookup is the user's call of the standard library, and leaves no
   NaN in the map.
 - **Fix.** None. A `Histogram` checks its keys.
-- **Failed attempts.** These were reasoned, not built. The processor's invalid-operation flag is also raised by the NaNs that are
-  allowed, as from `get_bound`, and not by the quiet comparisons of `-Ofast`. A program may not specialize `std::less<double>`.
-  Refusing such maps at compile time would refuse correct programs.
+- **Failed attempts.** Both were built with GCC 12 and Clang 19.
+  - The processor's invalid-operation flag. Clang's quiet comparison never raises it. GCC raises it for the lookup, but equally for the comparison
+    of a NaN bound, which is allowed.
+  - A specialization of `std::less<double>::operator()`, which the standard forbids. It sees the lookup, but also a NaN in any heap or sort of the
+    program. It misses `std::less<>`, and does not compile if an earlier header has used `std::less<double>`.
+- **Why no check of the result can work.** After `++map[NaN]` the map equals that of a correct program which has incremented the existing key. Only
+  refusing all such maps would remain, and the manual lists them as results.
 - **Cost.** None.
 - **Test.** `test_nan_key_in_a_map_that_is_not_empty_fails_the_job`, an expected failure.

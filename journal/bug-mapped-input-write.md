@@ -8,13 +8,16 @@
 it only when the page is clean.
 
 **Fix.** A node flushes the file when it opens it, which write-protects its pages, so the next write sets the time. A file in
-memory is hashed again after `report`, and by each node for 1% of the time. One case stays open: a copy in the memory of a node
-that does not report, which changes after that node's last pass.
+memory is hashed again after `report`, and by each node for 1% of the time. That missed a late write to the copy of a node that
+does not report. So tasks now share the pages of a file in memory only while the kernel proves that it has had no writer: a read lease, taken and
+released at once, shows a present writer, and inotify one that has closed. Workers check that before each publication. Otherwise the node moves a private
+copy to the address of the mapping, and hashes the file again. A change that is exactly undone before that hash is not seen.
 
-**Not chosen.** By reasoning only: a private copy doubles the memory of the largest inputs. A read lease needs the file's owner,
-and fails while a harmless writer has it open. inotify reports no write through a mapping. Hashing before every publication costs
-a pass for each steal.
+**Not chosen.** By reasoning only: always copying doubles the memory of the largest inputs. A lease that is held would block a writer for 45 s while a
+node is paused. Hashing before every publication costs a pass for each steal.
 
-**Cost.** A join waits for the flush of a file that was just written. The result waits for one pass over a file in memory.
+**Cost.** A join waits for the flush of a file that was just written. The result waits for one pass over a file in memory. Each process copies such a
+file if it has had a writer, if another user owns it, or if the user has no inotify instance left. Until then a publication makes four more system calls.
 
-**Test.** `test_write_through_a_mapping_fails_the_job`
+**Test.** `test_write_through_a_mapping_fails_the_job`, `test_late_write_through_a_mapping_of_the_copy_of_a_node_changes_no_result`,
+`test_file_in_memory_is_shared_until_it_has_a_writer`

@@ -4,6 +4,8 @@
 #include <thread>
 #include <utility>
 
+#include "program/mapped_files.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -85,12 +87,24 @@ Progress SharedScheduler::collect_progress() {
 }
 
 PendingValue<std::vector<Bytes>> SharedScheduler::take_pending_deltas() {
-  if (!collected_result_buffer_) {
+  // Only the server of an input file knows whether the collected tasks can have read a change.
+  std::shared_future<void> file_check = start_checking_mapped_files();
+  if (!collected_result_buffer_ && !file_check.valid()) {
     return {};
   }
-  return [this, poll_deltas = std::exchange(collected_result_buffer_, nullptr)->start_encoding(),
+  PendingValue<std::vector<Bytes>> deltas = [] { return std::vector<Bytes>(); };
+  if (collected_result_buffer_) {
+    deltas = std::exchange(collected_result_buffer_, nullptr)->start_encoding();
+  }
+  return [this, file_check = std::move(file_check), poll_deltas = std::move(deltas),
           has_failed = false]() mutable -> std::optional<std::vector<Bytes>> {
     try {
+      if (!has_failed && file_check.valid()) {
+        if (file_check.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+          return std::nullopt;
+        }
+        file_check.get();
+      }
       return has_failed ? std::nullopt : poll_deltas();
     } catch (...) {  // The checkpoint never commits, so the job cannot finish.
       has_failed = true;

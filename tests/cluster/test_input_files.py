@@ -8,8 +8,11 @@ import re
 import shutil
 import signal
 import tempfile
+from pathlib import Path
 
 import pytest
+
+from processes import BIN_DIRECTORY, wait_until
 
 ENTRY_COUNT = 4000
 LONG_SEARCH = ["--task-count", ENTRY_COUNT, "--task-us", 2000]
@@ -152,8 +155,8 @@ def test_write_through_a_mapping_fails_the_job(cluster, table, directory):
     cluster.kill_processes()
 
 
-@pytest.mark.xfail(reason="only the reporting node hashes a file in memory at the end", strict=False)
-def test_late_write_through_a_mapping_of_the_copy_of_a_node_fails_the_job(cluster, table):
+def test_late_write_through_a_mapping_of_the_copy_of_a_node_changes_no_result(cluster, table):
+    """The job fails, unless the node has made its private copy before the write."""
     arguments = ["--task-count", 10]
     founder = cluster.start_node("--table", table, *arguments, worker_count=0)
     cluster.wait_for_stable_members([founder, *cluster.start_nodes(2, worker_count=0)])
@@ -166,7 +169,44 @@ def test_late_write_through_a_mapping_of_the_copy_of_a_node_fails_the_job(cluste
             contents[:] = bytes(8 * ENTRY_COUNT)
             cluster.signal_nodes(cluster.nodes, signal.SIGCONT)
             document = cluster.wait_for_result()
-    assert document["state"] == "failed"
+    if document["state"] == "finished":
+        process = cluster.run_process(cluster.program, "sequential", "--json", "--table", table, *arguments)
+        assert document["result"] == json.loads(process.read_stdout())["result"]
+    else:
+        assert f"input_file_changed: {file.name}" in document["error"]
+
+
+def test_file_in_memory_is_shared_until_it_has_a_writer(cluster, table):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        path = shutil.copy(table, directory)
+        node = cluster.start_node("--table", path, *LONG_SEARCH, worker_count=1)
+        cluster.wait_for_tasks([node])
+        mappings_path = Path(f"/proc/{node.pid}/maps")
+        assert path in mappings_path.read_text()
+        os.close(os.open(path, os.O_RDWR))
+        wait_until(lambda: path not in mappings_path.read_text(), "a private copy")
+        assert node.is_running()
+        cluster.start_node(worker_count=8)
+        cluster.assert_finished(EXPECTED_RESULT)
+
+
+def test_workers_run_while_the_file_server_stalls(cluster, table):
+    cluster.command_prefix = ["env", f"LD_PRELOAD={BIN_DIRECTORY / 'libstalled-attributes.so'}"]
+    (node,) = cluster.start_busy_nodes(1, "--table", table, *LONG_SEARCH, worker_count=1)
+
+    def count_worker_sleeps():
+        """Each task sleeps once, and a stalled request ten times per second."""
+        statuses = [path.read_text() for path in Path(f"/proc/{node.pid}/task").glob("*/status")]
+        (status,) = [text for text in statuses if "lifeline-worker" in text]
+        return int(re.search(r"^voluntary_ctxt_switches:\s*(\d+)", status, re.MULTILINE)[1])
+
+    stall_path = Path(f"{table}.stalled")
+    stall_path.touch()
+    initial_count = count_worker_sleeps()
+    wait_until(lambda: count_worker_sleeps() > initial_count + 1500, "1,500 tasks during the stall", 30)
+    stall_path.unlink()
+    cluster.start_node(worker_count=8)
+    cluster.assert_finished(EXPECTED_RESULT)
 
 
 def test_unusable_files_are_input_errors(cluster, table):

@@ -7,5 +7,7 @@ target_link_options(network_file_test PRIVATE "LINKER:--wrap=close,--wrap=link,-
 
 # Injects faults into the file operations of whole processes, for the cluster tests.
 add_library(file-faults MODULE file_faults.cpp)
+add_library(stalled-attributes MODULE stalled_attributes.cpp)
+target_link_libraries(stalled-attributes PRIVATE lifeline_headers ${CMAKE_DL_LIBS})
 target_link_libraries(file-faults PRIVATE lifeline_headers ${CMAKE_DL_LIBS})
-set_target_properties(file-faults PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+set_target_properties(file-faults stalled-attributes PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
