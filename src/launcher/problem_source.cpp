@@ -57,10 +57,10 @@ std::optional<Bytes> find_problem_of_earlier_release(const Program& program, con
         program.encode_problem_input(*recorded) == program.encode_problem_input(parsed)) {
       return recorded;
     }
-  } catch (
-      const std::exception&) {  // NOLINT(bugprone-empty-catch): the node reports the damage or the mismatch.
+    return std::nullopt;
+  } catch (const std::exception&) {
+    return std::nullopt;  // The node reports the damage or the mismatch.
   }
-  return std::nullopt;
 }
 
 void use_recorded_solution_path(const Program& program, NodeSettings& settings) {

@@ -32,10 +32,37 @@ def test_nan_key_in_a_map_that_is_not_empty_fails_the_job(cluster, monkeypatch):
     assert (process.get_exit_code(), "NaN" in process.read_stderr()) == (1, True)
 
 
-@pytest.mark.skipif(shutil.which("g++-12") is None, reason="needs GCC 12")
+def compile_without_optimization(compiler, source):
+    """Return the diagnostics."""
+    if shutil.which(compiler) is None:
+        pytest.skip(f"needs {compiler}")
+    options = ["-std=c++20", "-O0", "-S", "-o", "/dev/null", f"-I{REPOSITORY}/include", f"-I{REPOSITORY}"]
+    command = [compiler, *options, "-x", "c++", "-"]
+    return subprocess.run(command, input=source, capture_output=True, text=True, check=False).stderr
+
+
+def make_mistake_source(name):
+    return f'#define {name}\n#include "tests/unit/api/mistakes.cpp"\n'
+
+
 def test_private_array_of_pointers_is_refused_without_optimization():
-    options = ["-std=c++20", "-O0", "-S", "-o", "/dev/null", "-DPOINTER_ARRAY_IN_TASK"]
-    options += [f"-I{REPOSITORY}/include"]
-    source = REPOSITORY / "tests/unit/api/mistakes.cpp"
-    process = subprocess.run(["g++-12", *options, source], capture_output=True, text=True, check=False)
-    assert "contains a pointer" in process.stderr
+    source = make_mistake_source("POINTER_ARRAY_IN_TASK")
+    assert "contains a pointer" in compile_without_optimization("g++-12", source)
+
+
+UNASSIGNABLE_CLASS_SOURCE = """
+#include <lifeline/serialization.hpp>
+class Range {
+  const int* bounds_[2] = {};
+  const long step_ = 1;
+};
+Range read_range(lifeline::Decoder& decoder) { return decoder.read<Range>(); }
+"""
+
+
+@pytest.mark.xfail(reason="neither probe of hidden_pointers.hpp applies to these classes", strict=True)
+@pytest.mark.parametrize("compiler", ["g++-12", "clang++-19"])
+def test_pointer_in_a_class_that_defeats_the_probe_is_refused(compiler):
+    is_gcc = compiler == "g++-12"
+    source = UNASSIGNABLE_CLASS_SOURCE if is_gcc else make_mistake_source("PACKED_POINTER_BESIDE_ENUM_BITS")
+    assert "error" in compile_without_optimization(compiler, source)

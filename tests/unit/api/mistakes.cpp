@@ -34,6 +34,15 @@ struct Search {
     };
 #pragma pack(pop)
     Cursor cursor;
+#elif defined(PACKED_POINTER_BESIDE_ENUM_BITS)
+    enum class Side : unsigned char { left, right };
+#pragma pack(push, 4)
+    class Cursor {
+      [[maybe_unused]] Side side_ : 1 = Side::left;
+      [[maybe_unused]] const int* position_ = nullptr;
+    };
+#pragma pack(pop)
+    Cursor cursor;
 #elif defined(DERIVED_CONTAINER_IN_TASK)
     struct Path : std::vector<int> {
       int length;
