@@ -10,6 +10,8 @@ finished.
 **Fix.** The tool applies the nodes' rule: an end other than `finished` counts only if neither the directory nor a summary has shown a later
 run.
 
-**Cost.** One read of the directory for such an end. A tool with only `--seed` that has reached no later run cannot know of one.
+A tool with only `--seed` has no directory. So a node passes a failure to tools only once it is stored, which a superseded run never does.
+
+**Cost.** One read of the directory for such an end. Tools learn of a failure one write later.
 
 **Test.** `test_wait_ignores_the_failure_of_a_superseded_run`.

@@ -10,6 +10,7 @@
 #include "cli/subprocess.hpp"
 #include "os/console.hpp"
 #include "os/files.hpp"
+#include "os/system.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -18,8 +19,6 @@ constexpr std::size_t max_array_size = 1000;
 /// A job that squeue has stopped listing is cancelled after this many calls, so that one incomplete listing
 /// costs no node.
 constexpr unsigned max_missing_poll_count = 3;
-/// A shorter suspension, as by a gang scheduler, costs less than a replacement.
-constexpr unsigned max_suspended_poll_count = 6;
 
 bool is_queued(SlurmJobState state) {
   return state != SlurmJobState::reclaimed && state != SlurmJobState::exited;
@@ -80,7 +79,6 @@ void SlurmAllocation::poll_jobs() {
     merge_listing(cluster);
   }
   cancel_missing_jobs();
-  cancel_suspended_jobs();
   store_record();
 }
 
@@ -107,9 +105,9 @@ void SlurmAllocation::merge_listing(const std::string& cluster) {
       remaining_jobs.push_back({.id = job.id,
                                 .was_listed = true,
                                 .is_running = state->second == SlurmJobState::running,
-                                .suspended_poll_count = state->second == SlurmJobState::suspended
-                                                            ? job.suspended_poll_count + 1
-                                                            : 0});
+                                .suspension_time = state->second == SlurmJobState::suspended
+                                                       ? std::min(job.suspension_time, get_monotonic_time())
+                                                       : never});
     }
   }
   for (const auto& [id, state] : listed_jobs) {
@@ -145,11 +143,15 @@ void SlurmAllocation::cancel_missing_jobs() {
   exit_count_ += std::erase_if(jobs_, is_lost);
 }
 
+Time SlurmAllocation::get_first_suspension_time() const {
+  return jobs_.empty() ? never : std::ranges::min_element(jobs_, {}, &Job::suspension_time)->suspension_time;
+}
+
 /// Such a job counts until its cancellation has succeeded, since Slurm may resume it at any time.
-void SlurmAllocation::cancel_suspended_jobs() const {
+void SlurmAllocation::cancel_suspended_jobs(Time time) const {
   std::vector<SlurmJobId> ids;
   for (const Job& job : jobs_) {
-    if (job.suspended_poll_count >= max_suspended_poll_count) {
+    if (job.suspension_time <= time) {
       ids.push_back(job.id);
     }
   }

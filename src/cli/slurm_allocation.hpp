@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/slurm_queue.hpp"
+#include "wire/types.hpp"
 
 namespace lifeline::detail {
 
@@ -40,6 +41,12 @@ class SlurmAllocation {
   /// Cancels the jobs beyond `job_count`: pending ones first, and the newest first.
   void shrink_to(std::size_t job_count);
 
+  /// Returns since when the longest current suspension of a job is known, or `never`.
+  [[nodiscard]] Time get_first_suspension_time() const;
+
+  /// Cancels the jobs that have been suspended since `time`. Slurm gives them no notice.
+  void cancel_suspended_jobs(Time time) const;
+
   void cancel_all_jobs(bool only_pending) const;
 
  private:
@@ -47,8 +54,8 @@ class SlurmAllocation {
     SlurmJobId id;
     bool was_listed = false;
     bool is_running = false;
-    unsigned missing_poll_count = 0;    ///< Consecutive calls of squeue that did not list it.
-    unsigned suspended_poll_count = 0;  ///< Consecutive calls that listed it as suspended.
+    unsigned missing_poll_count = 0;  ///< Consecutive calls of squeue that did not list it.
+    Time suspension_time = never;     ///< Since then, each call has listed it as suspended.
   };
 
   [[nodiscard]] std::set<std::string> get_polled_clusters() const;
@@ -56,7 +63,6 @@ class SlurmAllocation {
   void store_record() const;
   void merge_listing(const std::string& cluster);
   void cancel_missing_jobs();
-  void cancel_suspended_jobs() const;
 
   const SlurmQueue& queue_;
   std::filesystem::path record_path_;

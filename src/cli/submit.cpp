@@ -11,12 +11,14 @@
 #include "cli/slurm_allocation.hpp"
 #include "cli/subcommands.hpp"
 #include "cli/subprocess.hpp"
+#include "client/job_client.hpp"
 #include "os/backoff.hpp"
 #include "os/console.hpp"
 #include "os/files.hpp"
 #include "os/shell_quoting.hpp"
 #include "os/system.hpp"
 #include "storage/job_directory.hpp"
+#include "storage/recovery_files.hpp"
 #include "storage/timeline_file.hpp"
 
 namespace lifeline::detail {
@@ -26,6 +28,9 @@ using namespace std::chrono_literals;
 
 /// Submissions whose jobs may exit without any progress of the search before the submitter gives up.
 constexpr unsigned max_failed_submission_count = 3;
+/// A shorter suspension, as by a gang scheduler, costs less than a replacement.
+constexpr unsigned max_suspended_poll_count = 6;
+constexpr Duration member_query_timeout = 2s;
 constexpr Duration max_retry_delay = 10min;
 constexpr Duration result_poll_interval = 250ms;
 /// From the end of the search to the cancellation of the nodes that have not exited.
@@ -62,6 +67,29 @@ class SubmissionLock {
  private:
   FileDescriptor file_;
 };
+
+/// Whether a stopped node may hold state that neither the other nodes nor a snapshot have.
+bool may_need_stopped_nodes(const JobDirectory& directory) {
+  if (directory.read_unchecked_state().run_number == 0) {
+    return false;
+  }
+  try {
+    JobClient client({.directory = directory});
+    const std::optional<RunDescription> run = client.fetch_description(member_query_timeout);
+    if (!run) {
+      return false;
+    }
+    std::vector<Address> addresses;
+    std::ranges::transform(run->view.members, std::back_inserter(addresses),
+                           [](const Member& member) { return member.process.address; });
+    return std::ranges::any_of(run->view.shards,
+                               [](const ShardConfig& shard) { return !shard.frozen_holders.empty(); }) ||
+           client.ask_members(addresses, SummaryRequest{}, member_query_timeout).size() < addresses.size();
+  } catch (const JobUnreachableError&) {
+    // A restart then repeats only tasks, unless the run has answered a client since its latest snapshot.
+    return RecoveryFiles(directory).may_answer_clients(directory.read_unchecked_state().run_number);
+  }
+}
 
 class Submitter {
  public:
@@ -131,6 +159,7 @@ class Submitter {
       if (allocation_.get_job_count() < previous_job_count) {
         rejection_timer_ = make_retry_timer();  // A limit on the user's jobs may now admit more.
       }
+      cancel_suspended_jobs();
       print_job_counts();
       count_failures();
       if (!has_reached_failure_limit()) {
@@ -149,6 +178,13 @@ class Submitter {
       throw std::runtime_error(
           fmt::format("the nodes of {} submissions exited without progress, so no more are submitted; {}",
                       failure_count_, queue_.describe_latest_log()));
+    }
+  }
+
+  void cancel_suspended_jobs() const {
+    const Time time = get_monotonic_time() - (max_suspended_poll_count * options_.poll_interval);
+    if (allocation_.get_first_suspension_time() <= time && !may_need_stopped_nodes(directory_)) {
+      allocation_.cancel_suspended_jobs(time);
     }
   }
 
@@ -303,6 +339,30 @@ void record_command(const JobDirectory& directory, const SlurmQueue& queue,
   replace_file(path, command);
 }
 
+/// Another command may have used the directory, or the program or an input file may have changed. A node
+/// compares the fingerprints and exits at once. For a new job, the program need not run on this machine.
+void check_result_fingerprints(std::vector<std::string> node_command, bool is_existing_job) {
+  if (is_existing_job) {
+    run_subprocess(node_command);
+    return;
+  }
+  // The nodes have just verified the solution file, which a quiet one does not read.
+  node_command.insert(node_command.begin() + 2, "--lifeline-quiet");
+  std::string cause;
+  try {
+    run_subprocess(node_command);
+    return;
+  } catch (const SubprocessError& error) {
+    cause = error.what();
+    if (cause.find(other_job_phrase) != std::string::npos) {
+      throw;
+    }
+  } catch (const std::system_error& error) {
+    cause = error.what();
+  }
+  print_diagnostic(fmt::format("warning: cannot check that the result is that of this command: {}", cause));
+}
+
 ExitCode submit_search(SubmitOptions options) {
   if (options.command.empty()) {
     throw ArgumentError("expected -- APP PROBLEM after the options of `submit`; see --help");
@@ -345,9 +405,8 @@ ExitCode submit_search(SubmitOptions options) {
   if (!result) {
     return ExitCode::suspended;
   }
-  if ((is_existing_job || submitter.has_adopted_jobs()) && result->state == RunState::finished) {
-    // The program or an input file may have changed. A node compares the fingerprints and exits at once.
-    run_subprocess(node_command);
+  if (result->state == RunState::finished) {
+    check_result_fingerprints(node_command, is_existing_job || submitter.has_adopted_jobs());
   }
   return report_result(*result, options.prints_json);
 }

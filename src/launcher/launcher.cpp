@@ -38,6 +38,7 @@ constexpr Duration exit_timeout = 2s;
 constexpr Duration role_query_timeout = 5s;
 constexpr Duration result_poll_interval = 250ms;
 constexpr Duration readiness_poll_interval = 2ms;
+constexpr const char* process_log_name = "processes.jsonl";
 constexpr std::size_t seed_count = 6;
 constexpr std::uint32_t initial_seed_fan_out = 10;
 
@@ -61,7 +62,7 @@ class Launcher {
         directory_(directory),
         fingerprints_(std::move(fingerprints)),
         relay_(relay),
-        children_(settings.process_log_path.empty() ? directory.get_path() / "processes.jsonl"
+        children_(settings.process_log_path.empty() ? directory.get_path() / process_log_name
                                                     : settings.process_log_path,
                   settings.node.worker_count),
         expander_(settings.schedule, settings.node_count),
@@ -436,6 +437,35 @@ void record_launched_job(const JobDirectory& directory, std::uint32_t run_number
   }
 }
 
+struct LaunchOutcome {
+  bool have_nodes_succeeded = true;
+  std::optional<ResultDocument> result;
+};
+
+LaunchOutcome launch_nodes(const LauncherSettings& settings, const JobDirectory& directory,
+                           std::uint32_t run_number, const Fingerprints& fingerprints, ResultRelay* relay) {
+  // The nodes take the problem from here, so an input file is read once and may be a pipe.
+  record_launched_job(directory, run_number, fingerprints, *settings.node.problem);
+  Launcher launcher(settings, directory, fingerprints, relay);
+  return {.have_nodes_succeeded = launcher.run_nodes(), .result = launcher.take_result()};
+}
+
+/// For a machine whose nodes all join by seeds, while `directory` holds the runs of some job. That need not
+/// be the job of the seeds, so the nodes get a directory of their own (R71).
+LaunchOutcome launch_nodes_beside_job(LauncherSettings settings, const JobDirectory& directory,
+                                      const Fingerprints& fingerprints, ResultRelay* relay) {
+  if (settings.process_log_path.empty()) {
+    settings.process_log_path = directory.get_path() / process_log_name;
+  }
+  const TemporaryDirectory node_directory("lifeline-job-");
+  LaunchOutcome outcome =
+      launch_nodes(settings, JobDirectory(node_directory.get_path(), true), 0, fingerprints, relay);
+  if (outcome.result) {
+    outcome.result = directory.record_private_result(std::move(*outcome.result), {});
+  }
+  return outcome;
+}
+
 ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory) {
   directory.create_directory();
   const Bytes& problem = *settings.node.problem;
@@ -453,12 +483,13 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   } else {
     directory.check_ownership();
     SnapshotCatalog(directory).check_directory(state);
-    // The nodes take the problem from here, so an input file is read once and may be a pipe.
-    record_launched_job(directory, state.run_number, fingerprints, problem);
-    Launcher launcher(settings, directory, fingerprints,
-                      settings.machine ? &relay.emplace(settings, fingerprints) : nullptr);
-    have_nodes_succeeded = launcher.run_nodes();
-    state.result = launcher.take_result();
+    ResultRelay* const relay_pointer = settings.machine ? &relay.emplace(settings, fingerprints) : nullptr;
+    LaunchOutcome outcome =
+        settings.machine && settings.machine->machine_index > 0 && state.run_number > 0
+            ? launch_nodes_beside_job(settings, directory, fingerprints, relay_pointer)
+            : launch_nodes(settings, directory, state.run_number, fingerprints, relay_pointer);
+    have_nodes_succeeded = outcome.have_nodes_succeeded;
+    state.result = std::move(outcome.result);
   }
   if (!state.result) {
     state = directory.read_state();

@@ -66,9 +66,12 @@ void NodeContext::bind_to_job(const JobDefinition& job) {
   fingerprints_.job_id = job.fingerprints.job_id;
 }
 
-DirectoryState NodeContext::read_directory_state() const {
+DirectoryState NodeContext::read_directory_state() {
   if (!settings_.is_job_directory_current()) {
-    return {.result = directory_.read_private_result(fingerprints_.job_id)};
+    if (earlier_result_fingerprint_.empty()) {
+      earlier_result_fingerprint_ = directory_.read_result_fingerprint();
+    }
+    return {.result = directory_.read_private_result(fingerprints_.job_id, earlier_result_fingerprint_)};
   }
   DirectoryState state = directory_.read_state();
   directory_.check_fingerprints(state, fingerprints_);
@@ -76,8 +79,9 @@ DirectoryState NodeContext::read_directory_state() const {
 }
 
 ResultDocument NodeContext::record_result(ResultDocument document) const {
-  return settings_.is_job_directory_current() ? directory_.record_result(std::move(document))
-                                              : directory_.record_private_result(std::move(document));
+  return settings_.is_job_directory_current()
+             ? directory_.record_result(std::move(document))
+             : directory_.record_private_result(std::move(document), earlier_result_fingerprint_);
 }
 
 void NodeContext::map_input_files(const std::vector<MappedFileInfo>& files) {

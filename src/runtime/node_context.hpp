@@ -47,7 +47,7 @@ class NodeContext {
   void bind_to_job(const JobDefinition& job);
 
   /// Like the functions of JobDirectory, but they take no file of an earlier job for this job's (R71).
-  [[nodiscard]] DirectoryState read_directory_state() const;
+  [[nodiscard]] DirectoryState read_directory_state();
   ResultDocument record_result(ResultDocument document) const;
 
   /// Maps and checks those of the job's `files` that are not mapped yet, which reads them once. From then on,
@@ -69,6 +69,7 @@ class NodeContext {
   NodeSettings settings_;
   JobDirectory directory_;
   Fingerprints fingerprints_;
+  std::string earlier_result_fingerprint_;  ///< At the first read. See JobDirectory::read_private_result.
   NodeLog log_;
   DiskSolutionStore solution_store_{*program_};
   TimelineRecorder timeline_recorder_{directory_, settings_.has_shared_directory(), log_};

@@ -59,7 +59,9 @@ bool ResultExchange::has_tools() const {
 }
 
 void ResultExchange::complete_duty(bool is_stored, const ResultDocument* document) {
-  SharedBytes text = document != nullptr && has_tools() ? SharedBytes(document->text) : SharedBytes();
+  SharedBytes text = document != nullptr && (has_tools() || document->state == RunState::failed)
+                         ? SharedBytes(document->text)
+                         : SharedBytes();
   const std::scoped_lock lock(mutex_);
   if (!std::exchange(is_complete_, true)) {
     completion_ = {.is_stored = is_stored, .document = std::move(text)};

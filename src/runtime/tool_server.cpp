@@ -9,6 +9,14 @@
 #include "storage/run_end.hpp"
 
 namespace lifeline::detail {
+namespace {
+
+/// A large result is not in the view. A failure counts only once the process has found no later run.
+bool needs_stored_result(const RunOutcome& outcome) {
+  return outcome.result_id || outcome.state == RunState::failed;
+}
+
+}  // namespace
 
 ToolServer::ToolServer(Node& node, Transport& transport, NodeContext& context, CrashTally& crash_tally,
                        ProcessNonce nonce)
@@ -78,7 +86,7 @@ void ToolServer::on_view_change() {
     send_reply(address, request_id, make_summary());
   }
   update_evicted_nodes(node_->get_view());
-  const bool awaits_result = node_->get_view()->outcome.result_id && result_document_.empty();
+  const bool awaits_result = needs_stored_result(node_->get_view()->outcome) && result_document_.empty();
   if (node_->get_view()->has_ended() && !is_restarting(*node_->get_view()) && !awaits_result) {
     for (const auto& [nonce, address] : std::exchange(evicted_nodes_, {})) {
       send_reply(address, 0, make_summary());
@@ -128,7 +136,7 @@ RunSummary ToolServer::make_summary() {
                      .has_directory_member = std::ranges::any_of(view->members, [](const Member& member) {
                        return member.process.has_shared_directory;
                      })};
-  if (view->outcome.result_id) {
+  if (needs_stored_result(view->outcome)) {
     summary.result_parts.assign(result_document_.empty() ? 0 : 1, result_document_);
   } else if (is_final_state(view->outcome.state)) {
     summary.result_parts = format_result_parts(*view, job, get_unix_time_ns());

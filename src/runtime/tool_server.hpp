@@ -25,7 +25,7 @@ class ToolServer {
   /// and before the node exits.
   void on_view_change();
 
-  /// A large result is not in the view, so the summaries carry it only after this call.
+  /// The summaries carry a large result or a failure only after this call.
   void publish_result(SharedBytes document);
   [[nodiscard]] bool has_recipients() const { return !subscriptions_.empty() || !evicted_nodes_.empty(); }
 

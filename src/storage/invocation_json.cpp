@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "os/shell_quoting.hpp"
+#include "storage/path_json.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -26,6 +27,7 @@ Json make_files_json(const std::vector<MappedFileInfo>& files) {
   Json json = Json::array();
   for (const auto& [argument, path, size, fingerprint] : files) {
     json.push_back({{"argument", argument}, {"path", path}, {"size", size}, {"fingerprint", fingerprint}});
+    store_path(json.back(), "path", path);
   }
   return json;
 }
@@ -34,7 +36,7 @@ std::vector<MappedFileInfo> parse_files(const Json& document, const char* name) 
   std::vector<MappedFileInfo> files;
   for (const Json& file : document.value(name, Json::array())) {
     files.push_back({.argument = file.at("argument"),
-                     .path = file.at("path"),
+                     .path = load_path(file, "path"),
                      .size = file.at("size"),
                      .fingerprint = file.at("fingerprint")});
   }

@@ -3,6 +3,7 @@
 #include "os/json_text.hpp"
 #include "os/system.hpp"
 #include "storage/invocation_json.hpp"
+#include "storage/path_json.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -27,12 +28,12 @@ std::string format_job_description(const JobDescription& description) {
     json["snapshots"].push_back({{"run", snapshot.run_number}, {"snapshot", snapshot.id}});
   }
   if (const std::optional<SolutionRecord>& solutions = description.solutions) {
-    json["solutions"] = {{"path", solutions->location.path},
-                         {"first_owned_run", solutions->location.first_owned_run_number},
+    json["solutions"] = {{"first_owned_run", solutions->location.first_owned_run_number},
                          {"first_local_run", solutions->location.first_local_run_number},
-                         {"job_directory", solutions->job_directory},
                          {"job_directory_inode", solutions->job_directory_inode},
                          {"output_directory_inode", solutions->output_directory_inode}};
+    store_path(json["solutions"], "path", solutions->location.path);
+    store_path(json["solutions"], "job_directory", solutions->job_directory);
   }
   if (description.has_version_1_names) {
     json["has_version_1_names"] = true;
@@ -44,7 +45,7 @@ std::string format_job_description(const JobDescription& description) {
     json["directory_inode"] = description.directory_inode;
   }
   if (!description.directory_fingerprint.empty()) {
-    json["directory_fingerprint"] = description.directory_fingerprint;
+    store_path(json, "directory_fingerprint", description.directory_fingerprint);
   }
   if (!description.settings.empty()) {
     json["settings"] = description.settings;
@@ -64,7 +65,8 @@ std::optional<JobDescription> parse_job_description(const std::string& text) {
         .start_unix_time_ns = json.at("start_unix_time_ns"),
         .run_number = 0,
         .has_version_1_names = json.value("has_version_1_names", !json.contains("run")),
-        .directory_fingerprint = json.value("directory_fingerprint", "")};
+        .directory_fingerprint =
+            json.contains("directory_fingerprint") ? load_path(json, "directory_fingerprint") : ""};
     if (json.contains("run") || json.contains("snapshots")) {
       description.run_number = json.at("run");
       for (const Json& snapshot : json.at("snapshots")) {
@@ -73,11 +75,11 @@ std::optional<JobDescription> parse_job_description(const std::string& text) {
     }
     if (json.contains("solutions")) {
       const Json& solutions = json.at("solutions");
-      description.solutions = {.location = {.path = solutions.at("path"),
+      description.solutions = {.location = {.path = load_path(solutions, "path"),
                                             .first_owned_run_number = std::max(
                                                 solutions.at("first_owned_run").get<std::uint32_t>(), 1U),
                                             .first_local_run_number = solutions.value("first_local_run", 1U)},
-                               .job_directory = solutions.at("job_directory"),
+                               .job_directory = load_path(solutions, "job_directory"),
                                .job_directory_inode = solutions.at("job_directory_inode"),
                                .output_directory_inode = solutions.at("output_directory_inode")};
     }

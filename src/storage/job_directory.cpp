@@ -337,9 +337,8 @@ void JobDirectory::check_fingerprints(const DirectoryState& state, const Fingerp
     const bool is_other_problem = !fingerprints.problem.empty() && recorded.problem != fingerprints.problem;
     const char* const other_difference = is_other_problem ? "problem" : "id";
     throw std::runtime_error(fmt::format(
-        "refused: {} holds a job with a different {}; {}{}",
-        (state.result ? get_result_path() : get_description_path()).string(),
-        is_other_build ? "program" : other_difference, *mismatch,
+        "refused: {} {} {}; {}{}", (state.result ? get_result_path() : get_description_path()).string(),
+        other_job_phrase, is_other_build ? "program" : other_difference, *mismatch,
         can_accept_build
             ? "; `lifeline restart --accept-build` lets a new build resume a job that is not running"
             : ""));
@@ -505,13 +504,22 @@ ResultDocument JobDirectory::record_result(ResultDocument document) const {
   return write_result(std::move(document), [this] { return read_result(); });
 }
 
-std::optional<ResultDocument> JobDirectory::read_private_result(JobId job_id) const {
-  std::optional<std::string> text = job_id.is_known() ? read_shared_file(get_result_path()) : std::nullopt;
-  std::optional<ResultDocument> result = text ? parse_result_document(std::move(*text)) : std::nullopt;
-  return result && result->fingerprints.job_id.lineage == job_id.lineage ? std::move(result) : std::nullopt;
+std::string JobDirectory::read_result_fingerprint() const {
+  return compute_fingerprint(read_shared_file(get_result_path()).value_or(""));
 }
 
-ResultDocument JobDirectory::record_private_result(ResultDocument document) const {
+std::optional<ResultDocument> JobDirectory::read_private_result(
+    JobId job_id, const std::string& earlier_fingerprint) const {
+  std::optional<std::string> text = job_id.is_known() ? read_shared_file(get_result_path()) : std::nullopt;
+  if (!text || compute_fingerprint(*text) == earlier_fingerprint) {
+    return std::nullopt;
+  }
+  std::optional<ResultDocument> result = parse_result_document(std::move(*text));
+  return result && result->fingerprints.job_id == job_id ? std::move(result) : std::nullopt;
+}
+
+ResultDocument JobDirectory::record_private_result(ResultDocument document,
+                                                   const std::string& earlier_fingerprint) const {
   restrict_write_access(path_);
   const JobId job_id = document.fingerprints.job_id;
   // A foreign result.json would keep an unfinished job of this directory from resuming.
@@ -522,7 +530,7 @@ ResultDocument JobDirectory::record_private_result(ResultDocument document) cons
                  {.is_durable = true});
     return document;
   }
-  return write_result(std::move(document), [&] { return read_private_result(job_id); });
+  return write_result(std::move(document), [&] { return read_private_result(job_id, earlier_fingerprint); });
 }
 
 ResultDocument JobDirectory::write_result(

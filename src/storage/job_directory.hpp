@@ -32,6 +32,9 @@ namespace lifeline::detail {
 
 inline constexpr Duration contact_refresh_interval = std::chrono::seconds(1);
 
+/// Identifies the error of JobDirectory::check_fingerprints in the output of a node.
+inline constexpr std::string_view other_job_phrase = "holds a job with a different";
+
 struct RunContacts {
   std::vector<Address> addresses;  ///< Empty while the founder loads a snapshot.
   std::uint64_t lease_ms = 0;
@@ -170,11 +173,16 @@ class JobDirectory {
   /// Throws std::system_error if job.json describes another job.
   ResultDocument record_result(ResultDocument document) const;
 
+  /// Returns the fingerprint of the text of result.json, which is empty if the file is absent.
+  [[nodiscard]] std::string read_result_fingerprint() const;
+
   /// For the directory of a node with seeds, whose other files may be those of any earlier job (R71). Returns
-  /// result.json only if it has the lineage of `job_id`, which must be known for that.
-  [[nodiscard]] std::optional<ResultDocument> read_private_result(JobId job_id) const;
+  /// result.json only if it has `job_id`, which must be known for that. `earlier_fingerprint` is that of the
+  /// file before the process joined: a job keeps its id when `lifeline restart` takes back its end.
+  [[nodiscard]] std::optional<ResultDocument> read_private_result(
+      JobId job_id, const std::string& earlier_fingerprint) const;
   /// Like record_result, with read_private_result().
-  ResultDocument record_private_result(ResultDocument document) const;
+  ResultDocument record_private_result(ResultDocument document, const std::string& earlier_fingerprint) const;
 
   void delete_result() const;
   /// Keeps the file in the directory of `run_number`.

@@ -10,6 +10,7 @@
 #include "os/json_text.hpp"
 #include "storage/invocation_json.hpp"
 #include "storage/json_members.hpp"
+#include "storage/path_json.hpp"
 #include "storage/statistics_json.hpp"
 #include "wire/hash.hpp"
 
@@ -56,7 +57,7 @@ std::optional<SolutionSummary> parse_solutions(const nlohmann::ordered_json& doc
     return std::nullopt;
   }
   const nlohmann::ordered_json& json = document.at("solutions");
-  SolutionSummary summary{.path = json.at("path"),
+  SolutionSummary summary{.path = load_path(json, "path"),
                           .digest = {.size = json.at("size"), .line_count = json.at("line_count")},
                           .is_verified = json.value("is_verified", true)};
   const std::string checksum = json.at("checksum");
@@ -78,6 +79,7 @@ nlohmann::ordered_json make_trailing_members(const View& view, const JobDefiniti
                          {"line_count", solutions->digest.line_count},
                          {"checksum", format_checksum(solutions->digest.checksum)},
                          {"is_verified", solutions->is_verified}};
+    store_path(json["solutions"], "path", solutions->path);
   }
   json.update(make_fingerprints_json(job.fingerprints));
   if (view.outcome.state == RunState::finished) {

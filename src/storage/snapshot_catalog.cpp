@@ -1,5 +1,6 @@
 #include "storage/snapshot_catalog.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -18,6 +19,7 @@ namespace fs = std::filesystem;
 using SnapshotSet = std::set<SnapshotName, std::greater<>>;
 
 constexpr std::string_view snapshot_prefix = "snapshot-";
+constexpr std::string_view solution_size_prefix = "solution-size-";
 constexpr std::size_t kept_snapshot_count = 2;
 
 [[noreturn]] void throw_unreadable_work(std::string_view cause) {
@@ -25,6 +27,28 @@ constexpr std::size_t kept_snapshot_count = 2;
       "the job's saved work cannot be read, and nothing was deleted: {}. Complete the copy or restore the "
       "files, and start the job again. To discard the saved work, run `lifeline restart --from-root`",
       cause));
+}
+
+/// The record matters only to a backup that is extracted over the job, so a failure fails no snapshot.
+void record_solution_size(const JobDirectory& directory, const JobDescription& description,
+                          std::uint32_t run_number, const fs::path& snapshot_path) {
+  try {
+    if (const std::optional<std::uint64_t> size =
+            read_partial_file_size(directory, description, run_number)) {
+      const FileDescriptor file(snapshot_path / fmt::format("{}{}", solution_size_prefix, *size),
+                                O_WRONLY | O_CREAT);
+    }
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+  }
+}
+
+/// Whether the partial solution file is shorter than it was when the snapshot was saved.
+bool has_older_partial_file(const JobDirectory& directory, const JobDescription& description,
+                            std::uint32_t run_number, const fs::path& snapshot_path) {
+  return std::ranges::any_of(
+      list_numbered_entries(snapshot_path, solution_size_prefix), [&](std::uint64_t size) {
+        return read_partial_file_size(directory, description, run_number).value_or(size) < size;
+      });
 }
 
 }  // namespace
@@ -132,6 +156,10 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
             has_lost_partial_file(*directory_, description, candidate->run_number, last_run_number)) {
           throw DecodeError("its partial solution file is missing");
         }
+        if (has_list && std::ranges::count(description.snapshots, *candidate) == 0 &&
+            has_older_partial_file(*directory_, description, candidate->run_number, path)) {
+          throw DecodeError("its partial solution file was replaced by a shorter one");
+        }
         choice.state = std::move(*state);
         std::copy_if(candidate, candidates.end(), std::back_inserter(choice.snapshots),
                      [this](SnapshotName snapshot) { return has_manifest(snapshot); });
@@ -189,6 +217,7 @@ void SnapshotCatalog::add_snapshot(SnapshotName snapshot) const {
         std::exchange(description->snapshots, {snapshots.begin(), first_displaced});
     try {
       directory_->restrict_to_run(snapshot.run_number).write_description(*description);
+      record_solution_size(*directory_, *description, snapshot.run_number, get_snapshot_path(snapshot));
     } catch (const SupersededError&) {
       return;
     } catch (const std::system_error&) {

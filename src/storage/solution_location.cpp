@@ -9,6 +9,7 @@
 #include "os/console.hpp"
 #include "os/quantities.hpp"
 #include "os/signals.hpp"
+#include "storage/path_json.hpp"
 #include "storage/solution_parts.hpp"
 
 namespace lifeline::detail {
@@ -47,20 +48,24 @@ class PartialFiles {
     }
   }
 
-  [[nodiscard]] bool has_files(const fs::path& final_path, std::uint32_t first_run_number = 1) const {
+  [[nodiscard]] SolutionParts locate_parts(const fs::path& final_path) const {
     JobDefinition job = job_;
     job.solutions.path = final_path;
-    return job.run_number > 0 && SolutionParts(job).has_files(first_run_number);
+    return SolutionParts(job);
+  }
+
+  [[nodiscard]] bool has_files(const fs::path& final_path, std::uint32_t first_run_number = 1) const {
+    return job_.run_number > 0 && locate_parts(final_path).has_files(first_run_number);
   }
 
  private:
   JobDefinition job_;
 };
 
-/// Release 0.1 did not record the job directory. Returns the path with the job's files that is closest to it,
-/// among those that end like `original_path`.
-fs::path find_closest_path(const JobDirectory& directory, const PartialFiles& files,
-                           const fs::path& original_path) {
+/// For a job without a SolutionRecord. Returns the path that satisfies `has_files` and is closest to the job
+/// directory, among those that end like `original_path`.
+fs::path find_closest_path(const JobDirectory& directory, const fs::path& original_path,
+                           const std::function<bool(const fs::path&)>& has_files) {
   const fs::path canonical_path = fs::weakly_canonical(original_path);
   for (fs::path ancestor = fs::canonical(directory.get_path());
        *canonical_path.lexically_relative(ancestor).begin() == ".."; ancestor = ancestor.parent_path()) {
@@ -68,7 +73,7 @@ fs::path find_closest_path(const JobDirectory& directory, const PartialFiles& fi
     for (fs::path rest = original_path; rest.has_filename(); rest = rest.parent_path()) {
       suffix = suffix.empty() ? rest.filename() : rest.filename() / suffix;
       if (const fs::path path = ancestor / suffix;
-          ::access(path.parent_path().c_str(), R_OK | W_OK) == 0 && files.has_files(path)) {
+          ::access(path.parent_path().c_str(), R_OK | W_OK) == 0 && has_files(path)) {
         return path;
       }
     }
@@ -76,7 +81,26 @@ fs::path find_closest_path(const JobDirectory& directory, const PartialFiles& fi
   return original_path;
 }
 
-/// `recorded_path` has passed through JSON, so only `original_path` keeps bytes that are not UTF-8.
+/// Release 0.2 did not record the bytes of a path that are not UTF-8, but the problem has them.
+std::optional<SolutionRecord> restore_path_bytes(std::optional<SolutionRecord> record,
+                                                 const fs::path& original_path) {
+  const auto restore_components = [&](const fs::path& path) {
+    fs::path restored_path;
+    for (const fs::path& component : path) {
+      const auto original =
+          std::find_if(original_path.begin(), original_path.end(),
+                       [&](const fs::path& other) { return replace_invalid_utf8(other) == component; });
+      restored_path /= original != original_path.end() ? *original : component;
+    }
+    return restored_path;
+  };
+  if (record) {
+    record->location.path = restore_components(record->location.path);
+    record->job_directory = restore_components(record->job_directory);
+  }
+  return record;
+}
+
 fs::path choose_path(const PartialFiles& files, const fs::path& original_path, const fs::path& recorded_path,
                      const fs::path& relocated_path, const fs::path& requested_path) {
   for (const fs::path& path : {requested_path, relocated_path, recorded_path, original_path}) {
@@ -96,6 +120,34 @@ fs::path choose_path(const PartialFiles& files, const fs::path& original_path, c
     return requested_path;
   }
   return fs::exists(recorded_path.parent_path()) ? recorded_path : relocated_path;
+}
+
+/// Release 0.1 wrote no SolutionRecord, and `lifeline restart` has none for a job.json that it replaces. In
+/// the latter case the ids in the names of the partial files are unknown too.
+fs::path choose_unrecorded_path(const JobDirectory& directory, const PartialFiles& files,
+                                const fs::path& original_path, const fs::path& requested_path) {
+  const auto has_own_files = [&](const fs::path& path) { return files.has_files(path); };
+  fs::path path = choose_path(files, original_path, original_path,
+                              find_closest_path(directory, original_path, has_own_files), requested_path);
+  if (requested_path.empty() && !files.has_files(path)) {
+    const auto has_any_parts = [&](const fs::path& other) {
+      return !files.locate_parts(other).list_all_parts().empty();
+    };
+    if (const fs::path copied_path = find_closest_path(directory, original_path, has_any_parts);
+        !is_same_file_name(copied_path, path)) {
+      throw UnreadableJobError(
+          fmt::format("{} does not say whether the job writes its solutions to {} or to {}. Restore that "
+                      "file, or give the "
+                      "problem's arguments with --solutions",
+                      directory.get_description_path().string(), copied_path.string(), path.string()));
+    }
+  }
+  return path;
+}
+
+fs::path find_current_path(const JobDirectory& directory, const PartialFiles& files,
+                           const SolutionRecord& record) {
+  return choose_path(files, {}, record.location.path, relocate_path(directory, record), {});
 }
 
 /// R68: sets the runs whose files `record`, of run `run_number`, may take over and may shorten.
@@ -138,7 +190,7 @@ bool differ_in_solution_path_only(const Program& program, BytesView first_proble
 }
 
 std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
-                                               const std::optional<SolutionRecord>& previous,
+                                               const std::optional<SolutionRecord>& previous_record,
                                                const std::string& original_path,
                                                const std::string& requested_path, std::uint32_t run_number) {
   if (original_path.empty()) {
@@ -146,13 +198,14 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
   }
   const PartialFiles files(
       directory, directory.read_description().value_or(JobDescription{}).start_unix_time_ns, run_number - 1);
-  const fs::path path = previous
-                            ? choose_path(files, original_path, previous->location.path,
-                                          relocate_path(directory, *previous), requested_path)
-                            : choose_path(files, original_path, original_path,
-                                          run_number > 1 ? find_closest_path(directory, files, original_path)
-                                                         : fs::path(original_path),
-                                          requested_path);
+  const std::optional<SolutionRecord> previous = restore_path_bytes(previous_record, original_path);
+  fs::path path = requested_path.empty() ? original_path : requested_path;
+  if (previous) {
+    path = choose_path(files, original_path, previous->location.path, relocate_path(directory, *previous),
+                       requested_path);
+  } else if (run_number > 1) {
+    path = choose_unrecorded_path(directory, files, original_path, requested_path);
+  }
   SolutionRecord record;
   record.location.path = path;
   record.job_directory = fs::canonical(directory.get_path());
@@ -174,9 +227,23 @@ bool has_lost_partial_file(const JobDirectory& directory, const JobDescription& 
     return false;
   }
   const PartialFiles files(directory, description.start_unix_time_ns, last_run_number);
-  const fs::path path = choose_path(files, {}, description.solutions->location.path,
-                                    relocate_path(directory, *description.solutions), {});
+  const fs::path path = find_current_path(directory, files, *description.solutions);
   return files.has_files(path) && !files.has_files(path, run_number);
+}
+
+std::optional<std::uint64_t> read_partial_file_size(const JobDirectory& directory,
+                                                    const JobDescription& description,
+                                                    std::uint32_t run_number) {
+  if (!description.solutions) {
+    return std::nullopt;
+  }
+  const PartialFiles files(directory, description.start_unix_time_ns, run_number);
+  std::error_code error;
+  const std::uint64_t size =
+      fs::file_size(files.locate_parts(find_current_path(directory, files, *description.solutions))
+                        .get_part_path(run_number),
+                    error);
+  return error ? std::nullopt : std::optional(size);
 }
 
 void verify_solution_file(const JobDirectory& directory, const ResultDocument& result,

@@ -19,13 +19,18 @@ bool differ_in_solution_path_only(const Program& program, BytesView first_proble
 /// `requested_path` is the value of --solutions that this process was given, if any. Throws
 /// std::runtime_error if the job's partial file is at another path.
 std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
-                                               const std::optional<SolutionRecord>& previous,
+                                               const std::optional<SolutionRecord>& previous_record,
                                                const std::string& original_path,
                                                const std::string& requested_path, std::uint32_t run_number);
 
 /// Returns whether the job has a partial file of a run before `run_number`, and of no later one.
 bool has_lost_partial_file(const JobDirectory& directory, const JobDescription& description,
                            std::uint32_t run_number, std::uint32_t last_run_number);
+
+/// Returns nothing if the run has no partial file.
+std::optional<std::uint64_t> read_partial_file_size(const JobDirectory& directory,
+                                                    const JobDescription& description,
+                                                    std::uint32_t run_number);
 
 /// Reads the solution file of `result`, if it has one. Throws std::runtime_error unless the file is intact.
 /// Records a success in a document that has `is_verified` false. A notice or an interrupt stops the reading

@@ -1,5 +1,7 @@
 """A job that was moved, copied or restored uses its own solution files, and changes no other job's."""
 
+import json
+import os
 import shutil
 import signal
 from pathlib import Path
@@ -107,3 +109,54 @@ def test_run_on_seed_members_survives_a_restart_on_the_abandoned_directory(clust
     assert part_path.exists()
     node.send_signal(signal.SIGCONT)
     node.assert_exit_code(0)
+
+
+@pytest.mark.parametrize("has_recorded_bytes", [True, False])
+def test_moved_job_keeps_a_file_name_that_is_not_utf8(cluster, has_recorded_bytes):
+    name = os.fsdecode(b"l\xf6sungen.jsonl")
+    project = Project(cluster, cluster.directory / "project")
+    project.solution_path = project.solution_path.with_name(name)
+    project.suspend_after_progress(*project.get_arguments())
+    if not has_recorded_bytes:  # As release 0.2 wrote it.
+        description = json.loads((project.job_directory / "job.json").read_text())
+        del description["checksum"]
+        description["solutions"].pop("path_bytes", None)
+        (project.job_directory / "job.json").write_text(json.dumps(description))
+    project = Project(cluster, project.directory.rename(cluster.directory / "moved"))
+    project.solution_path = project.solution_path.with_name(name)
+    project.assert_resumed()
+    project.assert_exact_answer(project.resume_job())
+    assert os.listdir(project.solution_path.parent) == [name]
+
+
+def test_copy_without_its_description_does_not_write_to_the_original_path(cluster):
+    original = make_saved_project(cluster, 1)
+    original_files = read_files(original.directory)
+    copy = Project(cluster, shutil.copytree(original.directory, cluster.directory / "copy"))
+    (copy.job_directory / "job.json").unlink()
+    copy.run_tool("restart", "--accept-build").assert_exit_code(0)
+    process = copy.resume_job()
+    process.assert_exit_code(1)
+    assert str(copy.solution_path) in process.read_stderr()
+    copy.assert_resumed(*copy.get_arguments())
+    assert read_files(original.directory) == original_files
+
+
+def test_backup_of_a_running_job_resumes_over_a_later_snapshot_of_its_run(cluster):
+    project = Project(cluster, cluster.directory / "project")
+    project.solution_path.parent.mkdir(parents=True)
+    cluster.program, cluster.job_directory = PROGRAM, project.job_directory
+    node = cluster.start_node("--checkpoint-interval-ms", 20, *project.get_arguments(), worker_count=1)
+    wait_until(lambda: project.measure_output_size() > 10_000, "solutions")
+    cluster.take_snapshot()
+    node.send_signal(signal.SIGSTOP)
+    wait_until(lambda: "(stopped)" in Path(f"/proc/{node.pid}/status").read_text(), f"the stop of {node}")
+    backup = Project(cluster, shutil.copytree(project.directory, cluster.directory / "backup"))
+    node.send_signal(signal.SIGCONT)
+    wait_until(lambda: project.measure_output_size() > backup.measure_output_size() + 50_000, "new lines")
+    node.send_signal(signal.SIGINT)
+    node.assert_exit_code(75)
+    shutil.copytree(backup.directory, project.directory, dirs_exist_ok=True)
+    process = project.resume_job()
+    project.assert_exact_answer(process)
+    assert "from snapshot 1 of run 1" in process.read_stderr()

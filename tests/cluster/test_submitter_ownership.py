@@ -1,11 +1,13 @@
 """`lifeline submit` counts and adopts only the Slurm jobs of its own command, against mocks of Slurm."""
 
 import shutil
+import signal
+import subprocess
 
 import pytest
 
 from mock_slurm import MockSlurm
-from processes import wait_until
+from processes import BIN_DIRECTORY, wait_until
 
 MAX_NODE_COUNT = 2
 JOB_OPTION = "--job-dir=job"
@@ -102,3 +104,27 @@ def test_same_command_takes_over_in_a_moved_job_directory(cluster, slurm):
     cluster.job_directory.rename(cluster.directory / "archive/job")
     submitter = slurm.start_submitter("--job-dir=archive/job", program=["./search"])
     wait_until(lambda: "2 running" in submitter.read_stderr(), "the takeover")
+
+
+def test_suspended_job_with_unsaved_updates_of_a_client_is_not_cancelled(cluster, search, slurm):
+    slurm.start_submitter(JOB_OPTION)
+    wait_for_full_allocation(slurm)
+    nodes = search.start_job(1)
+    client_command = [BIN_DIRECTORY / "lifeline", "client", "--job-dir", cluster.job_directory]
+    subprocess.run(client_command, input=b'{"op": "create", "name": "x", "value": 1}\n', check=True)
+    cluster.signal_nodes(nodes, signal.SIGSTOP)
+    slurm.end_jobs(1, "SUSPENDED")
+    slurm.wait_for_calls("squeue", 8)
+    assert slurm.read_state()["jobs"][0]["state"] == "SUSPENDED"
+    cluster.signal_nodes(nodes, signal.SIGCONT)  # The run then has no silent member.
+    wait_until(lambda: slurm.read_state()["jobs"][0]["state"] == "CANCELLED", "the cancellation")
+    search.finish_job()
+
+
+def test_result_of_another_problem_in_the_directory_is_not_printed(cluster, slurm):
+    submitter = slurm.start_submitter(JOB_OPTION, program=[BIN_DIRECTORY / "lifeline-leaf-search", 100])
+    wait_for_full_allocation(slurm)
+    cluster.program = "lifeline-leaf-search"
+    cluster.start_launcher("--workers", 1, 10).assert_exit_code(0)
+    submitter.assert_exit_code(1)
+    assert "the problem differs" in submitter.read_stderr() and submitter.read_stdout() == ""

@@ -80,7 +80,6 @@ def test_launcher_whose_node_is_killed_prints_the_result(cluster, search, start_
     assert_result(launchers, search.get_result())
 
 
-@pytest.mark.xfail(reason="the directory's job.json has the id of the killed job", strict=True)
 def test_launcher_prints_the_result_in_the_directory_of_an_earlier_founder(cluster, start_launcher):
     cluster.program = "object-host"
     arguments = ["--stop-file", cluster.directory / "stop"]

@@ -278,3 +278,25 @@ def test_job_that_has_moved_on_to_seed_nodes_is_not_taken_for_suspended(cluster)
     assert not (job.directory / "result.json").exists()
     job.stop_file.touch()
     node.assert_exit_code(0)
+
+
+def test_seed_node_ignores_the_end_that_a_restart_has_taken_back(cluster, search):
+    def start_members():
+        (founder,) = cluster.start_busy_nodes(1, *search.get_arguments())
+        options = ["--seed", founder.get_address(), "--token-file", cluster.job_directory / "token"]
+        seed_node = cluster.start_node("--job-dir", "private", *options)
+        seed_node.wait_for_event("first_task")
+        return founder, seed_node
+
+    cancelled_nodes = start_members()
+    cluster.run_tool("cancel").assert_exit_code(0)
+    for node in cancelled_nodes:
+        node.assert_exit_code(1)
+    cluster.run_tool("restart").assert_exit_code(0)
+    founder, _ = start_members()
+    cluster.remove_nodes([founder])
+    cluster.job_directory = cluster.directory / "private"
+    search.accelerate()
+    search.release_final_task()
+    cluster.nodes[-1].assert_exit_code(0)
+    assert cluster.read_result()["result"] == search.get_result()

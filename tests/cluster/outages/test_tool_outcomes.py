@@ -104,14 +104,17 @@ def test_resumed_job_keeps_its_options_unless_they_are_given_again(cluster, sear
         suspend_job(cluster, nodes)
 
 
-def test_wait_ignores_the_failure_of_a_superseded_run(cluster):
+@pytest.mark.parametrize("uses_seed", [False, True])
+def test_wait_ignores_the_failure_of_a_superseded_run(cluster, uses_seed):
     """The paused run fails when it continues, because its successor has renamed the partial solution file."""
     project = Project(cluster, cluster.directory)
     project.solution_path.parent.mkdir()
     cluster.program = "lifeline-leaf-search"
     options = ["--recovery-timeout-s", 1, "--checkpoint-interval-ms", 20]
     old_node = cluster.start_node(*options, *project.get_arguments(), worker_count=1)
-    waiter = start_tool(cluster, "wait", "--timeout-s", 120)
+    seed_options = ["--seed", old_node.get_address(), "--token-file", cluster.job_directory / "token"]
+    job_options = seed_options if uses_seed else ["--job-dir", cluster.job_directory]
+    waiter = cluster.start_process("lifeline", "wait", *job_options, "--timeout-s", 120)
     wait_until(lambda: project.measure_output_size() > 10_000, "solutions")
     cluster.take_snapshot()
     old_node.send_signal(signal.SIGSTOP)

@@ -1,0 +1,14 @@
+# `submit` cancelled suspended nodes that held the only replicas
+
+**Found by** a model that tested 5e731dd.
+
+**Symptom.** Slurm suspended all jobs for six polls. The submitter cancelled them, and an acknowledged update was lost.
+
+**Cause.** [An earlier fix](bug-submit-keeps-suspended-jobs.md) cancelled every such job. A suspended job gets no notice.
+
+**Fix.** The submitter cancels only if every member of the run answers and no shard waits for an evicted replica, or if no member answers
+and no restart marker is in force.
+
+**Cost.** A job whose nodes are all suspended with clients' unsaved updates waits until Slurm resumes them.
+
+**Test.** `test_suspended_job_with_unsaved_updates_of_a_client_is_not_cancelled`.
