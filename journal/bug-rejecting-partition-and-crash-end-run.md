@@ -13,7 +13,7 @@ every pair has a sentinel, since two random ones often both end on nodes that cr
 **Failed attempt.** Without a FIN of each voter, the first version waited for the recovery timeout. `test_survivors_restart_the_job_after_the_loss_of_most_voters` then failed on a loaded host,
 probably because its young job had no sentinels yet. So the earlier rule still applies once the quorum has been missing for 10 s.
 
-**Limit.** A rejecting partition of over 10 s, with a crash during it, still ends the run.
+**Limit.** A rejecting partition of over 10 s, with a crash during it, still ended the run, until [a later fix](bug-long-rejecting-partition-ends-run.md).
 
 **Cost.** If no survivor has seen a FIN of some crashed voter, the restart takes 10 s instead of about 3 s. A small job has up to six
 more idle connections on each node.

@@ -5,8 +5,9 @@
 namespace lifeline::detail {
 namespace {
 
-/// A process with unread data and no sentinel yet sends no FIN. So refusals that last this long count as
-/// exits, if any exit was seen.
+/// A process that crashes with unread data sends no FIN until it has sentinels, which takes less than this.
+constexpr Duration sentinel_start_duration = std::chrono::seconds(3);
+/// Refusals of such processes that last this long count as exits, if any exit was seen.
 constexpr Duration max_refusal_duration = std::chrono::seconds(10);
 
 }  // namespace
@@ -29,6 +30,11 @@ void FailureDetector::set_neighbors(const WatchedNodes& neighbors) {
     last_earlier_id_ = now >= admission_expiry_time_ ? last_node_id_ : last_earlier_id_;
     last_node_id_ = last_id;
     admission_expiry_time_ = now + context_.get_detection_settings().get_retry_interval();
+  }
+  if (const NodeId newest_voter = std::ranges::max(context_.get_view().voters);
+      newest_voter > newest_voter_) {
+    newest_voter_ = newest_voter;
+    sentinel_ready_time_ = now + sentinel_start_duration;
   }
   for (auto& [node, peer] : peers_) {
     peer.is_neighbor = false;
@@ -150,7 +156,10 @@ void FailureDetector::record_answer(Peer& peer) {
   peer.first_unanswered_time = never;
   peer.last_answer_time = context_.get_time();
   peer.has_answered = true;
-  peer.is_refusing = peer.has_closed = false;
+  peer.silence_before_stall = {};
+  peer.is_refusing = false;
+  // The FIN of a sentinel can overtake the last messages on the other connection.
+  peer.has_closed &= context_.get_time() - peer.close_time < context_.get_settings().get_retry_interval();
   if (!suspicions_.empty()) {
     schedule_check(context_.get_time());
   }
@@ -192,6 +201,7 @@ void FailureDetector::on_connection_closed(const Address& address) {
   for (const Member& member : context_.get_view().members) {
     if (member.process.address == address && member.id != context_.get_self()) {
       peers_[member.id].has_closed = true;
+      peers_[member.id].close_time = context_.get_time();
       schedule_check(context_.get_time());
     }
   }
@@ -232,6 +242,7 @@ void FailureDetector::on_joiner_answer(NodeId node, ProcessNonce nonce) {
   if (const auto entry = peers_.find(node); entry != peers_.end()) {
     discount_own_outage(entry->second);
     entry->second.first_unanswered_time = never;
+    entry->second.silence_before_stall = {};
   }
 }
 
@@ -274,6 +285,7 @@ void FailureDetector::on_pong(const Sender& sender, const Pong& pong) {
   if (const auto entry = peers_.find(sender.id); entry != peers_.end()) {
     record_answer(entry->second);
     entry->second.answered_ping_time = std::max(entry->second.answered_ping_time, pong.ping_send_time);
+    entry->second.has_closed &= pong.ping_send_time < entry->second.close_time;
     entry->second.lacks_quorum = pong.quorum.lacks_quorum;
     entry->second.was_isolated = pong.was_isolated;
   }
@@ -337,8 +349,12 @@ void FailureDetector::discount_own_stall() {
   context_.trace_branch("own_stall_discounted");
   context_.get_environment().log_event("stalled", fmt::format("for up to {:.3f} s", to_seconds(poll_gap)));
   quorum_tracker_.discount_stall(poll_gap);
+  const bool is_short = poll_gap < context_.get_detection_settings().lease;
+  stall_end_time_ = now;
+  short_stall_duration_ = is_short ? poll_gap : Duration{};
   for (auto& [node, peer] : peers_) {
-    peer.first_unanswered_time = never;
+    const Time start_time = std::min(std::exchange(peer.first_unanswered_time, never), now);
+    peer.silence_before_stall = is_short ? peer.silence_before_stall + (now - start_time) : Duration{};
   }
 }
 
@@ -361,6 +377,7 @@ void FailureDetector::discount_own_outage(const Peer& answering_peer) {
             ? never
             : std::max(peer.first_unanswered_time,
                        now - context_.get_detection_settings().get_takeover_timeout());
+    peer.silence_before_stall = {};
     peer.next_ping_time = {};
   }
   schedule_check(now);
@@ -456,6 +473,14 @@ Duration FailureDetector::get_silence(NodeId node) const {
                           : silence;
 }
 
+Duration FailureDetector::get_silence_across_stalls(NodeId node) const {
+  const Duration silence = get_silence(node);
+  // After a retry interval, this node has read the answers that arrived during its stall.
+  return silence < context_.get_detection_settings().get_retry_interval() || silence == Duration::max()
+             ? silence
+             : silence + peers_.at(node).silence_before_stall;
+}
+
 bool FailureDetector::is_refusing(NodeId node) const {
   const auto entry = peers_.find(node);
   return entry != peers_.end() && entry->second.is_refusing;
@@ -527,13 +552,23 @@ bool FailureDetector::is_quorum_lost() const {
   const JobSettings& settings = context_.get_settings();
   const bool has_asked_contacts =
       context_.get_time() - settings.lease - settings.get_heartbeat_interval() >= majority_exit_time_;
-  const std::vector<NodeId>& voters = context_.get_view().voters;
-  const auto refusal_count = std::ranges::count_if(voters, [this](NodeId id) { return is_refusing(id); });
-  const bool is_exit_likely =
-      refusal_count * 2 >= std::ssize(voters) && quorum_tracker_.get_quorum_age() >= max_refusal_duration &&
-      (!exited_voters_.empty() || std::ranges::any_of(std::views::values(peers_), &Peer::has_closed));
-  return ((exit_count * 2 >= std::ssize(voters) || is_exit_likely) && has_asked_contacts) ||
-         quorum_tracker_.is_expired();
+  const bool has_majority_exited =
+      exit_count * 2 >= std::ssize(context_.get_view().voters) || may_assume_exit_of_new_voters();
+  return (has_majority_exited && has_asked_contacts) || quorum_tracker_.is_expired();
+}
+
+/// The assumption can be wrong, so it is made only if a restart takes back no reply to a client.
+bool FailureDetector::may_assume_exit_of_new_voters() const {
+  const View& view = context_.get_view();
+  const Duration quorum_age = quorum_tracker_.get_quorum_age();
+  if (view.recovery.requested_marker || !view.has_shared_directory() ||
+      context_.get_time() - quorum_age >= sentinel_ready_time_) {
+    return false;
+  }
+  const auto refusal_count =
+      std::ranges::count_if(view.voters, [this](NodeId id) { return is_refusing(id); });
+  return refusal_count * 2 >= std::ssize(view.voters) && quorum_age >= max_refusal_duration &&
+         (!exited_voters_.empty() || std::ranges::any_of(std::views::values(peers_), &Peer::has_closed));
 }
 
 bool FailureDetector::have_neighbors_reached(Epoch epoch) const {

@@ -289,6 +289,21 @@ TEST_P(LastCopy, R30CrashDuringARejectingPartitionLosesNoQuorum) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(LastCopy, R30CrashDuringALongRejectingPartitionLosesNoQuorum) {
+  for (const bool has_clients : {true, false}) {
+    if (has_clients) {
+      start_run_with_clients(5, 12s);
+    } else {
+      start_run(5, 12s);
+      get_cluster().run_for(4s);
+    }
+    const ProcessList voters = get_processes(get_view().voters);
+    get_faults().isolate_processes({voters.at(0), voters.at(1)}, 25s, {.rejects_packets = true});
+    get_faults().crash_processes({voters.at(2)}, CloseMode::reset);
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+  }
+}
+
 TEST_P(LastCopy, R30ExitsOfAVoterMajorityReachNodesWithoutAConnectionToIt) {
   for (const std::size_t crash_count : {4, 7}) {
     start_run_with_clients(60, 30s);

@@ -143,3 +143,19 @@ def test_hosts_with_an_unreachable_interface_need_no_options(cluster, search, ne
     nodes = network.start_job(4)
     assert all(node.get_address().startswith("10.0.0.") for node in nodes)
     search.finish_job()
+
+
+def test_crash_behind_a_rejecting_firewall_loses_no_update(cluster, search, network, start_client):
+    nodes = network.start_job(5)
+    cluster.wait_for_stable_members(nodes)
+    start_client().run_operation("create", "counter", value=7)
+    hosts = list(network.hosts.values())
+    for host in hosts[:2]:
+        network.namespaces.set_rejected_sources(host, hosts[2:], True)
+    cluster.kill_nodes([nodes.pop()])
+    time.sleep(RECOVERY_TIMEOUT_S / 2)
+    for host in hosts[:2]:
+        network.namespaces.set_rejected_sources(host, [])
+    cluster.wait_for_progress(nodes)
+    assert start_client().run_operation("read", "counter") == 7
+    search.finish_job()
