@@ -232,7 +232,6 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     plan.cluster.solution_files = solution_files;
     plan.cluster.job.object_shard_count = 1 + (seed % 5);
     plan.cluster.job.min_split_bytes = seed % 7 < 3 ? 0 : plan.cluster.job.min_split_bytes;
-    plan.cluster.excuses_endless_moves = true;
     plan.cluster.trace_level = options.trace_level;
     plan.respects_budget = plan.respects_budget && !options.has_overlaps;
     return std::make_unique<RandomRun>(std::exchange(plan, draw_plan(random)), directory, options);

@@ -107,10 +107,6 @@ void LivenessChecker::check_move_counts(const View& view) {
         moves.primary != shard.get_primary() || !std::ranges::includes(moves.holders, holders);
     moves = {shard.get_primary(), std::move(holders),
              restarts_count ? 0 : moves.move_count + (has_moved ? 1 : 0)};
-    if (moves.move_count > max_move_count && cluster_->get_settings().excuses_endless_moves) {
-      cluster_->notify_branch(cluster_->get_processes().front(), "endless_moves_excused");
-      continue;
-    }
     check_property(moves.move_count <= max_move_count, "liveness",
                    "shard {} has moved {} times without a change of the members", to_number(shard.id),
                    moves.move_count);

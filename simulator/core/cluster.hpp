@@ -28,8 +28,6 @@ struct ClusterSettings {
   Duration copy_time{};
   /// The index of a process that may find itself slow without a fault, because of `network`.
   std::optional<std::size_t> expected_straggler_index;
-  /// Counts a shard that moves too often, which is a known issue, so that the run's other checks continue.
-  bool excuses_endless_moves = false;
   std::shared_ptr<ModelSolutionFiles> solution_files;  ///< Null for a job without a solution file.
   NetworkConditions network;
   double batching_probability = 0.2;  ///< That a node is not polled directly after an input.

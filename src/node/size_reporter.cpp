@@ -10,8 +10,13 @@ namespace {
 bool is_size_outdated(const ShardConfig& shard, std::uint64_t actual_bytes, std::uint64_t min_limit_bytes) {
   const auto ignored_bytes = std::clamp<std::uint64_t>(min_limit_bytes / 1024, 4, piece_bytes) *
                              (shard.kind == ShardKind::tasks ? 32 : 1);
+  // R94: a replica that a split has made keeps empty containers, which a copied one lacks. If a change of the
+  // primary changed the size, that could move the primary back.
+  constexpr std::uint64_t max_overhead_bytes = 4096;
+  const std::uint64_t ignored_decrease =
+      std::max(ignored_bytes, shard.kind == ShardKind::tasks ? 0 : max_overhead_bytes);
   return actual_bytes > shard.memory_bytes + std::max(shard.memory_bytes / 8, ignored_bytes) ||
-         2 * actual_bytes + ignored_bytes < shard.memory_bytes;
+         2 * actual_bytes + ignored_decrease < shard.memory_bytes;
 }
 
 /// Rates fluctuate, and a change can move primaries.

@@ -10,6 +10,10 @@
 namespace lifeline::detail {
 namespace {
 
+/// A chosen home cannot shed its shard, so it inherits that of a departed one only up to this share of its
+/// memory limit.
+constexpr double max_inherited_share = 1.0 / 8;
+
 /// The work of the primary. While that is small, the shard's share of the hashes predicts it.
 std::uint64_t get_primary_weight(const ShardConfig& shard) {
   constexpr std::uint64_t root_bytes_per_second = std::uint64_t{1} << 20U;
@@ -107,8 +111,10 @@ void assign_object_shards(View& view, const ViewRequests& requests, std::uint32_
     ShardConfig* best = nullptr;
     for (const ShardId id : std::span(ids).subspan(pool_size)) {
       ShardConfig& shard = view.get_shard(id);
-      if ((shard.owner == node || shard.owner == NodeId::none) &&
-          (best == nullptr || get_cost(shard) < get_cost(*best))) {
+      const bool can_inherit =
+          shard.owner == NodeId::none &&
+          make_memory_usage(member->process).get_share(shard.memory_bytes) <= max_inherited_share;
+      if ((shard.owner == node || can_inherit) && (best == nullptr || get_cost(shard) < get_cost(*best))) {
         best = &shard;
       }
     }

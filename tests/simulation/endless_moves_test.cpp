@@ -32,21 +32,8 @@ TEST_P(EndlessMoves, AreCaughtAlthoughTheRequestRateChanges) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, EndlessMoves, testing::Values(1));
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test. About one
-// seed in 2,000 shows it, and a change to the protocol changes which.
 TEST(SplitObjectShards, StopMovingAmongTwentyNodes) {
-  // Ends the run at the first excess, because its thousands of views take long to simulate.
-  const auto prepare = [](Simulation& simulation) {
-    simulation.get_cluster().get_events().schedule_periodically(10ms, [&cluster = simulation.get_cluster()] {
-      check_property(!cluster.get_branch_counts().contains("endless_moves_excused"), "liveness",
-                     "a shard moves too often");
-    });
-  };
-  const SimulationReport report = run_random_simulation(1920, {.prepare = prepare});
-  if (report.branch_counts.contains("endless_moves_excused")) {
-    GTEST_SKIP() << "Known issue: the primaries of split object shards change in every view";
-  }
-  EXPECT_EQ(report.failure, "");
+  EXPECT_EQ(run_random_simulation(1920).failure, "");
 }
 
 }  // namespace

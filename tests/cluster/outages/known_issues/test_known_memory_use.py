@@ -36,7 +36,6 @@ def test_bag_of_one_long_range_needs_little_memory(cluster):
     assert cluster.wait_for_result()["result"] == 2 * 10**9
 
 
-@mark_known_issue("a new chosen home inherits the shard of a departed one, whatever its size", False)
 def test_chosen_home_of_one_integer_stays_within_its_memory_limit(cluster, start_client):
     limit_mib, state_mib = 64, 72
     cluster.program = "scripted-search"
