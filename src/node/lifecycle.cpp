@@ -21,6 +21,7 @@ constexpr Duration max_straggler_delay = std::chrono::minutes(16);
 
 /// Fewer could be unrelated faults.
 constexpr std::uint32_t max_short_membership_count = 3;
+constexpr std::uint32_t max_link_eviction_count = 4;
 
 constexpr Duration preferred_handover_time = std::chrono::seconds(5);
 
@@ -377,7 +378,42 @@ std::optional<std::string> Node::Lifecycle::find_eviction_cause(MemberStack& mem
     environment_.trace_branch("eviction_makes_straggler");
     return "it was evicted soon after each of its latest joins";
   }
+  if (const std::optional<Address> peer = count_link_evictions(member)) {
+    environment_.trace_branch("eviction_makes_straggler");
+    return fmt::format("its link to {} stays broken", *peer);
+  }
   return member.get_straggler_detector().find_eviction_cause();
+}
+
+/// R96: counts the eviction that has just ended `member` for each silent peer, unless this node had an
+/// outage. Returns the address of a peer that has reached `max_link_eviction_count`.
+std::optional<Address> Node::Lifecycle::count_link_evictions(MemberStack& member) {
+  const FailureDetector& detector = member.get_membership().get_detector();
+  if (get_time() - join_time_ >= member.get_context().get_settings().get_link_history_duration()) {
+    link_eviction_counts_.clear();
+  }
+  if (member.is_straggler() || detector.has_recent_outage()) {
+    return std::nullopt;
+  }
+  std::map<Address, std::uint32_t> counts;
+  for (const Suspicion& suspicion : detector.get_suspicions()) {
+    if (const Member* peer = member.get_context().get_view().find_member(suspicion.suspect)) {
+      counts[peer->process.address] = link_eviction_counts_[peer->process.address];
+    }
+  }
+  // Without a suspicion, only the other endpoint has watched the link. It is likely to be the previous one.
+  if (!counts.empty()) {
+    link_eviction_counts_ = std::move(counts);
+  } else if (link_eviction_counts_.empty()) {
+    link_eviction_counts_["another node"] = 0;
+  }
+  std::optional<Address> broken_peer;
+  for (auto& [address, count] : link_eviction_counts_) {
+    if (++count >= max_link_eviction_count) {
+      broken_peer = address;
+    }
+  }
+  return broken_peer;
 }
 
 Duration Node::Lifecycle::choose_rejoin_delay(MemberStack& member) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <random>
 
@@ -33,6 +34,7 @@ class Node::Lifecycle {
   [[nodiscard]] Time get_admission_deadline(const Joiner& joiner) const;
   void on_removed(MemberStack& member);
   std::optional<std::string> find_eviction_cause(MemberStack& member);
+  std::optional<Address> count_link_evictions(MemberStack& member);
   Duration choose_rejoin_delay(MemberStack& member);
   Duration choose_straggler_delay();
   void finish_run(ExitReason reason, std::string message);
@@ -57,7 +59,8 @@ class Node::Lifecycle {
   Time leave_start_time_ = never;
   Time linger_deadline_ = never;
   Time join_time_{};
-  std::uint32_t short_membership_count_ = 0;  ///< Consecutive.
+  std::uint32_t short_membership_count_ = 0;               ///< Consecutive.
+  std::map<Address, std::uint32_t> link_eviction_counts_;  ///< Consecutive, by silent peer.
   Time last_fence_time_ = never;
   Duration rejoin_delay_{};
   /// Until `straggler_return_time_`, the node reports this as soon as it is a member. That happens if it

@@ -151,6 +151,19 @@ TEST_P(MembershipRules, R4ProcessThatJoinsAgainBehindItsBrokenLinkIsEvictedAgain
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(MembershipRules, R96EndpointOfAPermanentlyBrokenLinkReturnsRarely) {
+  get_settings().workload.task_duration = 100ms;
+  start_run(7, 200s);
+  get_faults().break_link(get_cluster().get_process(get_view().voters.back()),
+                          get_cluster().get_process(get_view().voters.at(GetParam() % 3)), 180s);
+  get_cluster().run_for(30s);
+  const std::uint64_t eviction_count = count_branch("link_endpoint_evicted");
+  EXPECT_GT(eviction_count, 0);
+  get_cluster().run_for(150s);
+  EXPECT_LE(count_branch("link_endpoint_evicted"), eviction_count + 2);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(MembershipRules, R5NetworkOutageFencesNobody) {
   start_run(9, 8s);
   block_packets([](const Packet& /*packet*/) { return true; }, 3s);
