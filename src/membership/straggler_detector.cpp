@@ -55,8 +55,8 @@ Duration StragglerDetector::get_period() const {
   return std::max(context_.get_settings().lease, JobSettings().lease);
 }
 
-void StragglerDetector::Streak::add_sample(const SpeedSample& sample, bool is_slow) {
-  *this = is_slow ? Streak{sample_count + 1, duration + sample.duration} : Streak();
+void StragglerDetector::Streak::add_sample(Duration sample_duration, bool is_slow) {
+  *this = is_slow ? Streak{sample_count + 1, duration + sample_duration} : Streak();
 }
 
 /// Returns random working neighbors, responsive ones first. Connections to them exist already.
@@ -126,6 +126,9 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
   const double cpu_share = sample.cpu_share.value_or(1);
   const bool is_cpu_slow = cpu_share < (has_cpu_streak ? max_streak_cpu_share : max_slow_cpu_ratio);
   const bool is_link_slow = has_slow_link(sample);
+  const Duration echo_time = sample.link.value_or(LinkSpeed()).echo_time;
+  const Duration new_echo_time =
+      echo_time - std::exchange(counted_echo_time_, sample.completed_link_test ? Duration{} : echo_time);
   if (sample.link && !is_link_slow) {
     saturation_end_time_ = {};
   }
@@ -144,11 +147,13 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
       comparison_->replies.try_emplace(peer);
     }
   }
-  comparison_->cpu.add_sample(sample, is_cpu_slow);
-  comparison_->link.add_sample(sample, is_link_slow);
-  comparison_->cpu_time = is_cpu_slow
-                              ? comparison_->cpu_time + from_seconds(cpu_share * to_seconds(sample.duration))
-                              : Duration{};
+  // A pause of all nodes is one long sample, which the neighbors' replies do not cover.
+  const Duration cpu_sample_duration = std::min(sample.duration, get_period() / 2);
+  comparison_->cpu.add_sample(cpu_sample_duration, is_cpu_slow);
+  comparison_->link.add_sample(sample.duration, is_link_slow);
+  comparison_->cpu_time =
+      is_cpu_slow ? comparison_->cpu_time + from_seconds(cpu_share * to_seconds(cpu_sample_duration))
+                  : Duration{};
   // A slow link still carries answers from everyone. Nodes that are cut off together hear only each other.
   const std::vector<NodeId> peers = choose_peers();
   const auto answer_count = std::ranges::count_if(
@@ -158,7 +163,8 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
       is_link_slow ? comparison_->answered_sample_count + (has_answer ? 1 : 0) : 0;
   comparison_->running_worker_sum =
       is_link_slow ? comparison_->running_worker_sum + count_running_workers_() : 0;
-  if (comparison_->answered_sample_count > 1) {
+  // One late echo that ends just after the start of a sample is not a second observation.
+  if (comparison_->answered_sample_count > 1 && new_echo_time >= SpeedMeter::min_slow_echo_time) {
     const auto slow_count =
         std::ranges::count(std::views::values(comparison_->replies), true, &SpeedReply::is_link_slow);
     const bool is_alone = comparison_->replies.size() > 1 ? slow_count * 2 < std::ssize(comparison_->replies)

@@ -52,7 +52,7 @@ class StragglerDetector {
     std::uint32_t sample_count = 0;
     Duration duration{};
 
-    void add_sample(const SpeedSample& sample, bool is_slow);
+    void add_sample(Duration sample_duration, bool is_slow);
   };
 
   struct Comparison {
@@ -86,6 +86,7 @@ class StragglerDetector {
   Duration comparison_interval_{};  ///< Grows while this node is slow, and so are its neighbors.
   Time saturation_end_time_{};      ///< Until then, `saturated_speed_` explains an eviction.
   double saturated_speed_ = 0;
+  Duration counted_echo_time_{};  ///< The part of the running link test that earlier samples cover.
   std::optional<std::string> cause_;
 };
 

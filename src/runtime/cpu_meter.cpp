@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <ctime>
 #include <filesystem>
+#include <utility>
 #include <vector>
 
 #include "os/kernel_file.hpp"
@@ -32,19 +35,36 @@ std::vector<pid_t> sample_threads() {
 
 ResourceUsage CpuMeter::read_usage() {
   std::map<pid_t, ThreadTimes> times;
+  ThreadTimes increase;
   for (const pid_t id : sample_threads()) {
     Duration::rep running_ns = 0;
     Duration::rep runnable_ns = 0;
     if (open_kernel_file(fmt::format("/proc/self/task/{}/schedstat", id)) >> running_ns >> runnable_ns) {
       times[id] = {.running = Duration(running_ns), .runnable = Duration(runnable_ns)};
       if (const auto last = last_times_.find(id); last != last_times_.end()) {
-        usage_.all_threads += times[id] - last->second;
+        increase += times[id] - last->second;
       }
     }
   }
+  // Threads that wait behind each other are not slow: a process gets at least the share that it uses of its
+  // CPUs.
+  if (const double utilization = measure_utilization();
+      to_seconds(increase.running) < utilization * to_seconds(increase.get_demand())) {
+    increase.runnable = from_seconds(to_seconds(increase.running) * (1 - utilization) / utilization);
+  }
+  usage_.all_threads += increase;
   usage_.network_thread = times[get_thread_id()];
   last_times_ = std::move(times);
   return usage_;
+}
+
+double CpuMeter::measure_utilization() {
+  const Time now = get_monotonic_time();
+  const double cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  const double used_seconds = cpu_seconds - std::exchange(last_cpu_seconds_, cpu_seconds);
+  const double capacity_seconds =
+      to_seconds(now - std::exchange(last_read_time_, now)) * static_cast<double>(get_allowed_cpus().size());
+  return used_seconds < capacity_seconds ? used_seconds / capacity_seconds : 1;
 }
 
 void CpuMeter::start_load(Duration duration) {

@@ -19,6 +19,11 @@ class CpuMeter {
   void start_load(Duration duration);
 
  private:
+  /// Returns the share of its allowed CPUs that the whole process has used since the previous call.
+  double measure_utilization();
+
+  Time last_read_time_{};
+  double last_cpu_seconds_ = 0;
   std::map<pid_t, ThreadTimes> last_times_;  ///< By thread id.
   ResourceUsage usage_;
   Time load_end_time_{};

@@ -60,6 +60,10 @@ TEST_P(LargeResults, PassAllChecks) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeResults, testing::Values(12, 69, 256));
 
+TEST(LateEcho, ThatSpansTwoSamplesExplainsNoEviction) {
+  EXPECT_EQ(run_random_simulation(52003820).failure, "");
+}
+
 TEST(Determinism, SeedDeterminesEveryEvent) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     const SimulationReport first = run_random_simulation(seed);

@@ -53,7 +53,6 @@ def test_proposals_to_many_records_evict_no_node(cluster):
     assert_result_without_eviction(cluster, 300, timeout_s=20)
 
 
-@mark_known_issue("the wait behind the node's own threads counts as slowness", False)
 def test_task_with_many_threads_makes_no_straggler(cluster):
     cluster.program = "scripted-search"
     cluster.command_prefix = get_single_cpu_prefix()
@@ -67,7 +66,6 @@ def test_task_with_many_threads_makes_no_straggler(cluster):
     assert_no_straggler(cluster, 8)
 
 
-@mark_known_issue("a pause counts in a node's own speed, but not in that of its neighbors", False)
 def test_pause_of_a_uniformly_slow_cluster_makes_no_straggler(cluster, search):
     nodes = search.start_job(6, worker_count=2)
 
@@ -84,7 +82,6 @@ def test_pause_of_a_uniformly_slow_cluster_makes_no_straggler(cluster, search):
     assert_no_straggler_while_throttled(8)
 
 
-@mark_known_issue("each stall of the coordinator postpones its evictions", False)
 def test_stalling_coordinator_evicts_within_two_leases(cluster, search):
     nodes = search.start_job(7, worker_count=2)
     for stopped_s, running_s in [(0.7, 0.05), (0.77, 0.3), (0.85, 0.6)] * 3:
