@@ -6,9 +6,7 @@
 
 **Cause.** Each stall erased the silence that the coordinator had observed, and its contact with the other voters. Both had to last for a quarter of a lease between two stalls.
 
-**Fix.** For the coordinator's vote on another node's accusation, both continue across a stall below a lease, once it has run for a retry interval and so has read its sockets (R95). Its own
-accusations still start over.
+**Failed attempt.** Both continued across a stall below a lease, once the coordinator had run for a retry interval. A scenario with stalls of 0.77 s passed in 20 seeds, but
+real processes still took 6.8 s, so the change was removed. The remaining cause was not traced. Not tried: a voter that has stalled yields the role for a lease.
 
-**Cost.** None.
-
-**Test.** `StarvedCoordinator.R95EvictsWithinTwoLeasesDespiteStallsAboveTheTakeoverTimeout`, `test_stalling_coordinator_evicts_within_two_leases`
+**Test.** `test_stalling_coordinator_evicts_within_two_leases`, an expected failure.

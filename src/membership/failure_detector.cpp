@@ -156,7 +156,6 @@ void FailureDetector::record_answer(Peer& peer) {
   peer.first_unanswered_time = never;
   peer.last_answer_time = context_.get_time();
   peer.has_answered = true;
-  peer.silence_before_stall = {};
   peer.is_refusing = false;
   // The FIN of a sentinel can overtake the last messages on the other connection.
   peer.has_closed &= context_.get_time() - peer.close_time < context_.get_settings().get_retry_interval();
@@ -242,7 +241,6 @@ void FailureDetector::on_joiner_answer(NodeId node, ProcessNonce nonce) {
   if (const auto entry = peers_.find(node); entry != peers_.end()) {
     discount_own_outage(entry->second);
     entry->second.first_unanswered_time = never;
-    entry->second.silence_before_stall = {};
   }
 }
 
@@ -349,12 +347,8 @@ void FailureDetector::discount_own_stall() {
   context_.trace_branch("own_stall_discounted");
   context_.get_environment().log_event("stalled", fmt::format("for up to {:.3f} s", to_seconds(poll_gap)));
   quorum_tracker_.discount_stall(poll_gap);
-  const bool is_short = poll_gap < context_.get_detection_settings().lease;
-  stall_end_time_ = now;
-  short_stall_duration_ = is_short ? poll_gap : Duration{};
   for (auto& [node, peer] : peers_) {
-    const Time start_time = std::min(std::exchange(peer.first_unanswered_time, never), now);
-    peer.silence_before_stall = is_short ? peer.silence_before_stall + (now - start_time) : Duration{};
+    peer.first_unanswered_time = never;
   }
 }
 
@@ -377,7 +371,6 @@ void FailureDetector::discount_own_outage(const Peer& answering_peer) {
             ? never
             : std::max(peer.first_unanswered_time,
                        now - context_.get_detection_settings().get_takeover_timeout());
-    peer.silence_before_stall = {};
     peer.next_ping_time = {};
   }
   schedule_check(now);
@@ -471,14 +464,6 @@ Duration FailureDetector::get_silence(NodeId node) const {
       peer.first_unanswered_time == never ? Duration{} : context_.get_time() - peer.first_unanswered_time;
   return peer.is_refusing ? std::max(silence, context_.get_detection_settings().get_takeover_timeout())
                           : silence;
-}
-
-Duration FailureDetector::get_silence_across_stalls(NodeId node) const {
-  const Duration silence = get_silence(node);
-  // After a retry interval, this node has read the answers that arrived during its stall.
-  return silence < context_.get_detection_settings().get_retry_interval() || silence == Duration::max()
-             ? silence
-             : silence + peers_.at(node).silence_before_stall;
 }
 
 bool FailureDetector::is_refusing(NodeId node) const {

@@ -62,15 +62,6 @@ class FailureDetector {
   /// an exit as `Duration::max()`.
   [[nodiscard]] Duration get_silence(NodeId node) const;
 
-  /// R95: like get_silence(), but stalls of this node below a lease do not restart it.
-  [[nodiscard]] Duration get_silence_across_stalls(NodeId node) const;
-
-  /// The time since `start_time`, less the latest stall of this node since then if that was below a lease.
-  [[nodiscard]] Duration get_running_time_since(Time start_time) const {
-    return context_.get_time() - start_time -
-           (stall_end_time_ > start_time ? short_stall_duration_ : Duration{});
-  }
-
   /// Whether a dial to `node` was refused since its last answer. A firewall can cause that too.
   [[nodiscard]] bool is_refusing(NodeId node) const;
 
@@ -115,7 +106,6 @@ class FailureDetector {
     bool has_answered = false;
     bool was_isolated = false;  ///< By its latest pong.
     // Since its last answer:
-    Duration silence_before_stall{};  ///< Until the end of this node's latest stall.
     Time close_time{};
     bool is_refusing = false;
     bool has_closed = false;  ///< Its host has sent a FIN.
@@ -155,8 +145,6 @@ class FailureDetector {
   Time majority_exit_time_ = Time::min();  ///< When the exits reached half of the voters.
   NodeId newest_voter_ = NodeId::none;
   Time sentinel_ready_time_{};  ///< From then on, the crash of any voter sends a FIN.
-  Time stall_end_time_{};
-  Duration short_stall_duration_{};
   Time next_check_time_;
   Time last_poll_time_;
   Time last_answer_time_;  ///< Of any peer, or the latest check without peers.

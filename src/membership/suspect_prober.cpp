@@ -51,7 +51,7 @@ void SuspectProber::on_probe_reply(const Sender& sender, ProbeReply reply) {
 bool SuspectProber::is_replying(NodeId witness) const {
   const auto entry = witnesses_.find(witness);
   return entry != witnesses_.end() && entry->second.unanswered_round_count <= max_unanswered_round_count &&
-         detector_.get_running_time_since(entry->second.last_reply_time) <
+         context_.get_time() - entry->second.last_reply_time <
              context_.get_detection_settings().get_takeover_timeout();
 }
 
@@ -63,7 +63,7 @@ bool SuspectProber::has_report(NodeId suspect) const {
 
 bool SuspectProber::is_silent_to_majority(NodeId suspect) const {
   const Duration probe_time = context_.get_detection_settings().get_probe_duration();
-  if (detector_.get_silence_across_stalls(suspect) < probe_time) {
+  if (detector_.get_silence(suspect) < probe_time) {
     return false;
   }
   const std::vector<NodeId>& voters = context_.get_view().voters;

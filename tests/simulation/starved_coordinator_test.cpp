@@ -18,24 +18,6 @@ TEST_P(StarvedCoordinator, EvictsWithinTwoLeasesDespiteStallsBelowTheTakeoverTim
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(StarvedCoordinator, R95EvictsWithinTwoLeasesDespiteStallsAboveTheTakeoverTimeout) {
-  start_run(7, 20s);
-  Process& coordinator = get_coordinator();
-  const NodeId id = get_view().voters.back();
-  get_faults().crash_processes({&get_cluster().get_process(id)}, CloseMode::silent);
-  const Time deadline = get_cluster().get_time() + 4s;
-  const auto run_for = [&](Duration duration) {
-    get_cluster().run_for(std::min(duration, deadline - get_cluster().get_time()));
-  };
-  run_for(GetParam() * 40ms);
-  while (get_cluster().get_time() < deadline) {
-    get_faults().pause_processes({&coordinator}, 770ms);
-    run_for(1070ms);
-  }
-  EXPECT_EQ(get_view().find_member(id), nullptr);
-  EXPECT_EQ(finish_run(), RunStatus::finished);
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, StarvedCoordinator, testing::Range<std::uint64_t>(1, 21));
 
 }  // namespace
