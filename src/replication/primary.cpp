@@ -53,7 +53,9 @@ void Primary::apply_config(const ShardConfig& config) {
 }
 
 void Primary::update_serving() {
-  if (!is_serving_ && !config_.is_pending && std::ranges::all_of(followers_, [](const auto& entry) {
+  // R98: a new entry would void the copies of the frozen holders.
+  if (!is_serving_ && !config_.is_pending && config_.frozen_holders.empty() &&
+      std::ranges::all_of(followers_, [](const auto& entry) {
         return entry.second.is_started || !entry.second.is_counted;
       })) {
     is_serving_ = true;

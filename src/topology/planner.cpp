@@ -5,6 +5,7 @@
 #include <tuple>
 #include <unordered_map>
 #include <unordered_set>
+#include <utility>
 
 #include "topology/failure_domains.hpp"
 #include "topology/object_placement.hpp"
@@ -55,6 +56,7 @@ void apply_promotions(View& next, const ViewRequests& requests, std::size_t repl
     std::erase_if(replicas, [&](NodeId id) { return change.removed_nodes.contains(id); });
     if (replicas.size() >= std::min(replica_count, shard.replicas.size())) {
       shard.replicas = std::move(replicas);
+      shard.frozen_holders.clear();
       std::erase_if(shard.learners,
                     [&](const Learner& learner) { return change.promoted_nodes.contains(learner.node); });
     }
@@ -73,7 +75,8 @@ void apply_usages(View& next, const std::map<ShardId, ShardUsage>& usages) {
 /// R48: the child starts on the replicas of its parent, each of which has the sealed state.
 void apply_splits(View& next, const std::set<SealedShard>& sealed_shards) {
   for (const auto& [id, depth] : sealed_shards) {
-    if (const ShardConfig& shard = next.get_shard(id); shard.range.depth != depth || shard.replicas.empty()) {
+    if (const ShardConfig& shard = next.get_shard(id);
+        shard.range.depth != depth || shard.replicas.empty() || !shard.frozen_holders.empty()) {
       continue;
     }
     ShardConfig& child = next.add_shard(next.get_shard(id).kind);
@@ -158,12 +161,17 @@ void apply_joins(View& next, const View& view, const std::map<ProcessNonce, Proc
     next.members.push_back({.id = next.last_node_id, .process = process});
     joiner_ids[nonce] = next.last_node_id;
   }
-  // R12: one process of the last in-sync set revives an unavailable shard.
+  // R12, R98: the processes of the last in-sync set become replicas again. No entry has been appended since
+  // their eviction.
   for (ShardConfig& shard : next.shards) {
-    const auto holder = std::ranges::find_if(shard.frozen_holders,
-                                             [&](ProcessNonce nonce) { return joiner_ids.contains(nonce); });
-    if (holder != shard.frozen_holders.end()) {
-      shard.replicas = {joiner_ids[*holder]};
+    for (const ProcessNonce nonce : std::exchange(shard.frozen_holders, {})) {
+      if (joiner_ids.contains(nonce)) {
+        shard.replicas.push_back(joiner_ids[nonce]);
+      } else {
+        shard.frozen_holders.push_back(nonce);
+      }
+    }
+    if (shard.replicas.size() > 1) {
       shard.frozen_holders.clear();
     }
   }

@@ -401,6 +401,14 @@ void add_learners(ShardConfig& shard, const Selection& target, Epoch epoch) {
   shard.learners = std::move(learners);
 }
 
+/// R98: lets a revived shard serve on its one replica if it can get no second one, or if a snapshot cannot
+/// wait for that.
+void release_frozen_holders(ShardConfig& shard, bool is_evacuating) {
+  if (!shard.replicas.empty() && (shard.learners.empty() || is_evacuating)) {
+    shard.frozen_holders.clear();
+  }
+}
+
 /// Records which backups of a pool shard its learners replace. Many of them move at once, so a choice by the
 /// loads at the end of a move could drop the new replica, again and again.
 void list_surplus_backups_first(ShardConfig& shard, const Selection& target, const FailureDomains& domains) {
@@ -462,6 +470,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
   if (domains.get_candidates().empty()) {
     for (ShardConfig& shard : view.shards) {
       shard.learners.clear();  // No leaver hands over to another.
+      release_frozen_holders(shard, false);
     }
     return;
   }
@@ -496,6 +505,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
       selector.complete_target(shard, target);
       avoid_silent_nodes(shard, target);
       add_learners(shard, target, view.epoch);
+      release_frozen_holders(shard, keeps_replicas);
       if (!keeps_replicas) {
         hand_over_shard(shard, target, domains, requests.retained_leavers);
       }

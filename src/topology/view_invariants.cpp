@@ -15,8 +15,8 @@ void check_holders(const View& next, const ShardConfig& shard) {
     check_invariant(next.find_member(id) != nullptr && std::ranges::count(holders, id) == 1,
                     "the replicas and learners of a shard are distinct members");
   }
-  check_invariant(shard.replicas.empty() || shard.frozen_holders.empty(),
-                  "only an unavailable shard has frozen holders");
+  check_invariant(shard.replicas.size() <= 1 || shard.frozen_holders.empty(),
+                  "a shard with frozen holders has at most one replica");
   check_invariant(shard.is_unloaded ? holders.empty() : shard.loader == NodeId::none,
                   "an unloaded shard has no replica, and a loaded one no loader");
   if (shard.kind == ShardKind::tasks && shard.owner != NodeId::none) {
@@ -31,7 +31,7 @@ void check_successor(const ShardConfig& previous, const ShardConfig& shard) {
   check_invariant(!previous.is_retiring() || shard.is_retiring(), "a retiring shard never gets an owner");
   check_invariant(previous.is_pending || !shard.is_pending, "only a new shard becomes pending");
   check_invariant(
-      previous.replicas.empty() || shard.is_pending ||
+      previous.replicas.empty() || !previous.frozen_holders.empty() || shard.is_pending ||
           std::ranges::all_of(
               shard.replicas,
               [&](NodeId id) { return previous.has_replica(id) || previous.find_learner(id) != nullptr; }),
@@ -62,7 +62,9 @@ void check_planned_view(const View& view, const View& next) {
                           std::ranges::all_of(shard.replicas,
                                               [&](NodeId id) {
                                                 const ShardConfig& parent = view.get_shard(shard.parent);
-                                                return parent.replicas.empty() || parent.has_replica(id) ||
+                                                return parent.replicas.empty() ||
+                                                       !parent.frozen_holders.empty() ||
+                                                       parent.has_replica(id) ||
                                                        parent.find_learner(id) != nullptr;
                                               }),
                       "the child of a split starts on holders of its parent");

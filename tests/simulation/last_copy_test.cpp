@@ -177,6 +177,23 @@ TEST_P(LastCopy, R55AnyOfTheReplicasThatFallSilentInTurnRevivesTheShard) {
   }
 }
 
+TEST_P(LastCopy, R98OtherHoldersKeepTheShardIfTheFirstToReturnCrashes) {
+  for (const bool is_crash_first : {false, true}) {
+    SCOPED_TRACE(is_crash_first);
+    start_run_with_clients(7, 10s);
+    const ShardId shard = select_shard(ShardKind::objects);
+    const ProcessList replicas = get_processes(get_config(shard).replicas);
+    get_faults().pause_processes({replicas.at(0)}, 5s);
+    get_faults().pause_processes({replicas.at(1), replicas.at(2)}, 5500ms);
+    block_packets([](const Packet& packet) { return packet.get_type() == MessageType::copy_piece; }, 7s);
+    wait_until([&] { return get_config(shard).replicas.empty(); });
+    wait_until([&] { return !get_config(shard).replicas.empty(); });
+    get_cluster().run_for(is_crash_first ? 100ms : 1s);
+    get_faults().crash_processes({replicas.at(0)}, CloseMode::reset);
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+  }
+}
+
 TEST_P(LastCopy, R56FrozenHoldersWithANoticeHandOver) {
   // The notice arrives during the pause, or after the eviction while the next admission is delayed.
   for (const bool is_notice_late : {false, true}) {
