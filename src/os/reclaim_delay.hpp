@@ -15,12 +15,25 @@ inline constexpr Duration reclaim_delay = std::chrono::seconds(1);
 /// has had a child recently. Like the functions below, it is thread-safe.
 Time get_release_time();
 
-[[nodiscard]] bool is_released(Time release_time);
+/// An interrupt reaches the child processes too, but the node may stay. So it voids only the current
+/// *execution*: the tasks since the latest begin_execution(), which follows each reset of the workers.
+void begin_execution();
+[[nodiscard]] Time get_execution_start_time();
 
-/// True if the notice has come first, so that the output is never released.
-[[nodiscard]] bool is_discarded(Time release_time);
+/// Returns the time of the first notice or interrupt that can affect user code which began at `start_time`,
+/// or `never`.
+[[nodiscard]] Time find_signal_time(Time start_time);
+
+/// Without `start_time`, all signals of the process count.
+[[nodiscard]] bool is_released(Time release_time, Time start_time = {});
+
+/// True if a signal has come first, so that the output is never released.
+[[nodiscard]] bool is_discarded(Time release_time, Time start_time = {});
 
 /// Blocks until one of the two is true, and returns is_released().
-[[nodiscard]] bool wait_for_release(Time release_time);
+[[nodiscard]] bool wait_for_release(Time release_time, Time start_time = {});
+
+/// Whether the signals so far do not affect user code that begins now.
+[[nodiscard]] bool can_repeat_discarded_work();
 
 }  // namespace lifeline::detail

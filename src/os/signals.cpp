@@ -33,6 +33,7 @@ std::atomic<bool> has_leave_signal = false;
 std::atomic<unsigned> interrupt_count = 0;
 std::atomic<Time> notice_time = never;
 std::atomic<Time> first_interrupt_time = never;
+std::atomic<Time> last_interrupt_time = Time::min();
 std::array<std::optional<struct sigaction>, NSIG> original_actions;
 
 thread_local sigset_t mask_before_fork;
@@ -57,16 +58,16 @@ void restore_child_signals() {
 
 void on_signal(int signal_number) {
   const int saved_errno = errno;
-  if (Time no_time = never; signal_number != SIGCHLD) {
-    notice_time.compare_exchange_strong(no_time, get_monotonic_time());
-  }
   if (signal_number == SIGINT || signal_number == SIGHUP) {
     const Time now = get_monotonic_time();
+    last_interrupt_time = now;
     if (Time first_time = never; first_interrupt_time.compare_exchange_strong(first_time, now) ||
                                  (signal_number == SIGINT && now >= first_time + min_interrupt_interval)) {
       ++interrupt_count;
     }
   } else if (signal_number != SIGCHLD) {
+    Time no_time = never;
+    notice_time.compare_exchange_strong(no_time, get_monotonic_time());
     has_leave_signal = true;
   }
   send_notification();
@@ -146,6 +147,14 @@ unsigned get_interrupt_count() {
 
 Time get_notice_time() {
   return notice_time;
+}
+
+Time get_first_interrupt_time() {
+  return first_interrupt_time;
+}
+
+Time get_last_interrupt_time() {
+  return last_interrupt_time;
 }
 
 int get_notification_descriptor() {

@@ -32,8 +32,12 @@ void request_leave();
 /// The number of SIGINTs so far. A SIGHUP counts only as the first, since a closing terminal sends several.
 unsigned get_interrupt_count();
 
-/// The monotonic time of the first SIGINT or request to leave, or `never`.
+/// The monotonic time of the first request to leave, or `never`.
 Time get_notice_time();
+
+/// The monotonic times of the first and the latest SIGINT or SIGHUP. Without one, `never` and `Time::min()`.
+Time get_first_interrupt_time();
+Time get_last_interrupt_time();
 
 /// Readable from a signal or send_notification() until clear_notifications().
 int get_notification_descriptor();

@@ -9,6 +9,11 @@ void DelayedWorkerAccess::set_wait_listener(WaitListener& listener) {
   WorkerAccess::set_wait_listener(listener);
 }
 
+void DelayedWorkerAccess::begin_phase(const Phase& phase) {
+  execution_start_time_ = get_execution_start_time();
+  WorkerAccess::begin_phase(phase);
+}
+
 void DelayedWorkerAccess::start_call(const CallPointer& call, bool is_set_up) {
   if (!call->is_read_only) {
     wait_until_released();
@@ -23,12 +28,12 @@ void DelayedWorkerAccess::propose_record(ObjectAddress address, TypeId type, Byt
 
 void DelayedWorkerAccess::wait_until_released() {
   const Time release_time = get_release_time();
-  if (is_released(release_time)) {
+  if (is_released(release_time, execution_start_time_)) {
     return;
   }
   listener_->on_wait();
   listener_->begin_blocking();
-  const bool has_release = wait_for_release(release_time);
+  const bool has_release = wait_for_release(release_time, execution_start_time_);
   listener_->end_blocking();
   if (!has_release) {
     throw_object_error(CallStatus::cancelled);

@@ -11,6 +11,7 @@ class DelayedWorkerAccess final : public WorkerAccess {
   using WorkerAccess::WorkerAccess;
 
   void set_wait_listener(WaitListener& listener) override;
+  void begin_phase(const Phase& phase) override;
   void start_call(const CallPointer& call, bool is_set_up) override;
   void propose_record(ObjectAddress address, TypeId type, BytesView record) override;
 
@@ -19,6 +20,7 @@ class DelayedWorkerAccess final : public WorkerAccess {
   void wait_until_released();
 
   WaitListener* listener_ = nullptr;
+  Time execution_start_time_{};  ///< A task that outlasts a rollback keeps the earlier one.
 };
 
 }  // namespace lifeline::detail

@@ -109,10 +109,15 @@ void FailureReporter::report_exception(TaskFailure failure) {
   if (std::exchange(has_exception_, true)) {
     return;
   }
-  exception_thread_.post_operation([this, failure = std::move(failure), release_time = get_release_time()] {
-    // The signal of a notice can also interrupt a system call of the task.
-    if (!wait_for_release(release_time) || get_notice_time() != never) {
+  exception_thread_.post_operation([this, failure = std::move(failure), release_time = get_release_time(),
+                                    start_time = get_execution_start_time(),
+                                    is_leaving = context_->get_workers().is_stopped()] {
+    // A signal can also interrupt a system call of the task.
+    if (is_leaving || !wait_for_release(release_time, start_time) || find_signal_time(start_time) != never) {
       context_->log_event("task_abandoned", failure.cause);
+      const std::scoped_lock abandonment_lock(mutex_);
+      has_exception_ = false;
+      context_->get_workers().record_abandoned_task();
       return;
     }
     if (failure.bag) {
@@ -133,7 +138,7 @@ std::optional<std::string> FailureReporter::take_exception_message() {
 }
 
 void FailureReporter::report_crash(const Crash& crash) {
-  if (!wait_for_release(get_release_time())) {
+  if (!wait_for_release(get_release_time(), get_execution_start_time())) {
     context_->log_event("task_abandoned", describe_crash(crash));
     if (!crash.is_main_thread) {  // The network thread hands over, and ends the process.
       exit_time = get_monotonic_time() + context_->get_settings().leave_timeout + report_timeout;

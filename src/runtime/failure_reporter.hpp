@@ -18,7 +18,7 @@ class NodeContext;
 
 /// Saves and reports the exceptions and crashes of a node's user code. The network thread runs user code too,
 /// so a crash is reported by a thread and a connection of its own. A failure that a reclaim may have caused
-/// is not reported: the node leaves, and the task runs elsewhere.
+/// is not reported: the node leaves or rolls back, and the task runs again.
 ///
 /// The process has one instance, which is never destroyed. All functions are thread-safe.
 class FailureReporter {

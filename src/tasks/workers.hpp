@@ -149,6 +149,10 @@ class Workers {
   /// After stop(): whether a task is still running whose result would count.
   [[nodiscard]] virtual bool has_task_to_finish() const { return get_load().busy_worker_count > 0; }
 
+  /// R97: whether an interrupt has voided some of the workers' progress, so that only reset() lets them go
+  /// on.
+  [[nodiscard]] virtual bool needs_rollback() const { return false; }
+
   /// Returns the time for which the oldest running task has run, or 0 if none runs.
   [[nodiscard]] virtual Duration get_oldest_task_age() const { return {}; }
 

@@ -23,12 +23,15 @@ WorkerPool::~WorkerPool() = default;
 
 void WorkerPool::reset(std::uint64_t chunk_origin) {
   scheduler_->reset(chunk_origin);
+  begin_execution();  // After the reset, so that a worker which reads the new time finds its old bag stale.
+  has_abandoned_task_ = false;
   queue_ = {};
   held_records_.clear();
   has_withdrawal_ = false;
 }
 
 void WorkerPool::begin_phase(const Phase& phase) {
+  is_stopped_ = false;
   scheduler_->lock()->begin_phase(phase);
 }
 
@@ -96,7 +99,8 @@ PendingValue<std::vector<Bytes>> WorkerPool::take_pending_deltas() {
 RecordBlocks WorkerPool::take_key_records() {
   queue_key_records();
   RecordBlocks blocks;
-  for (; !held_records_.empty() && is_released(held_records_.front().second); held_records_.pop_front()) {
+  for (; !held_records_.empty() && is_released(held_records_.front().second, get_execution_start_time());
+       held_records_.pop_front()) {
     std::ranges::move(held_records_.front().first, std::back_inserter(blocks));
   }
   return blocks;
@@ -110,12 +114,21 @@ void WorkerPool::queue_key_records() {
 }
 
 void WorkerPool::stop() {
+  is_stopped_ = true;
   scheduler_->begin_transaction()->stop();
 }
 
 bool WorkerPool::has_task_to_finish() const {
   const bool has_running_task = scheduler_->lock()->get_oldest_task_age(WorkerClock::now()).has_value();
-  return has_running_task && !is_discarded(get_release_time_());
+  return has_running_task && !is_discarded(get_release_time_(), get_execution_start_time());
+}
+
+bool WorkerPool::needs_rollback() const {
+  // This runs in every poll, and the release time costs system calls.
+  const bool has_signal = find_signal_time(get_execution_start_time()) != never;
+  return (has_abandoned_task_ ||
+          (has_signal && is_discarded(get_release_time_(), get_execution_start_time()))) &&
+         can_repeat_discarded_work();
 }
 
 Duration WorkerPool::get_oldest_task_age() const {
@@ -145,8 +158,9 @@ Time WorkerPool::poll(Time now) {
     return now;
   }
   const Time release_time = queue_.get_next_release_time();
-  return release_time == never || is_discarded(release_time) ? never
-                                                             : std::min(release_time, next_collection_time_);
+  return release_time == never || is_discarded(release_time, get_execution_start_time())
+             ? never
+             : std::min(release_time, next_collection_time_);
 }
 
 void WorkerPool::queue_progress() {
@@ -160,7 +174,8 @@ void WorkerPool::queue_progress() {
 
 bool WorkerPool::release_progress() {
   bool has_released = false;
-  for (; queue_.get_next_release_time() != never && is_released(queue_.get_next_release_time());
+  for (; queue_.get_next_release_time() != never &&
+         is_released(queue_.get_next_release_time(), get_execution_start_time());
        has_released = true) {
     queue_.release_next();
   }

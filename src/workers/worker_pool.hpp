@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <memory>
@@ -71,9 +72,16 @@ class WorkerPool final : public Workers {
   RecordBlocks take_key_records() override;
   void stop() override;
   [[nodiscard]] bool has_task_to_finish() const override;
+  [[nodiscard]] bool needs_rollback() const override;
   [[nodiscard]] Duration get_oldest_task_age() const override;
   void set_pause_cause(PauseCause cause) override;
   [[nodiscard]] WorkerLoad get_load() const override;
+
+  /// True from stop() until the next begin_phase(). Any thread may call it, also in a callback.
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+
+  /// States that a reported exception does not fail the job. Any thread may call it.
+  void record_abandoned_task() { has_abandoned_task_ = true; }
 
   /// Releases held progress. Returns the time at which it and the node are to be polled next.
   Time poll(Time now);
@@ -94,6 +102,8 @@ class WorkerPool final : public Workers {
   std::deque<std::pair<RecordBlocks, Time>> held_records_;
   bool has_withdrawal_ = false;  ///< Since the last collect_progress(), which then need not collect again.
   Time next_collection_time_{};
+  std::atomic<bool> is_stopped_ = false;
+  std::atomic<bool> has_abandoned_task_ = false;  ///< Since reset().
   std::shared_ptr<SharedScheduler> scheduler_;
   std::unique_ptr<WorkerThreads> threads_;
 };

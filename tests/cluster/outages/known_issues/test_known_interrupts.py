@@ -3,13 +3,12 @@
 import signal
 
 import pytest
-from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue, poll_condition
+from known_issue import HAS_TRIGGER, assert_promise, poll_condition
 
 from processes import wait_until
 
 
 @pytest.mark.parametrize("script, expected_state", [("child_process", "finished"), ("exception", "failed")])
-@mark_known_issue("the interrupt remains a notice, so the node discards such output for ever", True)
 def test_job_ends_after_an_interrupt_that_cannot_save(cluster, script, expected_state):
     """The member that joins through --seed disables snapshots."""
     cluster.program = "scripted-search"
