@@ -115,6 +115,7 @@ void ObjectConnection::submit_call(CallPointer call) {
 }
 
 void ObjectConnection::check_silence(Time now) {
+  session_.fail_unreachable_calls(timeout_);
   const Time silence_start = session_.get_silence_start();
   is_idle_ = session_.is_idle();
   if (silence_start == never || is_idle_) {

@@ -25,6 +25,7 @@
 #include "storage/job_directory.hpp"
 #include "storage/recorded_settings.hpp"
 #include "storage/solution_file.hpp"
+#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -134,6 +135,7 @@ class ProgramCommands {
         node_.given_options.insert(option);
       }
     }
+    mark_network_thread();
     run_node_process(program_, node_, start_time_);
   }
 

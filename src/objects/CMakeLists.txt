@@ -27,6 +27,7 @@ lifeline_add_layer(objects
     object_store_held_updates.cpp
     object_store_marks.cpp
     object_store_references.cpp
+    object_store_set_up.cpp
     object_table.cpp
     operation.cpp
     packed_updates.cpp
@@ -36,6 +37,7 @@ lifeline_add_layer(objects
     rollback_access.cpp
     routing_table.cpp
     sequential_access.cpp
+    state_traits.cpp
     type_registry.cpp
     update_combiner.cpp
     update_forwarder.cpp

@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace lifeline::detail {
+namespace {
+
+/// Merging an update takes as long as copying this many bytes.
+constexpr std::size_t bytes_per_update = 256;
+
+}  // namespace
 
 BoundSpreader::BoundSpreader(MemberContext& context, Messenger& messenger, ObjectGateway& gateway)
     : context_(context), messenger_(messenger), gateway_(gateway) {
@@ -17,14 +23,17 @@ void BoundSpreader::on_view(const TreePosition& tree) {
     tree_neighbors_.insert(tree_neighbors_.begin(), tree.parent);
   }
   if (std::exchange(phase_index_, context_.get_view().phase.index) != context_.get_view().phase.index) {
-    entries_.clear();
+    if (!entries_.empty()) {
+      context_.get_environment().get_executor().dispose_value(
+          std::pair(std::exchange(entries_, {}), std::exchange(revisions_, {})));
+    }
   }
   const View& view = context_.get_view();
   const ShardConfig* own_shard = view.find_shard(view.find_member(context_.get_self())->task_shard);
   gateway_.set_proposer(own_shard == nullptr
                             ? Proposer{}
                             : Proposer{context_.get_job().run_number, own_shard->term, own_shard->id});
-  for (auto& [address, entry] : entries_) {
+  for (auto& [revision, entry] : entries_) {
     entry.update.discard_provisional_record(is_rolled_back_);
   }
   gateway_.discard_provisional_records(is_rolled_back_);
@@ -56,14 +65,15 @@ void BoundSpreader::merge_updates(std::uint64_t phase_index, const std::vector<B
   }
   for (BoundUpdate update : updates) {
     update.discard_provisional_record(is_rolled_back_);
-    const auto [position, is_new] =
-        entries_.try_emplace(remove_home(update.address), Entry{.update = update});
-    Entry& entry = position->second;
-    if (!is_new && !entry.update.merge(update)) {
+    const auto [position, is_new] = revisions_.try_emplace(remove_home(update.address));
+    Revision& revision = position->second;
+    if (!is_new && !entries_.at(revision).update.merge(update)) {
       continue;
     }
-    entry.is_unsent = has_unsent_entries_ = true;
-    entry.source = source;
+    Entry entry{.update = is_new ? update : std::move(entries_.extract(revision).mapped().update),
+                .source = source};
+    revision = ++last_revision_;
+    entries_.emplace_hint(entries_.end(), revision, std::move(entry));
     gateway_.merge_bound(update);
     context_.wake_at(context_.get_time());
   }
@@ -73,42 +83,55 @@ void BoundSpreader::poll() {
   if (entries_.empty()) {
     return;
   }
-  if (neighbors_ != tree_neighbors_) {
-    const std::vector<NodeId> previous_neighbors = std::exchange(neighbors_, tree_neighbors_);
-    for (const NodeId node : neighbors_) {
-      if (std::ranges::count(previous_neighbors, node) == 0) {
-        send_entries(node, true);
-      }
+  std::erase_if(sent_revisions_,
+                [this](const auto& entry) { return std::ranges::count(tree_neighbors_, entry.first) == 0; });
+  for (const NodeId node : tree_neighbors_) {
+    Revision& revision = sent_revisions_[node];
+    if (revision < last_revision_) {
+      revision = send_entries(node, revision, false);
+      context_.wake_at(revision < last_revision_ ? context_.get_time() : never);
     }
   }
-  if (std::exchange(has_unsent_entries_, false)) {
-    for (const NodeId node : neighbors_) {
-      send_entries(node, false);
-    }
-    for (auto& [address, entry] : entries_) {
-      entry.is_unsent = false;
-    }
-  }
-  // This makes up for lost announcements, and its hypercube edges bypass a silent node in the tree.
-  if (!neighbors_.empty() && context_.is_due(repair_time_)) {
+  if (!tree_neighbors_.empty() && context_.is_due(repair_time_)) {
     repair_time_ = context_.schedule_after(context_.get_settings().lease / 2);
-    std::vector<NodeId> peers =
-        get_lifelines(context_.get_view(), context_.get_self(), LifelineGraph::hypercube);
-    peers.insert(peers.end(), neighbors_.begin(), neighbors_.end());
-    send_entries(peers[context_.draw_index(peers.size())], true);
+    send_repair();
   }
 }
 
-void BoundSpreader::send_entries(NodeId node, bool includes_sent_entries) {
+// This makes up for lost announcements, and its hypercube edges bypass a silent node in the tree.
+void BoundSpreader::send_repair() {
+  std::vector<NodeId> peers =
+      get_lifelines(context_.get_view(), context_.get_self(), LifelineGraph::hypercube);
+  peers.insert(peers.end(), tree_neighbors_.begin(), tree_neighbors_.end());
+  const NodeId peer = peers[context_.draw_index(peers.size())];
+  // The latest changes are sent each time, and the earlier ones in rotation.
+  auto first_recent = entries_.end();
+  for (std::size_t size = 0; first_recent != entries_.begin() && size < piece_bytes;) {
+    size += (--first_recent)->second.update.record.size() + bytes_per_update;
+  }
+  for (Revision revision = first_recent->first - 1; revision < last_revision_;) {
+    revision = send_entries(peer, revision, true);
+  }
+  if (first_recent != entries_.begin()) {
+    const bool has_completed_rotation = repair_revision_ >= std::prev(first_recent)->first;
+    repair_revision_ = send_entries(peer, has_completed_rotation ? 0 : repair_revision_, true);
+  }
+}
+
+BoundSpreader::Revision BoundSpreader::send_entries(NodeId node, Revision revision, bool is_repair) {
   BoundAnnouncement announcement{.phase_index = phase_index_};
-  for (const auto& [address, entry] : entries_) {
-    if (includes_sent_entries || (entry.is_unsent && entry.source != node)) {
-      announcement.updates.push_back(entry.update);
+  std::size_t size = 0;
+  for (auto entry = entries_.upper_bound(revision); entry != entries_.end() && size < piece_bytes; ++entry) {
+    revision = entry->first;
+    size += entry->second.update.record.size() + bytes_per_update;
+    if (is_repair || entry->second.source != node) {
+      announcement.updates.push_back(entry->second.update);
     }
   }
   if (!announcement.updates.empty()) {
     messenger_.send(node, announcement);
   }
+  return revision;
 }
 
 }  // namespace lifeline::detail

@@ -24,25 +24,32 @@ class BoundSpreader {
                      NodeId source = NodeId::none);
 
  private:
+  /// Numbers the changes of the entries from 1.
+  using Revision = std::uint64_t;
+
   struct Entry {
     BoundUpdate update;
-    bool is_unsent = false;
     NodeId source = NodeId::none;
   };
 
   void on_announcement(const Sender& sender, const BoundAnnouncement& announcement);
   [[nodiscard]] bool is_rolled_back(const Proposer& proposer) const;
-  void send_entries(NodeId node, bool includes_sent_entries);
+  void send_repair();
+  /// Sends one announcement with about `piece_bytes` of the entries after `revision`. Returns the revision of
+  /// the last.
+  Revision send_entries(NodeId node, Revision revision, bool is_repair);
 
   MemberContext& context_;
   Messenger& messenger_;
   ObjectGateway& gateway_;
   ProposerPredicate is_rolled_back_ = std::bind_front(&BoundSpreader::is_rolled_back, this);
   std::uint64_t phase_index_ = 0;
-  std::map<ObjectAddress, Entry> entries_;
-  bool has_unsent_entries_ = false;
-  std::vector<NodeId> tree_neighbors_;  ///< In the current view.
-  std::vector<NodeId> neighbors_;       ///< They have been sent all entries.
+  std::map<Revision, Entry> entries_;  ///< By their latest change.
+  std::map<ObjectAddress, Revision> revisions_;
+  Revision last_revision_ = 0;
+  std::vector<NodeId> tree_neighbors_;         ///< In the current view.
+  std::map<NodeId, Revision> sent_revisions_;  ///< A neighbor has been sent all entries up to this.
+  Revision repair_revision_ = 0;
   Time repair_time_{};
 };
 

@@ -4,23 +4,15 @@
 #include <utility>
 
 namespace lifeline::detail {
-namespace {
-
-bool is_broadcast(const Call& call) {
-  return call.opcode == Opcode::destroy_group || call.opcode == Opcode::find_references ||
-         call.opcode == Opcode::track_references || call.opcode == Opcode::take_tracked_references;
-}
-
-}  // namespace
 
 void CallRouter::submit_call(CallPointer call) {
   if (settings_.is_monitor && !call->is_read_only) {
     return complete_call(*call, CallStatus::read_only);
   }
-  if (table_.routes.empty() || (is_broadcast(*call) && !split_stream_indices_.empty())) {
+  if (table_.routes.empty() || (is_broadcast(call->opcode) && !split_stream_indices_.empty())) {
     return unrouted_calls_.push_back(std::move(call));
   }
-  if (is_broadcast(*call)) {
+  if (is_broadcast(call->opcode)) {
     return broadcast_call(call);
   }
   // R86: the calls of clients and of set-up code are ordered, so all references to a name take one path.
@@ -158,7 +150,7 @@ void CallRouter::reroute_calls() {
     return true;
   });
   for (CallPointer& call : calls) {
-    is_broadcast(*call) ? complete_call(*call, CallStatus::reply_full) : push_call(std::move(call));
+    is_broadcast(call->opcode) ? complete_call(*call, CallStatus::reply_full) : push_call(std::move(call));
   }
   for (CallPointer& call : std::exchange(redirected_calls_, {})) {
     push_call(std::move(call));
@@ -234,6 +226,18 @@ Time CallRouter::poll(Time now) {
 
 void CallRouter::fail_calls(CallStatus status, BytesView detail) {
   complete_all_calls(status, detail, true);
+}
+
+void CallRouter::fail_calls_to(NodeId primary, CallStatus status, BytesView detail) {
+  std::vector<CallPointer> calls;
+  for (std::size_t index = 0; index < table_.routes.size(); ++index) {
+    if (table_.routes[index].primary == primary) {
+      streams_[index].take_calls(calls, false);
+    }
+  }
+  for (const CallPointer& call : calls) {
+    complete_call(*call, status, detail);
+  }
 }
 
 void CallRouter::begin_phase(std::uint64_t phase_index) {

@@ -33,6 +33,9 @@ class CallRouter {
   /// Completes every call with `status`, and clears the sessions and homes.
   void fail_calls(CallStatus status, BytesView detail = {});
 
+  /// Completes the calls to the shards of `primary` with `status`.
+  void fail_calls_to(NodeId primary, CallStatus status, BytesView detail);
+
   /// Cancels the calls of the previous phase.
   void begin_phase(std::uint64_t phase_index);
 

@@ -1,5 +1,7 @@
 #include "objects/client_session.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -9,6 +11,9 @@ namespace lifeline::detail {
 namespace {
 
 constexpr std::size_t max_contact_count = 32;
+
+/// A primary that is silent for the members too is replaced within this many leases.
+constexpr int failover_lease_count = 4;
 
 }  // namespace
 
@@ -39,6 +44,9 @@ void ClientSession::on_message(const Address& /*source*/, BytesView message) {
     return;
   }
   const auto& [header, body] = *parts;
+  if (const auto entry = stalled_primaries_.find(header.sender); entry != stalled_primaries_.end()) {
+    entry->second.silence_start = never;
+  }
   if (header.type == ClientRoutes::type) {
     on_routes(header, decode<ClientRoutes>(body));
   } else if (header.type == ObjectReply::type && header.run_id == run_id_) {
@@ -101,8 +109,28 @@ void ClientSession::send_request(const Route& route, const ObjectRequest& reques
   send_client_request(route.address, {.request = request});
 }
 
-void ClientSession::on_stall(const Route& /*route*/) {
-  is_stalled_ = true;
+void ClientSession::on_stall(const Route& route) {
+  const Time now = environment_.get_time();
+  StalledPrimary& primary = stalled_primaries_[route.primary];
+  primary.is_stalled = true;
+  // A primary may hold a request or a probe for long, but answers a request for its routes at once.
+  if (now >= primary.next_query_time) {
+    primary.next_query_time = now + (lease_ / 4);
+    primary.silence_start = std::min(primary.silence_start, now);
+    send_client_request(route.address, {});
+  }
+}
+
+void ClientSession::fail_unreachable_calls(Duration timeout) {
+  const Duration max_silence = std::max(timeout, lease_ * failover_lease_count);
+  for (auto& [node, primary] : stalled_primaries_) {
+    if (primary.silence_start != never && environment_.get_time() - primary.silence_start >= max_silence) {
+      primary.silence_start = never;
+      router_.fail_calls_to(
+          node, CallStatus::unreachable,
+          fmt::format("node {}, the home of the object, does not answer this client", to_number(node)));
+    }
+  }
 }
 
 void ClientSession::request_routes() {
@@ -117,10 +145,13 @@ void ClientSession::request_routes() {
 
 Time ClientSession::poll() {
   const Time now = environment_.get_time();
-  is_stalled_ = false;
+  for (auto& [node, primary] : stalled_primaries_) {
+    primary.is_stalled = false;
+  }
   const Time wake_time = router_.poll(now);
-  const bool is_urgent = is_stalled_ || has_new_need_ || silence_start_ != never || router_.needs_pool() ||
-                         !router_.get_requested_homes().empty();
+  std::erase_if(stalled_primaries_, [](const auto& entry) { return !entry.second.is_stalled; });
+  const bool is_urgent = !stalled_primaries_.empty() || has_new_need_ || silence_start_ != never ||
+                         router_.needs_pool() || !router_.get_requested_homes().empty();
   const Duration interval = is_urgent ? lease_ / 200 : lease_ / 4;
   if (route_request_time_ == Time{} || now >= route_request_time_ + interval) {
     route_request_time_ = now;

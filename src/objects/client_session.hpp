@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "objects/call_router.hpp"
@@ -28,12 +29,21 @@ class ClientSession final : private RequestSender {
   /// Completes all pending calls with `status`.
   void fail_calls(CallStatus status, BytesView detail);
 
+  /// Fails the calls whose primary has not answered this client for `timeout`, and has not been replaced.
+  void fail_unreachable_calls(Duration timeout);
+
   /// The time since which the client has waited for a message from any member; `never` if it does not wait.
   [[nodiscard]] Time get_silence_start() const { return silence_start_; }
   [[nodiscard]] bool has_reached_job() const { return run_id_ != RunId::none; }
   [[nodiscard]] bool is_idle() const { return router_.is_idle(); }
 
  private:
+  struct StalledPrimary {
+    Time silence_start = never;  ///< Of the first unanswered request for its routes.
+    Time next_query_time{};
+    bool is_stalled = false;  ///< In the current poll.
+  };
+
   void send_request(const Route& route, const ObjectRequest& request) override;
   void on_stall(const Route& route) override;
   void on_routes(const MessageHeader& header, ClientRoutes routes);
@@ -48,7 +58,7 @@ class ClientSession final : private RequestSender {
   std::uint32_t run_number_ = 0;
   Epoch epoch_ = 0;
   bool has_job_ended_ = false;
-  bool is_stalled_ = false;
+  std::map<NodeId, StalledPrimary> stalled_primaries_;
   bool has_new_need_ = false;
   Time route_request_time_{};
   Time silence_start_ = never;

@@ -16,6 +16,10 @@ constexpr std::uint32_t format_version = 1;
 constexpr int max_idle_interval_count = session_lease_count / expiry_interval_lease_count;
 static_assert(max_idle_interval_count < UINT8_MAX);
 
+/// R82: replaces that limit for a session with large replies while updates wait for their memory. Eight
+/// leases outlast the eviction of a silent replica.
+constexpr int max_delaying_interval_count = 8 / expiry_interval_lease_count;
+
 /// R81: once a reply has this size, the remaining operations of the batch are returned to the sender.
 constexpr std::size_t max_reply_size = std::size_t{2} << 20U;
 
@@ -95,6 +99,9 @@ void ObjectState::close_sessions(const Predicate& is_closed) {
 }
 
 std::optional<ObjectReply> ObjectState::execute_request(const ObjectRequest& request) {
+  if (store_.may_lack_update()) {  // R104: as a primary, this replica only fails the job.
+    return std::nullopt;
+  }
   switch (request.kind) {
     case ObjectRequest::Kind::read_only:
       return make_reply(request, execute_batch(request).sent);
@@ -118,9 +125,13 @@ std::optional<ObjectReply> ObjectState::execute_request(const ObjectRequest& req
       for (auto& [id, session] : sessions_) {
         ++session.idle_interval_count;
       }
-      close_sessions([](SessionId /*id*/, const Session& session) {
-        return session.idle_interval_count > max_idle_interval_count;
-      });
+      close_sessions(
+          [is_full = reply_bytes_ >= max_kept_reply_bytes](SessionId /*id*/, const Session& session) {
+            const bool delays_updates = is_full && count_bytes(session.replies) >= large_reply_size;
+            return session.idle_interval_count >
+                   (delays_updates ? max_delaying_interval_count : max_idle_interval_count);
+          });
+      store_.advance_set_up_phase(request.phase_index);
       break;
   }
   return std::nullopt;

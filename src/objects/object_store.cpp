@@ -1,6 +1,7 @@
 #include "objects/object_store.hpp"
 
 #include <algorithm>
+#include <new>
 #include <stdexcept>
 #include <utility>
 
@@ -19,6 +20,9 @@ constexpr std::size_t max_piece_object_count = 1024;
 
 /// Of the requests and the objects with which the network thread works itself.
 constexpr std::size_t max_brief_size = 4096;
+
+constexpr std::string_view deferred_allocation_failure =
+    "a task's `add` or `propose` failed with operation_failed: std::bad_alloc while its operand was combined";
 
 struct GroupPages {
   std::uint64_t group = 0;
@@ -103,6 +107,14 @@ bool are_states_equal(TypeId type, BytesView left, BytesView right) {
   return left_key == right_key;
 }
 
+/// Whether the process cannot allocate the memory of the largest object's decoded copies.
+bool is_memory_exhausted() {
+  void* const memory = ::operator new(8 * max_object_size, std::nothrow);
+  const bool has_failed = memory == nullptr;
+  ::operator delete(memory);
+  return has_failed;
+}
+
 bool is_registered(Opcode opcode) {
   return opcode >= Opcode::describe;
 }
@@ -169,17 +181,17 @@ bool ObjectStore::is_brief_operation(const Operation& operation) const {
     case Opcode::get_or_insert:
     case Opcode::destroy:
     case Opcode::bind:
-    case Opcode::fetch_add:
-    case Opcode::update_min:
-    case Opcode::update_max:
       break;
     case Opcode::compare_exchange:
       if (find_operation(operation.type, Opcode::encode_key) != nullptr) {
         return false;
       }
       break;
+    case Opcode::fetch_add:
+    case Opcode::update_min:
+    case Opcode::update_max:
     case Opcode::provisional_update:
-      if (is_record_type(operation.type)) {
+      if (!is_number_type(operation.type)) {
         return false;
       }
       break;
@@ -381,7 +393,10 @@ OperationResult ObjectStore::execute_registered(const Operation& operation, cons
   result_.clear();
   const BytesView state = object != nullptr ? object->state : BytesView();
   const bool is_update = [&] {
-    const UserCodeScope scope;
+    std::optional<UserCodeScope> scope;
+    if (operation.opcode >= Opcode::first_user_opcode || !is_number_type(type)) {
+      scope.emplace();
+    }
     return function(object != nullptr ? &state : nullptr, operation.argument, new_state_, result_);
   }();
   if (operation.opcode >= Opcode::first_user_opcode && result_.size() > max_result_size) {
@@ -425,39 +440,21 @@ void ObjectStore::destroy_group(std::uint64_t group) {
   }
 }
 
-std::uint64_t ObjectStore::hash_set_up_step(const ObjectAddress& address, Opcode opcode, BytesView argument) {
-  return mix_hash(mix_hash(hash_bytes(argument), address.id_high), to_number(opcode));
+// R104: an operand that needs too much memory would end every replica, so it fails the job instead.
+OperationResult ObjectStore::execute_deferred_update(const Operation& operation) {
+  try {
+    return execute_operation(operation);
+  } catch (const std::bad_alloc&) {
+    if (is_memory_exhausted()) {
+      throw;
+    }
+    summary_.failure = deferred_allocation_failure;
+    return allocation_failure;
+  }
 }
 
-ObjectKey ObjectStore::make_step_key(std::uint64_t set_up_step) {
-  return {.address = make_address(encode(set_up_step)), .group = set_up_group};
-}
-
-bool ObjectStore::is_new_set_up_step(const Operation& operation, std::uint64_t phase_index) const {
-  return phase_index > summary_.set_up_phase_index ||
-         (phase_index == summary_.set_up_phase_index && !find_object(make_step_key(operation.set_up_step)));
-}
-
-OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std::uint64_t phase_index) {
-  if (phase_index < summary_.set_up_phase_index) {
-    return {CallStatus::cancelled};
-  }
-  if (std::exchange(summary_.set_up_phase_index, phase_index) != phase_index) {
-    destroy_group(set_up_group);
-  }
-  const ObjectKey step = make_step_key(operation.set_up_step);
-  const std::uint64_t operation_hash =
-      hash_set_up_step(operation.key.address, operation.opcode,
-                       operation.opcode == Opcode::agree_on_value ? BytesView() : operation.argument);
-  if (const std::optional<StoredObject> record = find_object(step)) {
-    return record->type == operation_hash ? decode<OperationResult>(record->state)
-                                          : OperationResult{CallStatus::nondeterministic_set_up};
-  }
-  const OperationResult result = execute_operation(operation);
-  if (result.status != CallStatus::has_home) {
-    put_object(step, operation_hash, encode(result));
-  }
-  return result;
+bool ObjectStore::may_lack_update() const {
+  return summary_.failure == deferred_allocation_failure;
 }
 
 void ObjectStore::apply_deferred_updates(BytesView batch) {
@@ -469,7 +466,7 @@ void ObjectStore::apply_deferred_updates(BytesView batch) {
     if (operation.type == operation_batch_type) {
       return apply_deferred_updates(operation.argument);
     }
-    const OperationResult result = execute_operation(operation);
+    const OperationResult result = execute_deferred_update(operation);
     if (result.status == CallStatus::has_home) {
       return hold_update(operation, decode<std::uint32_t>(result.bytes));
     }
@@ -551,7 +548,9 @@ void ObjectStore::narrow_range(HashRange range) {
   hidden_object_count_ = 0;
   has_display_change_ = !groups_.empty();
   for (auto& [group, table] : groups_) {
-    if (group != set_up_group) {
+    if (group == set_up_group) {
+      table = select_set_up_steps(table, range);
+    } else {
       table.narrow_range(range);
     }
     size_.replace_part({}, table.get_size());

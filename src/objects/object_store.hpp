@@ -51,6 +51,9 @@ class ObjectStore {
   /// Whether execute_set_up_step() would execute `operation`.
   [[nodiscard]] bool is_new_set_up_step(const Operation& operation, std::uint64_t phase_index) const;
 
+  /// Frees the recorded steps if they belong to a phase before `phase_index`.
+  void advance_set_up_phase(std::uint64_t phase_index);
+
   /// Applies a batch of deferred updates. They have no caller, so an error is kept for get_failure().
   void apply_deferred_updates(BytesView batch);
 
@@ -64,6 +67,9 @@ class ObjectStore {
 
   /// Empty unless a deferred update has failed, which fails the job.
   [[nodiscard]] const std::string& get_failure() const { return summary_.failure; }
+
+  /// R104: whether a deferred update has failed here that other replicas may have applied.
+  [[nodiscard]] bool may_lack_update() const;
 
   /// Returns an error message if a committed task has read a value that is still provisional. Once no task
   /// remains, the task that stored the value was rolled back (R28).
@@ -92,7 +98,7 @@ class ObjectStore {
 
   /// The ids of the objects lie in this range. Deferred updates for other ids are ignored.
   [[nodiscard]] const HashRange& get_range() const { return range_; }
-  /// Removes the objects outside `range`. The results of all set-up steps stay.
+  /// Removes the objects outside `range`, and the recorded set-up steps on them.
   void narrow_range(HashRange range);
   /// Makes this new store share the objects of `source`.
   void clone_objects(ObjectStore& source);
@@ -111,6 +117,10 @@ class ObjectStore {
 
   static ObjectKey make_step_key(std::uint64_t set_up_step);
   static std::uint64_t hash_set_up_step(const ObjectAddress& address, Opcode opcode, BytesView argument);
+  static ObjectTable select_set_up_steps(const ObjectTable& steps, HashRange range);
+  [[nodiscard]] Bytes encode_set_up_step(const Operation& operation, OperationResult result) const;
+  OperationResult repeat_set_up_step(const Operation& operation, BytesView record);
+  OperationResult execute_deferred_update(const Operation& operation);
 
   struct Summary {
     std::uint64_t set_up_phase_index = 0;  ///< The phase whose steps are recorded.

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "objects/object_names.hpp"
-#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 
@@ -20,18 +19,6 @@ void append_deferred_update(Bytes& batch, const ObjectAddress& address, TypeId t
 Operation make_operation(const Call& call) {
   return {{.key = call.key, .type = call.type, .set_up_step = call.set_up_step, .opcode = call.opcode},
           call.argument};
-}
-
-Bytes combine_states(TypeId type, BytesView state, BytesView operand) {
-  const OperationFunction combine = find_operation(type, Opcode::combine);
-  if (combine == nullptr) {
-    throw_object_error(CallStatus::unknown_operation);
-  }
-  Bytes new_state;
-  Bytes result;
-  const UserCodeScope scope;
-  combine(&state, operand, new_state, result);
-  return new_state;
 }
 
 void complete_call(Call& call, CallStatus status, BytesView result) {

@@ -51,6 +51,12 @@ inline bool needs_trial(Opcode opcode) {
   return opcode == Opcode::combine || opcode >= Opcode::first_user_opcode;
 }
 
+/// Whether every shard executes an operation with `opcode`.
+inline bool is_broadcast(Opcode opcode) {
+  return opcode == Opcode::destroy_group || opcode == Opcode::find_references ||
+         opcode == Opcode::track_references || opcode == Opcode::take_tracked_references;
+}
+
 inline bool is_success(CallStatus status) {
   return status == CallStatus::ok || status == CallStatus::became_provisional ||
          status == CallStatus::still_provisional || status == CallStatus::version_1_provisional;
@@ -65,9 +71,6 @@ inline ObjectAddress remove_home(ObjectAddress address) {
   address.home_index = 0;
   return address;
 }
-
-/// Returns the combination of two states of a record or an accumulator. Throws what user code throws.
-Bytes combine_states(TypeId type, BytesView state, BytesView operand);
 
 /// Stores the result in `call`, and releases its caller.
 void complete_call(Call& call, CallStatus status, BytesView result = {});

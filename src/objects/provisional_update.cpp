@@ -3,22 +3,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "lifeline/detail/state_traits.hpp"
 #include "wire/hash.hpp"
-#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 namespace {
 
 /// Returns the value of `record`, padded with zeros.
 std::uint64_t compute_bound_bits(TypeId type, BytesView record) {
-  Bytes unused_state;
-  Bytes value;
-  if (const OperationFunction get_bound = find_operation(type, Opcode::get_bound)) {
-    const UserCodeScope scope;
-    get_bound(record.empty() ? nullptr : &record, {}, unused_state, value);
-  }
-  value.resize(sizeof(std::uint64_t));
-  return decode<std::uint64_t>(value);
+  const RecordOrder* order = find_record_order(type);
+  return order == nullptr ? 0 : order->get_bound_bits(record);
 }
 
 }  // namespace
@@ -66,14 +60,18 @@ std::uint64_t BoundUpdate::get_bound_bits() const {
 }
 
 bool is_record_type(TypeId type) {
-  return find_operation(type, Opcode::get_bound) != nullptr;
+  return find_record_order(type) != nullptr;
 }
 
 Bytes combine_records(TypeId type, BytesView record, BytesView other) {
   if (record.empty() || other.empty()) {
     return Bytes(record.empty() ? other : record);
   }
-  return combine_states(type, record, other);
+  const RecordOrder* order = find_record_order(type);
+  if (order == nullptr) {
+    throw_object_error(CallStatus::unknown_operation);
+  }
+  return Bytes(order->is_improved_by(record, other) ? other : record);
 }
 
 std::uint64_t get_value_key(TypeId type, BytesView state) {

@@ -70,7 +70,7 @@ struct BoundUpdate {
 
 bool is_record_type(TypeId type);
 
-/// Like combine_states(), but empty bytes stand for an absent record.
+/// Returns the better record, without decoding a witness. Empty bytes stand for an absent record.
 Bytes combine_records(TypeId type, BytesView record, BytesView other);
 
 /// Identifies the value of a register, or of a record whatever its witness.

@@ -77,8 +77,6 @@ class UpdateChains {
         state->combine_operand(update->operand);
       }
       return state->encode_state();
-    } catch (const std::bad_alloc&) {
-      throw;
     } catch (...) {
       return std::nullopt;
     }

@@ -50,9 +50,9 @@ class BackgroundAccumulator final : public ResultAccumulator {
   explicit BackgroundAccumulator(std::unique_ptr<ResultAccumulator> accumulator)
       : state_(std::make_shared<State>(State{.accumulator = std::move(accumulator)})) {}
 
-  /// A large result is also freed on the other thread.
+  /// Freeing a result takes time too, and runs the user's destructor.
   ~BackgroundAccumulator() override {
-    if (merged_size_ >= min_large_result_size) {
+    if (merged_size_ >= min_large_result_size || is_network_thread()) {
       post_operation([state = std::move(state_)]() mutable { state.reset(); }, 0);
     }
   }
@@ -78,6 +78,9 @@ class BackgroundAccumulator final : public ResultAccumulator {
     largest_size_ = std::max(largest_size_, size);
     if (can_run_inline(size)) {
       return state_->get_accumulator().merge_fragments(std::move(fragments));
+    }
+    if (strand_.is_idle()) {
+      static_cast<void>(state_->get_accumulator());  // An earlier exception fails the job now.
     }
     if (open_batch_ && open_batch_->try_add_merge(fragments)) {
       return post_operation([] {}, size);  // Counts toward the backlog until the batch is done.
@@ -128,10 +131,11 @@ class BackgroundAccumulator final : public ResultAccumulator {
     }
   };
 
-  /// The user's `combine` may pass over the whole result for a small delta.
+  /// The user's `combine` may pass over the whole result for a small delta. Size does not bound its time, so
+  /// the network thread never runs it.
   [[nodiscard]] bool can_run_inline(std::size_t size) const {
-    return std::max(size, largest_size_) < min_large_result_size && merged_size_ < max_inline_total_size &&
-           strand_.is_idle();
+    return !is_network_thread() && std::max(size, largest_size_) < min_large_result_size &&
+           merged_size_ < max_inline_total_size && strand_.is_idle();
   }
 
   void post_operation(std::function<void()> operation, std::size_t size) const {

@@ -2,14 +2,11 @@
 
 #include <utility>
 
-#include "wire/user_code.hpp"
-
 namespace lifeline::detail {
 namespace {
 
 template <typename Function>
 auto call_user_code(const Function& function) {
-  const UserCodeScope scope;
   try {
     return function();
   } catch (const std::bad_alloc&) {
@@ -30,11 +27,6 @@ class GuardedAccumulator final : public ResultAccumulator {
  public:
   explicit GuardedAccumulator(std::unique_ptr<ResultAccumulator> accumulator)
       : accumulator_(std::move(accumulator)) {}
-
-  ~GuardedAccumulator() override {
-    const UserCodeScope scope;
-    accumulator_.reset();
-  }
 
   void merge(BytesView partial_result) override {
     call_user_code([&] { accumulator_->merge(partial_result); });

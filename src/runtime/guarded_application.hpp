@@ -7,7 +7,7 @@
 
 namespace lifeline::detail {
 
-/// User code threw an exception on the network thread. Every other node would fail in the same way.
+/// User code threw an exception in a job of the network thread. Every other node would fail in the same way.
 class UserCodeError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;

@@ -6,8 +6,9 @@
 namespace lifeline::detail {
 namespace {
 
-/// With the default interval, an update waits 0.8 s for its checkpoint and 8 s for its flush.
-constexpr int checkpoints_per_flush = 10;
+/// With the default interval, an update waits 0.8 s for its checkpoint and 4 s for its flush. That leaves
+/// two leases of the promised 10 s for the eviction of a silent replica.
+constexpr int checkpoints_per_flush = 5;
 /// One flush takes this much. A shard that has more flushes or combines its updates at once, and one with
 /// twice as much pauses the workers.
 constexpr std::size_t max_deferred_byte_count = std::size_t{2} << 20U;

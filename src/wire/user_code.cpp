@@ -1,6 +1,30 @@
 #include "wire/user_code.hpp"
 
+#include "wire/invariant.hpp"
+
 namespace lifeline::detail {
+namespace {
+
+bool& get_network_thread_flag() {
+  constinit thread_local bool flag = false;
+  return flag;
+}
+
+}  // namespace
+
+void mark_network_thread() {
+  mark_runtime_thread();
+  get_network_thread_flag() = true;
+}
+
+bool is_network_thread() {
+  return get_network_thread_flag();
+}
+
+UserCodeScope::UserCodeScope() {
+  check_invariant(!is_network_thread(), "the network thread runs no user code");
+  get_thread_role().is_user_code = true;
+}
 
 ThreadRole& get_thread_role() {
   constinit thread_local ThreadRole role;

@@ -29,10 +29,14 @@ inline void mark_runtime_thread() {
   get_thread_role() = {.is_user_code = false};
 }
 
+/// From now on, the calling thread must run no user code, whose duration has no bound.
+void mark_network_thread();
+bool is_network_thread();
+
 class UserCodeScope {
  public:
-  /// Keeps the origin of an enclosing scope.
-  UserCodeScope() { get_thread_role().is_user_code = true; }
+  /// Keeps the origin of an enclosing scope. Throws InvariantViolation on the network thread.
+  UserCodeScope();
 
   /// The threads that user code starts inherit `origin`, so it should outlive them.
   explicit UserCodeScope(const TaskOrigin& origin) { get_thread_role() = {.origin = &origin}; }

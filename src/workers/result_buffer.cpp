@@ -33,8 +33,8 @@ PendingValue<std::vector<Bytes>> ResultBuffer::start_encoding() {
   auto [job, future] =
       package_job<std::vector<Bytes>>([self = shared_from_this()] { return self->take_deltas(); });
   std::unique_lock lock(mutex_);
-  const bool can_run_inline =
-      inserted_count_ == announced_count_ && announced_count_ <= max_inline_entry_count;
+  const bool can_run_inline = !is_network_thread() && inserted_count_ == announced_count_ &&
+                              announced_count_ <= max_inline_entry_count;
   lock.unlock();
   (can_run_inline ? get_inline_executor() : get_thread_pool()).post_job(std::move(job));
   return make_pending_value(std::move(future));

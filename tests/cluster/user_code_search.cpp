@@ -137,6 +137,12 @@ struct Fault {
   }
 };
 
+bool is_worker_thread() {
+  std::string name(16, '\0');
+  ::pthread_getname_np(::pthread_self(), name.data(), name.size());
+  return name.starts_with("lifeline-worker");
+}
+
 struct LeafCount {
   std::uint64_t count = 0;
   Fault fault;
@@ -146,7 +152,7 @@ struct LeafCount {
     if (!other.fault.name.empty()) {
       fault = other.fault;
     }
-    if (::gettid() == ::getpid()) {
+    if (fault.site == "combine" && !is_worker_thread()) {
       fault.cause_at("combine");
     }
   }

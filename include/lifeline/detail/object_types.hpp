@@ -11,6 +11,7 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "lifeline/detail/json.hpp"
+#include "lifeline/detail/state_traits.hpp"
 #include "lifeline/detail/type_id.hpp"
 #include "lifeline/results.hpp"
 
@@ -160,6 +161,12 @@ bool register_typed_operation() noexcept {
     register_state_decoder(get_object_type<Kind>(), [](BytesView state) -> std::unique_ptr<DecodedState> {
       return std::make_unique<TypedDecodedState<State, Operation>>(state);
     });
+  }
+  if constexpr (get_opcode<Operation>() == Opcode::get_bound) {
+    register_record_order(get_object_type<Kind>(), make_record_order<State>());
+  }
+  if constexpr (Number<State>) {
+    register_number_type(get_object_type<Kind>());
   }
   return register_operation(get_object_type<Kind>(), get_opcode<Operation>(), get_type_info<Operation>(),
                             &run_operation<State, Operation>);

@@ -9,8 +9,8 @@
 
 namespace lifeline::detail {
 
-/// Wraps `accumulator` so that large partial results are merged on the thread pool, and delay no heartbeat or
-/// steal. The start_encoding() of `accumulator` must return a ready value.
+/// Wraps `accumulator` so that large partial results, and all of the network thread, are merged on the thread
+/// pool, and delay no heartbeat or steal. The start_encoding() of `accumulator` must return a ready value.
 std::unique_ptr<ResultAccumulator> make_background_accumulator(
     std::unique_ptr<ResultAccumulator> accumulator);
 

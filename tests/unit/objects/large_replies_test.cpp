@@ -1,6 +1,7 @@
 // Rules R81 to R83: the bytes of replies and of sessions are bounded, and operations still take effect once
 // and in order.
 #include "object_loopback.hpp"
+#include "objects/update_combiner.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -213,6 +214,20 @@ TEST_F(LargeReplies, UpdatesWithLargeResultsWaitForTheBudgetAndApplyOnce) {
   EXPECT_LT(peak_kept_bytes, 34 * mebibyte);
 }
 
+TEST_F(LargeReplies, KilledWritersDelayUpdatesForAtMostTenLeases) {
+  Sender& idle_client = add_sender();
+  idle_client.run_call(make_log_call(Inspect{}));
+  constexpr std::uint64_t writer_count = 32;
+  for (std::uint64_t count = 0; count < writer_count; ++count) {
+    add_unanswered_client(make_log_call(Increment{mebibyte}));
+  }
+  for (int lease_count = 0; lease_count < 10; lease_count += expiry_interval_lease_count) {
+    EXPECT_GE(get_shard().get_reply_bytes(), writer_count * mebibyte);
+    get_shard().execute_request({.kind = ObjectRequest::Kind::expire_sessions});
+  }
+  EXPECT_EQ(get_count(idle_client.run_call(make_log_call(Increment{value_size}))), writer_count);
+}
+
 TEST_F(LargeReplies, OversizedResultIsAnErrorAndChangesNothing) {
   Sender& client = add_sender();
   EXPECT_EQ(client.run_call(make_log_call(Increment{max_result_size}))->status, CallStatus::too_large);
@@ -254,6 +269,24 @@ TEST_F(FailedAllocation, OfCombineLeavesTheAccumulatorIntact) {
   run_call(Opcode::combine, 5);
   EXPECT_EQ(run_call(Opcode::combine, -1)->status, CallStatus::operation_failed);
   EXPECT_EQ(run_call(Opcode::read, 0)->result, encode(std::int64_t{5}));
+}
+
+TEST_F(FailedAllocation, OfADeferredAddFailsTheJobAndEndsNoReplica) {
+  require_operations<Accumulator<Total>, Total, CombineOperation<Total>>();
+  const TypeId type = get_type_id<Accumulator<Total>>();
+  Bytes batch;
+  while (batch.size() <= max_uncombined_bytes) {
+    append_deferred_update(batch, make_address("total"), type, encode(Total{1}));
+  }
+  append_deferred_update(batch, make_address("total"), type, encode(Total{-1}));
+  EXPECT_NO_THROW(EXPECT_EQ(combine_updates({batch}), batch));
+  get_shard().get_store().apply_deferred_updates(batch);
+  copy_shard(0);
+  EXPECT_NE(get_shard().get_store().get_failure().find("std::bad_alloc"), std::string::npos);
+  // Another replica may have applied the update, and answered a read with it.
+  Bytes read;
+  append_operation(read, {.key = {.address = make_address("total")}, .type = type}, {});
+  EXPECT_FALSE(get_shard().execute_request({.operations = SharedBytes(std::move(read))}));
 }
 
 }  // namespace

@@ -36,7 +36,6 @@ def test_node_joins_with_docker0_and_no_default_route(cluster, network):
     assert_joined(network.start_node("--join-timeout-s", 5))
 
 
-@mark_known_issue("the replies of other members reset the client's timeout", True)
 def test_client_that_cannot_reach_the_home_gets_a_reply(cluster, network, start_client):
     nodes = network.start_job(5)
     client_host = len(nodes) + 1

@@ -1,0 +1,22 @@
+# Unacknowledged results delayed large updates for 150 leases
+
+## How it showed
+
+It was the recorded cost of [an earlier fix](bug-interrupted-readers-block-updates.md). A model that tested 5e731dd also reached it by
+resuming a job whose snapshot held such results.
+
+## Cause
+
+A session kept its replies until it expired, however many updates waited for that memory.
+
+## Fix
+
+R82: while the budget is full, sessions with large replies expire after eight to ten idle leases.
+
+## Cost
+
+A client that is silent for that long, while the budget is full, gets `unknown_session`.
+
+## Test
+
+`LargeReplies.KilledWritersDelayUpdatesForAtMostTenLeases`.

@@ -1,0 +1,24 @@
+# A slow `combine` of a small result evicted healthy nodes
+
+## How it showed
+
+A model that tested e13a3b1 found it. A `combine` of 300 ms on a result of 100 kB caused 11 evictions.
+
+## Cause
+
+The network thread merged results below 256 KiB itself.
+
+## Fix
+
+R106: it passes every merge, encoding and destruction of a result to the thread pool, also the maps of a checkpoint. Only registers of
+numbers have inline arithmetic, since another type has the user's operators. `UserCodeScope` asserts the rule.
+
+The number of merges is unchanged, so such a job is still much slower than one with a result above 256 KiB.
+
+## Cost
+
+One thread switch per checkpoint on each replica, and one per result in the last wave of a round.
+
+## Test
+
+`test_slow_combine_of_a_small_result_evicts_no_node`.
