@@ -30,9 +30,8 @@ Process& Cluster::start_process(ProcessSpec spec) {
                             .problem = SharedBytes(encode(settings_.workload)),
                             .settings = settings_.job,
                             .run_number = directory_->begin_run()};
-    process.apply_input([&](Node& node) {
-      node.found_run(RunId{job.run_number}, job, directory_->read_latest_snapshot().state);
-    });
+    process.apply_input(
+        [&](Node& node) { node.found_run(RunId{job.run_number}, job, directory_->make_start_state()); });
   }
   poll_job_directory(process);
   return process;

@@ -27,8 +27,9 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
         cluster_->get_events().schedule_after(0s, [this] { apply_input([](Node& /*node*/) {}); });
       }),
       workers_(make_workers()),
-      store_(cluster.get_directory(), cluster.get_events(), cluster.get_random(),
-             [this] { apply_input([](Node& /*node*/) {}); }),
+      store_(
+          cluster.get_directory(), cluster.get_events(), cluster.get_random(),
+          [this] { apply_input([](Node& /*node*/) {}); }, [this] { executor_.run_jobs(); }),
       solution_store_(
           cluster.get_settings().solution_files.get(), cluster.get_events(), cluster.get_random(),
           [this](const ModelSolutionStore::Step& step) { apply_input([step](Node& /*node*/) { step(); }); }) {
@@ -267,6 +268,7 @@ void Process::finish_step() {
   }
   cluster_->notify_step(*this);
   if (node_->get_exit()) {
+    node_->save_client_journals();
     terminate(ProcessState::exited, CloseMode::reset);
   } else {
     follow_result_duty();

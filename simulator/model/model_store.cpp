@@ -21,7 +21,21 @@ std::uint32_t JobDirectory::begin_run() {
   }
   latest_snapshot_id_ = 0;
   marker_.reset();
+  client_records_.clear();
   return ++run_count_;
+}
+
+bool JobDirectory::adopt_client_journals() {
+  return append_journals(latest_snapshot_.replay, list_client_records(), latest_snapshot_id_,
+                         latest_snapshot_.state);
+}
+
+RestoredState JobDirectory::make_start_state() const {
+  RestoredState state = latest_snapshot_.state;
+  if (const std::uint32_t count = latest_snapshot_.replay.base_shard_count; count > 0) {
+    enable_replay(state, count);
+  }
+  return state;
 }
 
 void JobDirectory::store_shard(const StoreCompletion& shard, std::vector<Bytes> pieces) {
@@ -47,6 +61,16 @@ void JobDirectory::store_manifest(const SnapshotManifest& manifest) {
   if (on_snapshot_) {
     on_snapshot_(latest_snapshot_);
   }
+}
+
+std::vector<ClientRecord> JobDirectory::list_client_records() const {
+  std::vector<ClientRecord> records;
+  for (const auto& [name, record] : client_records_) {
+    if (name.first >= latest_snapshot_id_) {
+      records.push_back(record);
+    }
+  }
+  return records;
 }
 
 std::uint64_t JobDirectory::get_latest_snapshot_size() const {
@@ -109,6 +133,24 @@ void ModelStore::write_marker(SnapshotId snapshot) {
               [this, snapshot] { directory_->store_marker(snapshot); });
 }
 
+// The record has a thread of its own, and is durable before the node learns of that.
+std::future<std::optional<std::string>> ModelStore::write_client_record(SnapshotId snapshot,
+                                                                        ProcessNonce writer,
+                                                                        ClientRecord record,
+                                                                        JournalCaptures captures) {
+  if (!captures.empty()) {
+    run_pending_jobs_();
+  }
+  read_journals(captures, record);
+  directory_->store_client_record(snapshot, writer, std::move(record));
+  const auto error = std::make_shared<std::promise<std::optional<std::string>>>();
+  events_->schedule_after(1ms, [this, error] {
+    error->set_value(std::nullopt);
+    wake_node_();
+  });
+  return error->get_future();
+}
+
 void ModelStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
   const StoredSnapshot& stored = directory_->read_latest_snapshot();
   load_events_.clear();
@@ -120,12 +162,16 @@ void ModelStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
     load_events_.emplace_back(events_->get_time(), LoadEvent{.kind = LoadEvent::Kind::error});
     return;
   }
-  for (const Bytes& piece : stored.pieces.at(shard)) {
-    load_events_.emplace_back(occupy_disk(get_transfer_time(piece)), LoadEvent{.bytes = piece});
+  if (shard < snapshot.first_empty_shard.value_or(ShardId::none)) {
+    for (const Bytes& piece : stored.pieces.at(shard)) {
+      load_events_.emplace_back(occupy_disk(get_transfer_time(piece)), LoadEvent{.bytes = piece});
+    }
   }
   const bool is_damaged = shard == directory_->get_damaged_shard();
   load_events_.emplace_back(draw_completion_time(),
                             LoadEvent{.kind = is_damaged ? LoadEvent::Kind::damage : LoadEvent::Kind::end});
+  std::ranges::copy_if(stored.replay.journals, std::back_inserter(load_events_.back().second.journals),
+                       [shard](const SavedJournal& journal) { return journal.shard == shard; });
   for (const auto& [time, event] : load_events_) {
     events_->schedule_at(time, wake_node_);
   }
@@ -160,7 +206,8 @@ Time ModelStore::occupy_disk(Duration duration) {
 }
 
 void ModelStore::start_write(StoreCompletion completion, std::function<void()> make_durable) {
-  if (random_->draw_boolean(directory_->get_conditions().failure_probability)) {
+  if (random_->draw_boolean(directory_->get_conditions().failure_probability) ||
+      (completion.kind == StoreCompletion::Kind::shard && directory_->get_conditions().fails_shard_writes)) {
     completion.error = "no space left on the simulated device";
   }
   events_->schedule_at(draw_completion_time(), [this, completion, make_durable = std::move(make_durable)] {

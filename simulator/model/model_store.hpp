@@ -15,6 +15,7 @@ namespace lifeline::detail::simulator {
 struct DiskConditions {
   Duration maximum_write_time = 5ms;  ///< Each write lasts a random time up to this.
   double failure_probability = 0;
+  bool fails_shard_writes = false;
   double congestion_probability = 0;  ///< That the store is congested after a piece.
   double bytes_per_second = 1e9;      ///< For each node.
   bool loses_loads = false;           ///< A defect for mutation tests: no load ever delivers an event.
@@ -23,6 +24,7 @@ struct DiskConditions {
 struct StoredSnapshot {
   RestoredState state;
   std::map<ShardId, std::vector<Bytes>> pieces;
+  JournalReplay replay;
 };
 
 /// The durable content of the job directory. It outlives the runs.
@@ -40,9 +42,21 @@ class JobDirectory {
   /// Returns the number of the new run, from 1.
   std::uint32_t begin_run();
 
+  /// Returns the state from which the current run starts.
+  [[nodiscard]] RestoredState make_start_state() const;
+
   void store_shard(const StoreCompletion& shard, std::vector<Bytes> pieces);
   void store_manifest(const SnapshotManifest& manifest);
   void store_marker(SnapshotId snapshot) { marker_ = std::max(marker_, std::optional(snapshot)); }
+  void store_client_record(SnapshotId snapshot, ProcessNonce writer, ClientRecord record) {
+    client_records_[{snapshot, writer}] = std::move(record);
+  }
+
+  /// Returns those of the current run since the start of its latest snapshot.
+  [[nodiscard]] std::vector<ClientRecord> list_client_records() const;
+
+  /// Makes the next run replay the client journals of the current one, and returns whether they are complete.
+  bool adopt_client_journals();
 
   /// Has no shards if no run has completed a snapshot.
   [[nodiscard]] const StoredSnapshot& read_latest_snapshot() const { return latest_snapshot_; }
@@ -74,6 +88,7 @@ class JobDirectory {
   bool has_found_damage_ = false;
   SnapshotId latest_snapshot_id_ = 0;
   std::optional<SnapshotId> marker_;
+  std::map<std::pair<SnapshotId, ProcessNonce>, ClientRecord> client_records_;
   Time busy_end_time_{};
 };
 
@@ -81,8 +96,13 @@ class JobDirectory {
 /// failed write, and one that a crash interrupts, may still have reached the disk.
 class ModelStore final : public SnapshotStore {
  public:
-  ModelStore(JobDirectory& directory, EventQueue& events, Random& random, std::function<void()> wake_node)
-      : directory_(&directory), events_(&events), random_(&random), wake_node_(std::move(wake_node)) {}
+  ModelStore(JobDirectory& directory, EventQueue& events, Random& random, std::function<void()> wake_node,
+             std::function<void()> run_pending_jobs)
+      : directory_(&directory),
+        events_(&events),
+        random_(&random),
+        wake_node_(std::move(wake_node)),
+        run_pending_jobs_(std::move(run_pending_jobs)) {}
 
   void begin_shard(const ShardHeader& header, NodeId writer) override;
   void append_piece(Bytes piece) override;
@@ -92,6 +112,9 @@ class ModelStore final : public SnapshotStore {
   [[nodiscard]] bool is_congested() const override { return is_congested_; }
   void write_manifest(SnapshotManifest manifest) override;
   void write_marker(SnapshotId snapshot) override;
+  std::future<std::optional<std::string>> write_client_record(SnapshotId snapshot, ProcessNonce writer,
+                                                              ClientRecord record,
+                                                              JournalCaptures captures) override;
   std::vector<StoreCompletion> take_completions() override { return std::exchange(completions_, {}); }
   void begin_load(const RestoredSnapshot& snapshot, ShardId shard) override;
   std::optional<LoadEvent> take_load_event() override;
@@ -109,6 +132,7 @@ class ModelStore final : public SnapshotStore {
   EventQueue* events_;
   Random* random_;
   std::function<void()> wake_node_;
+  std::function<void()> run_pending_jobs_;  ///< Of the executor, which makes the captures ready.
   StoreCompletion shard_;
   std::vector<Bytes> pieces_;
   std::vector<std::pair<StoreCompletion, std::vector<Bytes>>> unsynced_shards_;

@@ -174,6 +174,8 @@ struct RestoredSnapshot {
   SnapshotId id = 0;  ///< 0 if the run starts from the root tasks.
   std::uint32_t shard_count = 0;
   MemoryLimits member_memory;  ///< Of the members that held its shards.
+  /// R88: set if the run replays client journals. The snapshot lacks the shards from this id on.
+  std::optional<ShardId> first_empty_shard;
 };
 
 /// The difference between two consecutive views: the value that one Paxos instance decides.

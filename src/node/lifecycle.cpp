@@ -104,8 +104,8 @@ void Node::Lifecycle::start_member(ViewPointer view) {
   if (last_view_->epoch > 1 && std::ranges::any_of(std::views::keys(replicas_), is_in_sync)) {
     environment_.trace_branch("frozen_replica_resumed");
   }
-  member_ = std::make_unique<MemberStack>(dependencies_, *job_, replicas_, values_, last_id_,
-                                          std::move(last_view_), random_());
+  member_ = std::make_unique<MemberStack>(dependencies_, *job_, replicas_, client_recorder_, values_,
+                                          last_id_, std::move(last_view_), random_());
   join_values_.clear();
   if (suspects_broken_link_) {
     member_->get_membership().get_detector().disable_first_contact_allowance();

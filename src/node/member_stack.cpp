@@ -39,9 +39,10 @@ PauseCause find_pause_cause(const View& view, const SolutionService& solutions, 
 }  // namespace
 
 MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefinition& job,
-                         ReplicaStore& replicas, ProcessValues& values, NodeId self, ViewPointer view,
-                         std::uint64_t random_seed)
+                         ReplicaStore& replicas, ClientRecorder& client_recorder, ProcessValues& values,
+                         NodeId self, ViewPointer view, std::uint64_t random_seed)
     : workers_(*dependencies.workers),
+      client_recorder_(client_recorder),
       context_(*dependencies.environment, job, self, std::move(view), random_seed),
       messenger_(context_),
       planner_(job.settings.replica_count, job.settings.object_shard_count),
@@ -60,7 +61,10 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       solutions_(context_, replication_, dependencies.solution_store),
       objects_(context_, messenger_, membership_.get_detector(), replication_, values_,
                *dependencies.object_gateway,
-               [this] { return snapshots_.get_marker().permits_client_reply(); }),
+               [this](ShardId shard) {
+                 return snapshots_.get_marker().permits_client_reply() &&
+                        client_recorder_.permits_reply(context_, shard);
+               }),
       flusher_(context_, replication_, objects_),
       keys_(context_, messenger_, membership_.get_detector(), replication_, workers_),
       tasks_(context_, messenger_, replication_, replicas, workers_, solutions_, objects_, phase_values_,
@@ -90,6 +94,7 @@ Neighborhood MemberStack::on_view() {
   snapshots_.on_view(tree);
   loader_.on_view();
   objects_.on_view(tree);
+  client_recorder_.on_view(context_);
   keys_.on_view();
   tasks_.on_view();
   thief_.on_view();
@@ -140,10 +145,10 @@ void MemberStack::begin_leave(Time finish_deadline) {
 }
 
 void MemberStack::ping_contacts(const std::vector<Address>& contacts) {
+  const Member* self = context_.get_view().find_member(context_.get_self());
   for (const Address& address : contacts) {
-    if (std::ranges::none_of(context_.get_view().members,
-                             [&](const Member& member) { return member.process.address == address; })) {
-      context_.trace_branch("unknown_contact_pinged");
+    if (self != nullptr && address != self->process.address) {
+      context_.trace_branch("contact_pinged");
       messenger_.reply(Sender{.address = address}, Ping{.send_time = context_.get_time()});
     }
   }

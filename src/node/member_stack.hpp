@@ -7,6 +7,7 @@
 #include "keys/key_service.hpp"
 #include "membership/membership.hpp"
 #include "membership/straggler_detector.hpp"
+#include "node/client_recorder.hpp"
 #include "node/node.hpp"
 #include "node/pool_splitter.hpp"
 #include "node/result_handover.hpp"
@@ -25,7 +26,8 @@ namespace lifeline::detail {
 class MemberStack {
  public:
   MemberStack(const NodeDependencies& dependencies, const JobDefinition& job, ReplicaStore& replicas,
-              ProcessValues& values, NodeId self, ViewPointer view, std::uint64_t random_seed);
+              ClientRecorder& client_recorder, ProcessValues& values, NodeId self, ViewPointer view,
+              std::uint64_t random_seed);
 
   void on_message(const Address& source, BytesView message);
   void on_connection_closed(const Address& address);
@@ -36,7 +38,7 @@ class MemberStack {
   /// Running tasks may finish until `finish_deadline`. Everything else is handed over at once.
   void begin_leave(Time finish_deadline);
 
-  /// Pings those of `contacts` that the view lacks. They reject this node if a later view has removed it.
+  /// Pings `contacts`, which need not be neighbors. They reject this node if a later view has removed it.
   void ping_contacts(const std::vector<Address>& contacts);
 
   /// Tells another member to leave.
@@ -77,6 +79,7 @@ class MemberStack {
   void poll_speed(Report& report);
 
   Workers& workers_;
+  ClientRecorder& client_recorder_;
   MemberContext context_;
   Messenger messenger_;
   Planner planner_;

@@ -2,6 +2,7 @@ lifeline_add_layer(objects
   SOURCES
     bound_spreader.cpp
     call_router.cpp
+    client_journal.cpp
     client_session.cpp
     confirmation_log.cpp
     constant.cpp

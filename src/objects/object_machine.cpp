@@ -42,6 +42,9 @@ constexpr auto is_always_brief = [](const ObjectState& /*state*/) { return true;
 constexpr auto has_few_objects = [](const ObjectState& state) {
   return state.get_store().is_capture_brief();
 };
+constexpr auto has_small_journal = [](const ObjectState& state) {
+  return state.get_journal().get_memory_bytes() <= piece_bytes;
+};
 constexpr auto is_never_brief = [](const ObjectState& /*state*/) { return false; };
 
 }  // namespace
@@ -52,7 +55,9 @@ void ObjectMachine::Shared::publish_status() {
   const ObjectStore& store = state.get_store();
   const std::uint64_t capture_bytes = store.get_capture_bytes();
   content_bytes.store(capture_bytes + state.get_reply_bytes(), relaxed);
-  overhead_bytes.store(store.get_memory_bytes() - std::min(capture_bytes, store.get_memory_bytes()), relaxed);
+  overhead_bytes.store(store.get_memory_bytes() - std::min(capture_bytes, store.get_memory_bytes()) +
+                           state.get_journal().get_memory_bytes(),
+                       relaxed);
   object_count.store(store.get_object_count(), relaxed);
   session_count.store(state.get_session_count(), relaxed);
   has_bound_updates.store(store.has_bound_updates(), relaxed);
@@ -95,7 +100,12 @@ void ObjectMachine::apply_command(BytesView command, ChannelWriter& channels) {
       channels.send_payload(home, std::move(batch));
     }
   }
+  const bool keeps_reply =
+      std::exchange(keeps_next_reply_, false) || request.kind != ObjectRequest::Kind::read_only;
   reply_ = execute_request(std::move(request));
+  if (!keeps_reply) {
+    reply_.reset();
+  }
 }
 
 ObjectMachine::Result<std::optional<ObjectReply>> ObjectMachine::execute_request(ObjectRequest request) {
@@ -137,11 +147,39 @@ std::unique_ptr<StateCapture> ObjectMachine::capture_state() const {
   return std::make_unique<PendingCapture>(source);
 }
 
+std::unique_ptr<StateCapture> ObjectMachine::capture_client_journal(bool follows_state) const {
+  const auto source = std::make_shared<PendingCapture::Source>();
+  run_operation(has_small_journal, 0, [source, follows_state](Shared& shared) {
+    ObjectState& state = shared.state;
+    source->capture = state.get_journal().capture_steps(follows_state ? &state.get_store() : nullptr);
+    source->is_ready = true;
+  });
+  return std::make_unique<PendingCapture>(source);
+}
+
+std::shared_ptr<const bool> ObjectMachine::replay_client_journals(const std::vector<SavedJournal>& journals) {
+  auto is_complete = std::make_shared<bool>(true);
+  run_operation(is_never_brief, 0, [is_complete, journals](Shared& shared) {
+    for (const SavedJournal& journal : journals) {
+      *is_complete &=
+          ClientJournal::replay_steps(journal, shared.state.get_store()) || journal.is_loss_accepted;
+    }
+  });
+  return is_complete;
+}
+
+void ObjectMachine::discard_client_steps_before(SnapshotId snapshot) {
+  run_operation(has_small_journal, 0,
+                [snapshot](Shared& shared) { shared.state.get_journal().discard_steps_before(snapshot); });
+}
+
 std::unique_ptr<ShardMachine> ObjectMachine::clone_range(HashRange range) {
   auto child = std::make_unique<ObjectMachine>(strand_.get_executor());
   run_operation(is_never_brief, 0, [target = child->shared_, range](Shared& shared) {
     target->state.get_store().clone_objects(shared.state.get_store());
     target->state.get_store().narrow_range(range);
+    target->state.get_journal() = shared.state.get_journal();
+    target->state.get_journal().narrow_range(range);
     target->publish_status();
   });
   child->strand_ = strand_.fork_strand();
@@ -149,8 +187,10 @@ std::unique_ptr<ShardMachine> ObjectMachine::clone_range(HashRange range) {
 }
 
 void ObjectMachine::narrow_range(HashRange range) {
-  run_operation(has_few_objects, 0,
-                [range](Shared& shared) { shared.state.get_store().narrow_range(range); });
+  run_operation(has_few_objects, 0, [range](Shared& shared) {
+    shared.state.get_store().narrow_range(range);
+    shared.state.get_journal().narrow_range(range);
+  });
 }
 
 // A piece has a bounded count of objects, and their states stay encoded.

@@ -30,6 +30,14 @@ class ObjectMachine final : public ShardMachine {
   [[nodiscard]] bool can_split() const override { return true; }
   [[nodiscard]] std::unique_ptr<ShardMachine> clone_range(HashRange range) override;
   void narrow_range(HashRange range) override;
+  [[nodiscard]] std::unique_ptr<StateCapture> capture_client_journal(bool follows_state) const override;
+  std::shared_ptr<const bool> replay_client_journals(const std::vector<SavedJournal>& journals) override;
+
+  /// Requires that `snapshot` is saved.
+  void discard_client_steps_before(SnapshotId snapshot);
+
+  /// Makes the next command keep its reply even if it is a read, whose results a backup frees at once.
+  void keep_next_reply() { keeps_next_reply_ = true; }
 
   /// Returns the result of ObjectState::execute_request for the last command.
   Result<std::optional<ObjectReply>> take_reply() { return std::move(reply_); }
@@ -97,6 +105,7 @@ class ObjectMachine final : public ShardMachine {
   std::shared_ptr<Shared> shared_;
   mutable Strand strand_;  ///< A capture is an operation too.
   Result<std::optional<ObjectReply>> reply_;
+  bool keeps_next_reply_ = false;
   Strand::Ticket bound_ticket_ = 0;    ///< Of the latest take_bound_updates().
   Strand::Ticket display_ticket_ = 0;  ///< Of the latest update_display_value().
 };

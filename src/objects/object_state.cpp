@@ -204,12 +204,7 @@ ObjectState::BatchResults ObjectState::execute_batch(const ObjectRequest& reques
   bool is_partial = false;
   std::uint32_t index = 0;
   store_.prefetch_objects(request.operations.get_view());
-  visit_operations(request.operations.get_view(), [&](Operation operation) {
-    is_partial |=
-        kept_results.has_value() || results.size() >= (is_over_budget ? large_reply_size : max_reply_size);
-    if (is_partial) {
-      return;
-    }
+  const auto execute_operation = [&](Operation operation) {
     operation.has_failed_trial = std::ranges::binary_search(request.failed_indices, index++);
     OperationResult result;
     if (is_read_only) {
@@ -228,6 +223,20 @@ ObjectState::BatchResults ObjectState::execute_batch(const ObjectRequest& reques
     }
     if (!is_partial) {
       encoder.write(result);
+    }
+    return result.status;
+  };
+  visit_operations(request.operations.get_view(), [&](const Operation& operation) {
+    is_partial |=
+        kept_results.has_value() || results.size() >= (is_over_budget ? large_reply_size : max_reply_size);
+    if (is_partial) {
+      return;
+    }
+    if (request.journal_snapshot) {
+      journal_.record_operation(store_, operation, *request.journal_snapshot,
+                                [&] { return execute_operation(operation); });
+    } else {
+      execute_operation(operation);
     }
   });
   const SharedBytes sent = is_partial ? make_partial_results(results) : SharedBytes(std::move(results));
@@ -280,6 +289,9 @@ std::unique_ptr<StateCapture> ObjectState::capture_state() {
 }
 
 void ObjectState::restore_piece(BytesView piece) {
+  if (journal_.restore_piece(piece, store_)) {
+    return;
+  }
   if (!unrestored_session_count_) {
     const auto header = decode<CaptureHeader>(piece);
     if (header.version != format_version) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "objects/client_journal.hpp"
 #include "objects/messages.hpp"
 #include "objects/object_store.hpp"
 
@@ -34,6 +35,8 @@ class ObjectState {
 
   [[nodiscard]] const ObjectStore& get_store() const { return store_; }
   [[nodiscard]] ObjectStore& get_store() { return store_; }
+  [[nodiscard]] const ClientJournal& get_journal() const { return journal_; }
+  [[nodiscard]] ClientJournal& get_journal() { return journal_; }
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
   /// Of the replies that the sessions keep, which may hold large values.
   [[nodiscard]] std::uint64_t get_reply_bytes() const { return reply_bytes_; }
@@ -59,6 +62,7 @@ class ObjectState {
   BatchResults execute_batch(const ObjectRequest& request);
 
   ObjectStore store_;
+  ClientJournal journal_;
   std::map<SessionId, Session> sessions_;
   SessionId last_session_ = 0;
   std::uint64_t reply_bytes_ = 0;

@@ -5,7 +5,7 @@ namespace lifeline::detail {
 CopySender::CopySender(ShardTerm target, Learner learner, const Replica& replica)
     : target_(target),
       learner_(learner),
-      capture_(replica.capture_state()),
+      capture_(replica.capture_copy()),
       held_capture_(replica.get_held_capture()) {}
 
 // R19: a learner may become the primary before the held capture is stored.

@@ -85,6 +85,8 @@ class Replica final : private ChannelWriter {
 
   /// Captures the last index, the channels and the machine. There is at least one piece.
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const;
+  /// Like capture_state(), and adds the client journal, which a learner needs too.
+  [[nodiscard]] std::unique_ptr<StateCapture> capture_copy() const;
   void restore_piece(BytesView piece);
 
   /// The capture for the latest snapshot. A later `capture` entry replaces the object, and any other change

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "membership/view.hpp"
+#include "replication/saved_journal.hpp"
 #include "wire/executor.hpp"
 
 namespace lifeline::detail {
@@ -91,6 +92,19 @@ class ShardMachine {
   /// completions, holds back commit callbacks until the earlier operations have finished, and applies back
   /// pressure while too many are pending.
   [[nodiscard]] virtual Strand* find_strand() { return nullptr; }
+
+  // R88: the machine of an object shard overrides these.
+
+  /// A learner gets these pieces after those of capture_state(), with `follows_state`. A snapshot lacks them.
+  [[nodiscard]] virtual std::unique_ptr<StateCapture> capture_client_journal(bool /*follows_state*/) const {
+    return nullptr;
+  }
+
+  /// Called after the last piece of a snapshot. Once the strand has finished, the result is whether no
+  /// operation is lost, other than by a journal with `is_loss_accepted`.
+  virtual std::shared_ptr<const bool> replay_client_journals(const std::vector<SavedJournal>& /*journals*/) {
+    return nullptr;
+  }
 
   // The machine of a pool shard overrides these, which must be as quick as capture_state(). It may get
   // payloads for the whole range that it had before a split, and must ignore what lies outside its own.

@@ -31,6 +31,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// How long a process waits for the write of its client journals, and a founder for those of the others.
+constexpr Duration client_journal_timeout = 5s;
+
 /// Empty means: go through start-up again.
 using NextStep = std::optional<ExitCode>;
 
@@ -274,6 +277,19 @@ class NodeProcess {
     return session ? serve_run(*session, run_number) : std::nullopt;
   }
 
+  /// The members of the previous run store their client journals when they see its end, or the new run.
+  [[nodiscard]] RestartPoint wait_for_restart_point(const JobDescription& description,
+                                                    std::uint32_t last_run_number) const {
+    const Time deadline = get_monotonic_time() + client_journal_timeout;
+    while (true) {
+      RestartPoint point = RecoveryFiles(directory_).find_restart_point(description, last_run_number);
+      if (!point.awaits_client_journals || get_monotonic_time() >= deadline) {
+        return point;
+      }
+      std::this_thread::sleep_for(100ms);
+    }
+  }
+
   /// Leaves `session` empty, and stores the reason in the directory, if the run must not start.
   void found_run(std::optional<RunSession>& session, JobDefinition job, std::string_view previous_run_end) {
     const FounderHeartbeat heartbeat(directory_, job.run_number);
@@ -284,7 +300,7 @@ class NodeProcess {
     if (!served_job_) {
       merge_job_options(description, settings_.given_options, job.settings);
     }
-    RestartPoint point = RecoveryFiles(directory_).find_restart_point(description, job.run_number - 1);
+    RestartPoint point = wait_for_restart_point(description, job.run_number - 1);
     description.solutions = locate_solutions(
         directory_, description.solutions, read_solution_path(context_.get_program(), job.problem.get_view()),
         settings_.solution_path, job.run_number);
@@ -347,6 +363,7 @@ class NodeProcess {
 
   NextStep serve_run(RunSession& session, std::uint32_t run_number) {
     const SessionEnd end = session.run_node();
+    const bool is_saving_journals = session.save_client_journals();
     join_deadline_ = std::max(join_deadline_, end.join_deadline);
     if (end.last_node_id != NodeId::none) {
       context_.get_workers().stop();
@@ -363,6 +380,9 @@ class NodeProcess {
     directory_backoff_ = make_directory_backoff();
     // The decision may wait for the disk, while other nodes wait for this one's last messages.
     std::future<NextStep> step = std::async(std::launch::async, [&] {
+      if (is_saving_journals) {
+        context_.get_disk_thread().wait_until_idle(client_journal_timeout);
+      }
       ResultExchange& exchange = session.get_result_exchange();
       try {
         return decide_next_step(end, run_number, exchange);

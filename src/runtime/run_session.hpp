@@ -83,6 +83,9 @@ class RunSession final : private Environment {
   /// Joins the run unless found_run() was called, and serves it until the session's end is known.
   SessionEnd run_node();
 
+  /// Call it after run_node(). Returns whether the disk thread has client journals to write.
+  bool save_client_journals() { return node_.save_client_journals(); }
+
   /// Stays until the neighbors know how the run ended, if it did, and until another thread has completed the
   /// duty of get_result_exchange(), if the job has ended. Then delivers the queued messages and closes the
   /// connections.

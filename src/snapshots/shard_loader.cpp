@@ -29,7 +29,7 @@ void ShardLoader::poll(Report& report) {
   }
   if (partial_replica_) {
     try {
-      continue_load();
+      is_replay_complete_ ? poll_replay() : continue_load();
     } catch (const DecodeError& error) {
       fail_load(RunState::suspended, fmt::format("cannot be decoded by this build ({})", error.what()));
     }
@@ -51,6 +51,7 @@ void ShardLoader::begin_next_load() {
     check_invariant(store_ != nullptr, "a loader shares the job directory");
     const View& view = context_.get_view();
     loading_shard_ = *next;
+    is_replay_complete_.reset();
     partial_replica_ = std::make_unique<Replica>(make_machine_(view.get_shard(loading_shard_).kind));
     store_->begin_load(view.restored_snapshot, loading_shard_);
   }
@@ -58,7 +59,7 @@ void ShardLoader::begin_next_load() {
 
 // One poll decodes a bounded amount, so that the node keeps answering.
 void ShardLoader::continue_load() {
-  while (partial_replica_) {
+  while (partial_replica_ && !is_replay_complete_) {
     const std::optional<LoadEvent> event =
         budget_.is_exhausted(context_) ? std::nullopt : store_->take_load_event();
     if (!event) {
@@ -70,7 +71,11 @@ void ShardLoader::continue_load() {
         partial_replica_->restore_piece(event->bytes);
         break;
       case LoadEvent::Kind::end:
-        replicas_[loading_shard_] = std::move(partial_replica_);
+        if (event->journals.empty()) {
+          replicas_[loading_shard_] = std::move(partial_replica_);
+        } else {
+          is_replay_complete_ = partial_replica_->get_machine().replay_client_journals(event->journals);
+        }
         break;
       case LoadEvent::Kind::damage:
         fail_load(RunState::lost, fmt::format("is damaged ({})", event->bytes));
@@ -79,6 +84,25 @@ void ShardLoader::continue_load() {
         fail_load(RunState::suspended, fmt::format("cannot be read ({})", event->bytes));
         break;
     }
+  }
+  context_.wake_at(context_.get_time());
+}
+
+void ShardLoader::poll_replay() {
+  if (Strand& strand = *partial_replica_->get_machine().find_strand();
+      !strand.has_finished(strand.get_last_ticket())) {
+    return;
+  }
+  if (*is_replay_complete_) {
+    context_.trace_branch("client_journal_replayed");
+    replicas_[loading_shard_] = std::move(partial_replica_);
+  } else {
+    partial_replica_.reset();
+    end_request_ = {
+        .state = RunState::suspended,
+        .cause =
+            "external clients have used values that tasks or set-up code stored after the latest "
+            "snapshot, and a restart would take those back; run `lifeline restart` to accept that"};
   }
   context_.wake_at(context_.get_time());
 }

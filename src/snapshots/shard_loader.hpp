@@ -34,6 +34,7 @@ class ShardLoader {
  private:
   void begin_next_load();
   void continue_load();
+  void poll_replay();
   void fail_load(RunState state, std::string_view cause);
 
   MemberContext& context_;
@@ -42,7 +43,8 @@ class ShardLoader {
   SnapshotStore* store_;
   std::vector<ShardId> assigned_shards_;  ///< Task shards first.
   ShardId loading_shard_ = ShardId::none;
-  std::unique_ptr<Replica> partial_replica_;  ///< Of `loading_shard_`. Null between loads.
+  std::unique_ptr<Replica> partial_replica_;        ///< Of `loading_shard_`. Null between loads.
+  std::shared_ptr<const bool> is_replay_complete_;  ///< Set while `partial_replica_` replays client journals.
   PollBudget budget_;
   std::optional<EndRequest> end_request_;
 };

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <future>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "lifeline/detail/key_version.hpp"
 #include "replication/shard_machine.hpp"
+#include "snapshots/client_record.hpp"
 
 namespace lifeline::detail {
 
@@ -75,7 +77,8 @@ struct LoadEvent {
   };
 
   Kind kind = Kind::piece;
-  Bytes bytes;  ///< The piece, or the cause of a failure.
+  Bytes bytes;                         ///< The piece, or the cause of a failure.
+  std::vector<SavedJournal> journals;  ///< With `end`: those that the shard must replay.
 };
 
 struct StoreCompletion {
@@ -114,6 +117,13 @@ class SnapshotStore {
 
   /// Syncs a restart marker, and then fails if a later run exists (R13).
   virtual void write_marker(SnapshotId snapshot) = 0;
+
+  /// Syncs `record` with the journals of `captures`, in place of the one that `writer` has written since
+  /// `snapshot` started, and then fails if a later run exists (R89). The result is the error, if any.
+  virtual std::future<std::optional<std::string>> write_client_record(SnapshotId snapshot,
+                                                                      ProcessNonce writer,
+                                                                      ClientRecord record,
+                                                                      JournalCaptures captures) = 0;
 
   virtual std::vector<StoreCompletion> take_completions() = 0;
 

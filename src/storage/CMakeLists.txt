@@ -1,5 +1,6 @@
 lifeline_add_layer(storage
   SOURCES
+    client_files.cpp
     directory_access.cpp
     disk_shard_reader.cpp
     disk_snapshot_store.cpp

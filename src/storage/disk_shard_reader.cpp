@@ -6,6 +6,7 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "os/signals.hpp"
+#include "storage/client_files.hpp"
 #include "storage/snapshot_files.hpp"
 
 namespace lifeline::detail {
@@ -61,6 +62,26 @@ class DiskShardReader::EventQueue {
 /// Used on the reading thread only. It reads the manifest once.
 class DiskShardReader::Source {
  public:
+  explicit Source(std::filesystem::path replay_path) : replay_path_(std::move(replay_path)) {}
+
+  /// Returns the last event of shard `id` in a run that replays client journals.
+  LoadEvent read_journals(ShardId id) {
+    try {
+      if (!replay_) {
+        replay_ = read_replay_file(replay_path_);
+      }
+      if (!replay_) {
+        return {.kind = LoadEvent::Kind::error, .bytes = replay_path_.string() + " is missing or damaged"};
+      }
+      LoadEvent event{.kind = LoadEvent::Kind::end};
+      std::ranges::copy_if(replay_->replay.journals, std::back_inserter(event.journals),
+                           [id](const SavedJournal& journal) { return journal.shard == id; });
+      return event;
+    } catch (const std::exception& error) {
+      return {.kind = LoadEvent::Kind::error, .bytes = error.what()};
+    }
+  }
+
   /// Pushes the pieces, and returns the last event.
   LoadEvent read_shard(const std::filesystem::path& snapshot_path, ShardId id, EventQueue& events) {
     try {
@@ -88,10 +109,12 @@ class DiskShardReader::Source {
 
  private:
   std::optional<SnapshotReader> reader_;
+  std::filesystem::path replay_path_;
+  std::optional<StoredReplay> replay_;
 };
 
-DiskShardReader::DiskShardReader(BackgroundThread& thread)
-    : thread_(&thread), source_(std::make_shared<Source>()) {}
+DiskShardReader::DiskShardReader(BackgroundThread& thread, std::filesystem::path replay_path)
+    : thread_(&thread), source_(std::make_shared<Source>(std::move(replay_path))) {}
 
 DiskShardReader::~DiskShardReader() {
   cancel_load();
@@ -103,12 +126,20 @@ void DiskShardReader::cancel_load() {
   }
 }
 
-void DiskShardReader::begin_load(std::filesystem::path snapshot_path, ShardId shard) {
+void DiskShardReader::begin_load(std::filesystem::path snapshot_path, ShardId shard,
+                                 std::optional<ShardId> first_empty_shard) {
   cancel_load();
   events_ = std::make_shared<EventQueue>();
-  thread_->post_operation([source = source_, events = events_, path = std::move(snapshot_path), shard] {
-    events->push_event(source->read_shard(path, shard, *events));
-  });
+  thread_->post_operation(
+      [source = source_, events = events_, path = std::move(snapshot_path), shard, first_empty_shard] {
+        LoadEvent event = first_empty_shard && shard >= *first_empty_shard
+                              ? LoadEvent{.kind = LoadEvent::Kind::end}
+                              : source->read_shard(path, shard, *events);
+        if (first_empty_shard && event.kind == LoadEvent::Kind::end) {
+          event = source->read_journals(shard);
+        }
+        events->push_event(std::move(event));
+      });
 }
 
 std::optional<LoadEvent> DiskShardReader::take_event() {

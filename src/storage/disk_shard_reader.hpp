@@ -12,13 +12,14 @@ namespace lifeline::detail {
 /// ahead, and must live until the process exits.
 class DiskShardReader {
  public:
-  explicit DiskShardReader(BackgroundThread& thread);
+  DiskShardReader(BackgroundThread& thread, std::filesystem::path replay_path);
   ~DiskShardReader();
   DiskShardReader(const DiskShardReader&) = delete;
   DiskShardReader& operator=(const DiskShardReader&) = delete;
 
-  /// `snapshot_path` must be the same in every call.
-  void begin_load(std::filesystem::path snapshot_path, ShardId shard);
+  /// `snapshot_path` must be the same in every call. RestoredSnapshot describes `first_empty_shard`.
+  void begin_load(std::filesystem::path snapshot_path, ShardId shard,
+                  std::optional<ShardId> first_empty_shard);
   std::optional<LoadEvent> take_event();
 
  private:

@@ -7,10 +7,13 @@
 #include <atomic>
 #include <mutex>
 #include <system_error>
+#include <thread>
 
 #include "lifeline/detail/codec.hpp"
 #include "os/files.hpp"
 #include "os/signals.hpp"
+#include "os/system.hpp"
+#include "storage/client_files.hpp"
 #include "storage/record_file.hpp"
 #include "storage/snapshot_files.hpp"
 
@@ -23,6 +26,9 @@ constexpr std::size_t max_queued_piece_count = 16;
 /// The most that one sync flushes. It keeps slow storage distinguishable from stalled storage, and lets
 /// ended shards complete while later ones are written.
 constexpr std::uint64_t max_unsynced_size = std::uint64_t{8} << 20U;
+
+/// A record omits the journal of a shard whose pending operations take longer than this.
+constexpr Duration journal_capture_timeout = std::chrono::seconds(1);
 
 /// Returns the message of the exception that `operation` throws, if any.
 template <typename Operation>
@@ -115,6 +121,21 @@ class DiskSnapshotStore::Writer {
                                                                                        run_number_, snapshot,
                                                                                        problem_fingerprint_);
                                                                                  })});
+  }
+
+  std::optional<std::string> write_client_record(SnapshotId snapshot, ProcessNonce writer,
+                                                 ClientRecord record, const JournalCaptures& captures) const {
+    const Time deadline = get_monotonic_time() + journal_capture_timeout;
+    for (const auto& [shard, capture] : captures) {
+      while (!capture->is_ready() && get_monotonic_time() < deadline) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      }
+    }
+    return capture_error([&] {
+      read_journals(captures, record);
+      check_run_is_own();
+      write_client_record_file(*directory_, {run_number_, snapshot}, writer, record);
+    });
   }
 
   std::vector<StoreCompletion> take_completions() {
@@ -219,7 +240,7 @@ DiskSnapshotStore::DiskSnapshotStore(const JobDirectory& directory, std::uint32_
       snapshot_thread_(&snapshot_thread),
       marker_thread_(&marker_thread),
       files_(directory),
-      reader_(snapshot_thread) {}
+      reader_(snapshot_thread, get_replay_path(directory, run_number)) {}
 
 void DiskSnapshotStore::begin_shard(const ShardHeader& header, NodeId writer) {
   snapshot_thread_->post_operation([state = writer_, header, writer] { state->begin_shard(header, writer); });
@@ -260,8 +281,23 @@ void DiskSnapshotStore::write_marker(SnapshotId snapshot) {
   marker_thread_->post_operation([writer = writer_, snapshot] { writer->write_marker(snapshot); });
 }
 
+std::future<std::optional<std::string>> DiskSnapshotStore::write_client_record(SnapshotId snapshot,
+                                                                               ProcessNonce writer,
+                                                                               ClientRecord record,
+                                                                               JournalCaptures captures) {
+  const auto error = std::make_shared<std::promise<std::optional<std::string>>>();
+  std::future<std::optional<std::string>> result = error->get_future();
+  marker_thread_->post_operation(
+      [state = writer_, error, snapshot, writer, record = std::move(record), captures = std::move(captures)] {
+        error->set_value(state->write_client_record(snapshot, writer, record, captures));
+        send_notification();
+      });
+  return result;
+}
+
 void DiskSnapshotStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
-  reader_.begin_load(files_.get_catalog().get_snapshot_path({snapshot.run_number, snapshot.id}), shard);
+  reader_.begin_load(files_.get_catalog().get_snapshot_path({snapshot.run_number, snapshot.id}), shard,
+                     snapshot.first_empty_shard);
 }
 
 std::vector<StoreCompletion> DiskSnapshotStore::take_completions() {

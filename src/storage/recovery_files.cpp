@@ -92,11 +92,14 @@ void RecoveryFiles::check_directory(const DirectoryState& state) const {
 }
 
 void RecoveryFiles::record_start(JobDescription description, std::uint32_t run_number,
-                                 const SnapshotChoice& choice) const {
+                                 const RestartPoint& point) const {
+  if (point.state.snapshot.first_empty_shard) {
+    write_replay_file(get_replay_path(*directory_, run_number), point.client_operations);
+  }
   write_no_marker(run_number, run_number > 1);  // As durable as the description.
   description.first_marker_record_run_number =
       description.first_marker_record_run_number.value_or(run_number);
-  catalog_.record_choice(std::move(description), run_number, choice);
+  catalog_.record_choice(std::move(description), run_number, point);
 }
 
 void RecoveryFiles::publish_snapshot(std::uint32_t run_number, const SnapshotManifest& manifest,
@@ -106,6 +109,9 @@ void RecoveryFiles::publish_snapshot(std::uint32_t run_number, const SnapshotMan
   write_manifest_file(catalog_.get_snapshot_path({run_number, manifest.id}), manifest, problem_fingerprint);
   sync_path(directory_->get_run_path(run_number));
   catalog_.add_snapshot({run_number, manifest.id});
+  if (const std::vector<SnapshotName> kept = catalog_.list_complete_snapshots(run_number); kept.size() > 1) {
+    delete_client_records(*directory_, kept.back());
+  }
 }
 
 void RecoveryFiles::write_marker(std::uint32_t run_number, SnapshotId snapshot,
@@ -231,6 +237,7 @@ RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description
     }
   }
   bool is_waived = false;
+  std::set<std::uint32_t> marked_runs;
   for (std::uint32_t run = last_run_number; run >= std::max(origin.run_number, 1U); --run) {
     if (const std::optional<SnapshotName> accepted_point = read_waiver(run);
         accepted_point && *accepted_point <= origin) {
@@ -238,7 +245,9 @@ RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description
       break;
     }
     const std::optional<SnapshotId> marker = read_marker(run, must_have_marker_record(description, run));
-    point.loses_client_operations |= marker && SnapshotName{run, *marker} >= origin;
+    if (marker && SnapshotName{run, *marker} >= origin) {
+      marked_runs.insert(run);
+    }
   }
   if (!point.warnings.empty() && !is_waived &&
       (point.lacks_listed_snapshot ||
@@ -249,7 +258,40 @@ RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description
                     "the files, and start the job again. To resume from {}, run `lifeline restart`",
                     fmt::join(point.warnings, "; "), point.description));
   }
+  point.client_operations.origin = origin;
+  add_client_operations(point, description, std::move(marked_runs), is_waived);
   return point;
+}
+
+void RecoveryFiles::add_client_operations(RestartPoint& point, const JobDescription& description,
+                                          std::set<std::uint32_t> marked_runs, bool is_waived) const {
+  auto& [origin, replay] = point.client_operations;
+  const std::uint32_t run = description.run_number;
+  if (std::optional<StoredReplay> earlier = read_replay_file(get_replay_path(*directory_, run));
+      earlier && earlier->origin == origin) {
+    replay = std::move(earlier->replay);
+    marked_runs.erase(marked_runs.begin(), marked_runs.lower_bound(run));
+  }
+  if (run >= origin.run_number && (is_waived || marked_runs.contains(run))) {
+    const SnapshotId first_snapshot = run == origin.run_number ? origin.id : 0;
+    // A copy may lack the record that outdates a journal.
+    bool is_intact = description.directory_inode == read_inode_number(directory_->get_path());
+    std::vector<ClientRecord> records = read_client_records(*directory_, {run, first_snapshot}, is_intact);
+    const bool has_journal =
+        std::ranges::any_of(records, [](const ClientRecord& record) { return !record.journals.empty(); });
+    if (!append_journals(replay, std::move(records), first_snapshot, point.state)) {
+      point.awaits_client_journals = has_journal && is_intact && !is_waived;
+    } else if (is_intact) {
+      marked_runs.erase(run);
+    }
+  }
+  for (SavedJournal& journal : replay.journals) {
+    journal.is_loss_accepted |= is_waived;
+  }
+  if (replay.base_shard_count > 0) {
+    enable_replay(point.state, replay.base_shard_count);
+  }
+  point.loses_client_operations = !marked_runs.empty();
 }
 
 }  // namespace lifeline::detail

@@ -1,6 +1,7 @@
 // The files of a job directory that decide where a new run starts.
 //
 //   run-N/snapshot-K/           see snapshot_catalog.hpp
+//   run-N/clients-K/, replay    see client_files.hpp
 //   run-N/marker-K              external clients were answered after the capture of snapshot K
 //   run-N/no-marker             stands in for the marker until there is one, so that a missing one shows
 //   run-N/crash-NONCE           a task crashed that process
@@ -14,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "storage/client_files.hpp"
 #include "storage/snapshot_catalog.hpp"
 
 namespace lifeline::detail {
@@ -24,6 +26,9 @@ struct RestartPoint : SnapshotChoice {
   std::string description = "the root tasks";
   /// A start from this point would take back what an external client wrote or read.
   bool loses_client_operations = false;
+  /// Some members of the previous run have stored their client journals, and the others may be doing so.
+  bool awaits_client_journals = false;
+  StoredReplay client_operations;
   /// The previous run may still be running, on members that were started with --seed.
   bool has_detached_predecessor = false;
   bool has_memory_crash = false;  ///< One of `state.crashed_processes` ran out of memory.
@@ -45,8 +50,8 @@ class RecoveryFiles {
   /// SnapshotCatalog::check_directory and JobDirectory::check_run_is_unmixed.
   void check_directory(const DirectoryState& state) const;
 
-  /// Like SnapshotCatalog::record_choice, and records that the run has no marker.
-  void record_start(JobDescription description, std::uint32_t run_number, const SnapshotChoice& choice) const;
+  /// Like SnapshotCatalog::record_choice, and records that the run has no marker, and what it replays.
+  void record_start(JobDescription description, std::uint32_t run_number, const RestartPoint& point) const;
 
   /// Makes the snapshot durable, and adds it to the catalog. Throws std::runtime_error
   /// if the file of a shard is missing.
@@ -78,6 +83,10 @@ class RecoveryFiles {
                                                 std::uint32_t last_run_number) const;
 
  private:
+  /// R88: adds the client journals to `point`. `marked_runs` have answered clients since its snapshot, and no
+  /// waiver accepts that loss. `is_waived` if one accepts every loss so far.
+  void add_client_operations(RestartPoint& point, const JobDescription& description,
+                             std::set<std::uint32_t> marked_runs, bool is_waived) const;
   [[nodiscard]] bool has_waiver(std::uint32_t run_number) const;
   /// Returns nothing if the waiver is absent, damaged, or of a release that named no restart point.
   [[nodiscard]] std::optional<SnapshotName> read_waiver(std::uint32_t run_number) const;

@@ -1,0 +1,103 @@
+"""Announced leaves take back no acknowledged update, even if the links or the storage are too slow for the state."""
+
+import shutil
+import signal
+
+import pytest
+
+from cluster import NOTICE_S
+from processes import wait_until
+from state_search import StateSearch
+
+NAMES = [f"x/{index}" for index in range(200)]
+SHORT_NOTICE = ("--leave-timeout-s", 3)
+
+
+def run_on_all_registers(client, operation, **fields):
+    """Return the set of the replies' values. The names cover the object shards."""
+    for name in NAMES:
+        client.send_request(operation, name, **fields)
+    replies = [client.read_reply() for _ in NAMES]
+    assert all(reply and reply["ok"] for reply in replies), replies
+    client.close()
+    return {reply.get("value") for reply in replies}
+
+
+def reclaim_nodes(cluster, nodes):
+    cluster.signal_nodes(nodes, signal.SIGTERM)
+    for node in nodes:
+        node.wait_for_exit(NOTICE_S + 30)
+
+
+def resume_job(cluster):
+    nodes = cluster.start_nodes(1, *SHORT_NOTICE, worker_count=1)
+    cluster.wait_for_members(nodes)
+    return nodes
+
+
+def assert_restart_is_blocked(cluster):
+    cluster.start_nodes(1, worker_count=1)[0].assert_exit_code(75)
+
+
+@pytest.fixture(name="vacated_job")
+def vacate_job_on_slow_storage(cluster, start_client):
+    """The final snapshot of 8 MB would take 27 s. Each register holds 1."""
+    state = StateSearch(cluster, entry_count=800, value_size=10_000)
+    state.set_limits(bytes_per_second=1e5)
+    nodes = state.start_job(3, *SHORT_NOTICE)
+    run_on_all_registers(start_client(), "create", value=1)
+    reclaim_nodes(cluster, nodes)
+    assert not state.list_snapshots()
+    return state
+
+
+def test_leavers_on_slow_links_lose_no_update(cluster, network, start_client):
+    """The replicas of each node take 20 s at 2 Mbit/s, so a shard is lost and the last node restarts the job."""
+    cluster.program = "shared-state-search"
+    network.search.get_arguments = lambda: ["--value-size", 100_000, "--key-count", 100, "--sleep-us", 50_000]
+    nodes = network.start_job(6)
+    cluster.wait_for_status(
+        lambda status: sum(member["object_count"] for member in status["nodes"]) >= 100, "10 MB of objects"
+    )
+    run_on_all_registers(start_client(), "create", value=1)
+    for host in network.hosts.values():
+        network.namespaces.set_link_rate(host, megabits_per_second=2)
+    reclaim_nodes(cluster, nodes[:5])
+    wait_until(lambda: nodes[5].read_events("founded"), "the next run", 90)
+    assert run_on_all_registers(start_client(), "read") == {1}
+
+
+def test_leave_of_all_nodes_on_slow_storage_loses_no_update(cluster, vacated_job, start_client):
+    nodes = resume_job(cluster)
+    vacated_job.wait_until_working()
+    assert run_on_all_registers(start_client(), "fetch_add", value=1) == {1}
+    reclaim_nodes(cluster, nodes)
+    assert not vacated_job.list_snapshots()
+    vacated_job.set_limits()
+    nodes = resume_job(cluster)
+    assert run_on_all_registers(start_client(), "read") == {2}
+    vacated_job.finish_job(nodes)
+
+
+@pytest.mark.usefixtures("vacated_job")
+def test_copy_of_the_directory_replays_its_journals_only_after_a_restart(cluster, start_client):
+    original = cluster.job_directory.rename(cluster.directory / "original")
+    shutil.copytree(original, cluster.job_directory)
+    assert_restart_is_blocked(cluster)
+    cluster.run_tool("restart")
+    resume_job(cluster)
+    assert run_on_all_registers(start_client(), "read") == {1}
+
+
+@pytest.mark.usefixtures("vacated_job")
+def test_damaged_client_record_blocks_the_restart(cluster):
+    path = next(cluster.job_directory.glob("run-1/clients-*/process-*"))
+    path.write_bytes(path.read_bytes()[:-1])
+    assert_restart_is_blocked(cluster)
+
+
+@pytest.mark.usefixtures("vacated_job")
+def test_restart_from_the_root_discards_the_journals(cluster, start_client):
+    cluster.run_tool("restart", "--from-root")
+    resume_job(cluster)
+    run_on_all_registers(start_client(), "create", value=5)
