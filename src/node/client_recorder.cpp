@@ -31,12 +31,14 @@ void ClientRecorder::on_view(const MemberContext& context) {
   const RecoveryState& recovery = view_->recovery;
   self_ = context.get_self();
   const bool has_new_snapshot = previous && previous->recovery.saved_snapshot < recovery.saved_snapshot;
+  bool has_outdated_journal = false;
   for (const ShardConfig& shard : view_->shards) {
     if (shard.kind != ShardKind::objects || shard.is_pending) {
       continue;
     }
     if (shard.get_primary() == self_ && outdates_journals(previous.get(), *view_, shard)) {
       reply_epochs_[shard.id] = view_->epoch;
+      has_outdated_journal = true;
     }
     if (has_new_snapshot && replicas_.contains(shard.id)) {
       get_machine(*replicas_.at(shard.id)).discard_client_steps_before(recovery.saved_snapshot);
@@ -49,13 +51,35 @@ void ClientRecorder::on_view(const MemberContext& context) {
     if (std::exchange(unshared_snapshot_, recovery.started_snapshot) != recovery.started_snapshot) {
       write_record({});
     }
-  } else if (view_->is_vacating && !(previous && previous->is_vacating) && has_unsaved_replies()) {
-    // R79: the primaries execute no request of a client from now on, so their journals precede the bulk.
-    write_record(capture_journals(false));
+  } else if ((view_->is_vacating && !(previous && previous->is_vacating)) ||
+             (has_outdated_journal && are_journals_final())) {
+    write_primary_journals();
+  }
+}
+
+void ClientRecorder::stop_replies() {
+  if (store_ != nullptr && !std::exchange(has_stopped_replies_, true) && !view_->is_vacating) {
+    write_primary_journals();
+  }
+}
+
+// R79: a primary executes no request of a client while its view is vacating.
+bool ClientRecorder::are_journals_final() const {
+  return view_->is_vacating || has_stopped_replies_;
+}
+
+void ClientRecorder::write_primary_journals() {
+  if (JournalCaptures captures = has_unsaved_replies() ? capture_journals(false) : JournalCaptures();
+      !captures.empty()) {
+    write_record(std::move(captures));
   }
 }
 
 bool ClientRecorder::permits_reply(MemberContext& context, ShardId shard) {
+  // A backup whose run has ended may acknowledge an entry after it has captured its journals.
+  if (has_stopped_replies_ || view_->has_ended()) {
+    return false;
+  }
   if (store_ == nullptr || reply_epochs_.at(shard) <= synced_epoch_) {
     return true;
   }

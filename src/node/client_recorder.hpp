@@ -24,12 +24,19 @@ class ClientRecorder {
   /// Returns whether a client of `shard` may be answered now. If not, ask again in each poll.
   bool permits_reply(MemberContext& context, ShardId shard);
 
+  /// R90: for a leaver that may be killed soon. It answers no further client, so the journals of its
+  /// primaries are final, and are written at once.
+  void stop_replies();
+
   /// Starts to write the journals of all in-sync replicas, and returns false if no restart can need them.
   /// Requires that no further entry of these replicas is acknowledged.
   bool save_journals();
 
  private:
   [[nodiscard]] bool has_unsaved_replies() const;
+  /// Whether the primaries of this process execute no further request that they will answer in this view.
+  [[nodiscard]] bool are_journals_final() const;
+  void write_primary_journals();
   [[nodiscard]] JournalCaptures capture_journals(bool includes_backups) const;
   void write_record(JournalCaptures captures);
 
@@ -44,6 +51,7 @@ class ClientRecorder {
   Epoch written_epoch_ = 0;
   Epoch synced_epoch_ = 0;
   Time retry_time_{};
+  bool has_stopped_replies_ = false;
 };
 
 }  // namespace lifeline::detail

@@ -286,6 +286,9 @@ Time Node::Lifecycle::poll_leave() {
   if (now >= overdue_time) {
     detector.announce_overdue_leave(std::max(options_.leave_timeout / 3, JobSettings().lease));
   }
+  if (now >= probe_time) {
+    client_recorder_.stop_replies();
+  }
   // R52: the staying replicas complete the remaining copies. An exit is detected at once, and a kill may not
   // be.
   if (now >= probe_time &&

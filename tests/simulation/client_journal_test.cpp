@@ -1,4 +1,4 @@
-// The named scenarios of rules R88 and R89: a run that ends without a final snapshot keeps the clients'
+// The named scenarios of rules R88 to R90: a run that ends without a final snapshot keeps the clients'
 // updates.
 #include "random_simulation.hpp"
 #include "replication/messages.hpp"
@@ -116,7 +116,7 @@ TEST_P(ClientJournals, R88UpdatesOfBothHalvesOfASplitShardCountOnce) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(ClientJournals, R88LeaversThatCannotCopyTheirShardKeepItsUpdates) {
+TEST_P(ClientJournals, R90LeaversThatCannotCopyTheirShardKeepItsUpdates) {
   start_run(8, 60s);
   create_counters();
   increment_counters();

@@ -1,4 +1,4 @@
-"""Announced leaves take back no acknowledged update, even if the links or the storage are too slow for the state."""
+"""Announced leaves take back no acknowledged update, even if links or storage are too slow for the state."""
 
 import shutil
 import signal
@@ -52,7 +52,7 @@ def vacate_job_on_slow_storage(cluster, start_client):
 
 
 def test_leavers_on_slow_links_lose_no_update(cluster, network, start_client):
-    """The replicas of each node take 20 s at 2 Mbit/s, so a shard is lost and the last node restarts the job."""
+    """The replicas of each node take 20 s at 2 Mbit/s, so the last node restarts the job."""
     cluster.program = "shared-state-search"
     network.search.get_arguments = lambda: ["--value-size", 100_000, "--key-count", 100, "--sleep-us", 50_000]
     nodes = network.start_job(6)
