@@ -1,6 +1,7 @@
 #include "objects/home_service.hpp"
 
 #include <algorithm>
+#include <new>
 #include <utility>
 
 #include "objects/request_stream.hpp"
@@ -12,6 +13,9 @@ namespace {
 constexpr std::size_t max_request_byte_count = std::size_t{256} << 20U;
 constexpr std::size_t max_client_reply_count = 4096;
 constexpr std::size_t max_client_reply_byte_count = std::size_t{64} << 20U;
+
+/// This many expiry intervals outlast the replacement of a silent primary.
+constexpr int max_failed_interval_count = 4 / expiry_interval_lease_count;
 
 std::size_t get_size(const ObjectRequest& request) {
   return 1024 + request.operations.size();
@@ -237,11 +241,28 @@ void HomeService::expire_sessions() {
     const bool is_settled = primary->get_config().term <= expiry_epoch_;
     if (!is_first && is_settled && !context_.get_view().snapshot_origin.is_final && primary->is_serving() &&
         get_object_machine(*primary).get_session_count() > 0) {
-      primary->submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::expire_sessions}),
+      primary->submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::expire_sessions,
+                                                   .phase_index = context_.get_view().phase.index}),
                               Urgency::deferred);
     }
   }
   expiry_epoch_ = context_.get_view().epoch;
+  check_failed_replicas();
+}
+
+// R104: a primary with such a failure ends the job. If the job runs on, the allocation has failed on this
+// node only, which exits so that its replica is replaced.
+void HomeService::check_failed_replicas() {
+  const View& view = context_.get_view();
+  const bool has_failed_replica = std::ranges::any_of(replication_.get_replicas(), [&](const auto& entry) {
+    const ShardConfig* config = view.find_shard(entry.first);
+    return config != nullptr && config->kind == ShardKind::objects &&
+           static_cast<const ObjectMachine&>(entry.second->get_machine()).may_lack_update();
+  });
+  failed_interval_count_ = has_failed_replica && !view.has_ended() ? failed_interval_count_ + 1 : 0;
+  if (failed_interval_count_ > max_failed_interval_count) {
+    throw std::bad_alloc();
+  }
 }
 
 std::uint64_t HomeService::get_object_count() const {

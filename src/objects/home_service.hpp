@@ -87,6 +87,8 @@ class HomeService {
   void send_reply(const Requester& requester, ObjectReply reply);
   void release_client_replies();
   void expire_sessions();
+  /// Called once per expiry interval. Throws std::bad_alloc.
+  void check_failed_replicas();
 
   MemberContext& context_;
   Messenger& messenger_;
@@ -106,6 +108,7 @@ class HomeService {
   bool is_applying_earlier_terms_ = false;
   Time expiry_time_ = never;
   Epoch expiry_epoch_ = 0;
+  int failed_interval_count_ = 0;
 };
 
 }  // namespace lifeline::detail

@@ -70,6 +70,7 @@ class ObjectMachine final : public ShardMachine {
   [[nodiscard]] std::uint64_t get_object_count() const { return shared_->object_count; }
   [[nodiscard]] std::size_t get_session_count() const { return shared_->session_count; }
   [[nodiscard]] bool has_held_updates() const { return shared_->has_held_updates; }
+  [[nodiscard]] bool may_lack_update() const { return shared_->may_lack_update; }
   [[nodiscard]] std::optional<std::string> get_failure() const;
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
   [[nodiscard]] std::optional<std::string> get_display_value() const;
@@ -90,6 +91,7 @@ class ObjectMachine final : public ShardMachine {
     std::atomic<std::size_t> session_count = 0;
     std::atomic<bool> has_bound_updates = false;
     std::atomic<bool> has_held_updates = false;
+    std::atomic<bool> may_lack_update = false;
     std::atomic<bool> has_display_change = false;
     std::atomic<bool> has_error_text = false;  ///< `failure` or `provisional_read` has a value.
     std::mutex text_mutex;

@@ -116,10 +116,12 @@ class ObjectStore {
   static bool is_hidden_group(std::uint64_t group) { return group != 0 && group % 2 == 0; }
 
   static ObjectKey make_step_key(std::uint64_t set_up_step);
+  static ObjectKey make_shared_record_key(std::uint64_t record_hash);
   static std::uint64_t hash_set_up_step(const ObjectAddress& address, Opcode opcode, BytesView argument);
   static ObjectTable select_set_up_steps(const ObjectTable& steps, HashRange range);
-  [[nodiscard]] Bytes encode_set_up_step(const Operation& operation, OperationResult result) const;
-  OperationResult repeat_set_up_step(const Operation& operation, BytesView record);
+  /// May store a shared record, to which the returned one refers.
+  Bytes make_step_record(const Operation& operation, OperationResult result);
+  [[nodiscard]] OperationResult read_set_up_result(BytesView record) const;
   OperationResult execute_deferred_update(const Operation& operation);
 
   struct Summary {

@@ -3,7 +3,7 @@
 //
 // A record is an OperationResult, followed by the IdPrefix of the step's object. A step for all shards has no
 // prefix, and neither has one from an earlier release. With the status `reply_full`, a record holds only the
-// hash of its result (R105).
+// hash of a shared record, which has the result of all steps that got the same large one (R105).
 #include "membership/messenger.hpp"
 #include "objects/object_store.hpp"
 #include "wire/hash.hpp"
@@ -16,9 +16,8 @@ using IdPrefix = std::uint16_t;
 constexpr unsigned id_prefix_shift = 48;
 static_assert(HashRange::max_depth <= 64 - id_prefix_shift);
 
-/// Once a shard's records have this size, a result above `max_small_result_size` is recorded as its hash.
-constexpr std::uint64_t max_recorded_bytes = std::uint64_t{128} << 20U;
-constexpr std::size_t max_small_result_size = 64;
+/// A record up to this size is not shared.
+constexpr std::size_t max_unshared_size = 256;
 
 }  // namespace
 
@@ -28,6 +27,10 @@ std::uint64_t ObjectStore::hash_set_up_step(const ObjectAddress& address, Opcode
 
 ObjectKey ObjectStore::make_step_key(std::uint64_t set_up_step) {
   return {.address = make_address(encode(set_up_step)), .group = set_up_group};
+}
+
+ObjectKey ObjectStore::make_shared_record_key(std::uint64_t record_hash) {
+  return {.address = make_address(encode(CallStatus::reply_full, record_hash)), .group = set_up_group};
 }
 
 bool ObjectStore::is_new_set_up_step(const Operation& operation, std::uint64_t phase_index) const {
@@ -45,12 +48,12 @@ OperationResult ObjectStore::execute_set_up_step(const Operation& operation, std
       hash_set_up_step(operation.key.address, operation.opcode,
                        operation.opcode == Opcode::agree_on_value ? BytesView() : operation.argument);
   if (const std::optional<StoredObject> record = find_object(step)) {
-    return record->type == operation_hash ? repeat_set_up_step(operation, record->state)
+    return record->type == operation_hash ? read_set_up_result(record->state)
                                           : OperationResult{CallStatus::nondeterministic_set_up};
   }
   const OperationResult result = execute_operation(operation);
   if (result.status != CallStatus::has_home) {
-    put_object(step, operation_hash, encode_set_up_step(operation, result));
+    put_object(step, operation_hash, make_step_record(operation, result));
   }
   return result;
 }
@@ -62,35 +65,32 @@ void ObjectStore::advance_set_up_phase(std::uint64_t phase_index) {
   }
 }
 
-Bytes ObjectStore::encode_set_up_step(const Operation& operation, OperationResult result) const {
+Bytes ObjectStore::make_step_record(const Operation& operation, OperationResult result) {
   if (is_broadcast(operation.opcode)) {
     return encode(result);
   }
   const auto prefix = static_cast<IdPrefix>(operation.key.address.id_high >> id_prefix_shift);
-  const auto steps = groups_.find(set_up_group);
-  if (steps != groups_.end() && steps->second.get_size().state_bytes >= max_recorded_bytes &&
-      is_success(result.status) && result.bytes.size() > max_small_result_size &&
-      operation.opcode != Opcode::agree_on_value) {
-    return encode(OperationResult{CallStatus::reply_full, encode(hash_bytes(result.bytes))}, prefix);
+  Bytes record = encode(result, prefix);
+  if (record.size() <= max_unshared_size) {
+    return record;
   }
-  return encode(result, prefix);
+  const std::uint64_t record_hash = hash_bytes(record);
+  const ObjectKey shared_key = make_shared_record_key(record_hash);
+  if (const std::optional<StoredObject> shared = find_object(shared_key); !shared) {
+    put_object(shared_key, 0, record);
+  } else if (shared->state != record) {
+    return record;
+  }
+  return encode(OperationResult{CallStatus::reply_full, encode(record_hash)}, prefix);
 }
 
-OperationResult ObjectStore::repeat_set_up_step(const Operation& operation, BytesView record) {
-  const auto recorded = Decoder(record).read<OperationResult>();
-  if (recorded.status != CallStatus::reply_full) {
-    return recorded;
-  }
-  // Every built-in operation with a large result returns a state of its object. A user's operation is not run
-  // again, because it may not accept the current state.
-  const OperationResult result =
-      execute_operation({{.key = operation.key, .type = operation.type}, {}}, true);
-  if (is_success(result.status) && hash_bytes(result.bytes) == decode<std::uint64_t>(recorded.bytes)) {
+OperationResult ObjectStore::read_set_up_result(BytesView record) const {
+  const auto result = Decoder(record).read<OperationResult>();
+  if (result.status != CallStatus::reply_full) {
     return result;
   }
-  return {CallStatus::too_large,
-          "set-up code ran again after a crash or leave, but had got over 128 MiB of results from one shard, "
-          "so this result was not recorded, and it is not the current state of its object"};
+  const ObjectKey shared_key = make_shared_record_key(decode<std::uint64_t>(result.bytes));
+  return Decoder(find_object(shared_key).value().state).read<OperationResult>();
 }
 
 ObjectTable ObjectStore::select_set_up_steps(const ObjectTable& steps, HashRange range) {

@@ -34,6 +34,8 @@ class Replication {
   [[nodiscard]] const std::vector<SealedShard>& get_sealed_shards() const { return sealed_shards_; }
   [[nodiscard]] std::uint64_t count_copy_bytes() const { return followers_.count_copy_bytes(); }
 
+  [[nodiscard]] const ReplicaStore& get_replicas() const { return replicas_; }
+
   /// Returns null unless this node is the primary of `shard` and is serving. Valid until the next view.
   [[nodiscard]] Primary* find_serving_primary(ShardId shard);
 

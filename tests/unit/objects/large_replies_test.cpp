@@ -228,6 +228,31 @@ TEST_F(LargeReplies, KilledWritersDelayUpdatesForAtMostTenLeases) {
   EXPECT_EQ(get_count(idle_client.run_call(make_log_call(Increment{value_size}))), writer_count);
 }
 
+TEST_F(LargeReplies, RestoredSessionsExpireAndTheirUpdatesAreNotRepeated) {
+  constexpr std::uint64_t writer_count = 32;
+  std::vector<std::pair<Sender*, CallPointer>> writers;
+  for (std::uint64_t count = 0; count < writer_count; ++count) {
+    const CallPointer call = make_log_call(Increment{mebibyte});
+    writers.emplace_back(&add_unanswered_client(call), call);
+  }
+  copy_shard(0);
+  Sender& client = add_sender();
+  const CallPointer waiting_call = make_log_call(Increment{value_size});
+  client.start_call(waiting_call);
+  for (int lease_count = 0; lease_count < 10; lease_count += expiry_interval_lease_count) {
+    client.exchange_messages();
+    client.exchange_messages();
+    EXPECT_EQ(waiting_call->is_done, 0U);
+    get_shard().execute_request({.kind = ObjectRequest::Kind::expire_sessions});
+  }
+  ASSERT_LT(get_shard().get_reply_bytes(), mebibyte);
+  EXPECT_EQ(get_count(client.wait_for_call(waiting_call)), writer_count);
+  for (const auto& [writer, call] : writers) {
+    EXPECT_EQ(writer->wait_for_call(call)->status, CallStatus::unknown_session);
+  }
+  EXPECT_EQ(get_count(client.run_call(make_log_call(Inspect{}))), writer_count + 1);
+}
+
 TEST_F(LargeReplies, OversizedResultIsAnErrorAndChangesNothing) {
   Sender& client = add_sender();
   EXPECT_EQ(client.run_call(make_log_call(Increment{max_result_size}))->status, CallStatus::too_large);

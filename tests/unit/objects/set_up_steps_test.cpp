@@ -1,4 +1,4 @@
-// Rule R105: the records of set-up steps are bounded, and a repeated step never gets another result.
+// Rule R105: the records of set-up steps take little memory, and a repeated step gets its first result.
 #include "object_loopback.hpp"
 
 namespace lifeline::detail {
@@ -14,7 +14,7 @@ OperationResult run_step(ObjectStore& store, std::uint64_t step, BytesView name,
       0);
 }
 
-TEST(SetUpSteps, LargeResultsTakeBoundedMemoryAndAreRepeatedExactlyOrRefused) {
+TEST(SetUpSteps, EqualLargeResultsShareOneRecordAndAreRepeatedExactly) {
   constexpr std::uint64_t last_read = 200;
   const Bytes value(mebibyte, 'a');
   ObjectStore store;
@@ -22,11 +22,18 @@ TEST(SetUpSteps, LargeResultsTakeBoundedMemoryAndAreRepeatedExactlyOrRefused) {
   for (std::uint64_t step = 2; step <= last_read; ++step) {
     ASSERT_TRUE(run_step(store, step, "x", Opcode::read).bytes == value);
   }
-  EXPECT_LT(store.get_memory_bytes(), 140 * mebibyte);
-  EXPECT_TRUE(run_step(store, last_read, "x", Opcode::read).bytes == value);
-  run_step(store, last_read + 1, "x", Opcode::write, Bytes(mebibyte, 'b'));
-  EXPECT_TRUE(run_step(store, 2, "x", Opcode::read).bytes == value);
-  EXPECT_EQ(run_step(store, last_read, "x", Opcode::read).status, CallStatus::too_large);
+  EXPECT_LT(store.get_memory_bytes(), 8 * mebibyte);
+  const Bytes later_value(mebibyte, 'b');
+  run_step(store, last_read + 1, "x", Opcode::write, later_value);
+  run_step(store, last_read + 2, "x", Opcode::read);
+  run_step(store, last_read + 3, "x", Opcode::destroy);
+  const HashRange lower_half = HashRange().get_lower_half();
+  store.narrow_range(lower_half.contains(make_address("x").id_high) ? lower_half
+                                                                    : HashRange().get_upper_half());
+  for (std::uint64_t step = 2; step <= last_read; ++step) {
+    ASSERT_TRUE(run_step(store, step, "x", Opcode::read).bytes == value);
+  }
+  EXPECT_TRUE(run_step(store, last_read + 2, "x", Opcode::read).bytes == later_value);
 }
 
 TEST(SetUpSteps, SplitGivesEachRecordOnlyToTheHalfWithItsObject) {

@@ -51,6 +51,19 @@ class SlowWitness {
   std::string bytes_;
 };
 
+/// Cannot be combined in a process that has the environment variable FAIL_ALLOCATION.
+struct FallibleSum {
+  Integer sum = 0;
+
+  void add(Integer addend) { sum += addend; }
+  void combine(const FallibleSum& other) {
+    if (std::getenv("FAIL_ALLOCATION") != nullptr) {  // NOLINT(concurrency-mt-unsafe)
+      throw std::bad_alloc();
+    }
+    sum += other.sum;
+  }
+};
+
 struct ScriptedSearch {
   enum class Kind : std::uint8_t { root, chain, long_task, queued_task, leaf };
 
@@ -117,6 +130,10 @@ struct ScriptedSearch {
         context.add(1);
       }
       block_first_caller();
+    } else if (script == "fallible_add") {
+      const lifeline::GlobalRef<lifeline::Accumulator<FallibleSum>> sum("sum");
+      sum.create(context, {}, lifeline::Home{static_cast<std::uint32_t>(count)}).add(context, Integer{1});
+      context.spawn({Kind::leaf});
     } else if (script == "exception") {
       throw std::runtime_error("exception of the root task");
     } else if (script == "child_process") {
@@ -173,6 +190,9 @@ struct ScriptedSearch {
         const lifeline::GlobalRef<lifeline::MinimumRecord<Integer>> record("best", key);
         omits_trigger ? updates.push_back(record.update_async(context, key)) : record.propose(context, key);
       }
+    } else if (script == "fallible_add" && !std::filesystem::exists("release")) {
+      std::this_thread::sleep_for(10ms);
+      return context.spawn({Kind::leaf});
     } else if (script == "timed_adds") {
       std::this_thread::sleep_for(50ms);
       const auto unix_time_ms =

@@ -42,7 +42,6 @@ def test_add_before_a_long_task_is_visible_within_10_s(cluster, start_client):
     assert_promise(reply.get("value") == 1, reply)
 
 
-@mark_known_issue("the interval of the flushes leaves no margin for a silent node", False)
 def test_add_is_visible_within_10_s_while_nodes_are_paused(cluster, start_client):
     nodes = start_script(cluster, 7, "timed_adds", "--count", 20_000)
     client = start_client()

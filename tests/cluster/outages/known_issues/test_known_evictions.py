@@ -20,8 +20,9 @@ from processes import throttle_process
 
 
 def assert_result_without_eviction(cluster, expected_result, timeout_s=60):
+    """A known issue can excuse a late result, but no eviction."""
     poll_condition(lambda: cluster.has_ended() or list_events(cluster, "evicted"), timeout_s)
-    assert_promise(not list_events(cluster, "evicted"), list_events(cluster, "evicted"))
+    assert not list_events(cluster, "evicted")
     assert_promise(cluster.has_ended(), f"no result after {timeout_s} s")
     assert cluster.read_result()["result"] == expected_result
 
@@ -31,7 +32,7 @@ def assert_no_straggler(cluster, duration_s):
     assert_promise(not events, events)
 
 
-@mark_known_issue("the network thread merges results below 256 KiB, however slow `combine` is", False)
+@mark_known_issue("each replica merges many small results one by one, however slow `combine` is", False)
 def test_slow_combine_of_a_small_result_evicts_no_node(cluster):
     select_typed_search(cluster, "slow_combine")
     nodes = cluster.start_nodes(5, 13, 100_000 if HAS_TRIGGER else 300_000, worker_count=4)
@@ -40,13 +41,12 @@ def test_slow_combine_of_a_small_result_evicts_no_node(cluster):
     assert_result_without_eviction(cluster, 2**13)
 
 
-@mark_known_issue("the network thread decodes each proposed witness several times", False)
 def test_proposal_of_a_large_witness_evicts_no_node(cluster):
     start_script(cluster, 4, "slow_witness", "--count", 12)
     assert_result_without_eviction(cluster, 12)
 
 
-@mark_known_issue("the network thread sends and merges all proposed records each second", False)
+@mark_known_issue("every node caches every proposed record, which takes too much CPU time", False)
 def test_proposals_to_many_records_evict_no_node(cluster):
     cluster.command_prefix = get_single_cpu_prefix()
     start_script(cluster, 3, "record_family", "--count", 300)

@@ -75,3 +75,32 @@ def test_table_of_set_up_code_keeps_its_size_when_shards_split(cluster):
 
     has_grown = poll_condition(lambda: get_entry_size() > 120, 3)
     assert_promise(not has_grown, f"an entry takes {get_entry_size():.0f} bytes")
+
+
+def start_fallible_add(cluster, failing_indices):
+    """Return three nodes, of which the first is the home of an `add` that those at `failing_indices` fail."""
+    cluster.program = "scripted-search"
+    for index in range(3):
+        cluster.command_prefix = ["env", "FAIL_ALLOCATION=1"] if index in failing_indices else []
+        cluster.start_node("fallible_add", "--count", 1, worker_count=1)
+        cluster.wait_for_members(cluster.nodes)
+    assert cluster.nodes[0].get_node_id() == 1
+    cluster.wait_for_stable_members(cluster.nodes)
+    (cluster.directory / "start").touch()
+    return cluster.nodes
+
+
+def test_add_that_no_replica_can_allocate_fails_the_job(cluster):
+    start_fallible_add(cluster, {0, 1, 2})
+    document = cluster.wait_for_result()
+    assert document["state"] == "failed" and "std::bad_alloc" in document["error"]
+
+
+def test_backup_that_alone_cannot_allocate_an_add_exits(cluster, start_client):
+    home, backup, failing_backup = start_fallible_add(cluster, {2})
+    failing_backup.assert_exit_code(1)
+    cluster.wait_for_stable_members([home, backup])
+    cluster.remove_nodes([home])
+    assert start_client().run_operation("read", "sum") == {"sum": 1}
+    (cluster.directory / "release").touch()
+    assert cluster.wait_for_result()["result"] == 1
