@@ -1,4 +1,4 @@
-# GCC accepted pointers in a private array or a packed class
+# GCC accepted pointers in a private array or a packed class (partly open)
 
 Found by a model that tested e13a3b1.
 
@@ -9,11 +9,14 @@ Found by a model that tested e13a3b1.
   unrelated type, and then the class. If only the word is still a known constant, the class has a pointer, and a call with the
   `error` attribute remains. Clang now needs the bit cast for every class of alignment 1. The `optimize` attribute enables
   the analysis at every optimization level. Clang's `__builtin_dump_struct` passes every field to a template, which finds a pointer under
-  `#pragma pack(2)` or `(4)`.
+  `#pragma pack(2)` or `(4)`. A class that this builtin refuses, for a bit-field of a type such as `char32_t`, is a compile error.
 - **Failed attempts.** An anonymous union or a lambda capture does not make a class with private fields a template argument. A bit cast in the
   constructor of a union finds the packed pointer, but not the array. The `optimize` attribute first seemed useless, because at `-O0` the calls of
-  `std::move` and of placement `new` stay, and hide the store. A trivial assignment calls nothing. A class that cannot be assigned still needs `-O1`.
+  `std::move` and of placement `new` stay, and hide the store. A trivial assignment calls nothing, but missed a class with a `const` field, and so did an
+  `always_inline` placement `new`. The probe now initializes a variable whose address has escaped.
+- **Open.** With GCC 12, a private array of pointers beside an array of `char` or `unsigned char`. Such a class may alias every type, so both stores
+  become unknown, exactly as for a correct class with such an array. Refusing all of those would refuse most boards.
 - **Cost.** One small function for each class that is copied as bytes. With Clang, a class of alignment 1 with a union or a
-  bit-field needs `is_pointer_free`.
-- **Test.** `CompileError.POINTER_ARRAY_IN_TASK`, `PACKED_POINTER_IN_TASK` and `POINTER_UNDER_PRAGMA_PACK`;
-  `test_private_array_of_pointers_is_refused_without_optimization`.
+  bit-field needs `is_pointer_free`, and so does one of 8 bytes or more that the builtin refuses.
+- **Test.** `CompileError.POINTER_ARRAY_IN_TASK`, `PACKED_POINTER_IN_TASK` and `POINTER_UNDER_PRAGMA_PACK`; the tests of `test_value_limits.py` that
+  compile a class. `test_private_array_of_pointers_beside_an_array_of_char_is_refused` is an expected failure.

@@ -50,19 +50,24 @@ def test_private_array_of_pointers_is_refused_without_optimization():
     assert "contains a pointer" in compile_without_optimization("g++-12", source)
 
 
-UNASSIGNABLE_CLASS_SOURCE = """
-#include <lifeline/serialization.hpp>
-class Range {
-  const int* bounds_[2] = {};
-  const long step_ = 1;
-};
-Range read_range(lifeline::Decoder& decoder) { return decoder.read<Range>(); }
+def make_range_source(field_declaration):
+    """Return a source that decodes a class with a private array of pointers and one more field."""
+    return f"""#include <lifeline/serialization.hpp>
+class Range {{ const int* bounds_[2] = {{}}; {field_declaration} }};
+Range read_range(lifeline::Decoder& decoder) {{ return decoder.read<Range>(); }}
 """
 
 
-@pytest.mark.xfail(reason="neither probe of hidden_pointers.hpp applies to these classes", strict=True)
-@pytest.mark.parametrize("compiler", ["g++-12", "clang++-19"])
-def test_pointer_in_a_class_that_defeats_the_probe_is_refused(compiler):
-    is_gcc = compiler == "g++-12"
-    source = UNASSIGNABLE_CLASS_SOURCE if is_gcc else make_mistake_source("PACKED_POINTER_BESIDE_ENUM_BITS")
-    assert "error" in compile_without_optimization(compiler, source)
+def test_private_array_of_pointers_in_an_unassignable_class_is_refused_without_optimization():
+    source = make_range_source("const long step_ = 1;")
+    assert "contains a pointer" in compile_without_optimization("g++-12", source)
+
+
+@pytest.mark.xfail(reason="for GCC, a class with an array of char may alias every type", strict=True)
+def test_private_array_of_pointers_beside_an_array_of_char_is_refused():
+    assert "error" in compile_without_optimization("g++-12", make_range_source("char name_[8] = {};"))
+
+
+def test_packed_class_that_clang_cannot_inspect_is_refused():
+    source = make_mistake_source("PACKED_POINTER_BESIDE_CHARACTER_BITS")
+    assert "may hide a pointer" in compile_without_optimization("clang++-19", source)

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <new>
 #include <type_traits>
 
 namespace lifeline::detail {
@@ -39,9 +38,13 @@ void inspect_arguments(Arguments&&... /*arguments*/) {  // NOLINT(*-missing-std-
 
 template <typename T>
 void inspect_fields(const T* value) {
-  // The builtin refuses a bit-field that it cannot print, such as one of an enum.
+  // The builtin refuses a bit-field that it cannot print, such as one of char32_t.
   if constexpr (requires { __builtin_dump_struct(value, inspect_arguments); }) {
     __builtin_dump_struct(value, inspect_arguments);
+  } else {
+    static_assert(sizeof(T) < sizeof(void*),
+                  "lifeline: a serialized class may hide a pointer beside a bit-field that Clang cannot "
+                  "inspect; specialize `lifeline::is_pointer_free` if it never holds an address");
   }
 }
 
@@ -61,18 +64,18 @@ enum class UnrelatedWord : std::uintptr_t {};
 
 /// Never runs. For type-based alias analysis, a store of a T can change a `void*` but no UnrelatedWord only
 /// if T has a field of a pointer type. Without -O, nothing is inlined here, so the store must call no
-/// function, not even std::move.
+/// function, not even std::move or a placement `new`. It therefore initializes a variable, into which both
+/// pointers may point after the asm statement.
 template <typename T>
-[[gnu::used, gnu::noipa, gnu::optimize("O2", "strict-aliasing")]] void probe_aliasing(T* target, T* source,
+[[gnu::used, gnu::noipa, gnu::optimize("O2", "strict-aliasing")]] void probe_aliasing(T* source,
                                                                                       void** pointer,
                                                                                       UnrelatedWord* word) {
-  *pointer = nullptr;
-  *word = UnrelatedWord{};
-  if constexpr (std::is_trivially_move_assignable_v<T>) {
-    *target = static_cast<T&&>(*source);
-  } else {
-    ::new (static_cast<void*>(target)) T(static_cast<T&&>(*source));
-  }
+  T copy((__extension__({
+            asm volatile("" : "+r"(pointer), "+r"(word) : "r"(__builtin_addressof(copy)) : "memory");
+            *pointer = nullptr;
+            *word = UnrelatedWord{};
+          }),
+          static_cast<T&&>(*source)));
   if (__builtin_constant_p(*word) && !__builtin_constant_p(*pointer == nullptr)) {
     report_hidden_pointer();
   }

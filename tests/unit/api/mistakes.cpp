@@ -34,11 +34,11 @@ struct Search {
     };
 #pragma pack(pop)
     Cursor cursor;
-#elif defined(PACKED_POINTER_BESIDE_ENUM_BITS)
-    enum class Side : unsigned char { left, right };
+#elif defined(PACKED_POINTER_BESIDE_CHARACTER_BITS)
 #pragma pack(push, 4)
     class Cursor {
-      [[maybe_unused]] Side side_ : 1 = Side::left;
+      [[maybe_unused]] char32_t letter_ : 21 = 0;
+      [[maybe_unused]] unsigned offset_ : 11 = 0;
       [[maybe_unused]] const int* position_ = nullptr;
     };
 #pragma pack(pop)
