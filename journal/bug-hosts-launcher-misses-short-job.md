@@ -13,3 +13,6 @@ its children confirm it.
 neighbor in the tree is missing. One that starts later than that still misses the result.
 
 **Test.** `test_every_launcher_prints_the_result_of_a_job_that_ends_at_once`.
+
+**Open.** A launcher cannot tell a late neighbor from a dead machine, so a longer wait would delay the exit after every crash, and any limit
+can be missed. `test_launcher_that_starts_after_the_end_prints_the_result` is an expected failure.

@@ -15,7 +15,7 @@ exits 1 after the join timeout and names the error. `lifeline restart` makes the
 **Rejected.** The run's lock as a sign of life: paused members, other waiting nodes and dead NFS clients hold it too, and some mounts have
 none. One test just before the claim: it passes in the second after space is freed, before the members have refreshed the file.
 
-**Cost.** One small write per second from each node that waits for a silent run. While the disk is full and all 16 contacts have left, no
-node can join.
+**Cost.** One small write per second from each node that waits for a silent run. While the disk is full and all 16 contacts have left, a
+node joins only if [the file can be overwritten](bug-no-join-on-full-disk.md).
 
 **Test.** `test_node_that_starts_on_a_full_disk_leaves_the_run_alone`, `RunLiveness.R64SilenceCountsOnlyWhileTheDirectoryIsWritable`.

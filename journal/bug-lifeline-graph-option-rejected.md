@@ -11,4 +11,4 @@ stripped.
 
 **Cost.** None.
 
-**Test.** `test_lifeline_graph_can_be_selected`
+**Test.** `test_lifeline_graph_can_be_selected`. `test_options.py` runs every option that a subcommand's help lists.

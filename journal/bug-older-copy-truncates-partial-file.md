@@ -17,3 +17,7 @@ it.
 **Cost.** A job that was killed and then transferred copies its saved lines once, and leaves the old partial file for the user to delete.
 
 **Test.** `test_backup_and_original_both_finish_after_a_transfer`.
+
+**Open.** That copy needs space beside the old file, or the job fails with `ENOSPC` and deletes nothing. Splitting off the further lines would
+need no space, but a newer directory would then have to join two files, of which one is being written. That was not built.
+`test_killed_job_resumes_on_a_file_system_with_space_for_one_solution_file` is an expected failure.

@@ -13,3 +13,6 @@ treats the earlier partial files as another job's.
 **Cost.** Such a restart leaves the old partial file.
 
 **Test.** `test_run_on_seed_members_survives_a_restart_on_the_abandoned_directory`.
+
+A second run without `lifeline restart` did not reproduce: the precautionary marker stops it, also if the founder leaves at once.
+`test_no_second_run_starts_beside_a_job_that_has_left_its_directory` shows that. No member can reach the directory, so `restart` cannot see the run.

@@ -75,20 +75,18 @@ bool may_need_stopped_nodes(const JobDirectory& directory) {
   }
   try {
     JobClient client({.directory = directory});
-    const std::optional<RunDescription> run = client.fetch_description(member_query_timeout);
-    if (!run) {
-      return false;
+    if (const std::optional<RunDescription> run = client.fetch_description(member_query_timeout)) {
+      std::vector<Address> addresses;
+      std::ranges::transform(run->view.members, std::back_inserter(addresses),
+                             [](const Member& member) { return member.process.address; });
+      return std::ranges::any_of(run->view.shards,
+                                 [](const ShardConfig& shard) { return !shard.frozen_holders.empty(); }) ||
+             client.ask_members(addresses, SummaryRequest{}, member_query_timeout).size() < addresses.size();
     }
-    std::vector<Address> addresses;
-    std::ranges::transform(run->view.members, std::back_inserter(addresses),
-                           [](const Member& member) { return member.process.address; });
-    return std::ranges::any_of(run->view.shards,
-                               [](const ShardConfig& shard) { return !shard.frozen_holders.empty(); }) ||
-           client.ask_members(addresses, SummaryRequest{}, member_query_timeout).size() < addresses.size();
-  } catch (const JobUnreachableError&) {
-    // A restart then repeats only tasks, unless the run has answered a client since its latest snapshot.
-    return RecoveryFiles(directory).may_answer_clients(directory.read_unchecked_state().run_number);
+  } catch (const JobUnreachableError&) {  // NOLINT(bugprone-empty-catch): the directory decides.
   }
+  // A restart repeats only tasks, unless a run has answered a client since its latest snapshot.
+  return RecoveryFiles(directory).may_answer_clients(directory.read_unchecked_state().run_number);
 }
 
 class Submitter {
@@ -405,8 +403,12 @@ ExitCode submit_search(SubmitOptions options) {
   if (!result) {
     return ExitCode::suspended;
   }
-  if (result->state == RunState::finished) {
-    check_result_fingerprints(node_command, is_existing_job || submitter.has_adopted_jobs());
+  const bool is_new_job = !is_existing_job && !submitter.has_adopted_jobs();
+  const bool has_founded_job =
+      is_new_job &&
+      directory.read_description().value_or(JobDescription{}).slurm_job_name == queue.get_job_name();
+  if (result->state == RunState::finished && !has_founded_job) {
+    check_result_fingerprints(node_command, !is_new_job);
   }
   return report_result(*result, options.prints_json);
 }

@@ -9,6 +9,7 @@
 #include "os/backoff.hpp"
 #include "os/system.hpp"
 #include "storage/saved_work.hpp"
+#include "transport/socket.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -228,11 +229,27 @@ std::optional<Address> JobClient::send_until_answered(const Bytes& message, Dura
 }
 
 void JobClient::send_to_all(const std::vector<Address>& addresses, const Bytes& message, Duration timeout) {
+  // The other half of the sockets is for the contacts, and for repeated dials.
+  const std::size_t batch_size = std::max<std::size_t>(get_max_socket_count() / 2, 1);
+  for (std::size_t index = 0; index < addresses.size(); index += batch_size) {
+    const auto batch = std::span(addresses).subspan(index, std::min(batch_size, addresses.size() - index));
+    send_to_batch(batch, message, timeout);
+    for (const Address& address : batch) {
+      if (addresses.size() > batch_size && !subscribed_members_.contains(address)) {
+        transport_->drop_connection(address);
+      }
+    }
+  }
+}
+
+void JobClient::send_to_batch(std::span<const Address> addresses, const Bytes& message, Duration timeout) {
   std::set<Address> pending_addresses(addresses.begin(), addresses.end());
   for (const Address& address : pending_addresses) {
     transport_->send(address, message, Lane::control);
   }
-  const auto count_outcomes = [this] { return replies_.size() + failed_addresses_.size(); };
+  const auto count_outcomes = [this, earlier_count = replies_.size() + failed_addresses_.size()] {
+    return replies_.size() + failed_addresses_.size() - earlier_count;
+  };
   while (!pending_addresses.empty()) {
     const std::size_t outcome_count = count_outcomes();
     const std::size_t missing_count = addresses.size() - std::min(outcome_count, addresses.size());

@@ -6,6 +6,7 @@
 #include <optional>
 #include <random>
 #include <set>
+#include <span>
 #include <stdexcept>
 #include <stop_token>
 #include <variant>
@@ -66,8 +67,8 @@ class JobClient {
     return member ? std::optional(decode<typename Request::Reply>(replies_.at(*member))) : std::nullopt;
   }
 
-  /// Sends `request` to all `addresses` at once. Returns when each has answered or failed, or when no answer
-  /// has arrived for `timeout` plus 10 ms for each missing one.
+  /// Sends `request` to all `addresses`, at once if the limit of open files allows. Returns when each has
+  /// answered or failed, or when no answer has arrived for `timeout` plus 10 ms for each missing one.
   template <typename Request>
   std::map<Address, typename Request::Reply> ask_members(const std::vector<Address>& addresses,
                                                          const Request& request, Duration timeout) {
@@ -119,6 +120,7 @@ class JobClient {
   void set_contacts(const std::vector<Address>& addresses);
   std::optional<Address> send_until_answered(const Bytes& message, Duration timeout);
   void send_to_all(const std::vector<Address>& addresses, const Bytes& message, Duration timeout);
+  void send_to_batch(std::span<const Address> addresses, const Bytes& message, Duration timeout);
   void renew_subscriptions();
 
   /// Runs the event loop until `is_done` or `deadline`, and returns `is_done`.

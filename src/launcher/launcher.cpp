@@ -53,6 +53,23 @@ std::string format_resume_command(const LauncherSettings& settings, const JobDir
   return command;
 }
 
+struct LaunchOutcome {
+  bool have_nodes_succeeded = true;
+  std::optional<ResultDocument> result;
+  bool has_storage_error = false;  ///< `result` could not be stored, and the error has been printed.
+
+  /// Sets `result` to what `record_result` returns. On a full disk the launcher must still print `document`.
+  void store_result(const ResultDocument& document, const auto& record_result) {
+    try {
+      result = record_result(document);
+    } catch (const std::system_error& error) {
+      print_diagnostic(error.what());
+      result = document;
+      has_storage_error = true;
+    }
+  }
+};
+
 class Launcher {
  public:
   /// `relay` is null without --hosts.
@@ -73,8 +90,8 @@ class Launcher {
     }
   }
 
-  /// Returns once no node remains and none is to start. Returns false if a node failed.
-  bool run_nodes() {
+  /// Returns once no node remains and none is to start. The outcome has the result if that has been read.
+  LaunchOutcome run_nodes() {
     while (true) {
       handle_signals();
       handle_exits();
@@ -90,15 +107,12 @@ class Launcher {
       const bool awaits_nodes = is_schedule_active_ && (!has_started_ || expander_.has_pending_start() ||
                                                         (settings_.machine && !has_node_error_));
       if ((children_.get_children().empty() && !awaits_nodes) || get_monotonic_time() >= kill_time_) {
-        return !has_failed_node_;
+        return std::move(outcome_);
       }
       const Time poll_time = must_poll_result() ? get_monotonic_time() + result_poll_interval : never;
       wait_for_notification(std::min({get_next_action_time(), kill_time_, poll_time}));
     }
   }
-
-  /// Returns the result if run_nodes() has read it, which spares reading a large one again.
-  std::optional<ResultDocument> take_result() { return std::move(result_); }
 
  private:
   [[nodiscard]] Time get_next_action_time() const {
@@ -155,7 +169,7 @@ class Launcher {
   /// The nodes survive an outage of the directory, and an exception would kill them.
   void poll_result() {
     try {
-      result_ = directory_.read_result();
+      outcome_.result = directory_.read_result();
       has_read_error_ = false;
     } catch (const std::system_error& error) {
       if (!std::exchange(has_read_error_, true)) {
@@ -166,11 +180,11 @@ class Launcher {
 
   void handle_exits() {
     const std::vector<ChildExit> exits = children_.reap_children();
-    if (result_ || (exits.empty() && !must_poll_result())) {
+    if (outcome_.result || (exits.empty() && !must_poll_result())) {
       return;
     }
     poll_result();
-    if (result_) {
+    if (outcome_.result) {
       stop_schedule(exit_timeout);
       return;
     }
@@ -191,11 +205,11 @@ class Launcher {
       }
       print_diagnostic(failure);
       has_node_error_ |= has_exited;
-      has_failed_node_ = true;
+      outcome_.have_nodes_succeeded = false;
     }
     // Further nodes would most probably fail in the same way, or would undo the suspension.
     if (children_.get_children().empty() && !settings_.machine &&
-        (has_failed_node_ || (has_suspended_node_ && is_job_suspended()))) {
+        (!outcome_.have_nodes_succeeded || (has_suspended_node_ && is_job_suspended()))) {
       stop_schedule(Duration{});
     }
   }
@@ -203,25 +217,26 @@ class Launcher {
   /// A machine may have no node when the job ends.
   void handle_remote_end() {
     if (std::optional<ResultDocument> result = relay_ != nullptr ? relay_->take_result() : std::nullopt) {
-      adopt_remote_result(std::move(*result));
+      adopt_remote_result(*result);
       stop_schedule(exit_timeout);
     }
     if (!remote_end_.valid() || remote_end_.wait_for(0s) != std::future_status::ready) {
       return;
     }
     const std::optional<JobEnd> end = remote_end_.get();
-    if (!end && !result_) {
+    if (!end && !outcome_.result) {
       print_diagnostic("no member of the job answers");
-      has_failed_node_ = true;
+      outcome_.have_nodes_succeeded = false;
     } else if (const auto* result = end ? std::get_if<ResultDocument>(&*end) : nullptr) {
       adopt_remote_result(*result);
     }
     stop_schedule(end ? exit_timeout : settings_.node.join_timeout);
   }
 
-  void adopt_remote_result(ResultDocument result) {
-    if (!result_) {
-      result_ = directory_.record_result(std::move(result));
+  void adopt_remote_result(const ResultDocument& result) {
+    if (!outcome_.result) {
+      outcome_.store_result(result,
+                            [this](const auto& document) { return directory_.record_result(document); });
       // A node that is still joining has no member left to contact.
       children_.signal_all_children(SIGTERM, "leave");
     }
@@ -395,10 +410,9 @@ class Launcher {
   std::set<std::uint32_t> paused_numbers_;
   Time start_time_;
   Time kill_time_ = never;
-  std::optional<ResultDocument> result_;
+  LaunchOutcome outcome_;
   bool is_schedule_active_ = true;
   bool has_started_ = false;
-  bool has_failed_node_ = false;
   bool has_node_error_ = false;  ///< A node has exited with an error. After a mere death, the job may go on.
   bool has_read_error_ = false;
   bool has_suspended_node_ = false;
@@ -437,17 +451,11 @@ void record_launched_job(const JobDirectory& directory, std::uint32_t run_number
   }
 }
 
-struct LaunchOutcome {
-  bool have_nodes_succeeded = true;
-  std::optional<ResultDocument> result;
-};
-
 LaunchOutcome launch_nodes(const LauncherSettings& settings, const JobDirectory& directory,
                            std::uint32_t run_number, const Fingerprints& fingerprints, ResultRelay* relay) {
   // The nodes take the problem from here, so an input file is read once and may be a pipe.
   record_launched_job(directory, run_number, fingerprints, *settings.node.problem);
-  Launcher launcher(settings, directory, fingerprints, relay);
-  return {.have_nodes_succeeded = launcher.run_nodes(), .result = launcher.take_result()};
+  return Launcher(settings, directory, fingerprints, relay).run_nodes();
 }
 
 /// For a machine whose nodes all join by seeds, while `directory` holds the runs of some job. That need not
@@ -457,11 +465,15 @@ LaunchOutcome launch_nodes_beside_job(LauncherSettings settings, const JobDirect
   if (settings.process_log_path.empty()) {
     settings.process_log_path = directory.get_path() / process_log_name;
   }
-  const TemporaryDirectory node_directory("lifeline-job-");
-  LaunchOutcome outcome =
-      launch_nodes(settings, JobDirectory(node_directory.get_path(), true), 0, fingerprints, relay);
-  if (outcome.result) {
-    outcome.result = directory.record_private_result(std::move(*outcome.result), {});
+  TemporaryDirectory temporary_directory("lifeline-job-");
+  const JobDirectory node_directory(temporary_directory.get_path(), true);
+  LaunchOutcome outcome = launch_nodes(settings, node_directory, 0, fingerprints, relay);
+  if (const std::optional<ResultDocument> result = std::exchange(outcome.result, std::nullopt)) {
+    outcome.store_result(*result,
+                         [&](const auto& document) { return directory.record_private_result(document, {}); });
+  }
+  if (read_failure_record(node_directory)) {
+    temporary_directory.keep_directory();  // The node has printed the command for `replay`.
   }
   return outcome;
 }
@@ -475,20 +487,29 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
                                   .invocation = settings.node.invocation};
   DirectoryState state = directory.read_state();
   directory.check_fingerprints(state, fingerprints);
-  bool have_nodes_succeeded = true;
+  const bool joins_by_seeds = settings.machine && settings.machine->machine_index > 0;
+  // `lifeline restart` takes back such an end only in the founder's directory, so that launcher decides.
+  const bool has_revocable_end =
+      settings.machine && state.result && state.result->state != RunState::finished;
+  if (has_revocable_end && joins_by_seeds && state.run_number == 0) {
+    directory.delete_result();
+    state.result.reset();
+  }
   const bool had_result = state.result.has_value();
   std::optional<ResultRelay> relay;
+  if (settings.machine && (!had_result || has_revocable_end)) {
+    relay.emplace(settings, fingerprints);
+  }
+  LaunchOutcome outcome;
   if (had_result) {
     verify_solution_file(directory, *state.result, settings.node.solution_path);
   } else {
     directory.check_ownership();
     SnapshotCatalog(directory).check_directory(state);
-    ResultRelay* const relay_pointer = settings.machine ? &relay.emplace(settings, fingerprints) : nullptr;
-    LaunchOutcome outcome =
-        settings.machine && settings.machine->machine_index > 0 && state.run_number > 0
-            ? launch_nodes_beside_job(settings, directory, fingerprints, relay_pointer)
-            : launch_nodes(settings, directory, state.run_number, fingerprints, relay_pointer);
-    have_nodes_succeeded = outcome.have_nodes_succeeded;
+    ResultRelay* const relay_pointer = relay ? &*relay : nullptr;
+    outcome = joins_by_seeds && state.run_number > 0
+                  ? launch_nodes_beside_job(settings, directory, fingerprints, relay_pointer)
+                  : launch_nodes(settings, directory, state.run_number, fingerprints, relay_pointer);
     state.result = std::move(outcome.result);
   }
   if (!state.result) {
@@ -503,12 +524,12 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
     if (relay) {
       relay->serve_result(*state.result);
     }
-    if (!had_result && (!settings.machine || settings.machine->machine_index == 0)) {
+    if (!had_result && !joins_by_seeds) {
       complete_solution_check(directory, *state.result);
     }
-    return exit_code;
+    return outcome.has_storage_error ? ExitCode::failure : exit_code;
   }
-  if (!have_nodes_succeeded && get_interrupt_count() == 0) {
+  if (!outcome.have_nodes_succeeded && get_interrupt_count() == 0) {
     print_diagnostic("no node remains, and the job has no result");
     return ExitCode::failure;
   }

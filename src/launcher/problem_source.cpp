@@ -89,6 +89,7 @@ void use_recorded_solution_path(const Program& program, NodeSettings& settings) 
 void parse_problem_arguments(const Program& program, const ArgumentValues& values, NodeSettings& settings) {
   settings.problem = program.parse_problem(values);
   settings.invocation = make_invocation(program, values);
+  std::string solution_path = read_solution_path(program, *settings.problem);
   const bool has_directory = !settings.job_directory.empty() && settings.is_job_directory_current();
   if (has_directory) {
     if (auto recorded = find_problem_of_earlier_release(program, JobDirectory(settings.job_directory),
@@ -96,8 +97,8 @@ void parse_problem_arguments(const Program& program, const ArgumentValues& value
       settings.problem = std::move(recorded);
     }
   }
-  if (std::string path = read_solution_path(program, *settings.problem); !path.empty()) {
-    settings.solution_path = std::move(path);
+  if (!solution_path.empty()) {
+    settings.solution_path = std::move(solution_path);
     if (has_directory) {
       use_recorded_solution_path(program, settings);
     }

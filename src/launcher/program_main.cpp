@@ -280,6 +280,7 @@ class ProgramCommands {
                                              .invocation = node_.invocation},
                             .start_unix_time_ns = get_unix_time_ns(),
                             .solutions = {.path = program_->get_solution_path()}};
+    const Time start_time = get_monotonic_time();
     std::optional<RepeatingProgram> repeating_program;
     if (rollback_scope_) {
       repeating_program.emplace(*program_, *rollback_scope_);
@@ -299,7 +300,7 @@ class ProgramCommands {
     }
     WorkStatistics& statistics = view.outcome.statistics;
     statistics.last_task_unix_time_ns = get_unix_time_ns();
-    statistics.granted_worker_ns = statistics.last_task_unix_time_ns - job.start_unix_time_ns;
+    statistics.granted_worker_ns = (get_monotonic_time() - start_time) / 1ns;
     statistics.busy_worker_ns = statistics.granted_worker_ns;
     return make_result_document(view, job, statistics.last_task_unix_time_ns);
   }

@@ -31,6 +31,11 @@ std::set<std::uint32_t> list_children(const MachineShare& machine) {
   return indices;
 }
 
+/// Is not positive once the schedule has started.
+Duration get_start_delay(const LauncherSettings& settings) {
+  return from_seconds(settings.start_unix_time_s.value_or(0)) - Duration(get_unix_time_ns());
+}
+
 /// Answers the ResultRequests of the children.
 class ResultServer {
  public:
@@ -107,7 +112,7 @@ void ResultRelay::poll_parent(const std::stop_token& stop_token) {
       {.host = machine_.hosts[(machine_.machine_index - 1) / fan_out], .port = machine_.base_port});
   JobClient client({.token = settings_.node.token}, stop_token);
   // Before the start, the parent may still serve the previous job.
-  Duration delay = from_seconds(settings_.start_unix_time_s.value_or(0)) - Duration(get_unix_time_ns());
+  Duration delay = get_start_delay(settings_);
   for (std::unique_lock lock(mutex_); !has_informed_parent_;
        delay = has_result_ ? confirmation_interval : poll_interval) {
     result_signal_.wait_for(lock, stop_token, delay,
@@ -147,7 +152,8 @@ void ResultRelay::serve_result(const ResultDocument& result) {
   }
   result_signal_.notify_all();
   const auto has_signal = [] { return is_leave_requested() || get_interrupt_count() > 0; };
-  const Time deadline = get_monotonic_time() + serving_timeout;
+  const Time deadline =
+      get_monotonic_time() + std::max(get_start_delay(settings_), Duration{}) + serving_timeout;
   const auto may_wait = [&] { return !has_signal() && get_monotonic_time() < deadline; };
   try {
     ResultServer server(settings_, result);

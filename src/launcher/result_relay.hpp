@@ -21,7 +21,7 @@ class ResultRelay {
   std::optional<ResultDocument> take_result();
 
   /// Serves `result` until the children have it and the parent knows that this machine has. Returns after 5 s
-  /// if a launcher does not answer, and at once after a signal.
+  /// of the schedule's time if a launcher does not answer, and at once after a signal.
   void serve_result(const ResultDocument& result);
 
  private:

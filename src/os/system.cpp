@@ -104,6 +104,11 @@ std::string get_host_name() {
   return names.nodename;
 }
 
+std::string get_slurm_job_name() {
+  const char* variable = std::getenv("SLURM_JOB_NAME");
+  return variable != nullptr ? variable : "";
+}
+
 std::string get_default_failure_domain() {
   const char* variable = std::getenv("SLURM_TOPOLOGY_ADDR");
   const std::string topology_address = variable != nullptr ? variable : "";

@@ -47,6 +47,9 @@ std::string get_host_name();
 /// Returns SLURM_TOPOLOGY_ADDR without its last component, which is the node. Empty if that is not set.
 std::string get_default_failure_domain();
 
+/// Is empty outside a Slurm job.
+std::string get_slurm_job_name();
+
 std::filesystem::path get_executable_path();
 
 /// Returns 32 hexadecimal digits.

@@ -294,8 +294,10 @@ class NodeProcess {
   void found_run(std::optional<RunSession>& session, JobDefinition job, std::string_view previous_run_end) {
     const FounderHeartbeat heartbeat(directory_, job.run_number);
     const JobDirectory directory = directory_.restrict_to_run(job.run_number);
-    JobDescription description =
-        directory.record_job({job.fingerprints, job.start_unix_time_ns}, job.problem.get_view());
+    JobDescription description = directory.record_job({.fingerprints = job.fingerprints,
+                                                       .start_unix_time_ns = job.start_unix_time_ns,
+                                                       .slurm_job_name = get_slurm_job_name()},
+                                                      job.problem.get_view());
     assign_job_id(directory_, description, job.fingerprints.job_id);
     if (!served_job_) {
       merge_job_options(description, settings_.given_options, job.settings);

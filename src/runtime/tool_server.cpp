@@ -157,11 +157,12 @@ MemberReport ToolServer::make_member_report(const StatusRequest& request) const 
 
 RunDescription ToolServer::make_description() const {
   const JobDefinition& job = *node_->get_job();
-  return {.view = *node_->get_view(),
-          .settings = job.settings,
-          .run_number = job.run_number,
-          .elapsed_time = Duration(get_unix_time_ns()) - Duration(job.start_unix_time_ns),
-          .invocation = job.fingerprints.invocation};
+  return {
+      .view = *node_->get_view(),
+      .settings = job.settings,
+      .run_number = job.run_number,
+      .elapsed_time = std::max(Duration(get_unix_time_ns()) - Duration(job.start_unix_time_ns), Duration{}),
+      .invocation = job.fingerprints.invocation};
 }
 
 }  // namespace lifeline::detail

@@ -50,6 +50,9 @@ std::string format_job_description(const JobDescription& description) {
   if (!description.settings.empty()) {
     json["settings"] = description.settings;
   }
+  if (!description.slurm_job_name.empty()) {
+    json["slurm_job_name"] = description.slurm_job_name;
+  }
   json["checksum"] = compute_checksum(dump_json(json));
   return dump_json(json) + '\n';
 }
@@ -88,6 +91,7 @@ std::optional<JobDescription> parse_job_description(const std::string& text) {
           json.at("first_run_with_marker_record").get<std::uint32_t>();
     }
     description.directory_inode = json.value("directory_inode", std::uint64_t{0});
+    description.slurm_job_name = json.value("slurm_job_name", "");
     description.settings = json.value("settings", description.settings);
     return description;
   } catch (const nlohmann::json::exception&) {

@@ -43,6 +43,7 @@ struct JobDescription {
   std::optional<std::uint32_t> first_marker_record_run_number;
   /// Of the job directory when run `run_number` started; 0 if unknown. Another one shows a transfer (R67).
   std::uint64_t directory_inode = 0;
+  std::string slurm_job_name;  ///< Of the node that has created the description, if it ran under Slurm.
 };
 
 std::string format_job_description(const JobDescription& description);

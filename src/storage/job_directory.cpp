@@ -97,6 +97,23 @@ std::string format_record(const Record& record) {
   return dump_json(nlohmann::json(record)) + '\n';
 }
 
+/// Needs no new block on most file systems, but a concurrent reader may find the file damaged. Does nothing
+/// if that fails, or if a copy of the job directory shares the file.
+void overwrite_record(const std::filesystem::path& path, std::string text) {
+  try {
+    const FileDescriptor file(path, O_WRONLY);
+    if (std::filesystem::hard_link_count(path) > 1) {
+      return;
+    }
+    // The file grows by blanks first, so a failure leaves the old record intact.
+    const std::uint64_t size = file.read_size();
+    text.resize(std::max<std::uint64_t>(text.size(), size), ' ');
+    file.write_range(size, std::string(text.size() - size, ' '));
+    file.write_range(0, text);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the caller reports the full disk.
+  }
+}
+
 /// Returns what `read_existing` finds at `path`. If the file is absent or damaged, writes `contents` and
 /// returns nothing.
 template <typename Read, typename Replace>
@@ -478,7 +495,15 @@ std::optional<RunContacts> JobDirectory::read_contacts(std::uint32_t run_number)
 }
 
 void JobDirectory::write_contacts(std::uint32_t run_number, const RunContacts& contacts) const {
-  replace_file(get_run_path(run_number) / contacts_name, format_record(contacts));
+  const std::filesystem::path path = get_run_path(run_number) / contacts_name;
+  try {
+    replace_file(path, format_record(contacts));
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::no_space_on_device || error.code().value() == EDQUOT) {
+      overwrite_record(path, format_record(contacts));
+    }
+    throw;
+  }
 }
 
 bool JobDirectory::has_run_end(std::uint32_t run_number) const {

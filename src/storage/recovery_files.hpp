@@ -1,6 +1,7 @@
 // The files of a job directory that decide where a new run starts.
 //
 //   run-N/snapshot-K/           see snapshot_catalog.hpp
+//   run-N/solution-size-K       the size of the partial solution file when snapshot K was saved
 //   run-N/clients-K/, replay    see client_files.hpp
 //   run-N/marker-K              external clients were answered after the capture of snapshot K
 //   run-N/no-marker             stands in for the marker until there is one, so that a missing one shows

@@ -1,10 +1,10 @@
 #include "storage/snapshot_catalog.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <charconv>
 #include <set>
 
 #include "lifeline/detail/codec.hpp"
@@ -19,7 +19,6 @@ namespace fs = std::filesystem;
 using SnapshotSet = std::set<SnapshotName, std::greater<>>;
 
 constexpr std::string_view snapshot_prefix = "snapshot-";
-constexpr std::string_view solution_size_prefix = "solution-size-";
 constexpr std::size_t kept_snapshot_count = 2;
 
 [[noreturn]] void throw_unreadable_work(std::string_view cause) {
@@ -29,14 +28,17 @@ constexpr std::size_t kept_snapshot_count = 2;
       cause));
 }
 
+fs::path get_solution_size_path(const JobDirectory& directory, SnapshotName snapshot) {
+  return directory.get_run_path(snapshot.run_number) / fmt::format("solution-size-{}", snapshot.id);
+}
+
 /// The record matters only to a backup that is extracted over the job, so a failure fails no snapshot.
 void record_solution_size(const JobDirectory& directory, const JobDescription& description,
-                          std::uint32_t run_number, const fs::path& snapshot_path) {
+                          SnapshotName snapshot) {
   try {
     if (const std::optional<std::uint64_t> size =
-            read_partial_file_size(directory, description, run_number)) {
-      const FileDescriptor file(snapshot_path / fmt::format("{}{}", solution_size_prefix, *size),
-                                O_WRONLY | O_CREAT);
+            read_partial_file_size(directory, description, snapshot.run_number)) {
+      replace_file(get_solution_size_path(directory, snapshot), fmt::format("{}\n", *size));
     }
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
   }
@@ -44,11 +46,12 @@ void record_solution_size(const JobDirectory& directory, const JobDescription& d
 
 /// Whether the partial solution file is shorter than it was when the snapshot was saved.
 bool has_older_partial_file(const JobDirectory& directory, const JobDescription& description,
-                            std::uint32_t run_number, const fs::path& snapshot_path) {
-  return std::ranges::any_of(
-      list_numbered_entries(snapshot_path, solution_size_prefix), [&](std::uint64_t size) {
-        return read_partial_file_size(directory, description, run_number).value_or(size) < size;
-      });
+                            SnapshotName snapshot) {
+  const std::string text = read_shared_file(get_solution_size_path(directory, snapshot)).value_or("");
+  std::uint64_t size = 0;
+  std::from_chars(text.data(), text.data() + text.size(), size);
+  return size > 0 &&
+         read_partial_file_size(directory, description, snapshot.run_number).value_or(size) < size;
 }
 
 }  // namespace
@@ -125,6 +128,8 @@ void SnapshotCatalog::check_directory(const DirectoryState& state) const {
 SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& description,
                                                 std::uint32_t last_run_number) const {
   const bool has_list = description.run_number > 0;
+  // Release 0.1 wrote no list. Any other description without one has replaced a lost job.json.
+  const bool is_written_by_founder = has_list || description.has_version_1_names;
   SnapshotChoice choice;
   SnapshotSet candidates(description.snapshots.begin(), description.snapshots.end());
   // A run can end between the write of a manifest and that of the list.
@@ -147,7 +152,7 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
         }
         // job.json is older than such a run, as in a backup, so nobody has accepted its snapshots.
         if (const std::string& program = state->search_fingerprint.program;
-            has_list && candidate->run_number > description.run_number && !program.empty() &&
+            is_written_by_founder && candidate->run_number > description.run_number && !program.empty() &&
             program != description.fingerprints.program) {
           throw DecodeError(fmt::format("{}: another build, {}, has saved it", manifest_name, program));
         }
@@ -157,7 +162,7 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
           throw DecodeError("its partial solution file is missing");
         }
         if (has_list && std::ranges::count(description.snapshots, *candidate) == 0 &&
-            has_older_partial_file(*directory_, description, candidate->run_number, path)) {
+            has_older_partial_file(*directory_, description, *candidate)) {
           throw DecodeError("its partial solution file was replaced by a shorter one");
         }
         choice.state = std::move(*state);
@@ -217,7 +222,7 @@ void SnapshotCatalog::add_snapshot(SnapshotName snapshot) const {
         std::exchange(description->snapshots, {snapshots.begin(), first_displaced});
     try {
       directory_->restrict_to_run(snapshot.run_number).write_description(*description);
-      record_solution_size(*directory_, *description, snapshot.run_number, get_snapshot_path(snapshot));
+      record_solution_size(*directory_, *description, snapshot);
     } catch (const SupersededError&) {
       return;
     } catch (const std::system_error&) {
@@ -246,6 +251,7 @@ void SnapshotCatalog::delete_snapshots(const std::vector<SnapshotName>& snapshot
     std::error_code ignored;
     fs::remove(get_snapshot_path(snapshot) / manifest_name, ignored);
     fs::remove_all(get_snapshot_path(snapshot), ignored);
+    fs::remove(get_solution_size_path(*directory_, snapshot), ignored);
   }
 }
 

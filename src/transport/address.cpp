@@ -6,6 +6,7 @@
 #include <netinet/in.h>
 
 #include <algorithm>
+#include <array>
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/ip/host_name.hpp>
@@ -44,6 +45,14 @@ std::vector<Interface> list_interfaces() {
     }
   }
   return interfaces;
+}
+
+/// Every host with containers or virtual machines has such an interface, often with the same address.
+bool is_host_local(const Interface& interface) {
+  constexpr std::array<std::string_view, 10> prefixes{"docker", "br-",   "podman", "cni",     "virbr",
+                                                      "lxcbr",  "lxdbr", "vmnet",  "vboxnet", "veth"};
+  return std::ranges::any_of(prefixes,
+                             [&](std::string_view prefix) { return interface.name.starts_with(prefix); });
 }
 
 std::string find_default_route_interface() {
@@ -133,8 +142,10 @@ std::string find_default_host() {
       }
     }
   }
-  const auto default_route = std::ranges::find(interfaces, find_default_route_interface(), &Interface::name);
-  return (default_route != interfaces.end() ? *default_route : interfaces.front()).address.to_string();
+  const auto get_rank = [default_name = find_default_route_interface()](const Interface& interface) {
+    return std::pair(interface.name != default_name, is_host_local(interface));
+  };
+  return std::ranges::min(interfaces, {}, get_rank).address.to_string();
 }
 
 }  // namespace lifeline::detail

@@ -62,9 +62,22 @@ void Connection::resolve() {
 
 void Connection::connect(const Endpoint& endpoint) {
   age_ = {};
-  if (context_.is_out_of_sockets()) {
-    post_failure(std::make_error_code(std::errc::too_many_files_open));
-  } else if (const std::error_code error = start_connecting(socket_, endpoint)) {
+  if (!context_.is_out_of_sockets()) {
+    return open_socket(endpoint);
+  }
+  post_event([this, endpoint] {
+    // The messages of a node precede those of its clients. A client leaves its own requests time for a reply.
+    const Duration min_age = hello_.advertised_address.empty() ? 2 * context_.tick_period : Duration{};
+    if (context_.is_out_of_sockets() && !context_.evict_client_connection(min_age)) {
+      close_after_error(std::make_error_code(std::errc::too_many_files_open));
+    } else if (phase_ != Phase::closed) {  // A callback of the eviction may have dropped this connection.
+      open_socket(endpoint);
+    }
+  });
+}
+
+void Connection::open_socket(const Endpoint& endpoint) {
+  if (const std::error_code error = start_connecting(socket_, endpoint)) {
     post_failure(error);
   } else {
     wait_for(Socket::wait_write, &Connection::on_connected);
@@ -146,12 +159,16 @@ void Connection::close(CloseCause cause, const std::string& detail) {
   observer_->on_closed(*this, cause, detail);
 }
 
-void Connection::post_failure(const std::error_code& error) {
-  asio::post(context_.io_context, [self = shared_from_this(), error] {
+void Connection::post_event(std::function<void()> handler) {
+  asio::post(context_.io_context, [self = shared_from_this(), handler = std::move(handler)] {
     if (self->phase_ != Phase::closed) {
-      self->context_.run_event([&] { self->close_after_error(error); });
+      self->context_.run_event(handler);
     }
   });
+}
+
+void Connection::post_failure(const std::error_code& error) {
+  post_event([this, error] { close_after_error(error); });
 }
 
 void Connection::close_after_error(const std::error_code& error) {

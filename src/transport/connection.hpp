@@ -10,7 +10,7 @@
 namespace lifeline::detail {
 
 /// The current owner of a connection. It is called only from event handlers, never from inside a call that it
-/// made to the connection (except Connection::start_accepted and on_tick).
+/// made to the connection (except Connection::start_accepted, close and on_tick).
 class ConnectionObserver {
  public:
   virtual ~ConnectionObserver() = default;
@@ -77,6 +77,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Closes the socket without agreement and without calling the observer.
   void abort();
 
+  /// Like abort(), but calls the observer.
+  void close(CloseCause cause, const std::string& detail);
+
   /// Checks the timeouts.
   void on_tick();
 
@@ -86,6 +89,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool has_received_exit() const { return has_received_exit_; }
   [[nodiscard]] JobId get_peer_job_id() const { return peer_job_id_; }
   [[nodiscard]] Duration get_age() const { return age_; }
+  [[nodiscard]] Duration get_idle_duration() const { return idle_duration_; }
 
   /// The dialer's hello. On the accepting side it is known once the connection is established.
   [[nodiscard]] const Hello& get_hello() const { return hello_; }
@@ -94,10 +98,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void detach_queue();
   void resolve();
   void connect(const Endpoint& endpoint);
+  void open_socket(const Endpoint& endpoint);
   void on_connected();
   void wait_for(Socket::wait_type condition, void (Connection::*handler)());
+  /// Runs `handler` in an event of its own, unless the connection has closed by then.
+  void post_event(std::function<void()> handler);
   void post_failure(const std::error_code& error);
-  void close(CloseCause cause, const std::string& detail);
   void close_after_error(const std::error_code& error);
   void close_after_bad_input(const std::string& cause);
 

@@ -103,6 +103,24 @@ void TransportContext::report_failure(const Address& address, CloseCause cause,
   }
 }
 
+bool TransportContext::evict_client_connection(Duration min_age) const {
+  const auto get_priority = [](const Connection& connection) {
+    return std::pair(connection.get_idle_duration(), connection.get_age());
+  };
+  Connection* victim = nullptr;
+  for (const auto& connection : connections) {
+    if (connection->get_phase() == Connection::Phase::established && connection->get_age() >= min_age &&
+        connection->get_hello().advertised_address.empty() &&
+        (victim == nullptr || get_priority(*connection) > get_priority(*victim))) {
+      victim = connection.get();
+    }
+  }
+  if (victim != nullptr) {
+    victim->close(CloseCause::unreachable, "the limit of open files leaves too few sockets");
+  }
+  return victim != nullptr;
+}
+
 void TransportContext::schedule_flush(Peer& peer) {
   dirty_peers_.push_back(&peer);
   schedule_event_end();

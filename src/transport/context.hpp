@@ -79,6 +79,10 @@ struct TransportContext {
 
   [[nodiscard]] bool is_out_of_sockets() const { return connections.size() > max_socket_count; }
 
+  /// Frees a socket by resetting the longest idle connection between a client and a node, among those that
+  /// are at least `min_age` old. The client dials again. Calls callbacks. Returns false if there is none.
+  [[nodiscard]] bool evict_client_connection(Duration min_age) const;
+
   asio::io_context& io_context;
   const TransportOptions options;
   const TransportCallbacks callbacks;

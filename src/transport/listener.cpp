@@ -50,6 +50,14 @@ void Listener::wait_for_connections() {
 void Listener::accept_connections() {
   is_waiting_ = false;
   for (int count = 0; count < max_accepts_per_turn && is_listening() && !is_paused(); ++count) {
+    if (context_.is_out_of_sockets() && count > 0) {
+      break;  // Only the next turn shows whether a further connection is pending.
+    }
+    // The pending connection may be a member's. Each client keeps its socket long enough to be served.
+    if (context_.is_out_of_sockets() && unverified_connections_.empty() &&
+        !context_.evict_client_connection(context_.options.stall_timeout)) {
+      return;  // The next tick tries again.
+    }
     const auto connection = std::make_shared<Connection>(context_, *this);
     const std::error_code error = context_.is_out_of_sockets()
                                       ? std::make_error_code(std::errc::too_many_files_open)

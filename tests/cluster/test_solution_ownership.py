@@ -7,7 +7,7 @@ import signal
 from pathlib import Path
 
 import pytest
-from processes import wait_until
+from processes import BIN_DIRECTORY, wait_until
 from saved_job import PROGRAM, Project, make_saved_project, read_files
 
 
@@ -160,3 +160,17 @@ def test_backup_of_a_running_job_resumes_over_a_later_snapshot_of_its_run(cluste
     process = project.resume_job()
     project.assert_exact_answer(process)
     assert "from snapshot 1 of run 1" in process.read_stderr()
+
+
+def test_backup_of_version_1_ignores_the_snapshot_of_another_build(cluster):
+    project = unpack_version_1_project(cluster)
+    other_build_path = shutil.copy(BIN_DIRECTORY / PROGRAM, cluster.directory / "other-build")
+    with open(other_build_path, "ab") as other_build:
+        other_build.write(b"\0")
+    node = cluster.start_node("--job-dir", project.job_directory, program=str(other_build_path))
+    node.wait_for_event("first_task")
+    node.send_signal(signal.SIGINT)
+    node.assert_exit_code(75)
+    process = unpack_version_1_project(cluster).resume_job()
+    project.assert_exact_answer(process)
+    assert "another build" in process.read_stderr() and "from snapshot 1 of run 2" in process.read_stderr()

@@ -128,3 +128,20 @@ def test_result_of_another_problem_in_the_directory_is_not_printed(cluster, slur
     cluster.start_launcher("--workers", 1, 10).assert_exit_code(0)
     submitter.assert_exit_code(1)
     assert "the problem differs" in submitter.read_stderr() and submitter.read_stdout() == ""
+
+
+def test_result_of_its_own_nodes_is_printed_after_a_rebuild(cluster, slurm):
+    cluster.program = shutil.copy(BIN_DIRECTORY / "lifeline-leaf-search", cluster.directory / "search")
+    submitter = slurm.start_submitter(JOB_OPTION, program=[cluster.program, 100])
+    wait_for_full_allocation(slurm)
+    submitter.send_signal(signal.SIGSTOP)
+    job_name = submitter.read_stderr().split("Slurm job name ")[1].split()[0]
+    cluster.command_prefix = ["env", f"SLURM_JOB_NAME={job_name}"]
+    cluster.start_node(100).assert_exit_code(0)
+    new_build_path = shutil.copy(cluster.program, cluster.directory / "new-build")
+    with open(new_build_path, "ab") as new_build:
+        new_build.write(b"\0")
+    shutil.move(new_build_path, cluster.program)
+    submitter.send_signal(signal.SIGCONT)
+    submitter.assert_exit_code(0)
+    assert submitter.read_stdout() == cluster.nodes[0].read_stdout()

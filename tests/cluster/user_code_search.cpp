@@ -107,6 +107,7 @@ extern "C" [[gnu::noinline]] void cause_fault(const std::string& fault) {
       {"_exit", [] { ::_exit(0); }},
       {"_Exit", [] { std::_Exit(0); }},
       {"syscall", [] { ::syscall(SYS_exit_group, 0); }},
+      {"exec", [] { ::execl("/bin/true", "true", nullptr); }},
       {"quick_exit", [] { std::quick_exit(0); }},
       {"pthread_exit", [] { ::pthread_exit(nullptr); }},
       {"raise", [] { std::raise(SIGKILL); }},

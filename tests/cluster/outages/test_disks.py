@@ -86,6 +86,19 @@ def test_full_disk_fails_the_snapshot_and_not_the_job(cluster, search, disk):
     search.finish_job()
 
 
+def test_node_joins_on_a_full_disk_after_all_earlier_contacts_have_left(cluster, search, disk):
+    old_nodes = search.start_job(1)
+    filler_path = cluster.job_directory.parent / "filler"
+    fill_disk(filler_path)
+    wait_until(lambda: "No space left on device" in old_nodes[0].read_stderr(), "a failed refresh")
+    nodes = cluster.start_busy_nodes(2)
+    cluster.remove_nodes(old_nodes)
+    nodes.append(cluster.start_node("--join-timeout-s", 10))
+    nodes[-1].wait_for_event("joined")
+    filler_path.unlink()
+    search.finish_job()
+
+
 def test_result_is_not_lost_on_a_full_disk(cluster, search, disk):
     nodes = search.start_job(3)
     fill_disk(cluster.job_directory.parent / "filler")

@@ -2,11 +2,13 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import time
 
 import pytest
+from known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
 from processes import wait_until
 from trees import SMALL_TREE, T1
@@ -92,3 +94,47 @@ def test_launcher_prints_the_result_in_the_directory_of_an_earlier_founder(clust
     cluster.wait_for_status(lambda status: len(status["nodes"]) == 2, "two members")
     (cluster.directory / "stop").touch()
     assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]
+
+
+def test_launchers_report_a_cancellation_until_a_restart_takes_it_back(cluster, start_launcher):
+    def start_launchers(start_delay_s=0):
+        arguments = [time.time() + start_delay_s, "--nodes", 2, "--stop-file", cluster.directory / "stop"]
+        return [start_launcher("a", 2, index, *arguments) for index in range(2)]
+
+    def assert_cancelled(launchers):
+        for launcher in launchers:
+            launcher.assert_exit_code(1, timeout_s=30)
+            assert json.loads(launcher.read_stdout())["state"] == "cancelled"
+
+    cluster.program, cluster.job_directory = "object-host", cluster.directory / "a0"
+    launchers = start_launchers()
+    cluster.wait_for_status(lambda status: len(status["nodes"]) == 2, "two members")
+    cluster.run_tool("cancel").assert_exit_code(0)
+    assert_cancelled(launchers)
+    assert_cancelled(start_launchers(start_delay_s=6))
+    cluster.run_tool("restart").assert_exit_code(0)
+    launchers = start_launchers()
+    cluster.wait_for_status(lambda status: len(status["nodes"]) == 2, "two members after the restart")
+    (cluster.directory / "stop").touch()
+    assert [launcher.wait_for_exit() for launcher in launchers] == [0, 0]
+
+
+def test_launcher_without_nodes_prints_a_result_that_it_cannot_store(cluster, start_launcher):
+    """The loss of its directory stands for a full disk, and needs no privilege."""
+    arguments = [time.time(), "--nodes", 1, *SMALL_TREE.get_arguments()]
+    launcher = start_launcher("a", 2, 1, *arguments)
+    wait_until((cluster.directory / "a1/processes.jsonl").exists, "the start of the schedule")
+    shutil.rmtree(cluster.directory / "a1")
+    assert_result([start_launcher("a", 2, 0, *arguments)], SMALL_TREE.get_result())
+    launcher.assert_exit_code(1)
+    assert json.loads(launcher.read_stdout())["result"] == SMALL_TREE.get_result()
+
+
+@mark_known_issue("the other launchers serve the result for only 5 s", True)
+def test_launcher_that_starts_after_the_end_prints_the_result(start_launcher):
+    arguments = [time.time(), "--nodes", 1, "--join-timeout-s", 2, *SMALL_TREE.get_arguments()]
+    first_launcher = start_launcher("a", 2, 0, *arguments)
+    if HAS_TRIGGER:
+        assert_result([first_launcher], SMALL_TREE.get_result())
+    late_launcher = start_launcher("a", 2, 1, *arguments)
+    assert_promise(late_launcher.wait_for_exit() == 0, late_launcher.read_stderr())

@@ -198,3 +198,14 @@ def test_launcher_tool_and_client_survive_read_errors(cluster, search, start_cli
     for process in (launcher, waiter):
         process.assert_exit_code(0)
     assert json.loads(waiter.read_stdout())["result"] == search.get_result()
+
+
+def test_elapsed_time_is_not_negative_on_a_clock_behind_the_founders(cluster, search):
+    suspend_job(cluster, search.start_job(1))
+    path = cluster.job_directory / "job.json"
+    description = json.loads(path.read_text())
+    del description["checksum"]
+    description["start_unix_time_ns"] += 3600 * 10**9
+    path.write_text(json.dumps(description))
+    assert cluster.wait_for_tasks([cluster.start_node()])["elapsed_seconds"] == 0
+    cluster.kill_processes()

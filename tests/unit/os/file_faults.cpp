@@ -2,11 +2,12 @@
 //
 //   stop-NAME     the process that removes this file stops itself before it renames a file to NAME
 //   slow-renames  each rename takes the number of milliseconds in this file
-//   full-disk     each rename fails with ENOSPC
-//   fail-NAME     so does each rename to NAME
+//   full-disk     each rename fails with ENOSPC, as does an overwrite of contacts.json with copy-on-write
+//   fail-NAME     each rename to NAME fails with ENOSPC
 //   stale-NAME    each listing of a directory NAME fails with ESTALE
 #include <dirent.h>
 #include <dlfcn.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -33,6 +34,11 @@ Function* find_next_function(const char* name) {
   return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));  // NOLINT(*-reinterpret-cast)
 }
 
+std::string get_file_name(int descriptor) {
+  std::error_code error;
+  return fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error).filename();
+}
+
 }  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
@@ -51,11 +57,17 @@ extern "C" int rename(const char* source, const char* target) noexcept {
   return find_next_function<int(const char*, const char*)>("rename")(source, target);
 }
 
+extern "C" ssize_t pwritev(int descriptor, const iovec* vectors, int count, off_t offset) {
+  if (fs::exists(get_fault_path("full-disk")) && get_file_name(descriptor) == "contacts.json") {
+    errno = ENOSPC;
+    return -1;
+  }
+  return find_next_function<decltype(pwritev)>("pwritev")(descriptor, vectors, count, offset);
+}
+
 extern "C" dirent* readdir(DIR* directory) {
   const int saved_errno = errno;
-  std::error_code error;
-  const fs::path path = fs::read_symlink("/proc/self/fd/" + std::to_string(::dirfd(directory)), error);
-  if (fs::exists(get_fault_path("stale-" + path.filename().string()))) {
+  if (fs::exists(get_fault_path("stale-" + get_file_name(::dirfd(directory))))) {
     errno = ESTALE;
     return nullptr;
   }

@@ -3,7 +3,7 @@
 import json
 import subprocess
 
-from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+from known_issue import HAS_TRIGGER, assert_promise
 from namespace_network import list_links
 
 from processes import wait_until
@@ -14,7 +14,6 @@ def assert_joined(node):
     assert_promise(node.read_events("joined"), node.read_stderr())
 
 
-@mark_known_issue("without a default route, a founder advertises the address of its first interface", True)
 def test_node_joins_with_docker0_and_no_default_route(cluster, network):
     """Each host's first interface has the same address. A second interface connects the two."""
 
@@ -50,7 +49,6 @@ def test_client_that_cannot_reach_the_home_gets_a_reply(cluster, network, start_
     assert reply.get("value") == 7 or reply["error"] == "unreachable"
 
 
-@mark_known_issue("a node at its limit of sockets closes no idle client and reserves none for members", False)
 def test_idle_clients_do_not_prevent_a_join(cluster, search, start_client):
     """A limit of 48 descriptors leaves 24 sockets."""
     cluster.command_prefix = ["prlimit", f"--nofile={48 if HAS_TRIGGER else 1024}"]
@@ -64,7 +62,6 @@ def test_idle_clients_do_not_prevent_a_join(cluster, search, start_client):
     assert_joined(cluster.start_node("--join-timeout-s", 5, worker_count=1))
 
 
-@mark_known_issue("a tool dials all members at once, and a dial fails at the limit of sockets", False)
 def test_status_with_fewer_sockets_than_nodes_reaches_every_node(cluster, search):
     """A limit of 24 descriptors leaves 12 sockets."""
     nodes = search.start_job(1, worker_count=2)
@@ -76,3 +73,31 @@ def test_status_with_fewer_sockets_than_nodes_reaches_every_node(cluster, search
         return
     states = [member["state"] for member in json.loads(tool.read_stdout())["nodes"]]
     assert_promise("unreachable" not in states, states)
+
+
+def test_more_clients_than_sockets_are_all_served_exactly_once(cluster, search, start_client):
+    """A limit of 32 descriptors leaves 16 sockets."""
+    cluster.command_prefix = ["prlimit", "--nofile=32"]
+    search.start_job(1, worker_count=1)
+    cluster.command_prefix = []
+    clients = [start_client("--job-dir", cluster.job_directory) for _ in range(24)]
+    clients[0].run_operation("create", "x", value=0)
+    old_values = []
+    for _ in range(3):
+        for client in clients:
+            client.send_request("fetch_add", "x", value=1)
+        old_values += [client.read_reply(timeout_s=30)["value"] for client in clients]
+    assert sorted(old_values) == list(range(3 * len(clients)))
+
+
+def test_client_with_fewer_sockets_than_homes_reaches_every_object(cluster, search, start_client):
+    """A limit of 24 descriptors leaves 12 sockets."""
+    nodes = search.start_job(1, worker_count=2) + cluster.start_nodes(15, worker_count=0)
+    cluster.wait_for_stable_members(nodes)
+    cluster.command_prefix = ["prlimit", "--nofile=24"]
+    client = start_client("--job-dir", cluster.job_directory)
+    for index, node in enumerate(nodes):
+        client.run_operation("create", f"x{index}", value=index, home=node.get_node_id())
+    for index in range(len(nodes)):
+        client.send_request("read", f"x{index}")
+    assert sorted(client.read_reply(timeout_s=30)["value"] for _ in nodes) == list(range(len(nodes)))

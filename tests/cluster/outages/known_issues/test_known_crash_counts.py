@@ -1,0 +1,39 @@
+"""Three deaths fail a job if its tasks have caused them, and only then."""
+
+import signal
+
+from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+
+from processes import wait_until
+
+MAX_CRASH_COUNT = 3
+
+
+@mark_known_issue("a kill during a memory alert cannot be told from one for lack of memory", False)
+def test_unrelated_kills_during_memory_alerts_do_not_fail_the_job(cluster):
+    """Each node would stop growing 44 MiB below its limit."""
+    trigger_path = cluster.directory / "trigger"
+    trigger_path.touch()
+    cluster.program = "lifeline-faulty-search"
+    cluster.command_prefix = ["prlimit", f"--rss={300 << 20}"]
+    for _ in range(MAX_CRASH_COUNT):
+        node = cluster.start_node("allocate", trigger_path)
+        wait_until(lambda: node.read_peak_memory_mib() > 256, "the allocation")
+        if not HAS_TRIGGER:
+            node.wait_for_event("memory_alert_ended")
+            wait_until(lambda: not list(cluster.job_directory.glob("run-*/memory-alert-*")), "no alert file")
+        node.send_signal(signal.SIGKILL)
+        node.wait_for_exit()
+    trigger_path.unlink()
+    trigger_path.mkdir()
+    node = cluster.start_node()
+    assert_promise(node.wait_for_exit() == 0, node.read_stderr())
+
+
+@mark_known_issue("no handler runs when a task replaces the node's program", True)
+def test_task_that_calls_exec_without_fork_fails_the_job(cluster):
+    cluster.program = "lifeline-user-code-search"
+    for _ in range(MAX_CRASH_COUNT + 1):
+        cluster.start_node("--fault", "exec" if HAS_TRIGGER else "_exit").wait_for_exit()
+    assert_promise(cluster.has_ended(), "each further node dies, and the job has no error")
+    assert cluster.read_result()["error"].startswith("task_crashed")
