@@ -9,6 +9,8 @@
 **Fix.** An interrupt voids only user code that began before it or within 1 s after it. A node that has discarded output and stays rolls its workers back by a new term, and the coordinator
 repeats its `report` (R97). Clearing the notice would have been wrong: a task that outlasts the rollback could then store a killed child's output in a table.
 
+**First version.** It lacked the repetition of `report`, so that test timed out after 120 s.
+
 **Unchanged.** The request to suspend stays in force, so an interrupted node exits when its run ends. A crash beside a child process before the rollback ends the node without counting toward the three.
 
 **Cost.** Such a node repeats its running tasks once.

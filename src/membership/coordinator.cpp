@@ -13,6 +13,9 @@ constexpr std::uint8_t max_forward_count = 2;
 /// Every member processes every view, so a large cluster collects requests for longer.
 constexpr Duration batch_time_per_member = microseconds(20);
 
+/// These tolerate two silent nodes, so a set of this size needs no leavers.
+constexpr std::size_t max_retained_voter_count = 5;
+
 bool is_empty(const ViewDelta& delta, const View& view) {
   return delta.removed_members.empty() && delta.changed_members.empty() && delta.new_stragglers.empty() &&
          delta.changed_shards.empty() && delta.deleted_shards.empty() && delta.voters == view.voters &&
@@ -254,7 +257,7 @@ void Coordinator::poll() {
   requests_.evictions = eviction_policy_.find_evictions();
   update_silent_nodes();
   needs_plan_ = needs_plan_ || has_new_confirmation();
-  needs_plan_ |= context_.is_due(retention_end_time_);
+  needs_plan_ |= context_.is_due(std::min(retention_end_time_, vote_end_time_));
   // Sizes change all the time, so they mostly wait for a view with another cause.
   needs_plan_ |=
       !requests_.shard_usages.empty() && context_.is_due(last_view_time_ + context_.get_settings().lease / 4);
@@ -325,23 +328,65 @@ void Coordinator::update_silent_nodes() {
   requests_.silent_nodes = std::move(silent_nodes);
 }
 
+bool Coordinator::is_leaving(const Member& member) const {
+  return member.is_leaving || requests_.leaves.contains(member.id) ||
+         requests_.finishing_leaves.contains(member.id);
+}
+
 void Coordinator::update_retained_leavers() {
   const View& view = context_.get_view();
   const std::vector<Straggler> new_stragglers = eviction_policy_.get_new_stragglers();
+  // R99: if the only staying node falls silent, the leavers need every shard for their final snapshot.
+  const bool keeps_replicas =
+      vote_end_time_ != never &&
+      std::ranges::count_if(view.members, [this](const Member& member) { return !is_leaving(member); }) == 1;
   requests_.retained_leavers.clear();
   retention_end_time_ = never;
   for (const Member& member : view.members) {
-    if (!member.is_leaving && !requests_.leaves.contains(member.id) &&
-        !requests_.finishing_leaves.contains(member.id)) {
+    if (!is_leaving(member)) {
       continue;
     }
-    const Time end_time = notices_.get_retention_end_time(member, context_.get_time());
+    const Time end_time = keeps_replicas ? notices_.get_vote_end_time(member, context_.get_time())
+                                         : notices_.get_retention_end_time(member, context_.get_time());
     if (!view.is_straggler(member.id) && std::ranges::count(new_stragglers, member.id, &Straggler::id) == 0 &&
         !context_.is_due(end_time)) {
       requests_.retained_leavers.insert(member.id);
       retention_end_time_ = std::min(retention_end_time_, end_time);
     }
   }
+}
+
+std::vector<NodeId> Coordinator::list_remaining_voters() const {
+  std::vector<NodeId> voters = context_.get_view().voters;
+  for (const Eviction& eviction : requests_.evictions) {
+    std::erase(voters, eviction.node);
+  }
+  return voters;
+}
+
+/// R99: a shard without a staying replica needs further views before its leavers exit. Returns the time until
+/// which the voters therefore do not shrink to `candidate_count`, which is in the past if they may do so now.
+Time Coordinator::find_vote_end_time(std::size_t candidate_count) const {
+  const View& view = context_.get_view();
+  const std::vector<NodeId> voters = list_remaining_voters();
+  const auto is_staying = [&](NodeId id) {
+    return !is_leaving(*view.find_member(id)) &&
+           std::ranges::count(requests_.evictions, id, &Eviction::node) == 0;
+  };
+  const auto is_leaver = [&](NodeId id) { return is_leaving(*view.find_member(id)); };
+  // The candidates are odd in number, so two more voters tolerate one more silent node.
+  if (candidate_count == 0 || candidate_count + 2 > std::min(voters.size(), max_retained_voter_count) ||
+      std::ranges::none_of(view.shards, [&](const ShardConfig& shard) {
+        return std::ranges::any_of(shard.replicas, is_leaver) &&
+               std::ranges::none_of(shard.replicas, is_staying);
+      })) {
+    return Time::min();
+  }
+  Time end_time = never;
+  for (const NodeId id : voters | std::views::filter(is_leaver)) {
+    end_time = std::min(end_time, notices_.get_vote_end_time(*view.find_member(id), context_.get_time()));
+  }
+  return end_time;
 }
 
 void Coordinator::update_voter_candidates() {
@@ -351,6 +396,13 @@ void Coordinator::update_voter_candidates() {
     return !is_evicted && !requests_.leaves.contains(id) && !requests_.finishing_leaves.contains(id) &&
            !is_silent_non_voter(id);
   });
+  vote_end_time_ = find_vote_end_time(candidates.size());
+  if (context_.is_due(vote_end_time_)) {
+    vote_end_time_ = never;
+  } else {
+    context_.trace_branch("leavers_keep_votes");
+    candidates = list_remaining_voters();
+  }
   if (!std::ranges::is_permutation(candidates, voter_candidates_)) {
     voter_selection_time_ = context_.get_time();
   }
@@ -420,14 +472,7 @@ bool Coordinator::has_new_confirmation() {
 
 std::vector<NodeId> Coordinator::select_voters() {
   update_voter_candidates();
-  if (are_voter_candidates_confirmed()) {
-    return voter_candidates_;
-  }
-  std::vector<NodeId> voters = context_.get_view().voters;
-  for (const Eviction& eviction : requests_.evictions) {
-    std::erase(voters, eviction.node);
-  }
-  return voters;
+  return are_voter_candidates_confirmed() ? voter_candidates_ : list_remaining_voters();
 }
 
 void Coordinator::propose_next_view() {

@@ -55,7 +55,10 @@ class Coordinator {
   void update_unavailable_shards();
   void check_unavailable_shards();
   void update_silent_nodes();
+  [[nodiscard]] bool is_leaving(const Member& member) const;
   void update_retained_leavers();
+  [[nodiscard]] std::vector<NodeId> list_remaining_voters() const;
+  [[nodiscard]] Time find_vote_end_time(std::size_t candidate_count) const;
   void update_voter_candidates();
   [[nodiscard]] bool is_silent_non_voter(NodeId id) const;
   [[nodiscard]] bool are_voter_candidates_confirmed();
@@ -96,6 +99,7 @@ class Coordinator {
   Time churn_start_time_{};  ///< Since then, no epoch has lasted long enough for termination detection.
   Time deferral_end_time_{};
   Time retention_end_time_ = never;  ///< The earliest one of `requests_.retained_leavers`.
+  Time vote_end_time_ = never;       ///< Until then, leavers keep their votes (R99).
   NodeId sampled_last_node_id_;
   Time next_sample_time_{};
 };

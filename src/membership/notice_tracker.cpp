@@ -48,9 +48,17 @@ void NoticeTracker::on_view(const View& view, Time now) {
       view.has_shared_directory() ? saved_duration_ + added_bytes * write_time_per_byte : Duration{};
 }
 
+Time NoticeTracker::get_notice_time(NodeId leaver, Time now) const {
+  const auto notice = notices_.find(leaver);
+  return notice == notices_.end() ? now : notice->second.time;
+}
+
+Time NoticeTracker::get_vote_end_time(const Member& leaver, Time now) const {
+  return get_notice_time(leaver.id, now) + leaver.process.leave_timeout * 3 / 4;
+}
+
 Time NoticeTracker::get_retention_end_time(const Member& leaver, Time now) const {
-  const auto notice = notices_.find(leaver.id);
-  const Time notice_time = notice == notices_.end() ? now : notice->second.time;
+  const Time notice_time = get_notice_time(leaver.id, now);
   const Duration write_time =
       std::max(expected_write_time_, is_writing_ ? notice_time - snapshot_start_time_ : Duration{});
   if (write_time < min_retention_period) {

@@ -18,6 +18,10 @@ class NoticeTracker {
   /// fraction of the nodes that remains grows with the work that they must share.
   [[nodiscard]] Time get_retention_end_time(const Member& leaver, Time now) const;
 
+  /// R99: returns the time until which `leaver` may keep its vote. The rest of its notice suffices to pass
+  /// that on, also if a silent node must be evicted first.
+  [[nodiscard]] Time get_vote_end_time(const Member& leaver, Time now) const;
+
   /// R32: whether a snapshot that replaces the running one now is expected to be saved before the first
   /// leaver must exit.
   [[nodiscard]] bool has_time_for_new_snapshot(Time now) const;
@@ -27,6 +31,9 @@ class NoticeTracker {
     Time time;
     Time exit_deadline;
   };
+
+  /// Returns `now` for a notice that no view has recorded yet.
+  [[nodiscard]] Time get_notice_time(NodeId leaver, Time now) const;
 
   std::map<NodeId, Notice> notices_;
   SnapshotId started_snapshot_ = 0;

@@ -28,12 +28,31 @@ bool is_rate_outdated(const ShardConfig& shard, std::uint64_t actual_rate) {
 
 }  // namespace
 
+/// Long enough to span the flushes of deferred updates.
+Duration SizeReporter::get_measurement_interval() const {
+  return 12 * context_.get_settings().checkpoint_interval;
+}
+
+/// R94: the size of a working node's task shard swings with its checkpoints. Its holders would accept further
+/// replicas at each minimum and give them away at each maximum, so only a lasting decrease counts.
+std::uint64_t SizeReporter::measure_size(const Primary& primary, const ShardConfig& config) {
+  const std::uint64_t size = primary.get_replica().get_state_bytes();
+  if (config.kind != ShardKind::tasks || config.owner != context_.get_self()) {
+    return size;
+  }
+  const bool has_decreased = size < config.memory_bytes && is_size_outdated(config, size, min_limit_bytes_);
+  size_decrease_time_ = has_decreased ? std::min(size_decrease_time_, context_.get_time()) : never;
+  if (has_decreased && context_.get_time() - size_decrease_time_ < get_measurement_interval()) {
+    context_.trace_branch("size_decrease_deferred");
+    return config.memory_bytes;
+  }
+  return size;
+}
+
 std::uint64_t SizeReporter::measure_request_rate(const Primary& primary, const ShardConfig& config) {
-  // Long enough to span the flushes of deferred updates.
-  const Duration interval = 12 * context_.get_settings().checkpoint_interval;
   RateMeter& meter = meters_[config.id];
   const Duration elapsed_time = context_.get_time() - meter.start_time;
-  if (meter.version != config.version || elapsed_time >= interval) {
+  if (meter.version != config.version || elapsed_time >= get_measurement_interval()) {
     const auto byte_count = static_cast<double>(primary.get_request_bytes() - meter.start_bytes);
     meter = {.version = config.version,
              .start_time = context_.get_time(),
@@ -64,7 +83,7 @@ void SizeReporter::poll(Report& report) {
     for (const ShardKind kind : all_shard_kinds) {
       for (const Primary* primary : replication_.get_primaries(kind)) {
         const ShardConfig& config = context_.get_view().get_shard(primary->get_config().id);
-        const std::uint64_t size = primary->get_replica().get_state_bytes();
+        const std::uint64_t size = measure_size(*primary, config);
         const std::uint64_t rate = kind == ShardKind::tasks ? 0 : measure_request_rate(*primary, config);
         if (const bool has_new_rate = is_rate_outdated(config, rate);
             has_new_rate || is_size_outdated(config, size, min_limit_bytes_)) {

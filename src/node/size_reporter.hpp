@@ -23,12 +23,15 @@ class SizeReporter {
   };
 
   std::uint64_t measure_request_rate(const Primary& primary, const ShardConfig& config);
+  std::uint64_t measure_size(const Primary& primary, const ShardConfig& config);
+  [[nodiscard]] Duration get_measurement_interval() const;
 
   MemberContext& context_;
   Replication& replication_;
   std::uint64_t min_limit_bytes_ = 0;  ///< Of all members.
   Time sample_time_{};
   std::map<ShardId, RateMeter> meters_;
+  Time size_decrease_time_ = never;  ///< Since then, the view has overstated this node's own task shard.
   /// Constant between samples, as a changed report is sent at once.
   std::map<ShardId, ShardUsage> outdated_usages_;
 };

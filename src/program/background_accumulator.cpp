@@ -6,6 +6,7 @@
 
 #include "lifeline/detail/search_program.hpp"
 #include "os/reclaim_delay.hpp"
+#include "os/system.hpp"
 #include "os/thread_pool.hpp"
 #include "program/pending_future.hpp"
 #include "wire/user_code.hpp"
@@ -162,6 +163,33 @@ class BackgroundAccumulator final : public ResultAccumulator {
   std::size_t largest_size_ = 0;  ///< Of one merge, and so an estimate from below.
 };
 
+/// One execution of the user code that ends a phase.
+struct OutcomeAttempt {
+  Time start_time;
+  std::shared_ptr<std::atomic<Time>> release_time;  ///< `never` while the code runs.
+  PendingValue<PhaseOutcome> poll_outcome;
+};
+
+OutcomeAttempt start_attempt(std::shared_ptr<const std::function<PhaseOutcome()>> compute) {
+  const Time start_time = get_monotonic_time();
+  const auto release_time = std::make_shared<std::atomic<Time>>(never);
+  auto [job, future] = package_job<PhaseOutcome>([compute = std::move(compute), release_time] {
+    // An exception can also come from the output of a killed child process.
+    try {
+      PhaseOutcome outcome = (*compute)();
+      *release_time = get_release_time();
+      return outcome;
+    } catch (...) {
+      *release_time = get_release_time();
+      throw;
+    }
+  });
+  get_thread_pool().post_job(std::move(job));
+  return {.start_time = start_time,
+          .release_time = release_time,
+          .poll_outcome = make_pending_value(future.share(), initial_wait_duration)};
+}
+
 }  // namespace
 
 std::unique_ptr<ResultAccumulator> make_background_accumulator(
@@ -177,21 +205,15 @@ void run_in_background(std::function<void()> job) {
 }
 
 PendingValue<PhaseOutcome> compute_in_background(std::function<PhaseOutcome()> compute_outcome) {
-  const auto release_time = std::make_shared<std::atomic<Time>>(never);
-  auto [job, future] = package_job<PhaseOutcome>([compute = std::move(compute_outcome), release_time] {
-    // An exception can also come from the output of a killed child process.
-    try {
-      PhaseOutcome outcome = compute();
-      *release_time = get_release_time();
-      return outcome;
-    } catch (...) {
-      *release_time = get_release_time();
-      throw;
+  const auto compute = std::make_shared<const std::function<PhaseOutcome()>>(std::move(compute_outcome));
+  return [compute, attempt = start_attempt(compute)]() mutable {
+    // R97: an interrupt has voided the outcome, but the node stays.
+    if (const Time release_time = *attempt.release_time; release_time != never &&
+                                                         is_discarded(release_time, attempt.start_time) &&
+                                                         can_repeat_discarded_work()) {
+      attempt = start_attempt(compute);
     }
-  });
-  get_thread_pool().post_job(std::move(job));
-  return [release_time, poll_outcome = make_pending_value(future.share(), initial_wait_duration)] {
-    return is_released(*release_time) ? poll_outcome() : std::nullopt;
+    return is_released(*attempt.release_time, attempt.start_time) ? attempt.poll_outcome() : std::nullopt;
   };
 }
 

@@ -498,8 +498,12 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
       for (const Candidate* candidate : target) {
         shard.replicas.push_back(candidate->id);
       }
-      shard.is_pending = std::ranges::none_of(
-          shard.replicas, [&](NodeId id) { return id <= requests.last_established_id || view.is_voter(id); });
+      // R57: while most members leave, the few that seem to stay may all be silent.
+      shard.is_pending =
+          shard.replicas.size() < std::min<std::size_t>(replica_count, view.members.size()) ||
+          std::ranges::none_of(
+              shard.replicas,
+              [&](NodeId id) { return id <= requests.last_established_id || view.is_voter(id); });
     } else if (!shard.replicas.empty()) {
       selector.shed_load(shard, target);
       selector.complete_target(shard, target);

@@ -30,6 +30,24 @@ TEST_P(EndlessMoves, AreCaughtAlthoughTheRequestRateChanges) {
               testing::ThrowsMessage<CheckFailure>(testing::HasSubstr("without a change of the members")));
 }
 
+TEST_P(EndlessMoves, R94FluctuatingTaskShardKeepsItsPeakSize) {
+  get_settings().workload.uses_objects = true;
+  start_run(5, 30s);
+  // Beside a member with so little memory, a change of a few bytes is reported.
+  get_cluster().start_process({.memory_limit_bytes = (std::uint64_t{64} << 20U) + 3000});
+  std::map<ShardId, std::uint64_t> peak_sizes;
+  EXPECT_FALSE(get_cluster().run_until(
+      [&] {
+        return std::ranges::any_of(get_view().shards, [&](const ShardConfig& shard) {
+          return shard.kind == ShardKind::tasks &&
+                 std::exchange(peak_sizes[shard.id], shard.memory_bytes) > shard.memory_bytes;
+        });
+      },
+      8s));
+  EXPECT_GT(count_branch("size_decrease_deferred"), 0);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, EndlessMoves, testing::Values(1));
 
 TEST(SplitObjectShards, StopMovingAmongTwentyNodes) {

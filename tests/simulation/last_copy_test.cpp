@@ -1,5 +1,5 @@
-// The named scenarios of rules R54 to R58: notices, joins and evictions that overlap a silence. Most exceed
-// the fault budget, so each asserts its outcome itself.
+// The named scenarios of rules R54 to R58, R98 and R99: notices, joins and evictions that overlap a silence.
+// Most exceed the fault budget, so each asserts its outcome itself.
 #include <gmock/gmock.h>
 
 #include "core/check.hpp"
@@ -29,6 +29,34 @@ class LastCopy : public Scenario {
       throw std::runtime_error("the coordinator has a replica of every shard");
     }
     return shard->id;
+  }
+
+  /// Returns `count` processes, among them all replicas of an object shard.
+  ProcessList select_leavers(std::size_t count) {
+    std::vector<NodeId> nodes = get_config(select_shard(ShardKind::objects)).replicas;
+    for (const Member& member : get_view().members) {
+      if (nodes.size() < count && std::ranges::count(nodes, member.id) == 0) {
+        nodes.push_back(member.id);
+      }
+    }
+    return get_processes(nodes);
+  }
+
+  /// Makes the object shards so large that each further copy needs a view (R52).
+  void insert_large_values() {
+    for (int key = 0; key < 256; ++key) {
+      const CallPointer call =
+          make_call(make_entry_key(make_address("table"), encode(key)), get_type_id<Register<std::int64_t>>(),
+                    Opcode::get_or_insert, Bytes(std::size_t{128} << 10U, 'x'));
+      get_objects().get_client().submit_call(call);
+      wait_until([&] { return call->is_done != 0; });
+    }
+    get_cluster().run_for(2s);
+  }
+
+  void block_copies(Duration duration) {
+    block_packets([](const Packet& packet) { return packet.get_type() == MessageType::copy_piece; },
+                  duration);
   }
 
   void expect_exits(const ProcessList& leavers, ExitReason reason) {
@@ -66,16 +94,9 @@ class LastCopy : public Scenario {
   /// replicas of one of its shards.
   std::pair<Process*, ProcessList> start_slow_leave() {
     start_run_with_clients(8, 40s);
-    for (int key = 0; key < 256; ++key) {
-      const CallPointer call =
-          make_call(make_entry_key(make_address("table"), encode(key)), get_type_id<Register<std::int64_t>>(),
-                    Opcode::get_or_insert, Bytes(std::size_t{128} << 10U, 'x'));
-      get_objects().get_client().submit_call(call);
-      wait_until([&] { return call->is_done != 0; });
-    }
-    get_cluster().run_for(2s);
+    insert_large_values();
     Process* const leaver = get_non_voters().front();
-    block_packets([](const Packet& packet) { return packet.get_type() == MessageType::copy_piece; }, 10s);
+    block_copies(10s);
     get_faults().announce_leaves({leaver});
     get_cluster().run_for(8800ms);
     for (const ShardConfig& shard : get_view().shards) {
@@ -144,6 +165,38 @@ TEST_P(LastCopy, R54LeaverKeepsItsReplicaWhileOnlySilentNodesStay) {
   expect_final_snapshot();
 }
 
+TEST_P(LastCopy, R99StayingVoterFallsSilentDuringTheFirstCopies) {
+  for (const std::size_t leaver_count : {4, 5}) {
+    SCOPED_TRACE(leaver_count);
+    start_run_with_clients(6, 30s);
+    insert_large_values();
+    block_copies(1s);
+    get_faults().reclaim_processes(select_leavers(leaver_count));
+    get_cluster().run_for(300ms);
+    const auto is_staying_voter = [&](const Member& member) {
+      return std::pair(!member.is_leaving, get_view().is_voter(member.id));
+    };
+    get_faults().pause_processes(
+        get_processes({std::ranges::max(get_view().members, {}, is_staying_voter).id}), 11s);
+    if (leaver_count == 4) {
+      EXPECT_EQ(finish_run(), RunStatus::finished);
+    } else {
+      expect_final_snapshot();
+    }
+  }
+}
+
+TEST_P(LastCopy, R99LeaversPassOnTheirVotesBeforeTheirNoticeEnds) {
+  start_run_with_clients(5, 30s);
+  block_copies(9s);
+  get_faults().reclaim_processes(select_leavers(3));
+  get_cluster().run_for(7s);
+  EXPECT_EQ(get_view().voters.size(), 5);
+  get_cluster().run_for(1s);
+  EXPECT_EQ(get_view().voters.size(), 1);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(LastCopy, R52LeaverExitsEarlyIfTheStayingReplicasAnswer) {
   const auto [leaver, replicas] = start_slow_leave();
   expect_exits({leaver}, ExitReason::left);
@@ -185,7 +238,7 @@ TEST_P(LastCopy, R98OtherHoldersKeepTheShardIfTheFirstToReturnCrashes) {
     const ProcessList replicas = get_processes(get_config(shard).replicas);
     get_faults().pause_processes({replicas.at(0)}, 5s);
     get_faults().pause_processes({replicas.at(1), replicas.at(2)}, 5500ms);
-    block_packets([](const Packet& packet) { return packet.get_type() == MessageType::copy_piece; }, 7s);
+    block_copies(7s);
     wait_until([&] { return get_config(shard).replicas.empty(); });
     wait_until([&] { return !get_config(shard).replicas.empty(); });
     get_cluster().run_for(is_crash_first ? 100ms : 1s);
@@ -355,6 +408,15 @@ TEST_P(LastCopy, R57JoinersThatExitBeforeTheirAdmissionKeepTheFinalSnapshot) {
   get_faults().reclaim_processes(get_cluster().get_live_processes());
   wait_until([&] { return get_view().has_final_snapshot(); });
   start_departing_joiners(4, get_cluster().get_live_processes());
+  expect_final_snapshot();
+}
+
+TEST_P(LastCopy, R57JoinerThatExitsBesideASilentNodeKeepsTheFinalSnapshot) {
+  start_run_with_clients(7);
+  get_faults().crash_processes(get_processes({get_view().voters.back()}), CloseMode::silent);
+  get_faults().reclaim_processes(get_cluster().get_live_processes());
+  get_cluster().run_for(50ms);
+  start_departing_joiners(1, get_cluster().get_live_processes());
   expect_final_snapshot();
 }
 

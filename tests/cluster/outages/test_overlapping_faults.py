@@ -1,6 +1,7 @@
-"""Notices that overlap a silence lose no acknowledged update."""
+"""Notices and crashes that overlap a silence lose no acknowledged update."""
 
 import signal
+import time
 
 from processes import wait_until
 
@@ -73,3 +74,65 @@ def test_replicas_leave_while_their_primary_is_silent_and_the_lease_exceeds_the_
     cluster.kill_nodes([primary])
     assert_registers(start_client())
     search.finish_job()
+
+
+def start_job_with_large_shards(cluster, network, start_client, node_count):
+    """Each object shard exceeds the size from which copies are ordered."""
+    cluster.program = "shared-state-search"
+    network.search.get_arguments = lambda: ["--value-size", 100_000, "--key-count", 600, "--sleep-us", 50_000]
+    nodes = network.start_job(node_count)
+    cluster.wait_for_status(
+        lambda status: sum(member["object_count"] for member in status["nodes"]) >= 600, "60 MB of objects"
+    )
+    write_registers(start_client())
+    return nodes
+
+
+def set_link_rates(network, nodes, megabits_per_second):
+    for node in nodes:
+        network.namespaces.set_link_rate(network.hosts[node], megabits_per_second)
+
+
+def assert_first_run_has_registers(cluster, start_client, nodes):
+    cluster.wait_for_members(nodes)
+    assert_registers(start_client())
+    assert sum(len(node.read_events("founded")) for node in cluster.nodes) == 1
+    cluster.kill_nodes(nodes)
+
+
+def test_first_evicted_replica_to_return_crashes_during_its_copies(cluster, network, start_client):
+    nodes = start_job_with_large_shards(cluster, network, start_client, 7)
+    first_holder, *later_holders = holders = select_object_replicas(cluster, nodes)
+    cluster.signal_nodes(holders, signal.SIGSTOP)
+    cluster.wait_for_members(node for node in nodes if node not in holders)
+    set_link_rates(network, [first_holder], 4)
+    for group in [first_holder], later_holders:
+        join_counts = {node: len(node.read_events("joined")) for node in group}
+        cluster.signal_nodes(group, signal.SIGCONT)
+        wait_until(
+            lambda: all(len(node.read_events("joined")) > count for node, count in join_counts.items()),
+            "the next admission of the evicted replicas",
+        )
+    cluster.kill_nodes([first_holder])
+    nodes.remove(first_holder)
+    assert_first_run_has_registers(cluster, start_client, nodes)
+
+
+def test_staying_voter_falls_silent_while_most_nodes_leave(cluster, network, start_client):
+    nodes = start_job_with_large_shards(cluster, network, start_client, 6)
+    leavers = select_object_replicas(cluster, nodes)
+    *staying_nodes, last_leaver = (node for node in nodes if node not in leavers)
+    leavers.append(last_leaver)
+    set_link_rates(network, staying_nodes, 40)
+    cluster.signal_nodes(leavers, signal.SIGTERM)
+    time.sleep(0.5)
+    view_changes = [event for node in nodes for event in node.read_events("view_changed")]
+    latest_change = max(view_changes, key=lambda event: event["unix_time_ns"])
+    voter_ids = latest_change["detail"].split("voters ")[1].split()
+    silent_node = max(staying_nodes, key=lambda node: str(node.get_node_id()) in voter_ids)
+    cluster.signal_nodes([silent_node], signal.SIGSTOP)
+    set_link_rates(network, staying_nodes, 10_000)
+    for node in leavers:
+        node.assert_exit_code(0)
+    cluster.signal_nodes([silent_node], signal.SIGCONT)
+    assert_first_run_has_registers(cluster, start_client, staying_nodes)
