@@ -108,7 +108,6 @@ def test_stalling_coordinator_evicts_within_two_leases(cluster, search):
             nodes[nodes.index(node)] = cluster.start_node()
 
 
-@mark_known_issue("only a signal excuses the exception of a leaving node", False)
 def test_exception_of_a_leaving_straggler_does_not_fail_the_job(cluster):
     select_typed_search(cluster, "throwing_leaves")
     nodes = cluster.start_busy_nodes(4, worker_count=4)
