@@ -102,7 +102,7 @@ WorkStatistics RunPermits::take_statistics() {
 
 std::uint32_t RunPermits::get_surplus_count() const {
   const auto ready_count = running_count_ + static_cast<std::uint32_t>(queued_threads_.size());
-  return ready_count - std::min(ready_count, get_limit());
+  return ready_count - std::min(ready_count, permit_count_);
 }
 
 RunPermits::Time RunPermits::get_stall_time() const {

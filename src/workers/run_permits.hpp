@@ -29,11 +29,6 @@ class RunPermits {
   void acquire_permit() { ++running_count_; }
   void release_permit() { --running_count_; }
 
-  /// A task that was rolled back cannot be stopped, and may never return. Each adds a permit while it runs,
-  /// so that a spare thread can replace its worker.
-  void set_abandoned_count(std::uint32_t thread_count) { abandoned_count_ = thread_count; }
-  void end_abandoned_task() { --abandoned_count_; }
-
   /// Records that a running thread is blocked. It keeps its permit until `min_release_time`, and longer if
   /// tasks are long, because a task that has started cannot move to another node.
   void begin_blocking(std::uint32_t thread_index, Time now, Time min_release_time);
@@ -63,7 +58,7 @@ class RunPermits {
 
   [[nodiscard]] std::uint32_t get_running_count() const { return running_count_; }
   [[nodiscard]] std::uint32_t get_free_count() const {
-    return get_limit() - std::min(get_limit(), running_count_);
+    return permit_count_ - std::min(permit_count_, running_count_);
   }
 
   /// Returns how many threads should release their permits after their current tasks.
@@ -84,14 +79,7 @@ class RunPermits {
 
   [[nodiscard]] Duration get_task_duration() const;
 
-  /// The threads without a permit may be the abandoned ones, which then add none.
-  [[nodiscard]] std::uint32_t get_limit() const {
-    const auto waiting_count = released_count_ + static_cast<std::uint32_t>(queued_threads_.size());
-    return permit_count_ + abandoned_count_ - std::min(abandoned_count_, waiting_count);
-  }
-
   std::uint32_t permit_count_;
-  std::uint32_t abandoned_count_ = 0;
   std::uint32_t running_count_ = 0;
   std::vector<BlockedThread> blocked_threads_;  ///< The oldest is first.
   std::uint32_t released_count_ = 0;            ///< The blocked threads without a permit.

@@ -253,9 +253,6 @@ void Scheduler::make_idle(std::uint32_t thread_index) {
   const bool has_surplus = permits_.get_surplus_count() > 0;
   thread_records_[thread_index] = {.expects_chunk = !has_surplus};
   permits_.release_permit();
-  if (requests_.is_stale(thread_index)) {
-    permits_.end_abandoned_task();
-  }
   requests_.record_bag_size(thread_index, 0);
   store_if_changed(requests_.threads_[thread_index].is_stale, false);
   threads_.make_idle(thread_index);
@@ -265,13 +262,10 @@ void Scheduler::make_idle(std::uint32_t thread_index) {
 }
 
 void Scheduler::invalidate_bags() {
-  std::uint32_t stale_count = 0;
   for (std::uint32_t index = 0; index < chunk_pool_.get_worker_count(); ++index) {
     requests_.threads_[index].is_stale.store(threads_.is_busy(index), relaxed);
-    stale_count += threads_.is_busy(index) ? 1 : 0;
     clear_publication_request(index);
   }
-  permits_.set_abandoned_count(stale_count);
   requests_.raise_signal();
 }
 

@@ -30,6 +30,7 @@ def test_fenced_node_sees_no_entry_of_its_abandoned_task(cluster):
     assert (cluster.directory / "inserted").exists()
 
 
+@pytest.mark.xfail(reason="a rolled-back task keeps its worker until it returns", strict=True)
 def test_only_worker_of_a_rejoined_node_runs_tasks_beside_its_abandoned_one(cluster):
     cluster.program = PROGRAM
     arguments = ["--control", cluster.directory, "--lease-ms", 1000]

@@ -100,6 +100,20 @@ TEST_F(SchedulerTest, PublicationFromBeforeAResetIsDiscarded) {
   EXPECT_FALSE(requests->is_stale(0));
 }
 
+/// With one worker, a program may call code that is not reentrant.
+TEST(Scheduler, RolledBackTaskKeepsTheOnlyWorkerUntilItReturns) {
+  Scheduler scheduler(1, start_time);
+  scheduler.reset(1);
+  scheduler.get_chunk_pool().add_chunks({Chunk()});
+  ASSERT_THAT(scheduler.dispatch(start_time), SizeIs(1));
+  scheduler.reset(2);
+  scheduler.get_chunk_pool().add_chunks({Chunk()});
+  EXPECT_THAT(scheduler.dispatch(start_time), IsEmpty());
+  EXPECT_FALSE(scheduler.needs_thread());
+  scheduler.publish(0, {}, NextStep::wait_for_chunk);
+  EXPECT_THAT(scheduler.dispatch(start_time), SizeIs(1));
+}
+
 TEST_F(SchedulerTest, FailedThreadKeepsItsChunkAndHaltsTheOthers) {
   release_chunks(1);
   EXPECT_TRUE(scheduler.fail_assignment(0));
