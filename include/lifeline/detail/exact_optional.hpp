@@ -81,7 +81,17 @@ using OptionalValue = std::conditional_t<has_exact_parameter<T>, ExactOptional<T
 
 }  // namespace lifeline::detail
 
+template <typename T>
+  requires std::is_default_constructible_v<std::hash<std::optional<T>>>
+struct std::hash<lifeline::detail::ExactOptional<T>> : std::hash<std::optional<T>> {};
+
 #ifdef __GLIBCXX__
+namespace std {  // NOLINT(cert-dcl58-cpp)
+/// Without this, `std::optional copy = value` would nest the optionals, and would never be empty.
+template <typename T>
+optional(lifeline::detail::ExactOptional<T>) -> optional<T>;
+}  // namespace std
+
 /// Without this, the constraint of libstdc++ 12's `optional <=> value` depends on itself for a derived class.
 template <typename T>
 inline constexpr bool std::__is_optional_v<lifeline::detail::ExactOptional<T>> = true;  // NOLINT

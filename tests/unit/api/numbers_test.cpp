@@ -237,6 +237,15 @@ TEST(Numbers, ConstructedExtremumIsExactOrRefused) {
   static_assert(Minimum<int>{5}.value == 5 && std::is_trivially_copyable_v<Minimum<int>>);
 }
 
+TEST(Numbers, ValueOfAnExtremumDeducesAndHashesAsAnOptional) {
+  const Minimum<int> empty;
+  const std::optional copy = empty.value;
+  static_assert(std::is_same_v<decltype(copy), const std::optional<int>>);
+  EXPECT_FALSE(copy);
+  EXPECT_FALSE(std::optional(Minimum<int>().value));
+  EXPECT_EQ(std::hash<decltype(empty.value)>()(Minimum<int>{5}.value), std::hash<std::optional<int>>()(5));
+}
+
 TEST(Numbers, ValueOfAnExtremumComparesAndEncodesAsAnOptional) {
   const auto compare_values = [](const auto& left, const auto& right) {
     return std::tuple(left == right, left != right, (left < right), left <= right, (left > right),
