@@ -129,7 +129,7 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
 }
 
 void Worker::run_assignment(const Assignment& assignment) {
-  advance_time();
+  const WorkerClock::duration idle_duration = advance_time();
   origin_ = {.phase = assignment.phase.get(), .chunk = assignment.chunk};
   if (phase_ != assignment.phase) {
     statistics_ = {};
@@ -140,6 +140,8 @@ void Worker::run_assignment(const Assignment& assignment) {
     phase_ = assignment.phase;
     pacing_.begin_phase(time_);
   }
+  // The scheduler counts the wait only until the grant, and unaccounted time is reported as repeated work.
+  statistics_.waiting_worker_ns += count_nanoseconds(std::min(idle_duration, time_ - assignment.grant_time));
   if (service_) {
     service_->set_cache_epoch(assignment.cache_epoch);
   }

@@ -161,8 +161,7 @@ def test_pause_for_key_partitions_is_not_reported_as_repeated_work(cluster):
     accounted_seconds = sum(value for name, value in statistics.items() if name.endswith("_worker_seconds"))
     assert accounted_seconds > 0.9 * granted_seconds
     page = read_report(cluster, "--job-dir", cluster.job_directory)
-    if float(page.fields["repeated_work"].rstrip("%")) >= 25:
-        pytest.xfail("the report shows all unaccounted time as repeated work, relative to the time in tasks")
+    assert float(page.fields["repeated_work"].rstrip("%")) < 10
 
 
 def test_report_is_self_contained_and_keeps_text_as_text(cluster):
