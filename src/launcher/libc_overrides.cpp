@@ -17,8 +17,10 @@
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
+#include <cstring>
 #include <memory>
 #include <new>
+#include <string_view>
 
 #include "os/crash_handler.hpp"
 #include "program/derived_data.hpp"
@@ -169,7 +171,7 @@ extern "C" {
   static const auto open_file = find_library_function<FILE*(const char*, const char*)>("fopen64");
   FILE* const file = (open_file != nullptr ? open_file : _IO_fopen)(path, mode);
   if (file != nullptr && *mode == 'r') {
-    record_opened_file(::fileno(file));
+    record_opened_file(path, ::fileno(file));
   }
   return file;
 }
@@ -179,6 +181,20 @@ extern "C" {
   return ::fopen64(path, mode);
 }
 #endif
+
+/// Shows which variables `make_search` reads. An allocator calls this during its initialization, so it cannot
+/// look up the original.
+[[gnu::weak]] char* getenv(const char* name) noexcept {
+  const std::string_view expected_name(name);
+  for (char** entry = environ; entry != nullptr && *entry != nullptr && !expected_name.empty(); ++entry) {
+    if (std::strncmp(*entry, name, expected_name.size()) == 0 && (*entry)[expected_name.size()] == '=') {
+      char* const value = *entry + expected_name.size() + 1;
+      record_environment_variable(expected_name, value);
+      return value;
+    }
+  }
+  return nullptr;
+}
 
 /// The original makes the whole process ignore SIGINT while it waits. Ctrl-C would then kill only the
 /// children, and their tasks would count.

@@ -40,24 +40,33 @@ def test_strict_pruning_by_a_read_survives_a_crash(cluster):
     assert document["result"] == 1
 
 
-@mark_known_issue("the fingerprint of derived data omits private fields", True)
-def test_node_with_other_environment_in_private_fields_changes_no_result(cluster, monkeypatch):
-    select_typed_search(cluster, "private_weight")
-    monkeypatch.setenv("WEIGHT", "1")
-    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
-    monkeypatch.setenv("WEIGHT", "1000" if HAS_TRIGGER else "1")
+def finish_with_joiner(cluster):
+    """Return the result of `private_weight` after a new node was refused or has run a task."""
     joiner = cluster.start_node(worker_count=1)
     wait_until(lambda: not joiner.is_running() or joiner.read_events("first_task"), "a refusal or a task")
     (cluster.directory / "accelerate").touch()
-    document = cluster.wait_for_result()
-    assert_promise(document["result"] == 2**16, document)
+    return cluster.wait_for_result()["result"]
 
 
-def test_nodes_that_read_an_equal_file_or_none_are_admitted(cluster, monkeypatch):
+@pytest.mark.parametrize("has_founder_variable", [True, False])
+def test_node_with_other_environment_in_private_fields_changes_no_result(
+    cluster, monkeypatch, has_founder_variable
+):
+    select_typed_search(cluster, "private_weight")
+    if has_founder_variable:
+        monkeypatch.setenv("WEIGHT", "1")
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    monkeypatch.setenv("WEIGHT", "1000")
+    assert finish_with_joiner(cluster) == 2**16
+
+
+def test_nodes_with_an_equal_file_or_none_and_other_machine_variables_are_admitted(cluster, monkeypatch):
     select_typed_search(cluster, "private_weight")
     (cluster.directory / "weight").write_text("1")
     cluster.start_busy_nodes(2, "--default-problem", worker_count=1)
-    monkeypatch.setenv("WEIGHT", "1")
+    (cluster.directory / "weight").unlink()
+    monkeypatch.setenv("TMPDIR", str(cluster.directory))
+    monkeypatch.setenv("SLURM_JOB_ID", "2")
     cluster.wait_for_tasks([cluster.start_node(worker_count=1)])
     (cluster.directory / "accelerate").touch()
     assert cluster.wait_for_result()["result"] == 2**16
@@ -65,15 +74,21 @@ def test_nodes_that_read_an_equal_file_or_none_are_admitted(cluster, monkeypatch
 
 def test_node_with_other_private_derived_data_changes_no_result(cluster):
     select_typed_search(cluster, "private_weight")
-    weight_path = cluster.directory / "weight"
-    weight_path.write_text("1")
+    (cluster.directory / "weight").write_text("1")
     cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
-    weight_path.write_text("1000" if HAS_TRIGGER else "1")
-    joiner = cluster.start_node(worker_count=1)
-    wait_until(lambda: not joiner.is_running() or joiner.read_events("first_task"), "a refusal or a task")
-    (cluster.directory / "accelerate").touch()
-    document = cluster.wait_for_result()
-    assert_promise(document["result"] == 2**16, document)
+    (cluster.directory / "weight").write_text("1000")
+    assert finish_with_joiner(cluster) == 2**16
+
+
+@mark_known_issue("a node that reads no file may have computed what the others have loaded", True)
+def test_node_without_the_file_of_its_private_fields_changes_no_result(cluster):
+    select_typed_search(cluster, "private_weight")
+    (cluster.directory / "weight").write_text("1000")
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    if HAS_TRIGGER:
+        (cluster.directory / "weight").unlink()
+    result = finish_with_joiner(cluster)
+    assert_promise(result == 1000 * 2**16, result)
 
 
 def test_rollback_check_accepts_branch_and_bound_with_optional_keys(cluster):

@@ -65,12 +65,17 @@ class PrivateWeight {
   using Task = Integer;  ///< The height of the subtree.
   using Result = Integer;
 
-  PrivateWeight() : weights_(1) {
-    if (const char* const text = std::getenv("WEIGHT")) {  // NOLINT(concurrency-mt-unsafe)
+  PrivateWeight() : weights_{1} {
+    // NOLINTBEGIN(concurrency-mt-unsafe): no thread changes the environment.
+    for (const char* const name : {"TMPDIR", "SLURM_JOB_ID"}) {
+      scratch_path_ += std::getenv(name) != nullptr ? std::getenv(name) : "";
+    }
+    if (const char* const text = std::getenv("WEIGHT")) {
       weights_.front() = std::stoull(text);
     } else {
       std::ifstream("weight") >> weights_.front();
     }
+    // NOLINTEND(concurrency-mt-unsafe)
   }
 
   [[nodiscard]] static Task make_root() { return 16; }
@@ -86,6 +91,7 @@ class PrivateWeight {
 
  private:
   std::vector<Integer> weights_;
+  std::string scratch_path_;
 };
 
 struct PrivateWeightProblem {
