@@ -10,8 +10,8 @@ and exited 0.
 **Fix.** A founder records its Slurm job name in `job.json`. Unless that is the submitter's, a node compares the fingerprints. The program of
 a new job need not run on the submitting machine, so there any failure but the refusal is only a warning, and the result stays unchecked.
 
-**Failed attempt.** The check after every job. It withheld the right result if the program had been rebuilt meanwhile, and ran the user's
-wrapper script on the submitting machine.
+**Failed attempt.** The check after every job. It withheld the right result if the program had been rebuilt meanwhile or loaded other
+libraries on the submitting machine, as a tester showed.
 
 **Cost.** One start of the program on the submitting machine, if another process has founded the job.
 

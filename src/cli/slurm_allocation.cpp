@@ -112,7 +112,11 @@ void SlurmAllocation::merge_listing(const std::string& cluster) {
   }
   for (const auto& [id, state] : listed_jobs) {
     if (is_queued(state) && !known_elements.contains(id.element)) {
-      remaining_jobs.push_back({id, true, state == SlurmJobState::running});
+      remaining_jobs.push_back(
+          {.id = id,
+           .was_listed = true,
+           .is_running = state == SlurmJobState::running,
+           .suspension_time = state == SlurmJobState::suspended ? get_monotonic_time() : never});
       clusters_.insert(cluster);
       has_adopted_jobs_ = true;
     }
@@ -185,10 +189,13 @@ void SlurmAllocation::grow_to(std::size_t job_count) {
 
 void SlurmAllocation::shrink_to(std::size_t job_count) {
   std::vector<Job> jobs = jobs_;
-  std::ranges::stable_partition(jobs, &Job::is_running);
+  std::ranges::stable_sort(jobs, {},
+                           [](const Job& job) { return std::pair(!job.is_running, !job.is_suspended()); });
   std::vector<SlurmJobId> surplus_ids;
   for (std::size_t index = job_count; index < jobs.size(); ++index) {
-    surplus_ids.push_back(jobs[index].id);
+    if (!jobs[index].is_suspended()) {
+      surplus_ids.push_back(jobs[index].id);
+    }
   }
   queue_.cancel_jobs(surplus_ids);
 }

@@ -38,7 +38,8 @@ class SlurmAllocation {
   /// the array size or a user's queued jobs.
   void grow_to(std::size_t job_count);
 
-  /// Cancels the jobs beyond `job_count`: pending ones first, and the newest first.
+  /// Cancels the jobs beyond `job_count`: pending ones first, and the newest first. Keeps suspended ones,
+  /// which would get no notice.
   void shrink_to(std::size_t job_count);
 
   /// Returns since when the longest current suspension of a job is known, or `never`.
@@ -56,6 +57,8 @@ class SlurmAllocation {
     bool is_running = false;
     unsigned missing_poll_count = 0;  ///< Consecutive calls of squeue that did not list it.
     Time suspension_time = never;     ///< Since then, each call has listed it as suspended.
+
+    [[nodiscard]] bool is_suspended() const { return suspension_time != never; }
   };
 
   [[nodiscard]] std::set<std::string> get_polled_clusters() const;

@@ -186,8 +186,10 @@ class Submitter {
     }
   }
 
+  /// New nodes also exit because suspended members do not answer, and those may hold the only replicas.
   [[nodiscard]] bool has_reached_failure_limit() const {
-    return failure_count_ >= max_failed_submission_count && allocation_.get_running_count() == 0;
+    return failure_count_ >= max_failed_submission_count && allocation_.get_running_count() == 0 &&
+           allocation_.get_first_suspension_time() == never;
   }
 
   /// A node that leaves cleanly or finds the job suspended looks like a failed one to Slurm, so the search's
