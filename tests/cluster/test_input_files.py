@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -174,6 +175,24 @@ def test_late_write_through_a_mapping_of_the_copy_of_a_node_changes_no_result(cl
         assert document["result"] == json.loads(process.read_stdout())["result"]
     else:
         assert f"input_file_changed: {file.name}" in document["error"]
+
+
+def test_write_through_a_mapping_just_before_a_leave_changes_no_result(cluster, table):
+    """The leaver hands its results over within the interval of the periodic check, and does not report."""
+    cluster.start_busy_nodes(1, "--table", table, *LONG_SEARCH, worker_count=2)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        path = shutil.copy(table, directory)
+        leaver = cluster.start_node("--table", path, *LONG_SEARCH, worker_count=1)
+        leaver.wait_for_event("first_task")
+        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as contents:
+            contents[:] = bytes(len(contents[:]))  # After a read, the write sets no modification time.
+        time.sleep(0.05)
+        leaver.send_signal(signal.SIGTERM)
+        document = cluster.wait_for_result()
+    if document["state"] == "finished":
+        assert document["result"] == EXPECTED_RESULT
+    else:
+        assert f"input_file_changed: {path}" in document["error"]
 
 
 def test_file_in_memory_is_shared_until_it_has_a_writer(cluster, table):

@@ -68,6 +68,12 @@ def test_private_array_of_pointers_beside_an_array_of_char_is_refused():
     assert "error" in compile_without_optimization("g++-12", make_range_source("char name_[8] = {};"))
 
 
-def test_packed_class_that_clang_cannot_inspect_is_refused():
-    source = make_mistake_source("PACKED_POINTER_BESIDE_CHARACTER_BITS")
-    assert "may hide a pointer" in compile_without_optimization("clang++-19", source)
+@pytest.mark.parametrize(
+    ("mistake", "cause"),
+    [
+        ("POINTER_UNDER_PRAGMA_PACK", "contains a pointer"),
+        ("PACKED_POINTER_BESIDE_CHARACTER_BITS", "may hide a pointer"),
+    ],
+)
+def test_clang_refuses_a_pointer_in_a_packed_class(mistake, cause):
+    assert cause in compile_without_optimization("clang++-19", make_mistake_source(mistake))

@@ -29,7 +29,7 @@ struct Search {
 #elif defined(POINTER_UNDER_PRAGMA_PACK)
 #pragma pack(push, 4)
     class Cursor {
-      [[maybe_unused]] int step_ : 4 = 1;
+      [[maybe_unused]] int step_ = 1;
       [[maybe_unused]] const int* bounds_[2] = {};
     };
 #pragma pack(pop)

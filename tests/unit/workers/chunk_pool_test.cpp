@@ -93,9 +93,10 @@ TEST(ChunkPool, NewestChunkOfABacklogIsTakenFirst) {
 class BlockingNode {
  public:
   static constexpr std::uint32_t worker_count = 3;
-  static constexpr std::uint32_t thread_count = 48;
 
-  explicit BlockingNode(std::uint64_t chunk_origin) { chunk_pool_.reset(chunk_origin); }
+  BlockingNode(std::uint32_t thread_count, std::uint64_t chunk_origin) : thread_count_(thread_count) {
+    chunk_pool_.reset(chunk_origin);
+  }
 
   void add_chunks(const std::vector<Chunk>& chunks) {
     store_chunks(chunks);
@@ -103,7 +104,7 @@ class BlockingNode {
   }
 
   void run_one_task_per_thread() {
-    const std::uint32_t task_count = std::min(thread_count, chunk_pool_.get_available_count());
+    const std::uint32_t task_count = std::min(thread_count_, chunk_pool_.get_available_count());
     std::vector<int> heights(task_count);
     for (std::uint32_t index = 0; index < task_count; ++index) {
       heights[index] = decode<int>(chunk_pool_.take_chunk(index).bytes.get_view());
@@ -123,7 +124,7 @@ class BlockingNode {
     std::vector<Chunk> chunks;
     // The threads hold no chunk between two steps, so they are counted as waiting.
     for (const ChunkId id :
-         list_ids(chunk_pool_.withdraw_chunks({worker_count, worker_count + thread_count}))) {
+         list_ids(chunk_pool_.withdraw_chunks({worker_count, worker_count + thread_count_}))) {
       chunks.push_back(std::move(shard_.extract(id).mapped()));
     }
     return chunks;
@@ -143,21 +144,24 @@ class BlockingNode {
     }
   }
 
-  ChunkPool chunk_pool_{thread_count};
+  std::uint32_t thread_count_;
+  ChunkPool chunk_pool_{thread_count_};
   std::map<ChunkId, Chunk> shard_;
 };
 
-TEST(ChunkPool, PendingChunksStayBoundedWhileNodesAreReplaced) {
-  constexpr int tree_height = 27;
-  constexpr std::size_t node_count = 8;
-  constexpr int steps_per_replacement = 8;
+constexpr int tree_height = 27;
+constexpr std::size_t node_count = 8;
+
+/// Returns the count of pending chunks after `replacement_count` nodes of a binary tree search were replaced.
+std::size_t count_chunks_after_churn(std::uint32_t thread_count, int replacement_count,
+                                     int steps_per_replacement) {
   std::mt19937_64 generator(1);
   std::deque<BlockingNode> nodes;
   while (nodes.size() < node_count) {
-    nodes.emplace_back(generator());
+    nodes.emplace_back(thread_count, generator());
   }
   nodes.front().add_chunks({{.bytes = SharedBytes(encode(tree_height))}});
-  for (int step = 1; step <= 300 * steps_per_replacement; ++step) {
+  for (int step = 1; step <= replacement_count * steps_per_replacement; ++step) {
     for (BlockingNode& node : nodes) {
       if (node.get_chunk_count() == 0) {
         node.add_chunks(nodes[generator() % node_count].withdraw_chunks());
@@ -167,15 +171,28 @@ TEST(ChunkPool, PendingChunksStayBoundedWhileNodesAreReplaced) {
     if (step % steps_per_replacement == 0) {
       const std::size_t index = generator() % node_count;
       nodes[(index + 1) % node_count].add_chunks(nodes[index].get_chunks());
-      nodes[index] = BlockingNode(generator());
+      nodes[index] = BlockingNode(thread_count, generator());
     }
   }
   std::size_t chunk_count = 0;
   for (const BlockingNode& node : nodes) {
     chunk_count += node.get_chunk_count();
   }
+  return chunk_count;
+}
+
+TEST(ChunkPool, PendingChunksStayBoundedWhileNodesAreReplaced) {
+  constexpr std::uint32_t thread_count = 48;
   // Without replacements, a thread has at most one chunk per level.
-  EXPECT_LE(chunk_count, 2 * node_count * BlockingNode::thread_count * tree_height);
+  EXPECT_LE(count_chunks_after_churn(thread_count, 300, 8), 2 * node_count * thread_count * tree_height);
+}
+
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST(ChunkPool, PendingChunksStayBoundedIfNodesRunFewTasks) {
+  const std::size_t early_count = count_chunks_after_churn(BlockingNode::worker_count, 200, 2);
+  const std::size_t late_count = count_chunks_after_churn(BlockingNode::worker_count, 800, 2);
+  ASSERT_GT(late_count, 2 * early_count) << "The known issue no longer shows; require the opposite";
+  GTEST_SKIP() << "Known issue: the pending chunks grow from " << early_count << " to " << late_count;
 }
 
 TEST(ChunkPool, LowestPriorityValueRunsFirst) {
