@@ -529,6 +529,10 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
     }
     return outcome.has_storage_error ? ExitCode::failure : exit_code;
   }
+  if (settings.machine && !joins_by_seeds && state.run_end && state.run_end->kind == RunEndKind::blocked) {
+    print_diagnostic(fmt::format("the job is suspended: {}", state.run_end->cause));
+    return ExitCode::suspended;
+  }
   if (!outcome.have_nodes_succeeded && get_interrupt_count() == 0) {
     print_diagnostic("no node remains, and the job has no result");
     return ExitCode::failure;

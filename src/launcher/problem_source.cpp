@@ -33,12 +33,21 @@ Invocation make_invocation(const Program& program, const ArgumentValues& values)
   return invocation;
 }
 
+/// The snapshots that `lifeline restart --from-root` has discarded count, since the job keeps its problem.
 bool is_job_of_earlier_release(const JobDirectory& directory) {
   const SnapshotCatalog catalog(directory);
-  const std::optional<SnapshotName> name = catalog.find_latest_snapshot();
-  const std::optional<SnapshotReader> reader =
-      name ? SnapshotReader::open_snapshot(catalog.get_snapshot_path(*name)) : std::nullopt;
-  return reader && reader->get_key_version() < KeyVersion::version_3;
+  const auto has_earlier_keys = [&](SnapshotName name) {
+    try {
+      const std::optional<SnapshotReader> reader =
+          SnapshotReader::open_snapshot(catalog.get_snapshot_path(name));
+      return reader && reader->get_key_version() < KeyVersion::version_3;
+    } catch (const DecodeError&) {
+      return false;
+    }
+  };
+  return std::ranges::any_of(directory.list_run_numbers(), [&](std::uint32_t run_number) {
+    return std::ranges::any_of(catalog.list_complete_snapshots(run_number), has_earlier_keys);
+  });
 }
 
 /// Returns the job's problem if an earlier release has encoded the arguments of `parsed` in that way. The

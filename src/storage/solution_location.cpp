@@ -198,7 +198,14 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
   }
   const PartialFiles files(
       directory, directory.read_description().value_or(JobDescription{}).start_unix_time_ns, run_number - 1);
-  const std::optional<SolutionRecord> previous = restore_path_bytes(previous_record, original_path);
+  const auto has_files = [&](const SolutionRecord& record) {
+    return files.has_files(find_current_path(directory, files, record));
+  };
+  std::optional<SolutionRecord> previous = restore_path_bytes(previous_record, original_path);
+  if (previous && previous->location.path != previous_record->location.path && !has_files(*previous) &&
+      has_files(*previous_record)) {
+    previous = previous_record;  // An earlier build has written under the recorded name.
+  }
   fs::path path = requested_path.empty() ? original_path : requested_path;
   if (previous) {
     path = choose_path(files, original_path, previous->location.path, relocate_path(directory, *previous),

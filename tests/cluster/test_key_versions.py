@@ -122,3 +122,12 @@ def test_client_uses_the_names_of_an_upgraded_job(cluster, monkeypatch):
     early_client.assert_exit_code(1)
     assert "before the Client" in early_client.read_stderr()
     suspend_node(node)
+
+
+def test_problem_of_version_2_accepts_its_arguments_after_a_restart_from_the_root(cluster, monkeypatch):
+    unpack_sample(cluster, "version-2-reserved")
+    monkeypatch.setenv("LIFELINE_SAMPLE_HAS_RESERVED_SET", "1")
+    cluster.run_tool("restart", "--from-root", "--timeout-s", 0.1).assert_exit_code(0)
+    process = run_job(cluster, KEY_PROGRAM, 100)
+    process.assert_exit_code(0)
+    assert json.loads(process.read_stdout())["result"] == 100

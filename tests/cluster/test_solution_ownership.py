@@ -111,17 +111,22 @@ def test_run_on_seed_members_survives_a_restart_on_the_abandoned_directory(clust
     node.assert_exit_code(0)
 
 
+def remove_path_bytes(project):
+    """Make job.json like that of release 0.2."""
+    description = json.loads((project.job_directory / "job.json").read_text())
+    del description["checksum"]
+    description["solutions"].pop("path_bytes", None)
+    (project.job_directory / "job.json").write_text(json.dumps(description))
+
+
 @pytest.mark.parametrize("has_recorded_bytes", [True, False])
 def test_moved_job_keeps_a_file_name_that_is_not_utf8(cluster, has_recorded_bytes):
     name = os.fsdecode(b"l\xf6sungen.jsonl")
     project = Project(cluster, cluster.directory / "project")
     project.solution_path = project.solution_path.with_name(name)
     project.suspend_after_progress(*project.get_arguments())
-    if not has_recorded_bytes:  # As release 0.2 wrote it.
-        description = json.loads((project.job_directory / "job.json").read_text())
-        del description["checksum"]
-        description["solutions"].pop("path_bytes", None)
-        (project.job_directory / "job.json").write_text(json.dumps(description))
+    if not has_recorded_bytes:
+        remove_path_bytes(project)
     project = Project(cluster, project.directory.rename(cluster.directory / "moved"))
     project.solution_path = project.solution_path.with_name(name)
     project.assert_resumed()
@@ -174,3 +179,15 @@ def test_backup_of_version_1_ignores_the_snapshot_of_another_build(cluster):
     process = unpack_version_1_project(cluster).resume_job()
     project.assert_exact_answer(process)
     assert "another build" in process.read_stderr() and "from snapshot 1 of run 2" in process.read_stderr()
+
+
+def test_job_keeps_the_replacement_character_that_an_earlier_build_put_into_its_file_name(cluster):
+    name, replaced_name = os.fsdecode(b"l\xf6sungen.jsonl"), "l\ufffdsungen.jsonl"
+    project = Project(cluster, cluster.directory / "project")
+    project.solution_path = project.solution_path.with_name(name)
+    project.suspend_after_progress(*project.get_arguments())
+    remove_path_bytes(project)
+    (part_path,) = project.list_parts()
+    part_path.rename(part_path.with_name(part_path.name.replace(name, replaced_name)))
+    project.solution_path = project.solution_path.with_name(replaced_name)
+    project.assert_resumed()

@@ -138,3 +138,15 @@ def test_launcher_that_starts_after_the_end_prints_the_result(start_launcher):
         assert_result([first_launcher], SMALL_TREE.get_result())
     late_launcher = start_launcher("a", 2, 1, *arguments)
     assert_promise(late_launcher.wait_for_exit() == 0, late_launcher.read_stderr())
+
+
+def test_first_launcher_of_a_killed_job_names_the_restart(cluster, start_launcher):
+    cluster.program, cluster.job_directory = "object-host", cluster.directory / "a0"
+    arguments = ["--nodes", 2, "--stop-file", cluster.directory / "stop"]
+    for index in range(2):
+        start_launcher("a", 2, index, time.time(), *arguments)
+    wait_until(lambda: list(cluster.job_directory.glob("run-1/marker-*")), "the precautionary marker")
+    cluster.kill_processes()
+    launcher = start_launcher("a", 2, 0, time.time(), "--join-timeout-s", 8, *arguments)
+    launcher.assert_exit_code(75)
+    assert "lifeline restart" in launcher.read_stderr()
