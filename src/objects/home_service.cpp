@@ -53,13 +53,15 @@ Bytes encode_opening(ObjectRequest request, NodeId owner, const ObjectMachine& m
 void HomeService::on_view() {
   const View& view = context_.get_view();
   are_clients_held_ = view.has_unloaded_shard() || view.is_vacating;
+  pacer_.set_memory_limit(view.find_member(context_.get_self())->process.memory_limit_bytes);
 }
 
 void HomeService::on_request(Requester requester, ObjectRequest request) {
   const bool is_permitted = !requester.is_monitor || request.kind == ObjectRequest::Kind::read_only ||
                             request.kind == ObjectRequest::Kind::probe;
   const std::optional<bool> is_tried = inspect_request(request);
-  if (!is_permitted || !is_tried || request_byte_count_ >= max_request_byte_count) {
+  if (!is_permitted || !is_tried || request_byte_count_ >= max_request_byte_count ||
+      pacer_.is_backlogged(request_byte_count_, request.operations.size())) {
     messenger_.count_rejection();
     return;
   }
@@ -91,11 +93,15 @@ bool HomeService::try_request(const QueuedRequest& queued) {
     if (primary == nullptr || primary->is_congested() || tried_shard_indices_.contains(request.shard_index)) {
       return false;
     }
-    std::optional<std::vector<std::uint32_t>> failed_indices = poll_trial(*primary, queued);
+    const bool is_update = request.kind == ObjectRequest::Kind::in_session;
+    const bool is_paced = is_update && !context_.is_due(pacer_.get_resume_time());
+    std::optional<std::vector<std::uint32_t>> failed_indices =
+        is_paced ? std::nullopt : poll_trial(*primary, queued);
     if (!failed_indices) {
       tried_shard_indices_.insert(request.shard_index);
       return false;
     }
+    pacer_.add_update(is_update ? request.operations.size() : 0, context_.get_time());
     ObjectRequest tried_request = request;
     tried_request.failed_indices = std::move(*failed_indices);
     tried_request.journal_snapshot =
@@ -218,6 +224,7 @@ std::optional<std::string> HomeService::poll() {
       failure = std::move(cause);
     }
     machine.update_display_value();
+    release_set_up_steps(*primary);
     if (auto updates =
             primary->is_serving() && !primary->is_congested() ? machine.take_bound_updates() : nullptr) {
       // R11: a bound spreads only once its witness is committed.
@@ -228,6 +235,17 @@ std::optional<std::string> HomeService::poll() {
     }
   }
   return failure;
+}
+
+// R105: the records would otherwise stay for the whole round. Small ones are not worth an entry.
+void HomeService::release_set_up_steps(Primary& primary) {
+  const View& view = context_.get_view();
+  if (get_object_machine(primary).has_large_set_up_before(view.phase.index) && primary.is_serving() &&
+      !primary.is_congested() && !view.snapshot_origin.is_final) {
+    primary.submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::release_set_up_steps,
+                                                .phase_index = view.phase.index}),
+                           Urgency::deferred);
+  }
 }
 
 void HomeService::expire_sessions() {
@@ -241,8 +259,7 @@ void HomeService::expire_sessions() {
     const bool is_settled = primary->get_config().term <= expiry_epoch_;
     if (!is_first && is_settled && !context_.get_view().snapshot_origin.is_final && primary->is_serving() &&
         get_object_machine(*primary).get_session_count() > 0) {
-      primary->submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::expire_sessions,
-                                                   .phase_index = context_.get_view().phase.index}),
+      primary->submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::expire_sessions}),
                               Urgency::deferred);
     }
   }

@@ -8,6 +8,7 @@
 
 #include "objects/majority_guard.hpp"
 #include "objects/object_machine.hpp"
+#include "objects/update_pacer.hpp"
 #include "replication/poll_budget.hpp"
 #include "replication/replication.hpp"
 
@@ -86,6 +87,7 @@ class HomeService {
   void execute_request(Primary& primary, const Requester& requester, const ObjectRequest& request);
   void send_reply(const Requester& requester, ObjectReply reply);
   void release_client_replies();
+  void release_set_up_steps(Primary& primary);
   void expire_sessions();
   /// Called once per expiry interval. Throws std::bad_alloc.
   void check_failed_replicas();
@@ -99,12 +101,14 @@ class HomeService {
   bool are_clients_held_ = false;
   std::vector<QueuedRequest> requests_;
   std::size_t request_byte_count_ = 0;
-  std::map<std::uint32_t, ShardTrial> trials_;   ///< By shard index.
-  std::set<std::uint32_t> tried_shard_indices_;  ///< In this poll, their later requests wait for a trial.
+  std::map<std::uint32_t, ShardTrial> trials_;  ///< By shard index.
+  /// In this poll, their later requests wait behind one that is tried or paced.
+  std::set<std::uint32_t> tried_shard_indices_;
   std::uint64_t last_trial_id_ = 0;
   std::deque<ClientReply> client_replies_;
   std::size_t client_reply_byte_count_ = 0;
   PollBudget budget_;
+  UpdatePacer pacer_;
   bool is_applying_earlier_terms_ = false;
   Time expiry_time_ = never;
   Epoch expiry_epoch_ = 0;

@@ -29,7 +29,8 @@ struct ObjectRequest {
     probe,
     acknowledgement,
     expire_sessions,
-    forward_updates
+    forward_updates,
+    release_set_up_steps  ///< Of the phases before `phase_index`.
   };
 
   Kind kind = Kind::read_only;

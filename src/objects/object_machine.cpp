@@ -38,6 +38,8 @@ class PendingCapture final : public StateCapture {
   std::unique_ptr<StateCapture> reader_;
 };
 
+constexpr std::uint64_t min_large_set_up_bytes = std::uint64_t{64} << 10U;
+
 constexpr auto is_always_brief = [](const ObjectState& /*state*/) { return true; };
 constexpr auto has_few_objects = [](const ObjectState& state) {
   return state.get_store().is_capture_brief();
@@ -59,6 +61,8 @@ void ObjectMachine::Shared::publish_status() {
                            state.get_journal().get_memory_bytes(),
                        relaxed);
   object_count.store(store.get_object_count(), relaxed);
+  large_set_up_phase_index.store(store.find_set_up_phase(min_large_set_up_bytes).value_or(UINT64_MAX),
+                                 relaxed);
   session_count.store(state.get_session_count(), relaxed);
   has_bound_updates.store(store.has_bound_updates(), relaxed);
   has_held_updates.store(store.has_held_updates(), relaxed);
@@ -100,6 +104,8 @@ void ObjectMachine::apply_command(BytesView command, ChannelWriter& channels) {
     for (auto& [home, batch] : decode<ForwardedUpdates>(request.operations.get_view())) {
       channels.send_payload(home, std::move(batch));
     }
+  } else if (request.kind == ObjectRequest::Kind::release_set_up_steps) {
+    released_phase_index_ = request.phase_index;
   }
   const bool keeps_reply =
       std::exchange(keeps_next_reply_, false) || request.kind != ObjectRequest::Kind::read_only;

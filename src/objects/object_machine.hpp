@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <mutex>
@@ -70,6 +71,10 @@ class ObjectMachine final : public ShardMachine {
   [[nodiscard]] std::uint64_t get_object_count() const { return shared_->object_count; }
   [[nodiscard]] std::size_t get_session_count() const { return shared_->session_count; }
   [[nodiscard]] bool has_held_updates() const { return shared_->has_held_updates; }
+  /// False once a `release_set_up_steps` command for `phase_index` is pending.
+  [[nodiscard]] bool has_large_set_up_before(std::uint64_t phase_index) const {
+    return std::max(shared_->large_set_up_phase_index.load(), released_phase_index_) < phase_index;
+  }
   [[nodiscard]] bool may_lack_update() const { return shared_->may_lack_update; }
   [[nodiscard]] std::optional<std::string> get_failure() const;
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
@@ -88,6 +93,7 @@ class ObjectMachine final : public ShardMachine {
     std::atomic<std::uint64_t> content_bytes = 0;
     std::atomic<std::uint64_t> overhead_bytes = 0;
     std::atomic<std::uint64_t> object_count = 0;
+    std::atomic<std::uint64_t> large_set_up_phase_index = UINT64_MAX;
     std::atomic<std::size_t> session_count = 0;
     std::atomic<bool> has_bound_updates = false;
     std::atomic<bool> has_held_updates = false;
@@ -108,6 +114,7 @@ class ObjectMachine final : public ShardMachine {
   mutable Strand strand_;  ///< A capture is an operation too.
   Result<std::optional<ObjectReply>> reply_;
   bool keeps_next_reply_ = false;
+  std::uint64_t released_phase_index_ = 0;
   Strand::Ticket bound_ticket_ = 0;    ///< Of the latest take_bound_updates().
   Strand::Ticket display_ticket_ = 0;  ///< Of the latest update_display_value().
 };

@@ -131,6 +131,8 @@ std::optional<ObjectReply> ObjectState::execute_request(const ObjectRequest& req
             return session.idle_interval_count >
                    (delays_updates ? max_delaying_interval_count : max_idle_interval_count);
           });
+      break;
+    case ObjectRequest::Kind::release_set_up_steps:
       store_.advance_set_up_phase(request.phase_index);
       break;
   }

@@ -51,6 +51,9 @@ class ObjectStore {
   /// Whether execute_set_up_step() would execute `operation`.
   [[nodiscard]] bool is_new_set_up_step(const Operation& operation, std::uint64_t phase_index) const;
 
+  /// Returns the phase of the recorded steps, if they have at least `min_byte_count`.
+  [[nodiscard]] std::optional<std::uint64_t> find_set_up_phase(std::uint64_t min_byte_count) const;
+
   /// Frees the recorded steps if they belong to a phase before `phase_index`.
   void advance_set_up_phase(std::uint64_t phase_index);
 

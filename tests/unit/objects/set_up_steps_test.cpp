@@ -58,9 +58,9 @@ TEST(SetUpSteps, RecordsAreFreedInALaterPhase) {
   ObjectState state;
   ObjectStore& store = state.get_store();
   run_step(store, 1, "x", Opcode::get_or_insert, Bytes(mebibyte, 'a'));
-  state.execute_request({.kind = ObjectRequest::Kind::expire_sessions, .phase_index = 0});
+  state.execute_request({.kind = ObjectRequest::Kind::release_set_up_steps, .phase_index = 0});
   EXPECT_GT(store.get_capture_bytes(), 2 * mebibyte);
-  state.execute_request({.kind = ObjectRequest::Kind::expire_sessions, .phase_index = 1});
+  state.execute_request({.kind = ObjectRequest::Kind::release_set_up_steps, .phase_index = 1});
   EXPECT_LT(store.get_capture_bytes(), 2 * mebibyte);
   EXPECT_EQ(run_step(store, 2, "x", Opcode::write, "late").status, CallStatus::cancelled);
 }

@@ -5,7 +5,6 @@ from known_issue import (
     TRIGGER_OPTIONS,
     assert_promise,
     get_single_cpu_prefix,
-    mark_known_issue,
     poll_condition,
     select_typed_search,
     wait_for_blocked_task,
@@ -58,10 +57,9 @@ def test_chosen_home_of_one_integer_stays_within_its_memory_limit(cluster, start
     assert_promise(not is_above_limit, f"the node takes over {limit_mib} MiB")
 
 
-@mark_known_issue("each half of a split shard keeps all records of set-up steps", False)
 def test_table_of_set_up_code_keeps_its_size_when_shards_split(cluster):
     """The 64 object shards split from 17 nodes and 2 MiB each on. An entry is documented as 40 bytes."""
-    entry_count = 1_800_000 if HAS_TRIGGER else 4_000_000
+    entry_count = 4_000_000
     cluster.program = "scripted-search"
     arguments = ["table", "--count", entry_count, "--replicas", 1, *TRIGGER_OPTIONS]
     nodes = cluster.start_nodes(1, *arguments, worker_count=1)
