@@ -53,7 +53,7 @@ Bytes encode_opening(ObjectRequest request, NodeId owner, const ObjectMachine& m
 void HomeService::on_view() {
   const View& view = context_.get_view();
   are_clients_held_ = view.has_unloaded_shard() || view.is_vacating;
-  pacer_.set_memory_limit(view.find_member(context_.get_self())->process.memory_limit_bytes);
+  pacer_.on_view(view, context_.get_self(), context_.get_time());
 }
 
 void HomeService::on_request(Requester requester, ObjectRequest request) {
@@ -61,7 +61,7 @@ void HomeService::on_request(Requester requester, ObjectRequest request) {
                             request.kind == ObjectRequest::Kind::probe;
   const std::optional<bool> is_tried = inspect_request(request);
   if (!is_permitted || !is_tried || request_byte_count_ >= max_request_byte_count ||
-      pacer_.is_backlogged(request_byte_count_, request.operations.size())) {
+      pacer_.is_backlogged(request_byte_count_, request.operations.size(), context_.get_time())) {
     messenger_.count_rejection();
     return;
   }

@@ -7,6 +7,7 @@ lifeline_add_layer(program
     json.cpp
     local_keys.cpp
     mapped_files.cpp
+    merge_duration.cpp
     parallel_loop.cpp
     repeating_program.cpp
     result_encoding.cpp

@@ -8,6 +8,7 @@
 #include "os/reclaim_delay.hpp"
 #include "os/system.hpp"
 #include "os/thread_pool.hpp"
+#include "program/merge_duration.hpp"
 #include "program/pending_future.hpp"
 #include "wire/user_code.hpp"
 
@@ -15,6 +16,9 @@ namespace lifeline::detail {
 namespace {
 
 constexpr std::size_t max_backlog_size = std::size_t{16} << 20U;
+
+/// R108: a merge counts toward the backlog by its size, or by its share of this time if that is more.
+constexpr auto max_backlog_duration = std::chrono::seconds(1);
 
 /// After this many bytes, even a small merge may reallocate a large container.
 constexpr std::size_t max_inline_total_size = std::size_t{64} << 20U;
@@ -45,6 +49,25 @@ class MergeBatch {
   std::vector<std::vector<SharedBytes>> merges_;
   bool is_taken_ = false;
 };
+
+std::size_t get_backlog_size(std::size_t merge_size) {
+  const double share = to_seconds(get_merge_duration()) / to_seconds(max_backlog_duration);
+  return std::max(merge_size, static_cast<std::size_t>(share * static_cast<double>(max_backlog_size)));
+}
+
+/// Times a few of `merges` one by one, since the whole batch may take long, or run in parallel.
+void merge_with_samples(ResultAccumulator& accumulator, std::vector<std::vector<SharedBytes>> merges) {
+  constexpr int max_sample_count = 3;
+  for (int count = 0; count < max_sample_count && !merges.empty() &&
+                      count_expanded_bytes(merges.front()) < min_large_result_size;
+       ++count) {
+    const auto start_time = std::chrono::steady_clock::now();
+    accumulator.merge_fragments(std::move(merges.front()));
+    record_merge_duration(std::chrono::steady_clock::now() - start_time);
+    merges.erase(merges.begin());
+  }
+  accumulator.merge_batch(std::move(merges));
+}
 
 class BackgroundAccumulator final : public ResultAccumulator {
  public:
@@ -84,7 +107,7 @@ class BackgroundAccumulator final : public ResultAccumulator {
       static_cast<void>(state_->get_accumulator());  // An earlier exception fails the job now.
     }
     if (open_batch_ && open_batch_->try_add_merge(fragments)) {
-      return post_operation([] {}, size);  // Counts toward the backlog until the batch is done.
+      return post_operation([] {}, get_backlog_size(size));  // Counts until the batch is done.
     }
     open_batch_ = std::make_shared<MergeBatch>();
     open_batch_->try_add_merge(fragments);
@@ -92,12 +115,12 @@ class BackgroundAccumulator final : public ResultAccumulator {
         [state = state_, batch = open_batch_] {
           try {
             auto merges = batch->take_merges();
-            state->get_accumulator().merge_batch(std::move(merges));
+            merge_with_samples(state->get_accumulator(), std::move(merges));
           } catch (...) {
             state->error = std::current_exception();
           }
         },
-        size);
+        get_backlog_size(size));
   }
 
   [[nodiscard]] Bytes encode_result() const override {

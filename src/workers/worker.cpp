@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "program/mapped_files.hpp"
+#include "program/merge_duration.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -324,7 +325,7 @@ void Worker::publish_bag(NextStep next_step) {
   Publication publication = start_publication();
   publication.held_chunk = held_chunk;
   ResultDelta result = bag_->take_result_delta();
-  pacing_.record_result_delta(time_, result, scheduler_->get_worker_count());
+  pacing_.record_result_delta(time_, result, scheduler_->get_worker_count(), get_merge_duration());
   publication.result_delta = std::move(result.bytes);
   publication.detached_entry_count = result.detached_entry_count;
   publication.solutions = bag_->take_solutions();

@@ -68,10 +68,14 @@ class WorkerPacing {
   /// Keeps the encoded deltas of all `worker_count` workers below 50 MB/s, because this node and its backups
   /// must combine them. The workers share one delta for large results, whose fixed part is kept below 10
   /// MB/s. Waiting would not reduce the part that grows with the tasks.
-  void record_result_delta(Time now, const ResultDelta& delta, std::uint32_t worker_count) {
-    next_result_time_ = std::max(
-        next_result_time_,
-        now + std::chrono::nanoseconds((20 * delta.bytes.size() * worker_count) + (100 * delta.fixed_size)));
+  ///
+  /// R108: their merges, of `merge_duration` each, also take at most half of a replica's time.
+  void record_result_delta(Time now, const ResultDelta& delta, std::uint32_t worker_count,
+                           Duration merge_duration) {
+    const Duration size_interval =
+        std::chrono::nanoseconds((20 * delta.bytes.size() * worker_count) + (100 * delta.fixed_size));
+    const Duration merge_interval = delta.bytes.empty() ? Duration() : 2 * worker_count * merge_duration;
+    next_result_time_ = std::max(next_result_time_, now + std::max(size_interval, merge_interval));
   }
 
   [[nodiscard]] Time get_next_result_time() const { return next_result_time_; }

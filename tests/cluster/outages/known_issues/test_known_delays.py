@@ -116,3 +116,12 @@ def test_children_of_a_wide_keyed_state_commit_before_the_last_is_made(cluster):
     cluster.start_node("--keys" if HAS_TRIGGER else "--default-problem").wait_for_event("first_task")
     has_progress = poll_condition(lambda: (cluster.get_status() or {}).get("task_count", 0) > 100, 5)
     assert_promise(has_progress, "no child has committed after 5 s")
+
+
+def test_node_with_a_slow_combine_leaves_within_its_notice(cluster):
+    select_typed_search(cluster, "slow_combine")
+    nodes = cluster.start_nodes(3, 40, 0, "--combine-ms", 20 if HAS_TRIGGER else 0, worker_count=12)
+    cluster.wait_for_stable_members(nodes)
+    (cluster.directory / "start").touch()
+    time.sleep(8)
+    cluster.remove_nodes(nodes[1:2])

@@ -24,10 +24,12 @@ using Integer = std::uint64_t;
 struct SlowCombine {
   struct Result {
     Integer leaf_count = 0;
+    Integer combine_ms = 0;
     std::string padding;
 
     void combine(const Result& other) {
-      std::this_thread::sleep_for(leaf_count > 0 && other.leaf_count > 0 ? 300ms : 0ms);
+      std::this_thread::sleep_for(std::min(combine_ms, other.combine_ms) * 1ms);
+      combine_ms = std::max(combine_ms, other.combine_ms);
       leaf_count += other.leaf_count;
       padding.resize(std::max(padding.size(), other.padding.size()));
     }
@@ -37,10 +39,12 @@ struct SlowCombine {
 
   Integer height = 0;
   Integer result_size = 0;
+  Integer combine_ms = 300;
 
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add("height", "The height of the tree", height);
     arguments.add("result_size", "The bytes of a result that is not empty", result_size);
+    arguments.add("--combine-ms", "The time to combine two results that are not empty", combine_ms);
   }
 
   [[nodiscard]] Task make_root() const { return height; }
@@ -55,6 +59,7 @@ struct SlowCombine {
     }
     std::this_thread::sleep_for(2ms);
     ++context.get_result().leaf_count;
+    context.get_result().combine_ms = combine_ms;
     context.get_result().padding.resize(result_size);
   }
 };
