@@ -8,19 +8,31 @@ It was a documented limit. A model showed it with one crash: the job exits 0 wit
 
 An entry takes effect at once, and the result of its task only with a checkpoint.
 
-## Attempts
+## Why no fix is possible
 
-These remedies were examined by reasoning; none was built.
+The argument is by reasoning; no remedy was built. It assumes three promises:
 
-| Remedy | Why it fails |
+1. Every read returns an acknowledged update.
+2. One tolerated crash of a correct program neither fails the job nor starts it over.
+3. A crashed node leaves no trace of its uncommitted tasks, other than their operations on objects.
+
+Take two programs with one task, whose node crashes after the insertion is acknowledged:
+
+| Program | Task | Right result |
+|---|---|---|
+| Visited | `if (!find(k)) { get_or_insert(k, true); add(1); }` | 1 |
+| Memo | `if (!find(k)) { get_or_insert(k, true); }` | 0 |
+
+By 3, the survivors have the same state for both. By 1, the repeated `find` returns the entry, so both tasks add nothing, and the whole history is
+equal. By 2, Memo must report 0, so Visited does too. That excludes a detection as well as a repair.
+
+| Remedy | The promise that it gives up |
 |---|---|
-| Remove or hide the entries of rolled-back tasks | Task A inserts a key. Task B finds it, spawns C, and commits. A is rolled back. An acknowledged update must stay, so C must find the key, and the repeated A must not. Both make the same call, and a task of a `Bag` has no identity. |
-| Fail a round in which a committed task has found such an entry | A correct memo table makes exactly the same calls, so nearly every crash would fail such a job. |
-| Restart from a snapshot in that case | A snapshot holds the entries of tasks that were running at its capture, so the restart repeats the cause. |
-| Restart the round or the job in that case | It takes back the updates of clients. A search with a memo table would restart at nearly every crash, and never end on a large cluster. |
+| Hide the entries of rolled-back tasks | 1. A committed task may have found the entry, and spawned a child that relies on it. |
+| Also delay that task's checkpoint until the inserting task commits, and roll both back together | 1 for clients. A long task would also hold back the checkpoints and leaves of all its readers. |
+| Fail the job, or restart it from the root tasks, if a task finds such an entry | 2, at nearly every crash of a search with a memo table. A snapshot does not help, since it holds the entries of running tasks. |
 
-The runtime sees the same history from a wrong program and from a correct one, and must finish the correct one. So no fix keeps both
-linearizable tables and the crash tolerance of memo tables. `claim`, `spawn_unique` and `Cache` state the intent, and are exact.
+`claim`, `spawn_unique` and `Cache` state the intent, and are exact. `check` detects the mistake, because it sees both executions.
 
 ## Test
 

@@ -8,13 +8,23 @@ It was a documented limit. A model showed it with one crash: the job fails with 
 
 A store of the value that the task has just read confirms nothing (R28).
 
-## Attempts
+## Why no fix is possible
 
-These remedies were examined by reasoning; none was built.
+The argument is by reasoning; no remedy was built. It assumes that every read returns an acknowledged update, that a crashed node leaves no trace
+of its uncommitted tasks other than their operations, and that one crash does not start the job over.
+
+Take two programs with one task, whose node crashes after `update_min` has stored `x`:
+
+| Program | Task | Right result |
+|---|---|---|
+| Skips ties | `old = read(); update_min(x); if (x < old) add(1);` | 1 |
+| Keeps ties | `old = read(); update_min(x); if (x <= old) add(0);` | 0 |
+
+Both repeated tasks read `x`, store `x` and add nothing, so the histories are equal. The runtime can report 0 for both, or fail both. The first is
+a wrong answer, so it fails both. A task whose result does not depend on who stored the value says so with `read_uncommitted`.
 
 | Remedy | Why it fails |
 |---|---|
-| Let that store confirm the value | `old = read(); update_min(x); if (old > x) expand();` makes the same calls with the same results, and has skipped its work. The failure would become a wrong answer; see the pattern `distance` in `repeated_search.cpp`. |
 | Restore the last committed value | A read would miss an acknowledged update. |
 | Restart from a snapshot | It may hold the same provisional value. |
 | Repeat the round | The objects' state at its start is not kept, and committed additions cannot be undone. |

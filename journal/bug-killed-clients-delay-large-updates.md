@@ -15,8 +15,10 @@ R82: while the budget is full, sessions with large replies expire after eight to
 
 ## Cost
 
-A client that is silent for that long, while the budget is full, gets `unknown_session`.
+A client that is silent for that long, while the budget is full, gets `unknown_session`. No update is repeated: a client reports that error,
+and the calls of tasks and of set-up code are harmless to repeat.
 
 ## Test
 
-`LargeReplies.KilledWritersDelayUpdatesForAtMostTenLeases`.
+`LargeReplies.KilledWritersDelayUpdatesForAtMostTenLeases`, and `RestoredSessionsExpireAndTheirUpdatesAreNotRepeated` for a shard that was
+restored. Both run on the state machine; the resume was not repeated on real processes.

@@ -19,4 +19,4 @@ None.
 
 ## Test
 
-`test_proposal_of_a_large_witness_evicts_no_node`.
+`test_proposal_of_a_large_witness_evicts_no_node`, and `EncodedRecords` in `objects_test`.

@@ -13,7 +13,8 @@ The network thread merged results below 256 KiB itself.
 R106: it passes every merge, encoding and destruction of a result to the thread pool, also the maps of a checkpoint. Only registers of
 numbers have inline arithmetic, since another type has the user's operators. `UserCodeScope` asserts the rule.
 
-The number of merges is unchanged, so such a job is still much slower than one with a result above 256 KiB.
+Each handover of work still makes a delta, so a short job with such a `combine` takes 60 to 100 s for 1 s of tasks. That stays a known issue.
+[The backlog](bug-slow-combine-backlog.md) of a long job is bounded.
 
 ## Cost
 
@@ -21,4 +22,4 @@ One thread switch per checkpoint on each replica, and one per result in the last
 
 ## Test
 
-`test_slow_combine_of_a_small_result_evicts_no_node`.
+`test_slow_combine_of_a_small_result_evicts_no_node`. An eviction fails it, and a miss of its limit of 60 s is an expected failure.
