@@ -5,4 +5,4 @@
 - **Cause.** A skeleton's incumbent survives the rollback. The repeated batch then prunes more, and reaches states that the first has not.
 - **Fix.** The spawns of a batch that has improved such a bound are not compared.
 - **Cost.** Those few batches are checked only by the final result.
-- **Test.** `test_rollback_check_accepts_branch_and_bound_with_optional_keys`
+- **Test.** `test_rollback_check_accepts_branch_and_bound_with_optional_keys`. It fails at 5e731dd.

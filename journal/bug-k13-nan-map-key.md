@@ -7,11 +7,13 @@ Found by a model that tested e13a3b1.
 - **Cause.** `std::less` makes a NaN equivalent to every key. The lookup is the user's call of the standard library, and leaves no
   NaN in the map.
 - **Fix.** None. A `Histogram` checks its keys.
-- **Failed attempts.** Both were built with GCC 12 and Clang 19.
+- **Failed attempts.** The first two were built with GCC 12 and Clang 19.
   - The processor's invalid-operation flag. Clang's quiet comparison never raises it. GCC raises it for the lookup, but equally for the comparison
     of a NaN bound, which is allowed.
   - A specialization of `std::less<double>::operator()`, which the standard forbids. It sees the lookup, but also a NaN in any heap or sort of the
     program. It misses `std::less<>`, and does not compile if an earlier header has used `std::less<double>`.
+  - A sentinel with the key -infinity in each worker's map. `map[NaN]` does find that entry. But tasks would see it, and `emplace`, `insert` and every insertion
+    into a set drop a NaN without touching it.
 - **Why no check of the result can work.** After `++map[NaN]` the map equals that of a correct program which has incremented the existing key. Only
   refusing all such maps would remain, and the manual lists them as results.
 - **Cost.** None.

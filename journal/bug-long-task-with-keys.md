@@ -6,4 +6,4 @@
 - **Fix.** It takes all key records, also those of the running task, which no rollback takes back anyway. A flag and the batch's signal exclude a
   concurrent write. A confirmation must commit with its own task, so the first one ends the batch, and the worker publishes before the next.
 - **Cost.** One more store and a comparison for each keyed spawn. One publication for each task that stores or reads a provisional value.
-- **Test.** `test_work_behind_a_long_task_is_released`
+- **Test.** `test_work_behind_a_long_task_is_released`. It fails at 5e731dd.

@@ -20,4 +20,5 @@ node is paused. Hashing before every publication costs a pass for each steal.
 file if it has had a writer, if another user owns it, or if the user has no inotify instance left. Until then a publication makes four more system calls.
 
 **Test.** `test_write_through_a_mapping_fails_the_job`, `test_late_write_through_a_mapping_of_the_copy_of_a_node_changes_no_result`,
-`test_file_in_memory_is_shared_until_it_has_a_writer`
+`test_file_in_memory_is_shared_until_it_has_a_writer`, `test_write_through_a_mapping_just_before_a_leave_changes_no_result`. At 5e731dd the third fails, and the last gives a
+wrong sum in 4 of 4 runs. The second passes there too.

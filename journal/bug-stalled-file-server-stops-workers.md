@@ -8,4 +8,4 @@
 - **Not chosen.** Cached attributes alone would let a late write to one node's remote copy change the result again.
 - **Cost.** A checkpoint of a job with an `InputFile` waits for that thread. During a stall nothing commits, so a node runs only the tasks that it has.
   Only the server knows whether they have read a change.
-- **Test.** `test_workers_run_while_the_file_server_stalls`, with a preloaded library in place of a server.
+- **Test.** `test_workers_run_while_the_file_server_stalls`, with a preloaded library in place of a server. It fails at 5e731dd.

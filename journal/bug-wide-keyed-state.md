@@ -6,4 +6,4 @@
 - **Fix.** On a request, or after 4,096 spawns, it returns a placeholder frame without children, and the bag yields. The stored format is unchanged. A
   space with moves has the same limit.
 - **Cost.** One check for each spawn.
-- **Test.** `test_children_of_a_wide_keyed_state_commit_before_the_last_is_made`
+- **Test.** `test_children_of_a_wide_keyed_state_commit_before_the_last_is_made`. It fails at 5e731dd.

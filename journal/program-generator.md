@@ -24,3 +24,24 @@ A program takes about 10 s of CPU time to build.
 **With the fixes.** Of seeds 0 to 239, under 506 scheduled crashes and leaves, 184 were exact, 55 were refused with their hazard's cause, and one was
 wrong. That one, seed 154, was a fault of the generator: its `set_up` left an array in the round uninitialized. It is exact with that corrected. At first any
 error message counted as a refusal, so a crash in a program with a hazard would have passed. Each hazard now has an expected text.
+
+**Values and keys.** Against release 0.2.0 (e13a3b1), in `sequential`, all of seeds 0 to 23 of `--family values` are wrong. Only a program's first difference is shown:
+
+| Kind | Seeds | Symptom |
+|---|---|---|
+| The codec changes a class | 0, 4, 6, 10, 11, 16, 17, 18, 22, 23 | Other sums of the fields, with exit code 0 |
+| An unordered container changes its order | 5, 21 | 8 of 12 copies keep it; a correct hash function is refused |
+| Equal keys split | 2, 8, 14, 20 for integers of mixed types; 12 for a class | 36 and 72 distinct keys for 24 |
+| A family merges keys | 3, 9, 15 | A struct that converts to a string loses its other field |
+| A `char` array key | 1, 7, 13, 19 | The job fails |
+
+It has no pattern for two bugs of that kind, `table_cache_other_table` and `cache_returns_replaced_value`, and none for upgraded jobs. Those have directed tests.
+
+With the fixes of 0.3.0, new seeds in all four modes gave:
+
+| Family | Compiler | Seeds | Exact | Refused with the hazard's cause | Wrong | Crashes and leaves |
+|---|---|---|---|---|---|---|
+| `values` | GCC 12 | 7000 to 7023 | 24 | 0 | 0 | 65 |
+| `unpadded-values` | Clang 19 | 7100 to 7111 | 12 | 0 | 0 | 31 |
+| `searches` | GCC 12 | 7200 to 7247 | 37 | 11 | 0 | 133 |
+| `searches` | Clang 19 | 7300 to 7315 | 12 | 4 | 0 | 38 |
