@@ -14,10 +14,13 @@ The client asks a primary with stalled requests for its routes four times per le
 the timeout without an answer, and at least four leases, so that a failover comes first, the calls to that primary fail with `unreachable`.
 Other calls continue.
 
+A first version sent that request on the data lane. A model showed that an upload of 15 MiB at 3 Mbit/s then counted as the primary's silence, and
+failed. Requests for routes now take the control lane.
+
 ## Cost
 
 Four small messages per lease while a request is stalled.
 
 ## Test
 
-`test_client_that_cannot_reach_the_home_gets_a_reply`.
+`test_client_that_cannot_reach_the_home_gets_a_reply`, and `UploadingClient` in `objects_test`.

@@ -15,6 +15,14 @@ constexpr std::size_t max_contact_count = 32;
 /// A primary that is silent for the members too is replaced within this many leases.
 constexpr int failover_lease_count = 4;
 
+/// A ClientRequest for the routes alone. Its answer shows that a member is reachable, so it must not wait
+/// behind the client's own uploads.
+struct RoutesRequest {
+  static constexpr MessageType type = ClientRequest::type;
+  static constexpr Lane lane = Lane::control;
+  ClientRequest request;
+};
+
 }  // namespace
 
 ClientSession::ClientSession(Environment& environment, bool is_monitor)
@@ -102,7 +110,12 @@ void ClientSession::fail_calls(CallStatus status, BytesView detail) {
 
 void ClientSession::send_client_request(const Address& address, ClientRequest request) {
   request.is_monitor = is_monitor_;
-  send_message(environment_, address, {.run_id = run_id_, .epoch = epoch_}, request);
+  const MessageHeader header{.run_id = run_id_, .epoch = epoch_};
+  if (request.request) {
+    send_message(environment_, address, header, request);
+  } else {
+    send_message(environment_, address, header, RoutesRequest{std::move(request)});
+  }
 }
 
 void ClientSession::send_request(const Route& route, const ObjectRequest& request) {

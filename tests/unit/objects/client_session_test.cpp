@@ -1,0 +1,62 @@
+#include "objects/client_session.hpp"
+
+#include "membership/messenger.hpp"
+#include "object_loopback.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A client with one call, which never leaves the data lane, as during a long upload.
+class UploadingClient : public testing::Test, private Environment {
+ protected:
+  /// Runs the client for ten timeouts, and returns the call.
+  CallPointer run_call(bool is_primary_reachable) {
+    constexpr Duration timeout = 10s;
+    ClientSession session(*this, false);
+    session.add_contacts({"primary"});
+    session.on_message("primary", encode_routes());
+    CallPointer call = make_named_call("x", bytes_type, Opcode::create, "value");
+    session.submit_call(call);
+    for (const Time end_time = time_ + (10 * timeout); time_ < end_time; time_ += 100ms) {
+      session.poll();
+      if (std::exchange(has_control_message_, false) && is_primary_reachable) {
+        session.on_message("primary", encode_routes());
+      }
+      session.fail_unreachable_calls(timeout);
+    }
+    return call;
+  }
+
+ private:
+  static Bytes encode_routes() {
+    constexpr NodeId primary{1};
+    const RoutingTable table{
+        .routes = {{.term = 1, .primary = primary, .address = "primary", .root_index = 0}},
+        .pool = {.root_count = 1, .entries = {{}}}};
+    return encode(
+        MessageHeader{.type = ClientRoutes::type, .run_id = RunId{1}, .sender = primary, .epoch = 1},
+        ClientRoutes{.lease = 2s, .table = table});
+  }
+
+  [[nodiscard]] Time get_time() const override { return time_; }
+  void send(const Address& /*address*/, Bytes /*message*/, Lane lane) override {
+    has_control_message_ |= lane == Lane::control;
+  }
+  void log_event(std::string_view /*event*/, std::string_view /*detail*/) override {}
+
+  Time time_ = 1s;
+  bool has_control_message_ = false;
+};
+
+TEST_F(UploadingClient, WaitsForAPrimaryThatAnswers) {
+  EXPECT_EQ(run_call(true)->is_done, 0U);
+}
+
+TEST_F(UploadingClient, FailsItsCallToASilentPrimary) {
+  EXPECT_EQ(run_call(false)->status, CallStatus::unreachable);
+}
+
+}  // namespace
+}  // namespace lifeline::detail
