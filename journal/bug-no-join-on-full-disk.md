@@ -13,3 +13,4 @@ old record. A file with a second hard link is left alone, since its refresh woul
 system refuses the overwrite too, and joiners then wait as before. The fault library of the tests now imitates that.
 
 **Test.** `test_node_joins_on_a_full_disk_after_all_earlier_contacts_have_left`, on ext4.
+`test_node_joins_on_a_full_copy_on_write_disk_after_all_contacts_have_left` is an expected failure.

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
+from known_issues.known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
 from processes import BIN_DIRECTORY, wait_until
 
@@ -215,3 +216,16 @@ def test_client_waits_until_the_directory_is_readable_again(cluster, search, fau
     fault_path.unlink()
     assert client.read_reply()["value"] == 0
     search.finish_job()
+
+
+@mark_known_issue("a full file system with copy-on-write refuses each refresh of the contact file", True)
+def test_node_joins_on_a_full_copy_on_write_disk_after_all_contacts_have_left(cluster, search, faults):
+    (old_node,) = search.start_job(1)
+    (faults / ("full-disk" if HAS_TRIGGER else "fail-contacts.json")).touch()
+    wait_until(lambda: "No space left on device" in old_node.read_stderr(), "a failed refresh")
+    cluster.start_busy_nodes(1)
+    cluster.remove_nodes([old_node])
+    node = cluster.start_node("--join-timeout-s", 3)
+    wait_until(lambda: node.read_events("joined") or not node.is_running(), f"the join or the exit of {node}")
+    cluster.kill_processes()
+    assert_promise(node.read_events("joined"), node.read_stderr())
