@@ -237,6 +237,10 @@ void Coordinator::poll() {
     requests_.last_established_id = std::exchange(sampled_last_node_id_, context_.get_view().last_node_id);
     next_sample_time_ = now + context_.get_settings().lease * 3 / 2;
   }
+  // R95: each stall restarts the probes that an eviction needs.
+  if (is_active() && eviction_policy_.has_recent_suspicion()) {
+    detector_.yield_role_after_stall();
+  }
   if (!is_active()) {
     step_down();
     return;

@@ -29,6 +29,8 @@ class EvictionPolicy {
   /// Must run in every poll of the coordinator, also while a proposal is pending.
   void poll();
 
+  [[nodiscard]] bool has_recent_suspicion() const { return !suspicion_times_.empty(); }
+
   std::vector<Eviction> find_evictions();
 
   /// Returns the suspects that do not answer this node, nor the voters that have reported on them. An outage

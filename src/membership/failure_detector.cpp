@@ -36,6 +36,8 @@ void FailureDetector::set_neighbors(const WatchedNodes& neighbors) {
     newest_voter_ = newest_voter;
     sentinel_ready_time_ = now + sentinel_start_duration;
   }
+  const bool is_first_voter = context_.get_view().voters.front() == context_.get_self();
+  first_voter_time_ = is_first_voter ? std::min(first_voter_time_, now) : never;
   for (auto& [node, peer] : peers_) {
     peer.is_neighbor = false;
     if (peer.frequent_end_time == never) {
@@ -341,6 +343,11 @@ void FailureDetector::replace_dead_neighbors() {
 void FailureDetector::discount_own_stall() {
   const Time now = context_.get_time();
   const Duration poll_gap = now - std::exchange(last_poll_time_, now);
+  // An idle node polls at every heartbeat, which is more often.
+  if (poll_gap >= context_.get_detection_settings().get_probe_duration()) {
+    has_yielded_role_ = is_yielding_role();
+    stall_end_time_ = now;
+  }
   if (poll_gap < context_.get_detection_settings().get_takeover_timeout()) {
     return;
   }
@@ -500,12 +507,33 @@ bool FailureDetector::has_quorum() const {
   return reachable_count * 2 > std::ssize(view.voters);
 }
 
+bool FailureDetector::has_stalled_recently() const {
+  return stall_end_time_ > context_.get_time() - context_.get_detection_settings().lease;
+}
+
+/// A new first voter keeps the role for a lease. If all voters stall, each view could otherwise pass it on.
+void FailureDetector::yield_role_after_stall() {
+  if (has_stalled_recently() &&
+      first_voter_time_ <= context_.get_time() - context_.get_detection_settings().lease) {
+    context_.trace_branch("stalled_coordinator_yields");
+    has_yielded_role_ = true;
+  }
+}
+
+/// Only the first voter yields, and its majority includes another. So some voter coordinates even if all
+/// stall.
+bool FailureDetector::is_yielding_role() const {
+  const std::vector<NodeId>& voters = context_.get_view().voters;
+  return has_yielded_role_ && has_stalled_recently() && voters.size() > 1 &&
+         voters.front() == context_.get_self();
+}
+
 NodeId FailureDetector::get_coordinator() const {
   for (const NodeId voter : context_.get_view().voters) {
     const auto entry = peers_.find(voter);
     const bool is_eligible =
         voter == context_.get_self()
-            ? has_quorum()
+            ? has_quorum() && !is_yielding_role()
             : entry == peers_.end() || (is_reachable(voter) && !entry->second.lacks_quorum);
     if (is_eligible) {
       return voter;
@@ -516,7 +544,7 @@ NodeId FailureDetector::get_coordinator() const {
 
 QuorumReport FailureDetector::make_quorum_report() const {
   if (has_quorum()) {
-    return {};
+    return {.lacks_quorum = is_yielding_role()};  // Either way, the others pass over this voter.
   }
   return {.age = quorum_tracker_.get_quorum_age(),
           .lacks_quorum = context_.get_view().is_voter(context_.get_self())};

@@ -78,6 +78,10 @@ class FailureDetector {
   /// The first voter that this voter reaches and that reaches a majority; `none` if there is no such voter.
   [[nodiscard]] NodeId get_coordinator() const;
 
+  /// R95: if this node is the first voter and has stalled within a lease, it lets the next one coordinate
+  /// until it has run for a lease without a stall.
+  void yield_role_after_stall();
+
   /// Whether no majority of the voters has been reachable for longer than a quorum report takes to spread.
   [[nodiscard]] bool is_quorum_overdue() const;
 
@@ -131,6 +135,8 @@ class FailureDetector {
   void update_peers_at(const Address& address, Function update);
   [[nodiscard]] bool is_reachable(NodeId node) const;
   [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] bool has_stalled_recently() const;
+  [[nodiscard]] bool is_yielding_role() const;
   [[nodiscard]] bool may_assume_exit_of_new_voters() const;
   [[nodiscard]] bool is_isolated() const;
   [[nodiscard]] Duration get_accusation_timeout() const;
@@ -144,7 +150,10 @@ class FailureDetector {
   std::set<NodeId> exited_voters_;
   Time majority_exit_time_ = Time::min();  ///< When the exits reached half of the voters.
   NodeId newest_voter_ = NodeId::none;
-  Time sentinel_ready_time_{};  ///< From then on, the crash of any voter sends a FIN.
+  Time sentinel_ready_time_{};         ///< From then on, the crash of any voter sends a FIN.
+  Time stall_end_time_ = Time::min();  ///< Of this node's latest stall.
+  bool has_yielded_role_ = false;      ///< Since its latest lease without a stall.
+  Time first_voter_time_ = never;      ///< Since then, this node has been the first voter.
   Time next_check_time_;
   Time last_poll_time_;
   Time last_answer_time_;  ///< Of any peer, or the latest check without peers.

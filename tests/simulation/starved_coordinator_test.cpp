@@ -18,6 +18,28 @@ TEST_P(StarvedCoordinator, EvictsWithinTwoLeasesDespiteStallsBelowTheTakeoverTim
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(StarvedCoordinator, R95EvictsWithinTwoLeasesDespiteStallsNearTheTakeoverTimeout) {
+  for (const auto& [stall_duration, run_duration] :
+       {std::pair(700ms, 50ms), std::pair(770ms, 300ms), std::pair(850ms, 600ms)}) {
+    get_directory() = JobDirectory();
+    start_run(7, 10s);
+    Process& coordinator = get_coordinator();
+    const NodeId id = get_view().voters.at(1 + (GetParam() % 6));
+    get_faults().crash_processes({&get_cluster().get_process(id)}, CloseMode::silent);
+    const Time deadline = get_cluster().get_time() + 4s;
+    const auto run_for = [&](Duration duration) {
+      get_cluster().run_for(std::min(duration, deadline - get_cluster().get_time()));
+    };
+    run_for(GetParam() * 50ms);
+    while (get_cluster().get_time() < deadline) {
+      get_faults().pause_processes({&coordinator}, stall_duration);
+      run_for(stall_duration + run_duration);
+    }
+    EXPECT_EQ(get_view().find_member(id), nullptr);
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, StarvedCoordinator, testing::Range<std::uint64_t>(1, 21));
 
 }  // namespace

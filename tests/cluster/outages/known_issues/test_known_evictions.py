@@ -82,7 +82,6 @@ def test_pause_of_a_uniformly_slow_cluster_makes_no_straggler(cluster, search):
     assert_no_straggler_while_throttled(8)
 
 
-@mark_known_issue("each stall of the coordinator postpones its evictions", False)
 def test_stalling_coordinator_evicts_within_two_leases(cluster, search):
     nodes = search.start_job(7, worker_count=2)
     for stopped_s, running_s in [(0.7, 0.05), (0.77, 0.3), (0.85, 0.6)] * 3:
