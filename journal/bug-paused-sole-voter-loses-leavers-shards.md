@@ -19,3 +19,6 @@ keep their replicas too.
 **Cost.** A leaver with a vote stays until every shard has a staying replica, also if its own shards have one earlier.
 
 **Test.** `LastCopy.R99StayingVoterFallsSilentDuringTheFirstCopies`, `LastCopy.R99LeaversPassOnTheirVotesBeforeTheirNoticeEnds`, `test_staying_voter_falls_silent_while_most_nodes_leave`
+
+**Follow-up.** On links that copies fill, the last quarter of the notice did not suffice for the change of the voters. `R53WritesDoNotStarveTheFirstCopies` failed after an unrelated change of
+message sizes: the view came 1.5 s after its time, and three leavers did not learn of it. While 4 MiB or more are being copied, the votes now move at half of the notice.

@@ -78,3 +78,9 @@ looked like a relaxation, the earlier form was run against the new code. Added t
   had outlasted the 250 ms after which sentinels open. The first guess, the close path of the bulk threads, was wrong. The test now has no sentinels, and still expects exactly one connection.
 - `test_pause_for_key_partitions_is_not_reported_as_repeated_work` compared the unaccounted time with the short time in tasks, and failed at 25.1% against 25%. It now requires that the accounts cover
   75% of the granted time. With the fault, they covered 15%.
+- The checker `false straggler` rejected seed 2284, in which the voter of two nodes had a slow link and the other node left, as the guarantees say it does. It now accepts that case, and does not check
+  a straggler's verdict again at its removal.
+- The fixture `SpeculationRules` waits until its victim has enough tasks. After a change of message sizes, seed 1 gave the thief about seven tasks, which it finished before the second thief asked.
+- The client journals' limit fell to 512 KiB, so `R88UpdatesOfBothHalvesOfASplitShardCountOnce` splits by joins instead of by 12 MB of client writes. A copy of the directory now resumes by itself, one
+  damaged record of three no longer blocks, and a client's `write` after a task's update is reported instead of replayed: those tests assert the new outcomes. `R90LeaversThatCannotCopyTheirShardKeepItsUpdates`
+  and `test_leavers_on_slow_links_lose_no_update` accept a `lifeline restart`, and still require every update.

@@ -158,6 +158,9 @@ void Process::terminate(ProcessState final_state, CloseMode mode) {
   state_ = final_state;
   history_.end_time = cluster_->get_time();
   history_.exit = node_->get_exit();
+  if (final_state == ProcessState::exited) {
+    node_->save_client_journals();
+  }
   cluster_->trace(this, "{}{}", final_state == ProcessState::crashed ? "crashed" : "exited",
                   history_.exit ? ": " + describe_exit(*history_.exit) : "");
   cluster_->get_network().close_endpoint(get_endpoint(), mode);
@@ -268,7 +271,6 @@ void Process::finish_step() {
   }
   cluster_->notify_step(*this);
   if (node_->get_exit()) {
-    node_->save_client_journals();
     terminate(ProcessState::exited, CloseMode::reset);
   } else {
     follow_result_duty();

@@ -27,7 +27,7 @@ std::uint32_t JobDirectory::begin_run() {
 
 bool JobDirectory::adopt_client_journals() {
   return append_journals(latest_snapshot_.replay, list_client_records(), latest_snapshot_id_,
-                         latest_snapshot_.state);
+                         latest_snapshot_.state) == JournalCoverage::complete;
 }
 
 RestoredState JobDirectory::make_start_state() const {
@@ -133,22 +133,11 @@ void ModelStore::write_marker(SnapshotId snapshot) {
               [this, snapshot] { directory_->store_marker(snapshot); });
 }
 
-// The record has a thread of its own, and is durable before the node learns of that.
-std::future<std::optional<std::string>> ModelStore::write_client_record(SnapshotId snapshot,
-                                                                        ProcessNonce writer,
-                                                                        ClientRecord record,
-                                                                        JournalCaptures captures) {
-  if (!captures.empty()) {
-    run_pending_jobs_();
-  }
+// The record has a thread of its own, and its process waits for it.
+void ModelStore::write_client_record(SnapshotId snapshot, ClientRecord record, JournalCaptures captures) {
+  run_pending_jobs_();
   read_journals(captures, record);
-  directory_->store_client_record(snapshot, writer, std::move(record));
-  const auto error = std::make_shared<std::promise<std::optional<std::string>>>();
-  events_->schedule_after(1ms, [this, error] {
-    error->set_value(std::nullopt);
-    wake_node_();
-  });
-  return error->get_future();
+  directory_->store_client_record(snapshot, std::move(record));
 }
 
 void ModelStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {

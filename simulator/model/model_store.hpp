@@ -48,7 +48,8 @@ class JobDirectory {
   void store_shard(const StoreCompletion& shard, std::vector<Bytes> pieces);
   void store_manifest(const SnapshotManifest& manifest);
   void store_marker(SnapshotId snapshot) { marker_ = std::max(marker_, std::optional(snapshot)); }
-  void store_client_record(SnapshotId snapshot, ProcessNonce writer, ClientRecord record) {
+  void store_client_record(SnapshotId snapshot, ClientRecord record) {
+    const ProcessNonce writer = record.writer;
     client_records_[{snapshot, writer}] = std::move(record);
   }
 
@@ -112,9 +113,7 @@ class ModelStore final : public SnapshotStore {
   [[nodiscard]] bool is_congested() const override { return is_congested_; }
   void write_manifest(SnapshotManifest manifest) override;
   void write_marker(SnapshotId snapshot) override;
-  std::future<std::optional<std::string>> write_client_record(SnapshotId snapshot, ProcessNonce writer,
-                                                              ClientRecord record,
-                                                              JournalCaptures captures) override;
+  void write_client_record(SnapshotId snapshot, ClientRecord record, JournalCaptures captures) override;
   std::vector<StoreCompletion> take_completions() override { return std::exchange(completions_, {}); }
   void begin_load(const RestoredSnapshot& snapshot, ShardId shard) override;
   std::optional<LoadEvent> take_load_event() override;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "membership/view_dependence.hpp"
+
 namespace lifeline::detail {
 namespace {
 
@@ -13,6 +15,17 @@ constexpr Duration write_time_per_byte = std::chrono::nanoseconds(100);
 /// Below this write time, a few nodes can write the shares of all.
 constexpr Duration min_retention_period = milliseconds(100);
 constexpr Duration max_retention_period = milliseconds(1000);
+
+/// Copies of this size can fill the links, so that each view takes a second or more.
+constexpr std::uint64_t min_large_copy_bytes = std::uint64_t{4} << 20U;
+
+std::uint64_t count_copied_bytes(const View& view) {
+  std::uint64_t byte_count = 0;
+  for (const ShardConfig& shard : view.shards) {
+    byte_count += shard.memory_bytes * shard.learners.size();
+  }
+  return byte_count;
+}
 
 std::uint64_t count_bytes_per_member(const View& view) {
   std::uint64_t byte_count = 0;
@@ -32,6 +45,7 @@ void NoticeTracker::on_view(const View& view, Time now) {
                            Notice{.time = now, .exit_deadline = now + member.process.leave_timeout});
     }
   }
+  has_large_copies_ = count_copied_bytes(view) >= min_large_copy_bytes;
   const std::uint64_t byte_count = count_bytes_per_member(view);
   if (view.recovery.saved_snapshot > saved_snapshot_ && view.recovery.saved_snapshot == started_snapshot_) {
     saved_duration_ = now - snapshot_start_time_;
@@ -54,7 +68,7 @@ Time NoticeTracker::get_notice_time(NodeId leaver, Time now) const {
 }
 
 Time NoticeTracker::get_vote_end_time(const Member& leaver, Time now) const {
-  return get_notice_time(leaver.id, now) + leaver.process.leave_timeout * 3 / 4;
+  return get_notice_time(leaver.id, now) + leaver.process.leave_timeout * (has_large_copies_ ? 2 : 3) / 4;
 }
 
 Time NoticeTracker::get_retention_end_time(const Member& leaver, Time now) const {
@@ -72,6 +86,16 @@ bool NoticeTracker::has_time_for_new_snapshot(Time now) const {
   const Time end_time = now + std::max(saved_duration_, 2 * (now - snapshot_start_time_));
   return std::ranges::all_of(notices_,
                              [&](const auto& entry) { return end_time < entry.second.exit_deadline; });
+}
+
+bool NoticeTracker::can_outlast_leaver(const View& view, const Member& leaver) const {
+  const auto own_notice = notices_.find(leaver.id);
+  return own_notice != notices_.end() && can_continue_with(view, [&](NodeId id) {
+           const auto notice = notices_.find(id);
+           return notice == notices_.end() ||
+                  notice->second.exit_deadline >
+                      own_notice->second.exit_deadline + leaver.process.leave_timeout / 5;
+         });
 }
 
 }  // namespace lifeline::detail

@@ -19,12 +19,15 @@ class NoticeTracker {
   [[nodiscard]] Time get_retention_end_time(const Member& leaver, Time now) const;
 
   /// R99: returns the time until which `leaver` may keep its vote. The rest of its notice suffices to pass
-  /// that on, also if a silent node must be evicted first.
+  /// that on, also if a silent node must be evicted first, or if large copies delay the views.
   [[nodiscard]] Time get_vote_end_time(const Member& leaver, Time now) const;
 
   /// R32: whether a snapshot that replaces the running one now is expected to be saved before the first
   /// leaver must exit.
   [[nodiscard]] bool has_time_for_new_snapshot(Time now) const;
+
+  /// R93: whether the run can go on with the members whose notices end well after that of `leaver`.
+  [[nodiscard]] bool can_outlast_leaver(const View& view, const Member& leaver) const;
 
  private:
   struct Notice {
@@ -39,6 +42,7 @@ class NoticeTracker {
   SnapshotId started_snapshot_ = 0;
   SnapshotId saved_snapshot_ = 0;
   bool is_writing_ = false;
+  bool has_large_copies_ = false;
   Time snapshot_start_time_{};
   Duration saved_duration_{};       ///< Of the latest saved snapshot.
   std::uint64_t saved_bytes_ = 0;   ///< For each member, when that snapshot was saved.

@@ -4,6 +4,7 @@
 #include <unordered_set>
 #include <utility>
 
+#include "membership/view_dependence.hpp"
 #include "wire/invariant.hpp"
 
 namespace lifeline::detail {
@@ -44,11 +45,7 @@ void update_shards(View& view, const ViewDelta& delta) {
 
 /// Whether the run would lose its quorum or a shard if its leavers exited now.
 bool depends_on_leavers(const View& view) {
-  const auto is_staying = [&](NodeId id) { return !view.find_member(id)->is_leaving; };
-  return std::ranges::count_if(view.voters, is_staying) * 2 <= std::ssize(view.voters) ||
-         std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
-           return !shard.is_unloaded && std::ranges::none_of(shard.replicas, is_staying);
-         });
+  return !can_continue_with(view, [&](NodeId id) { return !view.find_member(id)->is_leaving; });
 }
 
 void update_snapshots(View& next, const View& view) {

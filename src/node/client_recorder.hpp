@@ -1,7 +1,7 @@
 #pragma once
 
-#include <future>
 #include <map>
+#include <set>
 
 #include "membership/member_context.hpp"
 #include "replication/replica.hpp"
@@ -10,9 +10,6 @@
 namespace lifeline::detail {
 
 /// Writes the ClientRecord of a process. It outlives the node id, like the replicas.
-///
-/// R89: a journal has every answered operation of its shard, unless a primary has answered without its
-/// writer. So a primary first records each view in which its shard may have lost a replica.
 class ClientRecorder {
  public:
   /// `store` is null on a node without the job directory.
@@ -21,37 +18,28 @@ class ClientRecorder {
   /// Call it after Replication::on_view.
   void on_view(const MemberContext& context);
 
-  /// Returns whether a client of `shard` may be answered now. If not, ask again in each poll.
-  bool permits_reply(MemberContext& context, ShardId shard);
-
-  /// R90: for a leaver that may be killed soon. It answers no further client, so the journals of its
-  /// primaries are final, and are written at once.
+  /// R90: for a leaver that may be killed before it writes its last record. It answers no further client, and
+  /// writes the journals of its primaries at once.
   void stop_replies();
 
-  /// Starts to write the journals of all in-sync replicas, and returns false if no restart can need them.
-  /// Requires that no further entry of these replicas is acknowledged.
+  /// R89: a backup may acknowledge an entry after its run has ended, and its last record lacks that entry.
+  [[nodiscard]] bool permits_reply() const { return !has_stopped_replies_ && !view_->has_ended(); }
+
+  /// Starts to write the last record, and returns false if no restart can need it. Requires that no further
+  /// entry of the replicas can be answered.
   bool save_journals();
 
  private:
-  [[nodiscard]] bool has_unsaved_replies() const;
-  /// Whether the primaries of this process execute no further request that they will answer in this view.
-  [[nodiscard]] bool are_journals_final() const;
-  void write_primary_journals();
-  [[nodiscard]] JournalCaptures capture_journals(bool includes_backups) const;
-  void write_record(JournalCaptures captures);
+  void track_lost_shards(const View* previous);
+  bool write_record(bool is_last);
 
   ReplicaStore& replicas_;
   SnapshotStore* store_;
   ViewPointer view_;  ///< The latest one with this process, as `self_`.
   NodeId self_ = NodeId::none;
-  std::map<ShardId, Epoch> reply_epochs_;
-  std::future<std::optional<std::string>> write_error_;  ///< Valid until the latest write is evaluated.
-  /// The latest snapshot that had started in a view with a member that lacks the job directory.
-  std::optional<SnapshotId> unshared_snapshot_;
-  Epoch written_epoch_ = 0;
-  Epoch synced_epoch_ = 0;
-  Time retry_time_{};
   bool has_stopped_replies_ = false;
+  /// For the object shards without a replica: the last ones that they had, if this process knows them.
+  std::map<ShardId, std::set<ProcessNonce>> lost_replicas_;
 };
 
 }  // namespace lifeline::detail

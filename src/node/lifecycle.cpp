@@ -26,6 +26,7 @@ constexpr std::uint32_t max_link_eviction_count = 4;
 constexpr Duration preferred_handover_time = std::chrono::seconds(5);
 
 constexpr const char* evacuation_cause = "every node has left";
+constexpr const char* incomplete_handover_cause = "the handover was incomplete at the leave timeout";
 
 RecoveryState make_evacuation_request() {
   RecoveryState request;
@@ -143,6 +144,11 @@ Time Node::Lifecycle::get_finish_deadline() const {
   return leave_start_time_ + timeout - std::clamp(preferred_handover_time, timeout / 4, timeout / 2);
 }
 
+/// The rest of the leave timeout is for the exit.
+Time Node::Lifecycle::get_leave_end_time() const {
+  return leave_start_time_ + options_.leave_timeout * 19 / 20;
+}
+
 /// Until then, a process with a notice waits for its admission. One that exits before a pending admission is
 /// a crashed member for the run, so it waits as long as it could still leave in order.
 Time Node::Lifecycle::get_admission_deadline(const Joiner& joiner) const {
@@ -150,7 +156,7 @@ Time Node::Lifecycle::get_admission_deadline(const Joiner& joiner) const {
     return never;
   }
   if (is_frozen_holder_) {
-    return leave_start_time_ + options_.leave_timeout;
+    return get_leave_end_time();
   }
   const Time deadline = leave_start_time_ + std::min(admission_timeout, options_.leave_timeout);
   return joiner.awaits_decision() ? std::max(deadline, get_finish_deadline()) : deadline;
@@ -277,7 +283,7 @@ Time Node::Lifecycle::poll_leave() {
   const View& view = member_->get_context().get_view();
   // Until then, a leaver waits for the evacuation snapshot, and the last nodes wait for a replacement.
   const Time handover_time = leave_start_time_ + options_.leave_timeout * 3 / 4;
-  const Time end_time = leave_start_time_ + options_.leave_timeout * 19 / 20;
+  const Time end_time = get_leave_end_time();
   const Time deadline = leave_start_time_ + options_.leave_timeout;
   const Time overdue_time = leave_start_time_ + options_.leave_timeout / 5;
   const Time probe_time = leave_start_time_ + options_.leave_timeout * 9 / 10;
@@ -300,7 +306,15 @@ Time Node::Lifecycle::poll_leave() {
     return never;
   }
   if (now >= deadline) {
-    finish_run(ExitReason::leave_timeout, "the handover was incomplete at the leave timeout");
+    finish_run(ExitReason::leave_timeout, incomplete_handover_cause);
+    return never;
+  }
+  // R93: later notices leave the others time for the final snapshot.
+  if (now >= end_time && view.are_all_leaving() && !view.has_final_snapshot() &&
+      member_->get_membership().get_coordinator().get_notices().can_outlast_leaver(
+          view, *view.find_member(member_->get_context().get_self()))) {
+    environment_.trace_branch("left_before_final_snapshot");
+    finish_run(ExitReason::leave_timeout, incomplete_handover_cause);
     return never;
   }
   if (now < handover_time) {

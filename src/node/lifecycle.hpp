@@ -31,6 +31,7 @@ class Node::Lifecycle {
   Time poll_member(MemberStack& member);
   Time poll_leave();
   [[nodiscard]] Time get_finish_deadline() const;
+  [[nodiscard]] Time get_leave_end_time() const;
   [[nodiscard]] Time get_admission_deadline(const Joiner& joiner) const;
   void on_removed(MemberStack& member);
   std::optional<std::string> find_eviction_cause(MemberStack& member);

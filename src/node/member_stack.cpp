@@ -61,9 +61,8 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
       solutions_(context_, replication_, dependencies.solution_store),
       objects_(context_, messenger_, membership_.get_detector(), replication_, values_,
                *dependencies.object_gateway,
-               [this](ShardId shard) {
-                 return snapshots_.get_marker().permits_client_reply() &&
-                        client_recorder_.permits_reply(context_, shard);
+               [this] {
+                 return client_recorder_.permits_reply() && snapshots_.get_marker().permits_client_reply();
                }),
       flusher_(context_, replication_, objects_),
       keys_(context_, messenger_, membership_.get_detector(), replication_, workers_),

@@ -4,14 +4,19 @@
 #include <deque>
 #include <utility>
 
+#include "objects/provisional_update.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
 namespace {
 
-// Beyond these limits a journal is dropped, and begins again with the next snapshot.
-constexpr std::uint64_t max_step_count = 32768;
-constexpr std::uint64_t max_byte_count = max_object_size + (std::uint64_t{4} << 20U);
+/// Beyond this size a journal drops its reads, or else everything until the next snapshot.
+constexpr std::uint64_t max_memory_bytes = std::uint64_t{512} << 10U;
+
+/// The objects of one bucket count as updated together.
+constexpr std::uint32_t bucket_count = 256;
+constexpr std::size_t max_creation_count = 128;
+constexpr std::size_t max_creation_size = 128;
 
 /// From this size on, the operands of a step are combined each time that their size doubles.
 constexpr std::size_t min_combined_size = 4096;
@@ -45,6 +50,37 @@ std::uint64_t hash_state(const OperationResult& state) {
   return hash_pair(hash_bytes(state.bytes), is_success(state.status) ? 0 : to_number(state.status));
 }
 
+/// A key without `id_high` belongs to both halves of a split.
+bool is_in_range(const ObjectKey& key, HashRange range) {
+  return key.address.id_high == 0 || range.contains(key.address.id_high);
+}
+
+ObjectKey get_bucket_key(const ObjectKey& key) {
+  const std::uint64_t hash = key.group != 0 ? key.group / 2 : key.address.id_high;
+  return {.address = {.id_low = static_cast<std::uint32_t>(hash % bucket_count)}};
+}
+
+/// Whether a repetition of `opcode` could undo a later update of a client, or be suppressed by it.
+/// `combine` commutes with all that a client can do to its object. A client that inserts an entry of a group
+/// reads it.
+bool is_ordered_update(const ObjectKey& key, Opcode opcode) {
+  if (key.group != 0) {
+    return opcode == Opcode::destroy_group;
+  }
+  switch (opcode) {
+    case Opcode::create:
+    case Opcode::write:
+    case Opcode::compare_exchange:
+    case Opcode::destroy:
+    case Opcode::fetch_add:
+    case Opcode::update_min:
+    case Opcode::update_max:
+      return true;
+    default:
+      return opcode >= Opcode::first_user_opcode;
+  }
+}
+
 bool apply_operands(ObjectStore& store, const ObjectKey& key, TypeId type, BytesView operands) {
   bool has_succeeded = true;
   for (Decoder decoder(operands); !decoder.get_remainder().empty();) {
@@ -63,6 +99,8 @@ void ClientJournal::record_operation(ObjectStore& store, const Operation& operat
     execute();
     return;
   }
+  const ObjectKey key = get_journal_key(operation);
+  adopt_set_up_creation(key);
   // `combine` returns nothing and commutes with the tasks' updates, so its operand is all that matters.
   const bool is_combination = operation.opcode == Opcode::combine;
   const std::uint64_t previous_hash = is_combination ? 0 : hash_state(read_state(store, operation.key));
@@ -74,8 +112,61 @@ void ClientJournal::record_operation(ObjectStore& store, const Operation& operat
   } else if (is_success(status)) {
     record_operand(operation, snapshot);
   }
-  for (SnapshotId first = snapshot; step_count_ > max_step_count || byte_count_ > max_byte_count; ++first) {
+  mark_conflict(key, snapshot);
+  limit_memory(snapshot);
+}
+
+void ClientJournal::limit_memory(SnapshotId snapshot) {
+  if (get_memory_bytes() <= max_memory_bytes) {
+    return;
+  }
+  // Without the reads no replay is proven, but `lifeline restart` still restores the updates.
+  erase_steps([](const ObjectKey& /*key*/, const Step& step) { return step.opcode == Opcode::read; });
+  add_step({}, {.snapshot = snapshot, .conflict_snapshot = snapshot});
+  for (SnapshotId first = snapshot; get_memory_bytes() > max_memory_bytes * 7 / 8; ++first) {
     discard_steps_before(first);
+  }
+}
+
+void ClientJournal::record_job_operation(const Operation& operation, SnapshotId snapshot,
+                                         std::uint64_t phase_index) {
+  const Opcode opcode = operation.opcode == Opcode::provisional_update
+                            ? decode<ProvisionalUpdate>(operation.argument).opcode
+                            : operation.opcode;
+  if (!is_ordered_update(operation.key, opcode)) {
+    return;
+  }
+  // A snapshot may hold the update of a task without the task's completion, so that update never expires.
+  const bool expires = operation.set_up_step != 0 || opcode == Opcode::create;
+  Step step{.snapshot = snapshot, .opcode = Opcode::write, .is_job_update = true};
+  Step& bucket = job_updates_.try_emplace(get_bucket_key(operation.key), step).first->second;
+  bucket.snapshot = std::max(bucket.snapshot, expires ? snapshot : UINT64_MAX);
+  if (opcode == Opcode::create && operation.set_up_step != 0 && phase_index == 0 &&
+      operation.argument.size() <= max_creation_size && job_updates_.size() <= max_creation_count) {
+    step.opcode = Opcode::create;
+    step.type = operation.type;
+    step.bytes = operation.argument;
+    job_updates_.try_emplace(get_journal_key(operation), std::move(step));
+  }
+}
+
+// No task precedes the first set-up code, and its repeated `create` does not change an object that exists. So
+// `lifeline restart` may create the object in its place, and then restores the clients' updates to it.
+void ClientJournal::adopt_set_up_creation(const ObjectKey& key) {
+  if (const auto entry = job_updates_.find(key);
+      entry != job_updates_.end() && entry->second.opcode == Opcode::create) {
+    Step& step = add_step(key, std::move(entry->second));
+    step.is_job_update = false;
+    step.conflict_snapshot = step.snapshot;
+    job_updates_.erase(entry);
+  }
+}
+
+void ClientJournal::mark_conflict(const ObjectKey& key, SnapshotId snapshot) {
+  if (const auto update = job_updates_.find(get_bucket_key(key)); update != job_updates_.end()) {
+    if (Step* step = find_last_step(key, snapshot); step != nullptr && step->opcode != Opcode::read) {
+      step->conflict_snapshot = update->second.snapshot;
+    }
   }
 }
 
@@ -112,7 +203,8 @@ void ClientJournal::record_access(ObjectStore& store, const Operation& operation
   const ObjectKey key = get_journal_key(operation);
   const bool is_overwritten = operation.opcode == Opcode::write && status == CallStatus::ok;
   Step* step = find_last_step(key, snapshot);
-  if (step == nullptr || step->opcode == Opcode::combine || step->result_hash != previous_hash) {
+  if (step == nullptr || step->opcode == Opcode::combine || step->opcode == Opcode::create ||
+      step->result_hash != previous_hash) {
     step = &add_step(key, {.snapshot = snapshot,
                            .expected_hash = is_overwritten ? std::nullopt : std::optional(previous_hash),
                            .result_hash = previous_hash});
@@ -146,6 +238,7 @@ void ClientJournal::erase_steps(const Predicate& is_erased) {
     });
   }
   std::erase_if(steps_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(job_updates_, [&](const auto& entry) { return is_erased(entry.first, entry.second); });
 }
 
 void ClientJournal::discard_steps_before(SnapshotId snapshot) {
@@ -154,28 +247,36 @@ void ClientJournal::discard_steps_before(SnapshotId snapshot) {
 }
 
 void ClientJournal::narrow_range(HashRange range) {
-  erase_steps(
-      [&](const ObjectKey& key, const Step& /*step*/) { return !range.contains(key.address.id_high); });
+  erase_steps([&](const ObjectKey& key, const Step& /*step*/) { return !is_in_range(key, range); });
 }
 
 std::unique_ptr<StateCapture> ClientJournal::capture_steps(ObjectStore* store) const {
   std::deque<SharedBytes> pieces;
   const Bytes header = encode(JournalPieceHeader{.first_snapshot = first_snapshot_});
   Bytes piece = header;
+  const auto append_step = [&](const ObjectKey& key, const Step& step) {
+    if (piece.size() >= piece_bytes) {
+      pieces.emplace_back(std::exchange(piece, header));
+    }
+    Entry entry(key, step);
+    if (store != nullptr && !step.is_job_update && step.opcode == Opcode::write &&
+        read_state(*store, key).bytes == step.bytes) {
+      entry.second.is_state_omitted = true;
+      entry.second.bytes.clear();
+    }
+    Encoder(piece).write(entry);
+  };
   for (const auto& [key, steps] : steps_) {
     for (const Step& step : steps) {
-      if (piece.size() >= piece_bytes) {
-        pieces.emplace_back(std::exchange(piece, header));
-      }
-      Entry entry(key, step);
-      if (store != nullptr && step.opcode == Opcode::write && read_state(*store, key).bytes == step.bytes) {
-        entry.second.is_state_omitted = true;
-        entry.second.bytes.clear();
-      }
-      Encoder(piece).write(entry);
+      append_step(key, step);
     }
   }
-  if (!steps_.empty() || first_snapshot_ > 0) {
+  if (store != nullptr) {
+    for (const auto& [key, step] : job_updates_) {
+      append_step(key, step);
+    }
+  }
+  if (piece.size() > header.size() || first_snapshot_ > 0) {
     pieces.emplace_back(std::move(piece));
   }
   return std::make_unique<JournalCapture>(std::move(pieces));
@@ -192,7 +293,11 @@ bool ClientJournal::restore_piece(BytesView piece, ObjectStore& store) {
     if (std::exchange(step.is_state_omitted, false)) {
       step.bytes = read_state(store, key).bytes;
     }
-    add_step(key, std::move(step));
+    if (step.is_job_update) {
+      job_updates_[key] = std::move(step);
+    } else {
+      add_step(key, std::move(step));
+    }
   }
   return true;
 }
@@ -204,8 +309,12 @@ bool ClientJournal::replay_steps(const SavedJournal& journal, ObjectStore& store
     decoder.read<JournalPieceHeader>();
     while (!decoder.get_remainder().empty()) {
       if (const auto [key, step] = decoder.read<Entry>();
-          step.snapshot >= journal.first_snapshot && journal.range.contains(key.address.id_high)) {
-        is_complete &= replay_step(key, step, store);
+          step.snapshot >= journal.first_snapshot && is_in_range(key, journal.range)) {
+        const bool has_conflict = step.conflict_snapshot >= journal.first_snapshot;
+        // Operands must not create an object whose initial state the job has yet to store.
+        const bool is_skipped = has_conflict && step.opcode == Opcode::combine &&
+                                read_state(store, key).status == CallStatus::not_found;
+        is_complete &= !is_skipped && replay_step(key, step, store) && !has_conflict;
       }
     }
   }
@@ -215,6 +324,12 @@ bool ClientJournal::replay_steps(const SavedJournal& journal, ObjectStore& store
 bool ClientJournal::replay_step(const ObjectKey& key, const Step& step, ObjectStore& store) {
   if (step.opcode == Opcode::combine) {
     return apply_operands(store, key, step.type, step.bytes);
+  }
+  if (step.opcode == Opcode::create) {
+    const CallStatus status =
+        store.execute_operation({{.key = key, .type = step.type, .opcode = Opcode::create}, step.bytes})
+            .status;
+    return status == CallStatus::ok || status == CallStatus::already_exists;
   }
   const OperationResult state = read_state(store, key);
   // A `write` has shown its client that the object exists.

@@ -104,8 +104,8 @@ bool HomeService::try_request(const QueuedRequest& queued) {
     pacer_.add_update(is_update ? request.operations.size() : 0, context_.get_time());
     ObjectRequest tried_request = request;
     tried_request.failed_indices = std::move(*failed_indices);
-    tried_request.journal_snapshot =
-        is_client && !requester.is_monitor ? std::optional(view.recovery.started_snapshot) : std::nullopt;
+    tried_request.started_snapshot = view.recovery.started_snapshot;
+    tried_request.is_journaled = is_client && !requester.is_monitor;
     execute_request(*primary, requester, tried_request);
   } else if (is_client) {
     messenger_.count_rejection();
@@ -146,7 +146,7 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
   if (request.kind == ObjectRequest::Kind::probe) {
     result = std::make_shared<std::optional<ObjectReply>>(
         ObjectReply{.shard_index = request.shard_index, .request_id = request.request_id, .is_probe = true});
-  } else if (request.kind == ObjectRequest::Kind::read_only && !request.journal_snapshot) {
+  } else if (request.kind == ObjectRequest::Kind::read_only && !request.is_journaled) {
     result = machine.execute_request(request);
     primary.count_request(request.operations.size());
     // A learner may have been promoted in a view that neither node knows, and the sender has not queried it.
@@ -193,8 +193,7 @@ void HomeService::release_client_replies() {
   for (; !client_replies_.empty(); client_replies_.pop_front()) {
     const auto& [address, reply, commit_time] = client_replies_.front();
     // A minority requests no marker, which would block the restart although no client was answered.
-    if (!majority_guard_.permits_reply(commit_time) ||
-        !hooks_.permits_client_reply(table_.routes[reply.shard_index].shard) ||
+    if (!majority_guard_.permits_reply(commit_time) || !hooks_.permits_client_reply() ||
         !majority_guard_.has_directory_lease(commit_time)) {
       return;
     }

@@ -26,8 +26,8 @@ struct Requester {
 class HomeService {
  public:
   struct Hooks {
-    /// Whether the restart marker and the client record allow a reply to an external client of the shard.
-    std::function<bool(ShardId)> permits_client_reply;
+    /// Whether the restart marker allows a reply to an external client.
+    std::function<bool()> permits_client_reply;
     std::function<void(const Address& client)> send_routes;
     std::function<void(std::uint64_t phase_index, std::vector<BoundUpdate>)> announce_bounds;
   };

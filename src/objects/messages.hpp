@@ -16,7 +16,7 @@ using SessionId = std::uint64_t;
 inline constexpr unsigned session_owner_shift = 40;
 
 /// A batch of operations for one shard. Every kind but `read_only` and `probe` is a command of the shard's
-/// log, and so is a read with a `journal_snapshot`. A `probe` has no operations. Its reply follows those to
+/// log, and so is a read with `is_journaled`. A `probe` has no operations. Its reply follows those to
 /// all earlier requests that the primary has received. An `acknowledgement` has neither operations nor a
 /// reply, and only states `lowest_outstanding`.
 struct ObjectRequest {
@@ -47,8 +47,9 @@ struct ObjectRequest {
   SharedBytes operations;
   /// R83: set by the primary. The indices, in order, of the operations that could not allocate their memory.
   std::vector<std::uint32_t> failed_indices;
-  /// R88: set by the primary for a client that is no monitor, to the latest snapshot that has started.
-  std::optional<SnapshotId> journal_snapshot;
+  /// R88: both are set by the primary.
+  SnapshotId started_snapshot = 0;
+  bool is_journaled = false;  ///< The sender is a client, and no monitor.
 };
 
 /// The primary puts this into the `operations` of an `open_session` command.

@@ -12,7 +12,7 @@ constexpr std::size_t contact_count = 16;
 
 ObjectService::ObjectService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
                              Replication& replication, ValueService& values, ObjectGateway& gateway,
-                             std::function<bool(ShardId)> permits_client_reply)
+                             std::function<bool()> permits_client_reply)
     : context_(context),
       messenger_(messenger),
       detector_(detector),

@@ -19,7 +19,7 @@ class ObjectService final : private RequestSender {
  public:
   ObjectService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
                 Replication& replication, ValueService& values, ObjectGateway& gateway,
-                std::function<bool(ShardId)> permits_client_reply);
+                std::function<bool()> permits_client_reply);
 
   /// Releases the workers that wait for a call. They must have been rolled back.
   ~ObjectService() override;

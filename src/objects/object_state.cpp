@@ -234,11 +234,15 @@ ObjectState::BatchResults ObjectState::execute_batch(const ObjectRequest& reques
     if (is_partial) {
       return;
     }
-    if (request.journal_snapshot) {
-      journal_.record_operation(store_, operation, *request.journal_snapshot,
+    if (request.is_journaled) {
+      journal_.record_operation(store_, operation, request.started_snapshot,
                                 [&] { return execute_operation(operation); });
     } else {
-      execute_operation(operation);
+      const bool is_new =
+          operation.set_up_step == 0 || store_.is_new_set_up_step(operation, request.phase_index);
+      if (is_success(execute_operation(operation)) && is_new && !is_read_only) {
+        journal_.record_job_operation(operation, request.started_snapshot, request.phase_index);
+      }
     }
   });
   const SharedBytes sent = is_partial ? make_partial_results(results) : SharedBytes(std::move(results));

@@ -365,7 +365,8 @@ class NodeProcess {
 
   NextStep serve_run(RunSession& session, std::uint32_t run_number) {
     const SessionEnd end = session.run_node();
-    const bool is_saving_journals = session.save_client_journals();
+    const bool is_saving_journals =
+        end.reason != SessionEnd::Reason::signal && session.save_client_journals();
     join_deadline_ = std::max(join_deadline_, end.join_deadline);
     if (end.last_node_id != NodeId::none) {
       context_.get_workers().stop();

@@ -39,21 +39,20 @@ void read_journals(const JournalCaptures& captures, ClientRecord& record) {
   }
 }
 
-bool append_journals(JournalReplay& replay, std::vector<ClientRecord> records, SnapshotId first_snapshot,
-                     const RestoredState& state) {
-  bool is_complete = std::ranges::none_of(records, &ClientRecord::has_unshared_member);
-  std::map<ShardId, Epoch> reply_epochs;
-  for (const ClientRecord& record : records) {
-    for (const auto& [shard, epoch] : record.reply_epochs) {
-      reply_epochs[shard] = std::max(reply_epochs[shard], epoch);
-    }
-  }
-  std::erase_if(records, [](const ClientRecord& record) { return record.extents.empty(); });
+JournalCoverage append_journals(JournalReplay& replay, std::vector<ClientRecord> records,
+                                SnapshotId first_snapshot, const RestoredState& state) {
   if (records.empty()) {
-    return false;
+    return JournalCoverage::partial;
   }
   std::ranges::sort(records, std::greater(), &ClientRecord::epoch);
   const std::map<ShardId, ShardExtent>& extents = records.front().extents;
+  std::map<ShardId, std::set<ProcessNonce>> unproven_shards;
+  for (ClientRecord& record : records) {
+    for (auto& [shard, holders] : record.last_holders) {
+      unproven_shards[shard].merge(holders);
+    }
+  }
+  bool is_partial = unproven_shards.empty();
   for (const auto& [shard, extent] : extents) {
     replay.base_shard_count = std::max(replay.base_shard_count, extent.base_index + 1);
   }
@@ -61,28 +60,37 @@ bool append_journals(JournalReplay& replay, std::vector<ClientRecord> records, S
   enable_replay(extended_state, replay.base_shard_count);
   const std::map<ShardId, ShardExtent> targets = list_extents(extended_state.shards);
   for (const auto& [shard, extent] : extents) {
-    const auto record = std::ranges::find_if(
-        records, [id = shard](const ClientRecord& other) { return other.journals.contains(id); });
+    const auto holders = unproven_shards.find(shard);
+    const auto has_journal = [id = shard](const ClientRecord& record) {
+      return record.journals.contains(id);
+    };
+    auto record = std::ranges::find_if(records, [&](const ClientRecord& other) {
+      return has_journal(other) && other.is_last && holders != unproven_shards.end() &&
+             holders->second.contains(other.writer);
+    });
+    if (record != records.end()) {
+      unproven_shards.erase(holders);
+    } else if (record = std::ranges::find_if(records, has_journal); record == records.end()) {
+      continue;
+    }
     // Shards never merge, so one restored shard has the whole range.
     const auto target = std::ranges::find_if(targets, [source = extent](const auto& entry) {
       return entry.second.base_index == source.base_index && entry.second.range.contains(source.range.first);
     });
-    if (record == records.end() || target == targets.end()) {
-      is_complete = false;
-      continue;
-    }
-    std::vector<Bytes>& pieces = record->journals.at(shard);
-    is_complete &= record->epoch >= reply_epochs[shard];
-    reply_epochs.erase(shard);
-    if (!pieces.empty()) {
-      is_complete &= Decoder(pieces.front()).read<JournalPieceHeader>().first_snapshot <= first_snapshot;
+    if (std::vector<Bytes>& pieces = record->journals.at(shard); target == targets.end()) {
+      is_partial = true;
+    } else if (!pieces.empty()) {
+      is_partial |= Decoder(pieces.front()).read<JournalPieceHeader>().first_snapshot > first_snapshot;
       replay.journals.push_back({.shard = target->first,
                                  .range = extent.range,
                                  .first_snapshot = first_snapshot,
                                  .pieces = std::move(pieces)});
     }
   }
-  return is_complete && reply_epochs.empty();
+  if (is_partial) {
+    return JournalCoverage::partial;
+  }
+  return unproven_shards.empty() ? JournalCoverage::complete : JournalCoverage::pending;
 }
 
 void enable_replay(RestoredState& state, std::uint32_t base_shard_count) {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "replication/shard_machine.hpp"
@@ -13,23 +14,31 @@ struct RestoredState;
 
 /// The objects of a shard, in terms that do not depend on its run.
 struct ShardExtent {
-  std::uint32_t base_index =
-      0;  ///< Of the shard or its ancestor, among the object shards that no split made.
+  /// Of the shard or its ancestor, among the object shards that no split made.
+  std::uint32_t base_index = 0;
   HashRange range;
 };
 
 std::map<ShardId, ShardExtent> list_extents(const std::vector<ShardConfig>& shards);
 
+/// R89: a journal has every answered operation of its shard if it is in the last record of a process that the
+/// view which ends the run names as a holder. So a record that is missing, late or damaged only removes
+/// proof.
 struct ClientRecord {
-  Epoch epoch = 0;  ///< Of the writer's view.
-  /// R89: the writer may have answered clients of each shard without a process that was its replica in a view
-  /// before this epoch.
-  std::map<ShardId, Epoch> reply_epochs;
-  bool has_unshared_member = false;  ///< Such a member answers clients without a record.
-  /// The object shards of the writer's view. Empty without `journals`.
-  std::map<ShardId, ShardExtent> extents;
+  ProcessNonce writer{};
+  Epoch epoch = 0;                         ///< Of the writer's view.
+  bool is_last = false;                    ///< No entry that the writer acknowledges later is answered.
+  std::map<ShardId, ShardExtent> extents;  ///< The object shards of the writer's view.
+  /// Empty unless that view ends the run: the last in-sync replicas of each shard that may have served.
+  std::map<ShardId, std::set<ProcessNonce>> last_holders;
   std::map<ShardId, std::vector<Bytes>> journals;
 };
+
+/// Why a run ends whose replay has failed.
+inline constexpr std::string_view failed_replay_cause =
+    "not all operations that external clients made after the latest snapshot can be repeated on it with the "
+    "same effect, as when tasks or set-up code have changed the same objects; `lifeline restart` repeats the "
+    "others, and accepts the loss";
 
 using JournalCaptures = std::map<ShardId, std::shared_ptr<StateCapture>>;
 
@@ -42,10 +51,16 @@ struct JournalReplay {
   std::vector<SavedJournal> journals;  ///< Those of earlier runs first.
 };
 
-/// Appends the latest journal of each shard in `records`, which are those of one run since the start of its
-/// `first_snapshot`. Returns whether they hold every operation that was answered since then.
-bool append_journals(JournalReplay& replay, std::vector<ClientRecord> records, SnapshotId first_snapshot,
-                     const RestoredState& state);
+enum class JournalCoverage : std::uint8_t {
+  complete,  ///< The journals hold every operation that was answered.
+  pending,   ///< The run has ended, and further records may complete them.
+  partial,
+};
+
+/// Appends the best journal of each shard in `records`, which are those of one run since the start of its
+/// `first_snapshot`.
+JournalCoverage append_journals(JournalReplay& replay, std::vector<ClientRecord> records,
+                                SnapshotId first_snapshot, const RestoredState& state);
 
 /// Makes a run that starts from `state` replay journals. Adds the shards that `state` lacks for them.
 void enable_replay(RestoredState& state, std::uint32_t base_shard_count);

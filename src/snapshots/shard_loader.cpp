@@ -98,11 +98,7 @@ void ShardLoader::poll_replay() {
     replicas_[loading_shard_] = std::move(partial_replica_);
   } else {
     partial_replica_.reset();
-    end_request_ = {
-        .state = RunState::suspended,
-        .cause =
-            "external clients have used values that tasks or set-up code stored after the latest "
-            "snapshot, and a restart would take those back; run `lifeline restart` to accept that"};
+    end_request_ = {.state = RunState::suspended, .cause = std::string(failed_replay_cause)};
   }
   context_.wake_at(context_.get_time());
 }

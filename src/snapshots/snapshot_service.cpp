@@ -173,8 +173,10 @@ void SnapshotService::poll_schedule() {
     return;
   }
   if (view.snapshot_origin.is_final || !can_save_) {
-    // A run that cannot be saved goes on, unless its nodes must exit anyway.
-    if (recovery.suspension && (is_saved(view) || recovery.suspension->may_continue)) {
+    // A run that cannot be saved goes on, unless its nodes must exit anyway. R92: they wait for frozen
+    // holders as long as their notice permits.
+    if (recovery.suspension &&
+        (is_saved(view) || (recovery.suspension->may_continue && view.list_frozen_holders().empty()))) {
       end_suspended_run(*recovery.suspension);
     }
     return;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <future>
 #include <optional>
 #include <string>
 #include <vector>
@@ -118,12 +117,9 @@ class SnapshotStore {
   /// Syncs a restart marker, and then fails if a later run exists (R13).
   virtual void write_marker(SnapshotId snapshot) = 0;
 
-  /// Syncs `record` with the journals of `captures`, in place of the one that `writer` has written since
-  /// `snapshot` started, and then fails if a later run exists (R89). The result is the error, if any.
-  virtual std::future<std::optional<std::string>> write_client_record(SnapshotId snapshot,
-                                                                      ProcessNonce writer,
-                                                                      ClientRecord record,
-                                                                      JournalCaptures captures) = 0;
+  /// Stores `record` with the journals of `captures`, in place of the one that its writer has stored since
+  /// `snapshot` started. A failure has no completion, because the restart marker covers it (R89).
+  virtual void write_client_record(SnapshotId snapshot, ClientRecord record, JournalCaptures captures) = 0;
 
   virtual std::vector<StoreCompletion> take_completions() = 0;
 

@@ -36,20 +36,15 @@ std::optional<Value> read_value_file(const fs::path& path) {
 
 }  // namespace
 
-void write_client_record_file(const JobDirectory& directory, SnapshotName snapshot, ProcessNonce writer,
+void write_client_record_file(const JobDirectory& directory, SnapshotName snapshot,
                               const ClientRecord& record) {
   const fs::path path = get_records_path(directory, snapshot);
-  const fs::path file_path = path / fmt::format("{}{}", record_prefix, to_number(writer));
-  if (!has_shared_file(file_path)) {
-    create_directory_exclusively(path);
-    sync_path(path.parent_path());
-  }
-  write_value_file(file_path, encode(record));
-  directory.check_run_is_latest(snapshot.run_number);
+  create_directory_exclusively(path);
+  write_value_file(path / fmt::format("{}{}", record_prefix, to_number(record.writer)), encode(record));
+  sync_path(path.parent_path());
 }
 
-std::vector<ClientRecord> read_client_records(const JobDirectory& directory, SnapshotName snapshot,
-                                              bool& is_intact) {
+std::vector<ClientRecord> read_client_records(const JobDirectory& directory, SnapshotName snapshot) {
   std::vector<ClientRecord> records;
   for (const SnapshotId id :
        list_numbered_entries(directory.get_run_path(snapshot.run_number), directory_prefix)) {
@@ -60,20 +55,23 @@ std::vector<ClientRecord> read_client_records(const JobDirectory& directory, Sna
     for (const std::uint64_t nonce : list_numbered_entries(path, record_prefix)) {
       if (auto record = read_value_file<ClientRecord>(path / fmt::format("{}{}", record_prefix, nonce))) {
         records.push_back(std::move(*record));
-      } else {
-        is_intact = false;
       }
     }
   }
   return records;
 }
 
-void delete_client_records(const JobDirectory& directory, SnapshotName snapshot) {
-  for (const SnapshotId id :
-       list_numbered_entries(directory.get_run_path(snapshot.run_number), directory_prefix)) {
-    if (id < snapshot.id) {
-      std::error_code ignored;
-      fs::remove_all(get_records_path(directory, {snapshot.run_number, id}), ignored);
+void delete_client_files(const JobDirectory& directory, SnapshotName snapshot) {
+  for (const std::uint32_t run_number : directory.list_run_numbers()) {
+    if (run_number > snapshot.run_number) {
+      continue;
+    }
+    std::error_code ignored;
+    fs::remove(get_replay_path(directory, run_number), ignored);
+    for (const SnapshotId id : list_numbered_entries(directory.get_run_path(run_number), directory_prefix)) {
+      if (SnapshotName{run_number, id} < snapshot) {
+        fs::remove_all(get_records_path(directory, {run_number, id}), ignored);
+      }
     }
   }
 }

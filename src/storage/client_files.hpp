@@ -11,16 +11,14 @@
 
 namespace lifeline::detail {
 
-/// Throws SupersededError if a later run exists once `record` is durable (R89).
-void write_client_record_file(const JobDirectory& directory, SnapshotName snapshot, ProcessNonce writer,
+void write_client_record_file(const JobDirectory& directory, SnapshotName snapshot,
                               const ClientRecord& record);
 
-/// Returns those of the run of `snapshot` since its start. `is_intact` becomes false if one is damaged.
-std::vector<ClientRecord> read_client_records(const JobDirectory& directory, SnapshotName snapshot,
-                                              bool& is_intact);
+/// Returns the intact ones of the run of `snapshot` since its start.
+std::vector<ClientRecord> read_client_records(const JobDirectory& directory, SnapshotName snapshot);
 
-/// Deletes those of the run of `snapshot` that precede its start.
-void delete_client_records(const JobDirectory& directory, SnapshotName snapshot);
+/// Deletes the records and replays that precede the start of `snapshot`, in any run.
+void delete_client_files(const JobDirectory& directory, SnapshotName snapshot);
 
 struct StoredReplay {
   SnapshotName origin;  ///< Empty for the root tasks.

@@ -123,18 +123,17 @@ class DiskSnapshotStore::Writer {
                                                                                  })});
   }
 
-  std::optional<std::string> write_client_record(SnapshotId snapshot, ProcessNonce writer,
-                                                 ClientRecord record, const JournalCaptures& captures) const {
+  void write_client_record(SnapshotId snapshot, ClientRecord record, const JournalCaptures& captures) const {
     const Time deadline = get_monotonic_time() + journal_capture_timeout;
     for (const auto& [shard, capture] : captures) {
       while (!capture->is_ready() && get_monotonic_time() < deadline) {
         std::this_thread::sleep_for(std::chrono::milliseconds(1));
       }
     }
-    return capture_error([&] {
+    capture_error([&] {
       read_journals(captures, record);
       check_run_is_own();
-      write_client_record_file(*directory_, {run_number_, snapshot}, writer, record);
+      write_client_record_file(*directory_, {run_number_, snapshot}, record);
     });
   }
 
@@ -281,18 +280,12 @@ void DiskSnapshotStore::write_marker(SnapshotId snapshot) {
   marker_thread_->post_operation([writer = writer_, snapshot] { writer->write_marker(snapshot); });
 }
 
-std::future<std::optional<std::string>> DiskSnapshotStore::write_client_record(SnapshotId snapshot,
-                                                                               ProcessNonce writer,
-                                                                               ClientRecord record,
-                                                                               JournalCaptures captures) {
-  const auto error = std::make_shared<std::promise<std::optional<std::string>>>();
-  std::future<std::optional<std::string>> result = error->get_future();
+void DiskSnapshotStore::write_client_record(SnapshotId snapshot, ClientRecord record,
+                                            JournalCaptures captures) {
   marker_thread_->post_operation(
-      [state = writer_, error, snapshot, writer, record = std::move(record), captures = std::move(captures)] {
-        error->set_value(state->write_client_record(snapshot, writer, record, captures));
-        send_notification();
+      [writer = writer_, snapshot, record = std::move(record), captures = std::move(captures)] {
+        writer->write_client_record(snapshot, record, captures);
       });
-  return result;
 }
 
 void DiskSnapshotStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {

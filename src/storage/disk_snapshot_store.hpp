@@ -25,9 +25,7 @@ class DiskSnapshotStore final : public SnapshotStore {
   [[nodiscard]] bool is_congested() const override;
   void write_manifest(SnapshotManifest manifest) override;
   void write_marker(SnapshotId snapshot) override;
-  std::future<std::optional<std::string>> write_client_record(SnapshotId snapshot, ProcessNonce writer,
-                                                              ClientRecord record,
-                                                              JournalCaptures captures) override;
+  void write_client_record(SnapshotId snapshot, ClientRecord record, JournalCaptures captures) override;
   std::vector<StoreCompletion> take_completions() override;
   void begin_load(const RestoredSnapshot& snapshot, ShardId shard) override;
   std::optional<LoadEvent> take_load_event() override { return reader_.take_event(); }

@@ -110,7 +110,7 @@ void RecoveryFiles::publish_snapshot(std::uint32_t run_number, const SnapshotMan
   sync_path(directory_->get_run_path(run_number));
   catalog_.add_snapshot({run_number, manifest.id});
   if (const std::vector<SnapshotName> kept = catalog_.list_complete_snapshots(run_number); kept.size() > 1) {
-    delete_client_records(*directory_, kept.back());
+    delete_client_files(*directory_, kept.back());
   }
 }
 
@@ -274,14 +274,10 @@ void RecoveryFiles::add_client_operations(RestartPoint& point, const JobDescript
   }
   if (run >= origin.run_number && (is_waived || marked_runs.contains(run))) {
     const SnapshotId first_snapshot = run == origin.run_number ? origin.id : 0;
-    // A copy may lack the record that outdates a journal.
-    bool is_intact = description.directory_inode == read_inode_number(directory_->get_path());
-    std::vector<ClientRecord> records = read_client_records(*directory_, {run, first_snapshot}, is_intact);
-    const bool has_journal =
-        std::ranges::any_of(records, [](const ClientRecord& record) { return !record.journals.empty(); });
-    if (!append_journals(replay, std::move(records), first_snapshot, point.state)) {
-      point.awaits_client_journals = has_journal && is_intact && !is_waived;
-    } else if (is_intact) {
+    const JournalCoverage coverage = append_journals(
+        replay, read_client_records(*directory_, {run, first_snapshot}), first_snapshot, point.state);
+    point.awaits_client_journals = coverage == JournalCoverage::pending && !is_waived;
+    if (coverage == JournalCoverage::complete) {
       marked_runs.erase(run);
     }
   }

@@ -1,5 +1,6 @@
-// The named scenarios of rules R88 to R90: a run that ends without a final snapshot keeps the clients'
-// updates.
+// The named scenarios of rules R88 to R90 and R92: a run that ends without a final snapshot keeps the
+// clients' updates.
+#include "faults/random_faults.hpp"
 #include "random_simulation.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
@@ -62,6 +63,23 @@ class ClientJournals : public Scenario {
         std::ranges::find(get_view().shards, ShardKind::objects, &ShardConfig::kind)->replicas);
   }
 
+  /// Pauses the replicas of the first object shard, and reclaims all other nodes after 4 s.
+  void reclaim_others_during_pause(Duration pause_duration) {
+    const ProcessList holders = get_first_replica_set();
+    ProcessList leavers = get_cluster().get_live_processes();
+    std::erase_if(leavers, [&](Process* process) { return std::ranges::count(holders, process) > 0; });
+    get_faults().pause_processes(holders, pause_duration);
+    get_cluster().run_for(4s);
+    get_faults().reclaim_processes(leavers);
+  }
+
+  /// As after `lifeline restart`.
+  void restart_without_proof() {
+    get_directory().adopt_client_journals();
+    start_nodes(3);
+    increment_counters();
+  }
+
   void restart_and_increment() {
     ASSERT_TRUE(get_directory().adopt_client_journals());
     start_nodes(3);
@@ -102,18 +120,29 @@ TEST_P(ClientJournals, R88UpdatesAroundASnapshotAndAHandoverCountOnce) {
 }
 
 TEST_P(ClientJournals, R88UpdatesOfBothHalvesOfASplitShardCountOnce) {
+  get_settings().job.min_split_bytes = 0;
   start_run(3, 30s);
   create_counters();
   save_snapshot();
   increment_counters();
-  for (std::size_t index = 0; index < 200; ++index) {
-    run_call(counter_count + index, Opcode::create, Bytes(std::size_t{64} << 10U, 'x'));
+  const ShardId first_new_shard = get_view().next_shard_id;
+  for (int count = 0; count < 3; ++count) {
+    get_cluster().start_process();
   }
-  wait_until([&] { return get_view().shards.back().parent != ShardId::none; });
+  wait_until([&] {
+    return get_view().shards.back().parent != ShardId::none && get_view().shards.back().id >= first_new_shard;
+  });
   increment_counters();
   reclaim_all_on_slow_storage();
   restart_and_increment();
   EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(ClientJournals, R88JournalThatHasOverflowedIsIncomplete) {
+  start_run(3, 30s);
+  run_call(0, Opcode::create, Bytes(std::size_t{1} << 20U, 'x'));
+  reclaim_all_on_slow_storage();
+  EXPECT_FALSE(get_directory().adopt_client_journals());
 }
 
 TEST_P(ClientJournals, R90LeaversThatCannotCopyTheirShardKeepItsUpdates) {
@@ -121,8 +150,18 @@ TEST_P(ClientJournals, R90LeaversThatCannotCopyTheirShardKeepItsUpdates) {
   create_counters();
   increment_counters();
   block_packets([](const Packet& packet) { return packet.get_type() == CopyReply::type; }, 12s);
-  get_faults().reclaim_processes(get_first_replica_set());
+  get_faults().reclaim_processes(get_first_replica_set(), 9500ms);
   ASSERT_NE(finish_run(), RunStatus::finished);
+  restart_without_proof();
+}
+
+TEST_P(ClientJournals, R89LeaversThatExitWithTheLastCopiesProveTheirJournals) {
+  start_run(8, 60s);
+  create_counters();
+  increment_counters();
+  block_packets([](const Packet& packet) { return packet.get_type() == CopyReply::type; }, 12s);
+  get_faults().announce_leaves(get_first_replica_set());
+  ASSERT_EQ(finish_run(), RunStatus::lost);
   restart_and_increment();
 }
 
@@ -132,14 +171,116 @@ TEST_P(ClientJournals, R89JournalThatPrecedesLaterRepliesIsIncomplete) {
   get_directory().get_conditions().fails_shard_writes = true;
   get_faults().reclaim_processes(get_cluster().get_live_processes());
   get_cluster().run_for(1s);
-  ASSERT_TRUE(JobDirectory(get_directory()).adopt_client_journals());
+  ASSERT_FALSE(get_directory().list_client_records().empty());
   get_cluster().start_process();
   wait_until([&] { return get_view().members.size() == 1; });
   increment_counters();
+  get_faults().crash_processes(get_cluster().get_live_processes(), CloseMode::silent);
   EXPECT_FALSE(get_directory().adopt_client_journals());
 }
 
+TEST_P(ClientJournals, R88FrozenHoldersThatOutlastAllOtherNodesKeepTheUpdates) {
+  start_run(7, 60s);
+  create_counters();
+  increment_counters();
+  reclaim_others_during_pause(20s);
+  ASSERT_EQ(finish_run(), RunStatus::suspended);
+  ASSERT_FALSE(get_view().has_final_snapshot());
+  restart_and_increment();
+}
+
+TEST_P(ClientJournals, R92LeaversWaitForFrozenHoldersUntilTheEndOfTheNotice) {
+  start_run(7, 60s);
+  create_counters();
+  reclaim_others_during_pause(12200ms);
+  EXPECT_EQ(finish_run(), RunStatus::suspended);
+  EXPECT_TRUE(get_view().has_final_snapshot());
+}
+
+TEST_P(ClientJournals, R88CrashOfAReplacementBeforeTheFinalSnapshotKeepsTheUpdates) {
+  start_run(3, 60s);
+  create_counters();
+  increment_counters();
+  get_directory().get_conditions().bytes_per_second = 1;
+  block_packets([](const Packet& packet) { return packet.get_type() == CopyReply::type; }, 12s);
+  get_faults().reclaim_processes(get_cluster().get_live_processes());
+  get_cluster().run_for(1s);
+  Process& replacement = get_cluster().start_process();
+  get_cluster().run_for(8s);
+  get_faults().crash_processes({&replacement}, CloseMode::silent);
+  ASSERT_NE(finish_run(), RunStatus::finished);
+  get_directory().get_conditions() = {};
+  restart_without_proof();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ClientJournals, get_scenario_seeds());
+
+/// A client increments the counters throughout overlapping faults.
+class RandomClientJournals : public ClientJournals {
+ protected:
+  void start_increments() {
+    for (std::size_t index = 0; index < counter_count; index += 3) {
+      const CallPointer call =
+          make_call({.address = make_address(encode(index))}, get_type_id<Register<std::int64_t>>(),
+                    Opcode::fetch_add, encode(std::int64_t{1}));
+      call->on_done = [this, index](const Call& completed) {
+        acknowledged_counts_.at(index) += completed.status == CallStatus::ok ? 1 : 0;
+      };
+      get_objects().get_client().submit_call(call);
+    }
+    if (++sent_count_ < max_sent_count) {
+      get_cluster().get_events().schedule_after(100ms, [this] { start_increments(); });
+    }
+  }
+
+  /// Starts a new job, and returns when its first run has ended.
+  void run_faulty_job(std::uint32_t node_count) {
+    get_directory() = JobDirectory();
+    start_run(node_count, 200s);
+    acknowledged_counts_ = {};
+    sent_count_ = 0;
+    create_counters();
+    start_increments();
+    RandomFaults faults(get_cluster(), get_faults(), ProcessMix());
+    faults.inject_overlapping_faults(3s);
+    get_directory().get_conditions().bytes_per_second = 1;
+    faults.inject_overlapping_faults(4s);
+    get_faults().reclaim_processes(get_cluster().get_live_processes());
+    finish_run();
+    get_directory().get_conditions() = {};
+  }
+
+  void expect_increments() {
+    for (std::size_t index = 0; index < counter_count; index += 3) {
+      const auto value = decode<std::int64_t>(run_call(index, Opcode::read));
+      EXPECT_GE(value, acknowledged_counts_.at(index));
+      EXPECT_LE(value, sent_count_);
+    }
+  }
+
+ private:
+  static constexpr std::int64_t max_sent_count = 300;
+  std::array<std::int64_t, counter_count> acknowledged_counts_{};
+  std::int64_t sent_count_ = 0;
+};
+
+TEST_P(RandomClientJournals, R89CompleteJournalsHoldEveryAcknowledgedUpdateOnce) {
+  get_settings().job.snapshot_interval = 3s;
+  get_settings().job.min_split_bytes = 0;
+  get_settings().maximum_job_delay = 1ms;
+  int replay_count = 0;
+  for (std::uint32_t index = 0; index < 10; ++index) {
+    run_faulty_job(3 + (index % 5));
+    if (get_directory().adopt_client_journals()) {
+      ++replay_count;
+      start_nodes(3);
+      expect_increments();
+    }
+  }
+  EXPECT_GT(replay_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomClientJournals, get_scenario_seeds());
 
 // The neighbors and voters of two isolated nodes leave. Their old view has all remaining members.
 TEST(IsolatedHolders, LearnOfTheirEvictionFromMembersThatAreNoNeighbors) {

@@ -1,5 +1,7 @@
-// The named scenarios of rules R19 to R21, R31 and R32: snapshots on slow or failing storage, and final ones.
+// The named scenarios of rules R19 to R21, R31, R32 and R93: snapshots on slow or failing storage, and final
+// ones.
 #include "objects/messages.hpp"
+#include "replication/messages.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {
@@ -246,6 +248,33 @@ TEST_P(SnapshotRules, R32FinalSnapshotWaitsForNoRunningTask) {
   get_directory().get_conditions().failure_probability = 1;
   wait_for_branch("finished_tasks_saved");
   expect_final_snapshot();
+}
+
+TEST_P(SnapshotRules, R93EarlierLeaverDoesNotEndTheFinalSnapshotOfTheOthers) {
+  start_slow_run(4, 2s, 40s);
+  Process& leaver = get_coordinator();
+  block_packets([](const Packet& packet) { return packet.get_type() == CopyReply::type; }, 8500ms);
+  get_faults().reclaim_processes({&leaver});
+  get_cluster().run_for(8500ms);
+  ASSERT_TRUE(leaver.is_alive());
+  reclaim_all_nodes(0s);
+  wait_for_branch("left_before_final_snapshot");
+  expect_final_snapshot();
+}
+
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST_P(SnapshotRules, NodesThatStayShorterThanTheWriteTimeOfAShardSaveASnapshot) {
+  start_slow_run(4, 6s, 120s);
+  const SnapshotId snapshot = request_snapshot();
+  for (int count = 0; count < 40 && get_view().recovery.saved_snapshot < snapshot; ++count) {
+    get_faults().reclaim_processes({&get_cluster().get_process(get_view().members.front().id)});
+    get_cluster().start_process();
+    get_cluster().run_for(1s);
+  }
+  if (get_view().recovery.saved_snapshot < snapshot) {
+    wait_for_snapshot(snapshot, 120s);
+    GTEST_SKIP() << "Known issue: each new primary writes its shard from the start";
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotRules, get_scenario_seeds());

@@ -31,6 +31,8 @@ class SpeculationRules : public Scenario {
                            packet.get_type() == MessageType::steal_request;
     });
     get_cluster().run_for(200ms);
+    // From a victim that is running out of tasks, a thief gets too few to pass any on.
+    wait_until([this] { return victim->get_workers().get_pending_size() >= 20; });
     ASSERT_FALSE(is_busy(*thief));
   }
 

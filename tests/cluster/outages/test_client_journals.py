@@ -10,7 +10,6 @@ from processes import wait_until
 from state_search import StateSearch
 
 NAMES = [f"x/{index}" for index in range(200)]
-SHORT_NOTICE = ("--leave-timeout-s", 3)
 
 
 def run_on_all_registers(client, operation, **fields):
@@ -30,7 +29,7 @@ def reclaim_nodes(cluster, nodes):
 
 
 def resume_job(cluster):
-    nodes = cluster.start_nodes(1, *SHORT_NOTICE, worker_count=1)
+    nodes = cluster.start_nodes(1, worker_count=1)
     cluster.wait_for_members(nodes)
     return nodes
 
@@ -39,20 +38,25 @@ def assert_restart_is_blocked(cluster):
     cluster.start_nodes(1, worker_count=1)[0].assert_exit_code(75)
 
 
-@pytest.fixture(name="vacated_job")
-def vacate_job_on_slow_storage(cluster, start_client):
-    """The final snapshot of 8 MB would take 27 s. Each register holds 1."""
+def start_job_on_slow_storage(cluster, start_client, node_count, *arguments):
+    """The final snapshot of 8 MB would take 27 s on 3 nodes. Each register holds 1."""
     state = StateSearch(cluster, entry_count=800, value_size=10_000)
     state.set_limits(bytes_per_second=1e5)
-    nodes = state.start_job(3, *SHORT_NOTICE)
+    nodes = state.start_job(node_count, *arguments)
     run_on_all_registers(start_client(), "create", value=1)
+    return state, nodes
+
+
+@pytest.fixture(name="vacated_job")
+def vacate_job_on_slow_storage(cluster, start_client):
+    state, nodes = start_job_on_slow_storage(cluster, start_client, 3)
     reclaim_nodes(cluster, nodes)
     assert not state.list_snapshots()
     return state
 
 
 def test_leavers_on_slow_links_lose_no_update(cluster, network, start_client):
-    """The replicas of each node take 20 s at 2 Mbit/s, so the last node restarts the job."""
+    """The replicas of each node take 20 s at 2 Mbit/s. The run may also lose its quorum."""
     cluster.program = "shared-state-search"
     network.search.get_arguments = lambda: ["--value-size", 100_000, "--key-count", 100, "--sleep-us", 50_000]
     nodes = network.start_job(6)
@@ -63,8 +67,13 @@ def test_leavers_on_slow_links_lose_no_update(cluster, network, start_client):
     for host in network.hosts.values():
         network.namespaces.set_link_rate(host, megabits_per_second=2)
     reclaim_nodes(cluster, nodes[:5])
-    wait_until(lambda: nodes[5].read_events("founded"), "the next run", 90)
+    wait_until(lambda: nodes[5].read_events("restarted") or not nodes[5].is_running(), "the run's end", 90)
+    if not nodes[5].is_running():
+        assert nodes[5].read_events("quorum_lost")
+        cluster.run_tool("restart")
+        cluster.wait_for_members([network.start_node()])
     assert run_on_all_registers(start_client(), "read") == {1}
+    cluster.kill_processes()
 
 
 def test_leave_of_all_nodes_on_slow_storage_loses_no_update(cluster, vacated_job, start_client):
@@ -76,23 +85,63 @@ def test_leave_of_all_nodes_on_slow_storage_loses_no_update(cluster, vacated_job
     vacated_job.set_limits()
     nodes = resume_job(cluster)
     assert run_on_all_registers(start_client(), "read") == {2}
+    cluster.take_snapshot()
+    cluster.take_snapshot()
+    assert not [*cluster.job_directory.glob("run-*/replay"), *cluster.job_directory.glob("run-*/clients-*")]
     vacated_job.finish_job(nodes)
 
 
-@pytest.mark.usefixtures("vacated_job")
-def test_copy_of_the_directory_replays_its_journals_only_after_a_restart(cluster, start_client):
-    original = cluster.job_directory.rename(cluster.directory / "original")
-    shutil.copytree(original, cluster.job_directory)
+def test_paused_replicas_that_outlast_all_other_nodes_lose_no_update(cluster, start_client):
+    """Four of seven nodes evict the others, which are likely to be all replicas of some shard."""
+    _, nodes = start_job_on_slow_storage(cluster, start_client, 7)
+    cluster.signal_nodes(nodes[4:], signal.SIGSTOP)
+    cluster.wait_for_members(nodes[:4])
+    reclaim_nodes(cluster, nodes[:4])
+    cluster.signal_nodes(nodes[4:], signal.SIGCONT)
+    cluster.wait_for_members(nodes[4:])
+    assert run_on_all_registers(start_client(), "read") == {1}
+    cluster.kill_processes()
+
+
+def test_journals_that_precede_the_replies_of_a_replacement_block_the_restart(cluster, start_client):
+    _, nodes = start_job_on_slow_storage(cluster, start_client, 3, "--leave-timeout-ms", 20_000)
+    cluster.signal_nodes(nodes, signal.SIGTERM)
+    wait_until(lambda: list(cluster.job_directory.glob("run-1/clients-*/process-*")), "a client record")
+    replacement = cluster.start_node(worker_count=1)
+    for node in nodes:
+        node.assert_exit_code(0, 30)
+    run_on_all_registers(start_client(), "write", value=2)
+    cluster.kill_nodes([replacement])
     assert_restart_is_blocked(cluster)
+
+
+def test_update_after_unsaved_set_up_code_is_restored_only_by_a_restart(cluster, start_client):
+    _, nodes = start_job_on_slow_storage(cluster, start_client, 3)
+    start_client().run_operation("fetch_add", "clock", value=5)
+    reclaim_nodes(cluster, nodes)
+    assert_restart_is_blocked(cluster)
+    assert_restart_is_blocked(cluster)
+    assert not (cluster.job_directory / "run-3").exists()
     cluster.run_tool("restart")
     resume_job(cluster)
+    assert start_client().run_operation("read", "clock") == 5
     assert run_on_all_registers(start_client(), "read") == {1}
+    cluster.kill_processes()
 
 
 @pytest.mark.usefixtures("vacated_job")
-def test_damaged_client_record_blocks_the_restart(cluster):
-    path = next(cluster.job_directory.glob("run-1/clients-*/process-*"))
-    path.write_bytes(path.read_bytes()[:-1])
+def test_copy_of_the_directory_replays_its_journals(cluster, start_client):
+    original = cluster.job_directory.rename(cluster.directory / "original")
+    shutil.copytree(original, cluster.job_directory)
+    resume_job(cluster)
+    assert run_on_all_registers(start_client(), "read") == {1}
+    cluster.kill_processes()
+
+
+@pytest.mark.usefixtures("vacated_job")
+def test_damaged_client_records_block_the_restart(cluster):
+    for path in cluster.job_directory.glob("run-1/clients-*/process-*"):
+        path.write_bytes(path.read_bytes()[:-1])
     assert_restart_is_blocked(cluster)
 
 
@@ -101,3 +150,4 @@ def test_restart_from_the_root_discards_the_journals(cluster, start_client):
     cluster.run_tool("restart", "--from-root")
     resume_job(cluster)
     run_on_all_registers(start_client(), "create", value=5)
+    cluster.kill_processes()

@@ -23,22 +23,29 @@ class StoreCaller final : public CallExecutor {
     if (journal_ != nullptr) {
       journal_->record_operation(*store_, operation, snapshot_, execute);
     } else {
-      execute();
+      if (is_success(execute()) && job_journal_ != nullptr) {
+        job_journal_->record_job_operation(operation, snapshot_, 1);
+      }
     }
   }
 
   void wait_for_call(const Call& /*call*/) override {}
   CallExecutor& get_executor() { return *this; }
+  /// Makes this caller stand for a task.
+  void set_job_journal(ClientJournal& journal) { job_journal_ = &journal; }
   void start_snapshot() { ++snapshot_; }
 
  private:
   ObjectStore* store_;
   ClientJournal* journal_;
+  ClientJournal* job_journal_ = nullptr;
   SnapshotId snapshot_ = 0;
 };
 
 class ClientJournalTest : public testing::Test {
  protected:
+  ClientJournalTest() { task_.set_job_journal(journal_); }
+
   void save_snapshot() {
     restored_.emplace();
     for (const auto capture = store_.capture_state();
@@ -46,6 +53,7 @@ class ClientJournalTest : public testing::Test {
       restored_->restore_piece(*piece);
     }
     client_.start_snapshot();
+    task_.start_snapshot();
     ++snapshot_;
   }
 
@@ -56,6 +64,20 @@ class ClientJournalTest : public testing::Test {
       pieces.push_back(std::move(*piece));
     }
     return pieces;
+  }
+
+  /// Runs a step of the set-up code of `phase_index` on the object `name`.
+  template <typename Kind>
+  void run_set_up_step(std::string_view name, Opcode opcode, std::int64_t value,
+                       std::uint64_t phase_index = 0) {
+    const Bytes argument = encode(value);
+    const Operation operation{{.key = {.address = make_address(name)},
+                               .type = get_type_id<Kind>(),
+                               .set_up_step = 1,
+                               .opcode = opcode},
+                              argument};
+    ASSERT_EQ(store_.execute_operation(operation).status, CallStatus::ok);
+    journal_.record_job_operation(operation, snapshot_, phase_index);
   }
 
   bool replay_journal() {
@@ -114,13 +136,81 @@ TEST_F(ClientJournalTest, RestoresNoValueThatDependsOnATask) {
   EXPECT_EQ(integer_.read(reader_), 1);
 }
 
-TEST_F(ClientJournalTest, RestoresAWriteOverTheValueOfATask) {
+TEST_F(ClientJournalTest, ReportsAWriteThatARepeatedTaskWouldReplace) {
   integer_.create(client_, 1);
   integer_.update_max(task_, 50);
   integer_.write(client_, 5);
   integer_.fetch_add(client_, 2);
-  EXPECT_TRUE(replay_journal());
+  EXPECT_FALSE(replay_journal());
   EXPECT_EQ(integer_.read(reader_), 7);
+}
+
+TEST_F(ClientJournalTest, ReportsAnUpdateAfterATaskThatChangedNothing) {
+  integer_.create(client_, 10);
+  integer_.update_max(task_, 8);
+  save_snapshot();
+  integer_.fetch_add(client_, -10);
+  EXPECT_FALSE(replay_journal());
+}
+
+TEST_F(ClientJournalTest, ReportsAndRestoresTheObjectsThatTheFirstSetUpCodeHasCreated) {
+  run_set_up_step<Register<std::int64_t>>("integer", Opcode::create, 1);
+  run_set_up_step<Accumulator<std::int64_t>>("sum", Opcode::create, 100);
+  integer_.fetch_add(client_, 2);
+  sum_.add(client_, 5);
+  EXPECT_FALSE(replay_journal());
+  EXPECT_EQ(integer_.read(reader_), 3);
+  EXPECT_EQ(sum_.read(reader_), 105);
+}
+
+TEST_F(ClientJournalTest, ReportsAnAddThatWouldPreemptALaterCreationBySetUpCode) {
+  run_set_up_step<Accumulator<std::int64_t>>("sum", Opcode::create, 100, 2);
+  sum_.add(client_, 5);
+  EXPECT_FALSE(replay_journal());
+  EXPECT_EQ(restored_->get_object_count(), 0);
+}
+
+TEST_F(ClientJournalTest, ReportsAnUpdateThatRepeatedSetUpCodeWouldOverwrite) {
+  integer_.create(task_, 0);
+  save_snapshot();
+  integer_.fetch_add(client_, 1);
+  run_set_up_step<Register<std::int64_t>>("integer", Opcode::write, 1, 2);
+  EXPECT_TRUE(replay_journal());
+  save_snapshot();
+  run_set_up_step<Register<std::int64_t>>("integer", Opcode::write, 1, 4);
+  ClientJournal learner_journal;
+  for (const Bytes& piece : read_pieces(journal_, &store_)) {
+    learner_journal.restore_piece(piece, store_);
+  }
+  journal_ = learner_journal;
+  integer_.fetch_add(client_, 1);
+  EXPECT_FALSE(replay_journal());
+  save_snapshot();
+  integer_.fetch_add(client_, 1);
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(integer_.read(reader_), 3);
+}
+
+TEST_F(ClientJournalTest, ReportsAnEntryThatRepeatedSetUpCodeWouldDestroy) {
+  journal_.record_job_operation(
+      {{.key = make_entry_key(make_address("table"), {}), .opcode = Opcode::destroy_group}, {}}, snapshot_,
+      2);
+  static_cast<void>(GlobalRef<Table<int, int>>("other table").get_or_insert(client_, 1, 1));
+  EXPECT_TRUE(replay_journal());
+  restored_.emplace();
+  static_cast<void>(GlobalRef<Table<int, int>>("table").get_or_insert(client_, 1, 1));
+  EXPECT_FALSE(replay_journal());
+}
+
+TEST_F(ClientJournalTest, KeepsTheUpdatesAndItsSizeAmidManyOtherOperations) {
+  integer_.create(client_, 1);
+  for (int index = 0; index < 20'000; ++index) {
+    run_set_up_step<Register<std::int64_t>>(std::to_string(index), Opcode::create, 1);
+    EXPECT_EQ(GlobalRef<Accumulator<std::int64_t>>("absent", index).read(client_), 0);
+    ASSERT_LE(journal_.get_memory_bytes(), 600'000);
+  }
+  EXPECT_FALSE(replay_journal());
+  EXPECT_EQ(integer_.read(reader_), 1);
 }
 
 TEST_F(ClientJournalTest, CopyForALearnerDoesNotRepeatTheStates) {

@@ -1,0 +1,28 @@
+"""Announced leaves take back no acknowledged update, however slow the storage is."""
+
+import signal
+
+from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+
+from state_search import StateSearch
+
+INCREMENT = 2**62
+
+
+@mark_known_issue("the replay skips an update whose result depends on an unsaved update of a task", True)
+def test_leave_on_slow_storage_keeps_an_update_of_a_value_that_tasks_have_stored(cluster, start_client):
+    """The snapshot of 8 MB takes 27 s. Tasks raise `clock` to the current time, which is below INCREMENT."""
+    state = StateSearch(cluster, entry_count=800, value_size=10_000)
+    state.set_limits(bytes_per_second=1e5 if HAS_TRIGGER else 1e9)
+    nodes = state.start_job(3, "--update-clock")
+    state.set_limits()
+    start_client().run_operation("fetch_add", "clock", value=INCREMENT)
+    cluster.signal_nodes(nodes, signal.SIGTERM)
+    for node in nodes:
+        node.wait_for_exit()
+    cluster.run_tool("restart")  # Without it, the job waits for the permission to lose the update.
+    cluster.wait_for_members(cluster.start_nodes(1, worker_count=1))
+    state.wait_until_working()
+    value = start_client().run_operation("read", "clock")
+    assert_promise(value >= INCREMENT, f"the read gives {value}, which is below the acknowledged increment")
+    cluster.kill_processes()
