@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `LateEcho.ThatSpansTwoSamplesExplainsNoEviction`. It runs that seed, so a change to the protocol can move the case away from it.
+**Other cases.** The earlier seeds belong to other commits. At f897969 and its predecessors, 12,000 fresh seeds and 12,000 with `--overlaps` showed no false straggler and no false eviction.
+
+**Test.** `SlowNode.OneLateEchoThatEndsInASecondSampleExplainsNoEviction`. `LateEcho.ThatSpansTwoSamplesExplainsNoEviction` runs the seed, which no longer reaches the case.

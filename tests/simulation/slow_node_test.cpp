@@ -87,6 +87,29 @@ TEST_P(SlowNode, NodeWhoseSaturatedLinkGetsItEvictedIsListedAndStaysAway) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(SlowNode, OneLateEchoThatEndsInASecondSampleExplainsNoEviction) {
+  get_settings().job.lease = 500ms;  // Every neighbor then answers a ping in every sample.
+  start_run_with_traffic(6, 12s);
+  Process& node = *get_non_voters().front();
+  Time test_start_time = never;
+  // The small echoes are lost, which starts a link test. Its echoes then take one sample and 30 ms.
+  const auto is_echo_reply = [endpoint = node.get_endpoint()](const Packet& packet) {
+    return packet.destination == endpoint && packet.get_type() == MessageType::echo_reply;
+  };
+  get_cluster().get_network().add_interceptor(
+      [&](Packet& packet) { packet.is_dropped |= test_start_time == never && is_echo_reply(packet); });
+  wait_for_packet([&](const Packet& packet) {
+    return packet.source == node.get_endpoint() && packet.get_type() == MessageType::echo_request &&
+           packet.message.size() > piece_bytes;
+  });
+  test_start_time = get_cluster().get_time();
+  block_packets(is_echo_reply, 363ms, true);
+  get_cluster().run_for(750ms);
+  inject_message(get_coordinator(), node, Rejection{.cause = Rejection::Cause::not_member});
+  wait_until([&] { return count_fencings() == 1; });
+  EXPECT_EQ(count_branch("saturation_explains_eviction"), 0);
+}
+
 TEST_P(SlowNode, DelayedJoinRequestDoesNotEndTheBackoff) {
   start_run(5, 20s);
   Process& slow = get_cluster().start_process();
