@@ -32,7 +32,7 @@ class SpeculationRules : public Scenario {
     });
     get_cluster().run_for(200ms);
     // From a victim that is running out of tasks, a thief gets too few to pass any on.
-    wait_until([this] { return victim->get_workers().get_pending_size() >= 20; });
+    wait_until([this] { return victim->get_workers().get_pending_size() >= 22; }, 1s);
     ASSERT_FALSE(is_busy(*thief));
   }
 
@@ -45,11 +45,15 @@ class SpeculationRules : public Scenario {
         500ms);
   }
 
-  void request_work(Process& sender, const Process& recipient) {
+  /// Returns after 5 ms whether `sender` has begun to work, since a share can be as small as one task.
+  bool request_work(Process& sender, const Process& recipient) {
     drops_requests = false;
     inject_message(sender, recipient, StealRequest{});
     drops_requests = true;
-    get_cluster().run_for(5ms);
+    const Time end_time = get_cluster().get_time() + 5ms;
+    const bool has_worked = get_cluster().run_until([&] { return is_busy(sender); }, 5ms);
+    get_cluster().run_for(end_time - get_cluster().get_time());
+    return has_worked;
   }
 
   Epoch get_term(const Process& process) { return get_config(get_task_shard(process)).term; }
@@ -82,8 +86,7 @@ TEST_P(SpeculationRules, R38ThiefWorksAtOnceAndCommitsAfterTheDelivery) {
   const Epoch term = get_term(*thief);
   const Replica& replica = *thief->get_node().get_replicas().at(get_task_shard(*thief));
   const LogIndex index = replica.get_last_index();
-  request_work(*second_thief, *thief);
-  EXPECT_TRUE(is_busy(*second_thief));
+  EXPECT_TRUE(request_work(*second_thief, *thief));
   get_cluster().run_for(400ms);
   EXPECT_EQ(replica.get_last_index(), index);
   wait_until([&] { return replica.get_commit_index() > index + 1; }, 1s);
@@ -120,8 +123,7 @@ TEST_P(SpeculationRules, R39TransferThatABackupHasNeedsNoRollback) {
 TEST_P(SpeculationRules, R39LostTransferRollsBackTheThiefAndItsThief) {
   block_commits();
   request_work(*thief, *victim);
-  request_work(*second_thief, *thief);
-  ASSERT_TRUE(is_busy(*second_thief));
+  ASSERT_TRUE(request_work(*second_thief, *thief));
   const Epoch term = get_term(*second_thief);
   get_faults().crash_processes({victim}, CloseMode::reset);
   wait_until([&] { return get_term(*second_thief) > term; }, 3s);
