@@ -42,6 +42,8 @@ A task's `update_min` or `update_max` conflicts for the rest of the run, not onl
 
 - An update whose result depends on an unsaved effect of a task cannot be restored without that effect, and the task would then count twice. It is an expected failure, and so are updates beyond the journal's size.
 - Operands are summed from 4 KiB on. A floating-point sum then rounds differently, so a later read of it blocks the automatic restart. `lifeline restart` restores every operand. Without the summing, 58,000 calls of `add` would overflow the journal.
+- With `ulimit -d` at 256 MiB, the 1.9 million reads still ended one of three nodes with `std::bad_alloc` in one of two runs, and no update was lost. They now take a node from 17 MB to 57 MB, but the
+  stacks of the executor's threads count toward that limit: without it, the data segment reaches 370 MB even for a monitor.
 - A run that no view has ended has no proof, and waits for `lifeline restart`.
 
 ## Cost

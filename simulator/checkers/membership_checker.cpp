@@ -142,12 +142,14 @@ void MembershipChecker::on_branch(const Process& process, std::string_view branc
   }
   // Of two nodes, the one that is no voter leaves if their link is slow, whichever end has the fault.
   const View& view = cluster_->get_latest_view();
-  const bool has_impaired_partner =
-      view.members.size() == 2 && !view.is_voter(process.get_id()) &&
-      faults_->get_budget().is_impaired(cluster_->get_process(view.voters.front()));
+  const Time limit_end_time =
+      cluster_->get_network().get_limit_end_time(cluster_->get_process(view.voters.front()).get_endpoint());
+  const bool has_slow_partner =
+      view.members.size() == 2 && !view.is_voter(process.get_id()) && limit_end_time != Time{} &&
+      cluster_->get_time() <= limit_end_time + faults_->get_budget().get_repair_time();
   // The removal of a straggler repeats its verdict, which has been checked.
   const bool is_repeated = branch == "saturation_explains_eviction" && view.is_straggler(process.get_id());
-  check_property(faults_->get_budget().is_impaired(process) || has_impaired_partner || is_repeated ||
+  check_property(faults_->get_budget().is_impaired(process) || has_slow_partner || is_repeated ||
                      cluster_->get_settings().expected_straggler_index == process.get_index(),
                  "false straggler", "p{} finds itself slow, but had no fault", process.get_index());
 }

@@ -101,6 +101,9 @@ class Network {
 
   /// Limits both directions of the link of `endpoint` until `end_time`.
   void limit_link(EndpointIndex endpoint, double bytes_per_second, Time end_time);
+  [[nodiscard]] Time get_limit_end_time(EndpointIndex endpoint) const {
+    return endpoints_[endpoint].outbound_link.limit_end_time;
+  }
 
   /// Returns the bytes that have passed the link of `endpoint`.
   [[nodiscard]] ResourceUsage get_link_usage(EndpointIndex endpoint) const;

@@ -213,6 +213,22 @@ TEST_F(ClientJournalTest, KeepsTheUpdatesAndItsSizeAmidManyOtherOperations) {
   EXPECT_EQ(integer_.read(reader_), 1);
 }
 
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST_F(ClientJournalTest, RepeatsTheReadOfALongFloatingPointSum) {
+  const GlobalRef<Accumulator<double>> total("total");
+  total.add(client_, 12345.678);
+  save_snapshot();
+  for (int count = 0; count < 2000; ++count) {
+    total.add(client_, 0.1);
+  }
+  const double value = total.read(client_);
+  const bool is_complete = replay_journal();
+  ASSERT_NEAR(total.read(reader_), value, 1e-6);
+  if (!is_complete) {
+    GTEST_SKIP() << "Known issue: the journal sums the operands in another order";
+  }
+}
+
 TEST_F(ClientJournalTest, CopyForALearnerDoesNotRepeatTheStates) {
   GlobalRef<Register<std::string>>("text").create(client_, std::string(100'000, 'x'));
   ClientJournal copy;
