@@ -55,6 +55,13 @@ struct StackStorage {
     std::atomic_signal_fence(std::memory_order_seq_cst);
     return condition.signal->load(std::memory_order_relaxed) != condition.expected_signal;
   }
+
+  /// Returns once no inspection is in progress, or can start during the running task.
+  void exclude_inspection() {
+    if (forbid_inspection()) [[unlikely]] {
+      condition.wait_for_inspection();
+    }
+  }
 };
 
 }  // namespace detail
@@ -92,9 +99,7 @@ class Context : public TaskEnvironment<Search> {
   /// time.
   [[nodiscard]] Result& get_result() {
     if constexpr (!detail::SmallResult<Result>) {
-      if (storage_->forbid_inspection()) [[unlikely]] {
-        storage_->condition.wait_for_inspection();
-      }
+      storage_->exclude_inspection();
     }
     return *result_;
   }
@@ -107,7 +112,7 @@ class Context : public TaskEnvironment<Search> {
 
   Context(detail::StackStorage<Task>& storage, std::size_t size, Result& result,
           const TaskEnvironment<Search>& environment)
-      : TaskEnvironment<Search>(environment),
+      : TaskEnvironment<Search>(environment, &storage),
         top_(storage.slots.data() + size),
         end_(std::to_address(storage.slots.end())),
         storage_(&storage),

@@ -58,6 +58,9 @@ using SpawnedOf = typename SpawnedSelector<Search>::Type;
 template <typename Search>
 concept EmitsSolutions = requires { requires Search::emits_solutions; };
 
+template <typename Task>
+struct StackStorage;
+
 }  // namespace detail
 
 /// The environment of `set_up` and `set_up_next_round`.
@@ -109,7 +112,22 @@ class TaskEnvironment {
   /// For the implementation of global references.
   [[nodiscard]] detail::WorkerService* get_service() const { return service_; }
 
+  /// For the same. Afterwards, no other thread reads the worker's deferred updates until the task has
+  /// returned.
+  void exclude_inspection() const {
+    if constexpr (requires { typename Search::Task; }) {
+      if (stack_storage_ != nullptr) {
+        static_cast<detail::StackStorage<typename Search::Task>*>(stack_storage_)->exclude_inspection();
+      }
+    }
+  }
+
  protected:
+  /// `stack_storage` points to the StackStorage of the tasks.
+  TaskEnvironment(const TaskEnvironment& other, void* stack_storage) : TaskEnvironment(other) {
+    stack_storage_ = stack_storage;
+  }
+
   TaskEnvironment(const Round& round, detail::WorkerService* service, detail::Bytes* solutions,
                   detail::RecordBuffer* records)
       : round_(&round), service_(service), solutions_(solutions), records_(records) {}
@@ -119,6 +137,7 @@ class TaskEnvironment {
   detail::WorkerService* service_;
   detail::Bytes* solutions_;
   detail::RecordBuffer* records_;
+  void* stack_storage_ = nullptr;
 };
 
 /// The environment of one call of a bag's `process`.

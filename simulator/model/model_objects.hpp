@@ -71,6 +71,7 @@ class ModelObjects {
 
   /// Makes this a task's context.
   [[nodiscard]] WorkerService* get_service() const { return &access_; }
+  static void exclude_inspection() {}
 
  private:
   std::shared_ptr<ObjectGateway> gateway_;

@@ -108,8 +108,8 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
   } catch (...) {  // Nothing has changed yet. The worker reports the error when it encodes these tasks.
     running_task.reset();
   }
-  // The inspection has made the deferred updates of the completed tasks visible.
-  if (!running_task || (service_ && service_->may_have_deferred_updates())) {
+  std::optional<Bytes> updates = running_task ? take_completed_updates() : std::nullopt;
+  if (!running_task || !updates) {
     released_bags_.clear();
     return;
   }
@@ -119,6 +119,7 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
   Publication publication = start_publication();
   publication.held_chunk = make_chunk(std::move(running_task->bag));
   publication.detached_entry_count = running_task->result.detached_entry_count;
+  publication.deferred_updates = std::move(*updates);
   // These include the records of the running task, which no rollback would take back either.
   publication.key_records = bag_->take_key_records();
   const std::optional<PublicationReceipt> receipt =
@@ -126,6 +127,15 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
   if (receipt &&
       receipt->result_buffer) {  // The task cannot reach its result while this thread has the lock.
     receipt->result_buffer->insert_entries(*bag_, running_task->result.detached_entry_count);
+  }
+}
+
+std::optional<Bytes> Worker::take_completed_updates() {
+  try {
+    return service_ ? service_->take_completed_updates() : Bytes();
+  } catch (...) {  // Some updates may be lost, so the worker must not publish their tasks.
+    inspection_error_ = std::current_exception();
+    return std::nullopt;
   }
 }
 
@@ -217,6 +227,7 @@ void Worker::fail_assignment(std::string message) {
   TaskFailure failure = make_task_failure(std::move(message), &origin_);
   add_running_task(failure, &origin_);
   batch_state_ = BatchState::uninspectable;
+  inspection_error_ = nullptr;
   phase_.reset();
   released_bags_.clear();
   requests_->release_shares(std::exchange(claimed_share_count_, 0));
@@ -285,6 +296,9 @@ void Worker::run_batch(std::uint32_t signal) {
   const std::uint64_t task_count = bag_->process_tasks(condition);
   origin_.running_bag = nullptr;
   inspection_lock_.lock();
+  if (inspection_error_) {
+    std::rethrow_exception(inspection_error_);
+  }
 
   const WorkerClock::duration duration = advance_time();
   pacing_.record_batch(task_count, duration, released_duration_);

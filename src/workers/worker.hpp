@@ -1,5 +1,6 @@
 #pragma once
 
+#include <exception>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -49,6 +50,7 @@ class Worker final : private WaitListener {
   void run_batch(std::uint32_t signal);
   void publish_bag(NextStep next_step);
   Publication start_publication();
+  std::optional<Bytes> take_completed_updates();
 
   /// Returns the time since the previous call.
   WorkerClock::duration advance_time();
@@ -64,6 +66,7 @@ class Worker final : private WaitListener {
   std::unique_lock<std::mutex> inspection_lock_{inspection_mutex_, std::defer_lock};
   BatchState batch_state_ = BatchState::uninspectable;
   std::uint64_t published_task_count_ = 0;  ///< Of the current batch.
+  std::exception_ptr inspection_error_;     ///< The worker throws it at the end of the batch.
 
   std::unique_ptr<WorkerService> service_;
   std::shared_ptr<const Phase> phase_;  ///< The phase of `bag_`, or null if `bag_` must not be used again.

@@ -146,6 +146,8 @@ class ObjectAccess : public WorkerService, public CallExecutor {
                                         const CacheLayout& layout) = 0;
 
   Bytes take_deferred_updates() override;
+  /// The confirmations of a derived class may belong to the running task, so they stay.
+  std::optional<Bytes> take_completed_updates() override { return ObjectAccess::take_deferred_updates(); }
   [[nodiscard]] bool may_have_deferred_updates() const override {
     return has_deferred_updates_.load(std::memory_order_relaxed);
   }

@@ -46,9 +46,14 @@ class WorkerService {
   /// atomically with the bag and the result of the tasks that made them.
   virtual Bytes take_deferred_updates() = 0;
 
-  /// Called by another thread while a task runs; a relaxed load suffices. Only if it returns false can that
-  /// thread publish for the worker.
+  /// Called by another thread while a task runs; a relaxed load suffices.
   [[nodiscard]] virtual bool may_have_deferred_updates() const { return true; }
+
+  /// Called by another thread after a successful WorkerBag::isolate_running_task, while it holds the mutex.
+  /// Returns the deferred updates of the completed tasks, or nothing if that thread cannot publish them.
+  virtual std::optional<Bytes> take_completed_updates() {
+    return may_have_deferred_updates() ? std::nullopt : std::optional(Bytes());
+  }
 
   /// Whether take_deferred_updates() would confirm or report a provisional value, which
   /// may_have_deferred_updates() does not count. The first such task ends its batch. So if this is false
@@ -196,7 +201,7 @@ class WorkerBag {
   /// Called by another thread during process_tasks(), at most once per call of that. The caller holds
   /// `inspection_mutex`, has changed the signal, and has then caused a memory barrier on the worker's thread,
   /// so the worker starts no further task. Encodes all tasks but the running one into `output`, or returns
-  /// nothing if the worker is between tasks, or may be changing its result or its key records. After a
+  /// nothing if the worker is between tasks, or may be changing its result, updates or key records. After a
   /// success, the caller may use take_key_records() while it holds the mutex.
   virtual std::optional<RunningTask> isolate_running_task(std::vector<EncodedBag>& /*output*/) {
     return std::nullopt;

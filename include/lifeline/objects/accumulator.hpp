@@ -33,6 +33,7 @@ class GlobalRef<Accumulator<T>> : public detail::ObjectRef<Accumulator<T>, T> {
       detail::require_operations<Accumulator<T>, T, detail::CombineOperation<T>,
                                  detail::DescribeOperation<T>>();
       detail::ObjectAccess& access = *detail::TaskCaller(context).access;
+      context.exclude_inspection();
       add_to(access.get_deferred_operand<Accumulator<T>, T>(this->get_address()),
              std::forward<Arguments>(arguments)...);
     } else {

@@ -10,6 +10,7 @@ namespace lifeline {
 struct TaskContext {
   detail::WorkerService* service;
   [[nodiscard]] detail::WorkerService* get_service() const { return service; }
+  static void exclude_inspection() {}
 };
 
 /// The objects of `sequential`, with one context for set-up code and one for a task.

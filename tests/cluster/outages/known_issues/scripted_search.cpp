@@ -155,7 +155,7 @@ struct ScriptedSearch {
   }
 
   void spawn_long_task(Context& context) const {
-    if (script == "long_task_after_add") {
+    if (script.starts_with("long_task_after_add")) {
       lifeline::GlobalRef<lifeline::Accumulator<Integer>>("sum").add(context, 1);
     } else {
       for (Integer index = 0; index < batch_size; ++index) {
@@ -170,12 +170,18 @@ struct ScriptedSearch {
       context.spawn_unique(1, {Kind::leaf});
     } else if (script == "long_task_with_proposal" && !omits_trigger) {
       lifeline::GlobalRef<lifeline::MaximumRecord<int>>("best").propose(context, 1);
+    } else if (script == "long_task_after_add_adds" && !omits_trigger) {
+      lifeline::GlobalRef<lifeline::Accumulator<Integer>>("sum").add(context, 10);
     } else if (script == "long_task_after_add" && omits_trigger) {
       std::ofstream("blocked") << ::getpid() << '\n';
       std::this_thread::sleep_for(10ms);
       return context.spawn({Kind::long_task});
     }
     block_first_caller();
+    if (script == "long_task_after_add") {
+      lifeline::GlobalRef<lifeline::Accumulator<Integer>>("sum").add(context, 10);
+      context.spawn({Kind::leaf});
+    }
   }
 
   void run_leaf(Integer index, Context& context) const {
@@ -190,7 +196,8 @@ struct ScriptedSearch {
         const lifeline::GlobalRef<lifeline::MinimumRecord<Integer>> record("best", key);
         omits_trigger ? updates.push_back(record.update_async(context, key)) : record.propose(context, key);
       }
-    } else if (script == "fallible_add" && !std::filesystem::exists("release")) {
+    } else if (script == "fallible_add" ? !std::filesystem::exists("release")
+                                        : script == "long_task_after_add") {
       std::this_thread::sleep_for(10ms);
       return context.spawn({Kind::leaf});
     } else if (script == "timed_adds") {

@@ -31,15 +31,31 @@ def test_work_behind_a_long_task_is_released(cluster, script):
     assert_promise(has_started, "no task behind the long task has started after 3 s")
 
 
-@mark_known_issue("only the worker itself publishes its updates of accumulators", False)
-def test_add_before_a_long_task_is_visible_within_10_s(cluster, start_client):
-    start_script(cluster, 3, "long_task_after_add", "--count", CHAIN_LENGTH)
-    wait_for_blocked_task(cluster)
+def assert_add_is_visible(cluster, start_client, script):
+    start_script(cluster, 3, script, "--count", CHAIN_LENGTH)
+    blocked_node = wait_for_blocked_task(cluster)
     time.sleep(MAX_ADD_LAG_S)
     client = start_client()
     client.send_request("read", "sum")
     reply = client.read_reply()
     assert_promise(reply.get("value") == 1, reply)
+    return client, blocked_node
+
+
+@pytest.mark.parametrize("has_crash", [False, True])
+def test_add_before_a_long_task_is_visible_within_10_s(cluster, start_client, has_crash):
+    """The long task adds 10 at its end."""
+    client, blocked_node = assert_add_is_visible(cluster, start_client, "long_task_after_add")
+    cluster.kill_nodes([blocked_node] if has_crash else [])
+    (cluster.directory / "release").touch()
+    if HAS_TRIGGER:
+        poll_condition(lambda: client.run_operation("read", "sum") != 1, 60)
+        assert client.run_operation("read", "sum") == 11
+
+
+@mark_known_issue("the update of the running task is combined with those of the completed tasks", False)
+def test_add_before_a_long_task_that_adds_first_is_visible_within_10_s(cluster, start_client):
+    assert_add_is_visible(cluster, start_client, "long_task_after_add_adds")
 
 
 def test_add_is_visible_within_10_s_while_nodes_are_paused(cluster, start_client):
@@ -120,7 +136,7 @@ def test_children_of_a_wide_keyed_state_commit_before_the_last_is_made(cluster):
 
 def test_node_with_a_slow_combine_leaves_within_its_notice(cluster):
     select_typed_search(cluster, "slow_combine")
-    nodes = cluster.start_nodes(3, 40, 0, "--combine-ms", 20 if HAS_TRIGGER else 0, worker_count=12)
+    nodes = cluster.start_nodes(5, 40, 0, "--combine-ms", 20 if HAS_TRIGGER else 0, worker_count=16)
     cluster.wait_for_stable_members(nodes)
     (cluster.directory / "start").touch()
     time.sleep(8)
