@@ -1,0 +1,28 @@
+# A long task hid the `add` of an earlier task
+
+## How it showed
+
+A model that tested e13a3b1 found it. Reads lacked an `add` for 24.7 s, as long as the worker's next task ran.
+
+## Cause
+
+The monitor thread did not publish for a worker with deferred updates, since the running task might be changing them.
+
+## Fix
+
+`add` now excludes an inspection for the rest of its task, as `get_result` does for a large result. After a successful inspection, the updates
+therefore all belong to completed tasks, and the monitor thread publishes them with those tasks. The script then measured 4.6 s.
+
+## What stays open
+
+A long task that has already called `add` shares its operand with the completed tasks. Separating them needs a copy or a `combine` for every
+task, which was not built. A search with its own `Bag` or a solution file allows no inspection at all.
+
+## Cost
+
+A store and a comparison for each `add`. They were not measured.
+
+## Test
+
+`test_add_before_a_long_task_is_visible_within_10_s`, and the expected failure
+`test_add_before_a_long_task_that_adds_first_is_visible_within_10_s`.
