@@ -13,6 +13,9 @@ A session kept its replies until it expired, however many updates waited for tha
 
 R82: while the budget is full, sessions with large replies expire after eight to ten idle leases.
 
+A model then showed that live clients which received 12 MiB at 4 Mbit/s lost their sessions too. So a client that waits for a reply renews its
+session every two leases, with an acknowledgement of nothing.
+
 ## Cost
 
 A client that is silent for that long, while the budget is full, gets `unknown_session`. No update is repeated: a client reports that error,
@@ -22,3 +25,4 @@ and the calls of tasks and of set-up code are harmless to repeat.
 
 `LargeReplies.KilledWritersDelayUpdatesForAtMostTenLeases`, and `RestoredSessionsExpireAndTheirUpdatesAreNotRepeated` for a shard that was
 restored. Both run on the state machine; the resume was not repeated on real processes.
+`ClientThatReceivesItsResultSlowlyKeepsItsSession` covers the renewal.

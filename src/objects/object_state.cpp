@@ -113,6 +113,7 @@ std::optional<ObjectReply> ObjectState::execute_request(const ObjectRequest& req
       break;
     case ObjectRequest::Kind::acknowledgement:
       if (const auto entry = sessions_.find(request.session); entry != sessions_.end()) {
+        entry->second.idle_interval_count = 0;
         release_replies(entry->second, request.lowest_outstanding);
       }
       break;

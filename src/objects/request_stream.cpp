@@ -7,6 +7,7 @@ namespace lifeline::detail {
 namespace {
 
 constexpr int query_pause_lease_count = 8;
+constexpr int renewal_lease_count = 2;
 constexpr std::size_t max_batch_count = 4;
 constexpr std::size_t max_batch_size = std::size_t{64} << 10U;
 
@@ -106,12 +107,17 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
   if (route.primary == NodeId::none) {
     return never;
   }
-  if (needs_acknowledgement()) {
-    unacknowledged_bytes_ = 0;
+  // R82: a client that receives its results slowly must not look like a killed one.
+  const bool needs_renewal = settings.is_client && session_ != 0 && !batches_.empty() &&
+                             batches_.front().request.request_id != 0 &&
+                             now - session_use_time_ >= settings.lease * renewal_lease_count;
+  if (needs_renewal || needs_acknowledgement()) {
+    session_use_time_ = now;
+    unacknowledged_bytes_ = needs_renewal ? unacknowledged_bytes_ : 0;
     sender.send_request(route, {.kind = Kind::acknowledgement,
                                 .shard_index = shard_index_,
                                 .session = session_,
-                                .lowest_outstanding = last_sequence_ + 1,
+                                .lowest_outstanding = needs_renewal ? 0 : last_sequence_ + 1,
                                 .phase_index = settings.phase_index});
   }
   const bool is_new_version = std::exchange(version_, route.version) != route.version;

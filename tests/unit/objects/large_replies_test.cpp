@@ -253,6 +253,26 @@ TEST_F(LargeReplies, RestoredSessionsExpireAndTheirUpdatesAreNotRepeated) {
   EXPECT_EQ(get_count(client.run_call(make_log_call(Inspect{}))), writer_count + 1);
 }
 
+TEST_F(LargeReplies, ClientThatReceivesItsResultSlowlyKeepsItsSession) {
+  Sender& client = add_sender();
+  client.run_call(make_log_call(Inspect{}));
+  client.is_downloading = true;
+  const CallPointer call = make_log_call(Increment{33 * mebibyte});
+  client.start_call(call);
+  for (int interval_count = 0; interval_count < 10; ++interval_count) {
+    for (int count = 0; count < 100 * expiry_interval_lease_count; ++count) {
+      client.exchange_messages();  // Takes a hundredth of the lease.
+    }
+    get_shard().execute_request({.kind = ObjectRequest::Kind::expire_sessions});
+  }
+  client.is_downloading = false;
+  for (const ObjectReply& reply : client.delayed_replies) {
+    client.router.on_reply(reply);
+  }
+  EXPECT_EQ(get_count(client.wait_for_call(call)), 0U);
+  EXPECT_EQ(get_count(client.run_call(make_log_call(Inspect{}))), 1U);
+}
+
 TEST_F(LargeReplies, OversizedResultIsAnErrorAndChangesNothing) {
   Sender& client = add_sender();
   EXPECT_EQ(client.run_call(make_log_call(Increment{max_result_size}))->status, CallStatus::too_large);

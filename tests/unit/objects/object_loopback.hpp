@@ -58,7 +58,9 @@ class ObjectLoopback : public testing::Test {
       for (const ObjectRequest& request : std::exchange(requests_, {})) {
         const std::optional<ObjectReply> reply =
             is_lost() ? std::nullopt : loopback_->execute_request(request);
-        if (reply && !is_lost() && !(loses_results && is_result(request))) {
+        if (reply && is_downloading) {
+          delayed_replies.push_back(*reply);
+        } else if (reply && !is_lost() && !(loses_results && is_result(request))) {
           router.on_reply(*reply);
         }
       }
@@ -66,7 +68,9 @@ class ObjectLoopback : public testing::Test {
 
     CallRouter router;
     double loss_probability = 0;
-    bool loses_results = false;  ///< Only the replies to batches.
+    bool loses_results = false;   ///< Only the replies to batches.
+    bool is_downloading = false;  ///< All replies go to `delayed_replies`.
+    std::vector<ObjectReply> delayed_replies;
 
    private:
     static constexpr int max_exchange_count = 20'000;
