@@ -8,8 +8,8 @@ namespace lifeline::detail {
 namespace {
 
 bool are_compatible(std::uint64_t left, std::uint64_t right) {
-  const bool have_files = (left & file_fingerprint_mask) != 0 && (right & file_fingerprint_mask) != 0;
-  return ((left ^ right) & (have_files ? UINT64_MAX : ~file_fingerprint_mask)) == 0;
+  const bool have_equal_names = ((left ^ right) & file_names_mask) == 0;
+  return ((left ^ right) & (have_equal_names ? UINT64_MAX : ~file_fingerprint_mask)) == 0;
 }
 
 }  // namespace

@@ -9,9 +9,12 @@
 
 namespace lifeline::detail {
 
-/// These bits of a search's fingerprint cover the files that `make_search` has read. They are 0 if it has
-/// read none, as on a node that has computed a table which the others load, and are then not compared.
-inline constexpr std::uint64_t file_fingerprint_mask = (std::uint64_t{1} << 28U) - 1;
+/// These bits of a search's fingerprint cover the names and the contents of the files that `make_search` has
+/// read. The contents are compared only if the names are equal, since one node may compute a table that the
+/// others load.
+inline constexpr std::uint64_t file_names_mask = 0xFFFF'0000;
+inline constexpr std::uint64_t file_contents_mask = 0xFFFF;
+inline constexpr std::uint64_t file_fingerprint_mask = file_names_mask | file_contents_mask;
 
 /// Keeps a process from using its search until the job has the same fingerprint of it. The first fingerprint
 /// that a member reports becomes the job's. Thread-safe.

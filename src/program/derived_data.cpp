@@ -32,9 +32,19 @@ constexpr std::size_t max_zeroed_stack_size = std::size_t{1} << 20U;
 constexpr std::array<std::string_view, 8> machine_variable_prefixes{"SLURM_", "PBS_",     "LSB_", "OMP_",
                                                                     "CUDA_",  "HOSTNAME", "LANG", "LC_"};
 
+/// Further files are hashed when they are opened, so that `make_search` keeps enough descriptors.
+constexpr std::size_t max_held_file_count = 16;
+
+/// Stays open until the end of `make_search`, which may remove it. It is hashed only if that is necessary.
+struct HeldFile {
+  std::string path;
+  int descriptor = -1;
+};
+
 /// What `make_search` has read, other than the problem.
 struct ExternalInputs {
-  std::set<std::string> paths;
+  std::map<std::pair<dev_t, ino_t>, HeldFile> held_files;
+  std::set<std::pair<std::string, std::uint64_t>> hashes_by_path;
   std::map<std::string, std::string> variables;
 };
 
@@ -62,34 +72,59 @@ std::uint64_t hash_file_contents(int descriptor) {
   return hash;
 }
 
-/// Returns 0 for a file that describes the machine, as those in /sys and those of size 0 in /proc do.
-std::uint64_t hash_file(const std::string& path) {
-  const int descriptor = TEMP_FAILURE_RETRY(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status{};
-  struct statfs file_system{};
-  const bool is_data = ::fstat(descriptor, &status) == 0 && status.st_size > 0 &&
-                       ::fstatfs(descriptor, &file_system) == 0 && file_system.f_type != SYSFS_MAGIC;
-  const std::uint64_t hash = is_data ? hash_file_contents(descriptor) : 0;
-  ::close(descriptor);
-  return hash;
+/// Omits what differs between the temporary files of equal nodes: the directory, digits, and the whole name
+/// of a file that is gone.
+std::string get_comparable_name(const std::string& path) {
+  std::string name = ::access(path.c_str(), F_OK) == 0 ? path.substr(path.rfind('/') + 1) : "";
+  std::erase_if(name, [](char character) { return character >= '0' && character <= '9'; });
+  return name;
 }
 
 /// The variables change only the bits that are always compared. Those are not 0, so that a node without any
 /// variable takes part in the agreement.
-std::uint64_t add_external_inputs(std::uint64_t hash, const ExternalInputs& inputs) {
-  std::uint64_t files_hash = 0;
-  for (const std::string& path : inputs.paths) {
-    files_hash += hash_file(path);
+std::uint64_t add_external_inputs(std::uint64_t hash, ExternalInputs& inputs) {
+  for (const auto& [identity, file] : inputs.held_files) {
+    inputs.hashes_by_path.emplace(file.path, hash_file_contents(file.descriptor));
+  }
+  std::uint64_t names_hash = 0;
+  std::uint64_t contents_hash = 0;
+  for (const auto& [path, file_hash] : inputs.hashes_by_path) {
+    names_hash += hash_bytes(get_comparable_name(path));
+    contents_hash += file_hash;
   }
   const std::uint64_t data_hash = hash_pair(hash, hash_bytes(encode(inputs.variables)));
-  return (data_hash & ~file_fingerprint_mask) | (files_hash & file_fingerprint_mask);
+  return (data_hash & ~file_fingerprint_mask) | (names_hash & file_names_mask) |
+         (contents_hash & file_contents_mask);
+}
+
+void clear_external_inputs() {
+  for (const auto& [identity, file] : external_inputs.held_files) {
+    ::close(file.descriptor);
+  }
+  external_inputs = {};
 }
 
 }  // namespace
 
+/// The files in /sys, and those of size 0 in /proc, describe the machine.
 void record_opened_file(const char* path, int descriptor) noexcept {
-  if (struct stat status{}; is_recording && ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode)) {
-    external_inputs.paths.insert(path);
+  struct stat status{};
+  struct statfs file_system{};
+  if (!is_recording || ::fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode) || status.st_size == 0 ||
+      ::fstatfs(descriptor, &file_system) != 0 || file_system.f_type == SYSFS_MAGIC) {
+    return;
+  }
+  auto& held_files = external_inputs.held_files;
+  const std::pair identity(status.st_dev, status.st_ino);
+  if (held_files.contains(identity)) {
+    return;
+  }
+  const int duplicate =
+      held_files.size() < max_held_file_count ? ::fcntl(descriptor, F_DUPFD_CLOEXEC, 0) : -1;
+  if (duplicate >= 0) {
+    held_files[identity] = {.path = path, .descriptor = duplicate};
+  } else {
+    external_inputs.hashes_by_path.emplace(path, hash_file_contents(descriptor));
   }
 }
 
@@ -125,7 +160,7 @@ void record_static_rounding() {
   // A search is moved through a few temporaries.
   const std::size_t size = std::min(min_zeroed_stack_size + (4 * search_size), max_zeroed_stack_size);
   ::explicit_bzero(::alloca(size), size);
-  external_inputs = {};
+  clear_external_inputs();
   is_recording = true;
   std::feclearexcept(FE_INEXACT);
 }
@@ -148,8 +183,10 @@ std::uint64_t DerivedDataHasher::finish_hash() const {
       !has_opaque_value_ && (has_declaration_ || (has_thread_rounded() && !has_static_rounding));
   const std::uint64_t data_hash = hash_ + (is_complete ? 0 : compute_math_fingerprint());
   // Only a value that cannot be listed can hide an external input.
-  return has_opaque_value_ ? add_external_inputs(data_hash, external_inputs)
-                           : data_hash & ~file_fingerprint_mask;
+  const std::uint64_t fingerprint = has_opaque_value_ ? add_external_inputs(data_hash, external_inputs)
+                                                      : data_hash & ~file_fingerprint_mask;
+  clear_external_inputs();
+  return fingerprint;
 }
 
 }  // namespace lifeline::detail

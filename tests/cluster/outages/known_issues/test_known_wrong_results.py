@@ -80,6 +80,27 @@ def test_node_with_other_private_derived_data_changes_no_result(cluster):
     assert finish_with_joiner(cluster) == 2**16
 
 
+def test_node_with_another_file_that_it_removes_changes_no_result(cluster):
+    select_typed_search(cluster, "private_weight")
+    (cluster.directory / "weight.temporary").write_text("1")
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    (cluster.directory / "weight.temporary").write_text("1000")
+    assert finish_with_joiner(cluster) == 2**16
+
+
+@pytest.mark.parametrize("is_input_read", [True, False])
+def test_node_that_loads_a_cache_of_the_input_is_admitted(cluster, is_input_read):
+    select_typed_search(cluster, "private_weight")
+    (cluster.directory / "weight").write_text("1")
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    (cluster.directory / "weight.cache").write_text("1 cached")
+    if not is_input_read:
+        (cluster.directory / "weight").unlink()
+    cluster.wait_for_tasks([cluster.start_node(worker_count=1)])
+    (cluster.directory / "accelerate").touch()
+    assert cluster.wait_for_result()["result"] == 2**16
+
+
 @mark_known_issue("a node that reads no file may have computed what the others have loaded", True)
 def test_node_without_the_file_of_its_private_fields_changes_no_result(cluster):
     select_typed_search(cluster, "private_weight")

@@ -64,7 +64,7 @@ struct SlowCombine {
   }
 };
 
-/// Adds a private field for each of 2^16 leaves: the number in the variable WEIGHT, or in the file `weight`.
+/// Adds a private field for each of 2^16 leaves: the number in the variable WEIGHT, or in a file `weight*`.
 class PrivateWeight {
  public:
   using Task = Integer;  ///< The height of the subtree.
@@ -79,6 +79,10 @@ class PrivateWeight {
       weights_.front() = std::stoull(text);
     } else {
       std::ifstream("weight") >> weights_.front();
+    }
+    std::ifstream("weight.cache") >> weights_.front();
+    if (std::ifstream("weight.temporary") >> weights_.front()) {
+      std::filesystem::remove("weight.temporary");
     }
     // NOLINTEND(concurrency-mt-unsafe)
   }
