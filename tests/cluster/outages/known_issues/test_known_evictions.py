@@ -117,3 +117,14 @@ def test_exception_of_a_leaving_straggler_does_not_fail_the_job(cluster):
     else:
         nodes[-1].send_signal(signal.SIGTERM)
     assert_promise(not poll_condition(cluster.has_ended, 5), "the job has failed")
+
+
+@mark_known_issue("the network thread copies a whole task at once", False)
+def test_very_large_task_evicts_no_node(cluster):
+    """With the default lease, this takes tasks of about 2 GiB."""
+    cluster.program = "value-search"
+    task_size = 300 << 20 if HAS_TRIGGER else 1 << 20
+    arguments = ["--task-count", 2, "--task-size", task_size, "--task-us", 3_000_000, "--lease-ms", 250]
+    cluster.start_nodes(3, *arguments, worker_count=1)
+    poll_condition(lambda: cluster.has_ended() or list_events(cluster, "evicted"), 30)
+    assert_promise(cluster.has_ended() and not list_events(cluster, "evicted"), "an eviction, or no result")
