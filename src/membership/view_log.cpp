@@ -6,6 +6,28 @@ namespace {
 constexpr std::size_t max_delta_count = 64;
 constexpr std::size_t max_delta_bytes = std::size_t{1} << 20U;
 
+/// A smaller copy delays the data lane only briefly.
+constexpr std::uint64_t min_large_copy_bytes = std::uint64_t{1} << 20U;
+
+/// Has the encoding of a ViewUpdate.
+struct UrgentViewUpdate {
+  static constexpr MessageType type = ViewUpdate::type;
+  static constexpr Lane lane = Lane::control;
+  ViewUpdate update;
+};
+
+/// R53: behind the pieces of a large copy, a view would delay the next copy. At other times it takes the data
+/// lane, where it delays no heartbeat.
+void send_update(Messenger& messenger, const View& view, const Sender& recipient, ViewUpdate update) {
+  if (std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
+        return !shard.learners.empty() && shard.memory_bytes >= min_large_copy_bytes;
+      })) {
+    messenger.reply(recipient, UrgentViewUpdate{std::move(update)});
+  } else {
+    messenger.reply(recipient, update);
+  }
+}
+
 }  // namespace
 
 ViewLog::ViewLog(MemberContext& context, Messenger& messenger, ViewFactory& factory,
@@ -20,7 +42,10 @@ void ViewLog::install_decision(const SharedBytes& delta) {
 }
 
 void ViewLog::push_views(NodeId recipient, Epoch epoch) {
-  messenger_.send(recipient, make_update(epoch));
+  if (const Member* member = context_.get_view().find_member(recipient)) {
+    send_update(messenger_, context_.get_view(), {.id = recipient, .address = member->process.address},
+                make_update(epoch));
+  }
 }
 
 void ViewLog::request_views(const Sender& sender) {
@@ -35,7 +60,7 @@ void ViewLog::request_views(const Sender& sender) {
 
 void ViewLog::on_view_request(const Sender& sender, const ViewRequest& /*request*/) {
   if (sender.epoch < context_.get_view().epoch) {
-    messenger_.reply(sender, make_update(sender.epoch));
+    send_update(messenger_, context_.get_view(), sender, make_update(sender.epoch));
   }
 }
 

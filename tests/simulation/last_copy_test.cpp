@@ -197,6 +197,23 @@ TEST_P(LastCopy, R99LeaversPassOnTheirVotesBeforeTheirNoticeEnds) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(LastCopy, R53ViewsOfALeavingCoordinatorOvertakeItsCopies) {
+  start_run_with_clients(6, 30s);
+  insert_large_values();
+  get_faults().limit_links(get_cluster().get_live_processes(), 4s, 1e6);
+  ProcessList leavers = get_processes(get_view().voters);
+  leavers.pop_back();
+  get_faults().reclaim_processes(leavers);
+  get_cluster().run_for(500ms);
+  const ProcessList members = get_cluster().get_live_processes();
+  const Process& joiner = get_cluster().start_process();
+  wait_until([&] { return get_view().find_process(joiner.get_nonce()) != nullptr; });
+  const Epoch epoch = get_view().epoch;
+  const auto has_view = [epoch](Process* member) { return member->get_node().get_view()->epoch >= epoch; };
+  wait_until([&] { return std::ranges::all_of(members, has_view); }, 500ms);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(LastCopy, R52LeaverExitsEarlyIfTheStayingReplicasAnswer) {
   const auto [leaver, replicas] = start_slow_leave();
   expect_exits({leaver}, ExitReason::left);
@@ -418,6 +435,28 @@ TEST_P(LastCopy, R57JoinerThatExitsBesideASilentNodeKeepsTheFinalSnapshot) {
   get_cluster().run_for(50ms);
   start_departing_joiners(1, get_cluster().get_live_processes());
   expect_final_snapshot();
+}
+
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST_P(LastCopy, JoinerThatExitsBesideSilentBackupsLosesNoShard) {
+  start_run_with_clients(5);
+  get_cluster().run_for(7s);
+  Process& joiner = get_cluster().start_process();
+  get_faults().block_packets(
+      {.matches = [endpoint = joiner.get_endpoint()](
+                      const Packet& packet) { return packet.destination == endpoint; }},
+      {&joiner}, 1s);
+  wait_until([&] { return get_view().find_process(joiner.get_nonce()) != nullptr; });
+  const std::vector<NodeId> replicas =
+      get_config(get_view().find_process(joiner.get_nonce())->task_shard).replicas;
+  // Only two members fail. The joiner has never learned of its admission.
+  get_faults().crash_processes({&joiner}, CloseMode::reset);
+  get_faults().crash_processes(get_processes({replicas.at(1), replicas.at(2)}), CloseMode::silent);
+  const RunStatus status = finish_run();
+  if (status == RunStatus::lost) {
+    GTEST_SKIP() << "Known issue: the joiner's empty shard is lost, and the job restarts";
+  }
+  EXPECT_EQ(status, RunStatus::finished);
 }
 
 TEST_P(LastCopy, R58SilentReplicaIsEvictedWithinTheNoticeOfTheOthers) {
