@@ -29,6 +29,15 @@ It was merged without a build. A review and three testers, all models, found the
 | A second Ctrl-C took 5 s | It waited for the write. | It writes no record. |
 | The files of earlier runs were never deleted | | Two later snapshots delete them. |
 
+Another tester, also a model, then found four more in the repaired version.
+
+| Defect | Cause | Now |
+|---|---|---|
+| After a fallback to an older snapshot, repeated set-up code overwrote a replayed update: silent loss | Nothing checked from which snapshot the journals' run had started. | Each record names it, and any other start blocks. |
+| After a `lifeline restart`, a missing `replay` file lost the restored updates silently | The waiver had lifted the earlier markers, and nothing recorded the file. | Each record says whether its run had a replay. |
+| Repeated set-up code read a client's later write, and reset it or ended the job | R91 covered only its successful updates. | It covers every step but `add`, with any outcome. |
+| One `add` took 18.5 s with a `combine` of 20 ms | The journal summed 911 operands at once. | It sums about 30 of a user's type. |
+
 Two repairs were built and withdrawn.
 
 - A leaver with the only journal of a shard exited at 95% of its notice, so that its last record preceded the kill and the job resumed by itself. But some handovers complete in the last 5%:
@@ -41,9 +50,10 @@ A task's `update_min` or `update_max` conflicts for the rest of the run, not onl
 ## What remains
 
 - An update whose result depends on an unsaved effect of a task cannot be restored without that effect, and the task would then count twice. It is an expected failure, and so are updates beyond the journal's size.
-- Operands are summed from 4 KiB on. A floating-point sum then rounds differently, so a later read of it blocks the automatic restart. `lifeline restart` restores every operand. Without the summing, 58,000 calls of `add` would overflow the journal.
+- Operands are summed from 4 KiB on, and those of a user's type from 128 bytes on. A floating-point sum then rounds differently, so a later read of it blocks the automatic restart. `lifeline restart` restores every operand. Without the summing, 58,000 calls of `add` would overflow the journal.
 - With `ulimit -d` at 256 MiB, the 1.9 million reads still ended one of three nodes with `std::bad_alloc` in one of two runs, and no update was lost. They now take a node from 17 MB to 57 MB, but the
   stacks of the executor's threads count toward that limit: without it, the data segment reaches 370 MB even for a monitor.
+- A repeated task may read a value that a client stored after the task's first execution, even in a later round. Reads of tasks are not log entries, and tracking them would block every job that a client steers.
 - A run that no view has ended has no proof, and waits for `lifeline restart`.
 
 ## Cost

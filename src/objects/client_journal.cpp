@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "objects/provisional_update.hpp"
+#include "objects/type_registry.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -19,7 +20,9 @@ constexpr std::size_t max_creation_count = 128;
 constexpr std::size_t max_creation_size = 128;
 
 /// From this size on, the operands of a step are combined each time that their size doubles.
-constexpr std::size_t min_combined_size = 4096;
+/// A user's `combine` may be slow, so one operation must not run it for many operands.
+constexpr std::size_t min_combined_number_size = 4096;
+constexpr std::size_t min_combined_size = 128;
 
 class JournalCapture final : public CopyableCapture<JournalCapture> {
  public:
@@ -56,29 +59,16 @@ bool is_in_range(const ObjectKey& key, HashRange range) {
 }
 
 ObjectKey get_bucket_key(const ObjectKey& key) {
-  const std::uint64_t hash = key.group != 0 ? key.group / 2 : key.address.id_high;
+  const std::uint64_t hash = (key.group != 0 ? key.group : key.address.id_high) / 2;  // Both are odd.
   return {.address = {.id_low = static_cast<std::uint32_t>(hash % bucket_count)}};
 }
 
-/// Whether a repetition of `opcode` could undo a later update of a client, or be suppressed by it.
-/// `combine` commutes with all that a client can do to its object. A client that inserts an entry of a group
-/// reads it.
-bool is_ordered_update(const ObjectKey& key, Opcode opcode) {
-  if (key.group != 0) {
-    return opcode == Opcode::destroy_group;
-  }
-  switch (opcode) {
-    case Opcode::create:
-    case Opcode::write:
-    case Opcode::compare_exchange:
-    case Opcode::destroy:
-    case Opcode::fetch_add:
-    case Opcode::update_min:
-    case Opcode::update_max:
-      return true;
-    default:
-      return opcode >= Opcode::first_user_opcode;
-  }
+/// Whether a task's repetition of `opcode` could undo a later update of a client, or be suppressed by it.
+/// `combine` commutes with all that a client can do to its object, and a client that inserts an entry reads
+/// it.
+bool is_ordered_update(Opcode opcode) {
+  return opcode == Opcode::create || opcode == Opcode::update_min || opcode == Opcode::update_max ||
+         opcode >= Opcode::first_user_opcode;
 }
 
 bool apply_operands(ObjectStore& store, const ObjectKey& key, TypeId type, BytesView operands) {
@@ -128,12 +118,14 @@ void ClientJournal::limit_memory(SnapshotId snapshot) {
   }
 }
 
-void ClientJournal::record_job_operation(const Operation& operation, SnapshotId snapshot,
+void ClientJournal::record_job_operation(const Operation& operation, CallStatus status, SnapshotId snapshot,
                                          std::uint64_t phase_index) {
-  const Opcode opcode = operation.opcode == Opcode::provisional_update
+  const Opcode opcode = operation.opcode == Opcode::provisional_update && is_success(status)
                             ? decode<ProvisionalUpdate>(operation.argument).opcode
                             : operation.opcode;
-  if (!is_ordered_update(operation.key, opcode)) {
+  // Set-up code may decide on the result of any step.
+  if (operation.set_up_step != 0 ? opcode == Opcode::combine
+                                 : !(is_success(status) && is_ordered_update(opcode))) {
     return;
   }
   // A snapshot may hold the update of a task without the task's completion, so that update never expires.
@@ -141,8 +133,9 @@ void ClientJournal::record_job_operation(const Operation& operation, SnapshotId 
   Step step{.snapshot = snapshot, .opcode = Opcode::write, .is_job_update = true};
   Step& bucket = job_updates_.try_emplace(get_bucket_key(operation.key), step).first->second;
   bucket.snapshot = std::max(bucket.snapshot, expires ? snapshot : UINT64_MAX);
-  if (opcode == Opcode::create && operation.set_up_step != 0 && phase_index == 0 &&
-      operation.argument.size() <= max_creation_size && job_updates_.size() <= max_creation_count) {
+  if (opcode == Opcode::create && status == CallStatus::ok && operation.key.group == 0 &&
+      operation.set_up_step != 0 && phase_index == 0 && operation.argument.size() <= max_creation_size &&
+      job_updates_.size() <= max_creation_count) {
     step.opcode = Opcode::create;
     step.type = operation.type;
     step.bytes = operation.argument;
@@ -189,7 +182,7 @@ void ClientJournal::record_operand(const Operation& operation, SnapshotId snapsh
   }
   const std::size_t previous_size = step->bytes.size();
   Encoder(step->bytes).write(operation.argument);
-  if (previous_size >= min_combined_size &&
+  if (previous_size >= (is_number_type(step->type) ? min_combined_number_size : min_combined_size) &&
       std::bit_width(step->bytes.size()) > std::bit_width(previous_size)) {
     if (ObjectStore sum; apply_operands(sum, key, step->type, step->bytes)) {
       step->bytes = encode(read_state(sum, key).bytes);

@@ -19,9 +19,10 @@ class ClientJournal {
   void record_operation(ObjectStore& store, const Operation& operation, SnapshotId snapshot,
                         const std::function<CallStatus()>& execute);
 
-  /// R91: notes an operation of a task or of set-up code that has succeeded, with or without an effect. A run
-  /// that repeats it after the replay could undo the later updates of clients.
-  void record_job_operation(const Operation& operation, SnapshotId snapshot, std::uint64_t phase_index);
+  /// R91: notes an operation of a task or of set-up code, which has ended with `status`. A run that repeats
+  /// it after the replay could undo the later updates of clients, or act on them.
+  void record_job_operation(const Operation& operation, CallStatus status, SnapshotId snapshot,
+                            std::uint64_t phase_index);
 
   /// Forgets the operations that `snapshot` holds.
   void discard_steps_before(SnapshotId snapshot);
@@ -75,7 +76,8 @@ class ClientJournal {
   static bool replay_step(const ObjectKey& key, const Step& step, ObjectStore& store);
 
   std::map<ObjectKey, std::vector<Step>> steps_;
-  /// The latest update by a task or set-up code in each bucket of objects, and some creations by set-up code.
+  /// The latest update by a task or step of set-up code in each bucket of objects, and some creations by
+  /// set-up code.
   std::map<ObjectKey, Step> job_updates_;
   SnapshotId first_snapshot_ = 0;  ///< The journal has every operation since the capture of this one.
   std::uint64_t step_count_ = 0;

@@ -241,8 +241,8 @@ ObjectState::BatchResults ObjectState::execute_batch(const ObjectRequest& reques
     } else {
       const bool is_new =
           operation.set_up_step == 0 || store_.is_new_set_up_step(operation, request.phase_index);
-      if (is_success(execute_operation(operation)) && is_new && !is_read_only) {
-        journal_.record_job_operation(operation, request.started_snapshot, request.phase_index);
+      if (const CallStatus status = execute_operation(operation); is_new && !is_read_only) {
+        journal_.record_job_operation(operation, status, request.started_snapshot, request.phase_index);
       }
     }
   });

@@ -267,17 +267,25 @@ void RecoveryFiles::add_client_operations(RestartPoint& point, const JobDescript
                                           std::set<std::uint32_t> marked_runs, bool is_waived) const {
   auto& [origin, replay] = point.client_operations;
   const std::uint32_t run = description.run_number;
-  if (std::optional<StoredReplay> earlier = read_replay_file(get_replay_path(*directory_, run));
-      earlier && earlier->origin == origin) {
+  std::optional<StoredReplay> earlier = read_replay_file(get_replay_path(*directory_, run));
+  const bool has_earlier_replay = earlier && earlier->origin == origin;
+  if (earlier && has_earlier_replay) {
     replay = std::move(earlier->replay);
     marked_runs.erase(marked_runs.begin(), marked_runs.lower_bound(run));
   }
   if (run >= origin.run_number && (is_waived || marked_runs.contains(run))) {
     const SnapshotId first_snapshot = run == origin.run_number ? origin.id : 0;
-    const JournalCoverage coverage = append_journals(
-        replay, read_client_records(*directory_, {run, first_snapshot}), first_snapshot, point.state);
-    point.awaits_client_journals = coverage == JournalCoverage::pending && !is_waived;
-    if (coverage == JournalCoverage::complete) {
+    std::vector<ClientRecord> records = read_client_records(*directory_, {run, first_snapshot});
+    // R89: the journals of a run without a usable snapshot prove nothing about another state than its first.
+    const bool has_same_start =
+        run == origin.run_number || std::ranges::all_of(records, [&](const ClientRecord& record) {
+          const RestoredSnapshot& start = record.restored_snapshot;
+          return SnapshotName{start.run_number, start.id} == point.client_operations.origin &&
+                 (!start.first_empty_shard || has_earlier_replay);
+        });
+    const JournalCoverage coverage = append_journals(replay, std::move(records), first_snapshot, point.state);
+    point.awaits_client_journals = coverage == JournalCoverage::pending && has_same_start && !is_waived;
+    if (coverage == JournalCoverage::complete && has_same_start) {
       marked_runs.erase(run);
     }
   }

@@ -129,6 +129,34 @@ def test_update_after_unsaved_set_up_code_is_restored_only_by_a_restart(cluster,
     cluster.kill_processes()
 
 
+def test_journals_are_not_replayed_over_an_older_snapshot(cluster, start_client):
+    """The second run needs 8 s to load the snapshot of 8 MB, and 8 s to write one, which its notice lacks."""
+    state = StateSearch(cluster, entry_count=800, value_size=10_000)
+    nodes = state.start_job(1)
+    cluster.take_snapshot()
+    reclaim_nodes(cluster, nodes)
+    state.set_limits(bytes_per_second=1e6)
+    nodes = cluster.start_nodes(1, "--leave-timeout-ms", 5000, worker_count=1)
+    cluster.wait_for_members(nodes)
+    run_on_all_registers(start_client(), "create", value=1)
+    reclaim_nodes(cluster, nodes)
+    latest_snapshot = state.list_snapshots()[-1]
+    assert latest_snapshot.parent.name == "run-1"
+    next(latest_snapshot.glob("node-*")).write_bytes(b"")
+    assert_restart_is_blocked(cluster)
+
+
+@pytest.mark.usefixtures("vacated_job")
+def test_journals_are_not_replayed_without_those_of_the_previous_run(cluster, start_client):
+    cluster.run_tool("restart")
+    nodes = resume_job(cluster)
+    start_client().run_operation("create", "y", value=1)
+    reclaim_nodes(cluster, nodes)
+    (replay_path,) = cluster.job_directory.glob("run-*/replay")
+    replay_path.unlink()
+    assert_restart_is_blocked(cluster)
+
+
 @pytest.mark.usefixtures("vacated_job")
 def test_copy_of_the_directory_replays_its_journals(cluster, start_client):
     original = cluster.job_directory.rename(cluster.directory / "original")

@@ -23,8 +23,8 @@ class StoreCaller final : public CallExecutor {
     if (journal_ != nullptr) {
       journal_->record_operation(*store_, operation, snapshot_, execute);
     } else {
-      if (is_success(execute()) && job_journal_ != nullptr) {
-        job_journal_->record_job_operation(operation, snapshot_, 1);
+      if (const CallStatus status = execute(); job_journal_ != nullptr) {
+        job_journal_->record_job_operation(operation, status, snapshot_, 1);
       }
     }
   }
@@ -40,6 +40,16 @@ class StoreCaller final : public CallExecutor {
   ClientJournal* journal_;
   ClientJournal* job_journal_ = nullptr;
   SnapshotId snapshot_ = 0;
+};
+
+struct CountedSum {
+  static inline int combine_count = 0;
+  std::int64_t value = 0;
+
+  void combine(const CountedSum& other) {
+    ++combine_count;
+    value += other.value;
+  }
 };
 
 class ClientJournalTest : public testing::Test {
@@ -76,8 +86,8 @@ class ClientJournalTest : public testing::Test {
                                .set_up_step = 1,
                                .opcode = opcode},
                               argument};
-    ASSERT_EQ(store_.execute_operation(operation).status, CallStatus::ok);
-    journal_.record_job_operation(operation, snapshot_, phase_index);
+    journal_.record_job_operation(operation, store_.execute_operation(operation).status, snapshot_,
+                                  phase_index);
   }
 
   bool replay_journal() {
@@ -107,6 +117,17 @@ TEST_F(ClientJournalTest, RestoresTheAddsOfClientsAndNotThoseOfTasks) {
   EXPECT_LT(journal_.get_memory_bytes(), 10'000);
   EXPECT_TRUE(replay_journal());
   EXPECT_EQ(sum_.read(reader_), 10'000'011);
+}
+
+TEST_F(ClientJournalTest, OneAddCombinesFewEarlierOperands) {
+  const GlobalRef<Accumulator<CountedSum>> total("total");
+  for (int count = 0; count < 2000; ++count) {
+    CountedSum::combine_count = 0;
+    total.add(client_, CountedSum{1});
+    ASSERT_LE(CountedSum::combine_count, 32);
+  }
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(total.read(reader_).value, 2000);
 }
 
 TEST_F(ClientJournalTest, ReportsAReadOfAnUnsavedUpdateOfATask) {
@@ -191,10 +212,25 @@ TEST_F(ClientJournalTest, ReportsAnUpdateThatRepeatedSetUpCodeWouldOverwrite) {
   EXPECT_EQ(integer_.read(reader_), 3);
 }
 
+TEST_F(ClientJournalTest, ReportsAnUpdateThatRepeatedSetUpCodeWouldRead) {
+  integer_.create(client_, 0);
+  save_snapshot();
+  run_set_up_step<Register<std::int64_t>>("integer", Opcode::read, 0, 2);
+  integer_.write(client_, 7);
+  EXPECT_FALSE(replay_journal());
+}
+
+TEST_F(ClientJournalTest, ReportsACreationThatSetUpCodeHasNotFound) {
+  run_set_up_step<Register<std::int64_t>>("integer", Opcode::read, 0, 2);
+  integer_.create(client_, 7);
+  EXPECT_FALSE(replay_journal());
+}
+
 TEST_F(ClientJournalTest, ReportsAnEntryThatRepeatedSetUpCodeWouldDestroy) {
   journal_.record_job_operation(
-      {{.key = make_entry_key(make_address("table"), {}), .opcode = Opcode::destroy_group}, {}}, snapshot_,
-      2);
+      {{.key = make_entry_key(make_address("table"), {}), .set_up_step = 1, .opcode = Opcode::destroy_group},
+       {}},
+      CallStatus::ok, snapshot_, 2);
   static_cast<void>(GlobalRef<Table<int, int>>("other table").get_or_insert(client_, 1, 1));
   EXPECT_TRUE(replay_journal());
   restored_.emplace();
