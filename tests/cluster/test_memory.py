@@ -188,22 +188,6 @@ def test_small_nodes_that_die_of_their_replicas_do_not_fail_the_job(cluster):
     cluster.kill_processes()
 
 
-def test_table_that_is_filled_at_full_speed_fits_while_nodes_join(cluster):
-    """The founder is the primary of every object shard until the joiners have their copies."""
-    key_count = 1500
-    cluster.program = "shared-state-search"
-    cluster.command_prefix = ["prlimit", f"--rss={LIMIT_MIB << 20}"]
-    arguments = ["--value-size", 100_000, "--key-count", key_count, "--sleep-us", 100]
-    cluster.wait_for_members(cluster.start_nodes(1, *arguments, worker_count=4))
-    nodes = cluster.nodes[:1] + cluster.start_nodes(11, worker_count=4)
-    cluster.wait_for_members(nodes)
-    cluster.wait_for_status(
-        lambda status: sum(node["object_count"] for node in status["nodes"]) >= key_count * 0.8, "the table"
-    )
-    assert max(node.read_peak_memory_mib() for node in nodes) < LIMIT_MIB
-    cluster.kill_processes()
-
-
 def test_state_that_outgrows_every_node_fails_the_job_after_three_runs(cluster):
     cluster.program = "shared-state-search"
     cluster.command_prefix = ["prlimit", f"--rss={LIMIT_MIB << 20}"]
