@@ -134,10 +134,25 @@ def test_children_of_a_wide_keyed_state_commit_before_the_last_is_made(cluster):
     assert_promise(has_progress, "no child has committed after 5 s")
 
 
-def test_node_with_a_slow_combine_leaves_within_its_notice(cluster):
+def start_job_with_slow_combine(cluster, combine_ms, worker_count):
+    """Return its nodes after 8 s of work."""
     select_typed_search(cluster, "slow_combine")
-    nodes = cluster.start_nodes(5, 40, 0, "--combine-ms", 20 if HAS_TRIGGER else 0, worker_count=16)
+    arguments = [40, 0, "--combine-ms", combine_ms if HAS_TRIGGER else 0]
+    nodes = cluster.start_nodes(5, *arguments, worker_count=worker_count)
     cluster.wait_for_stable_members(nodes)
     (cluster.directory / "start").touch()
     time.sleep(8)
+    return nodes
+
+
+def test_node_with_a_slow_combine_leaves_within_its_notice(cluster):
+    nodes = start_job_with_slow_combine(cluster, combine_ms=20, worker_count=16)
     cluster.remove_nodes(nodes[1:2])
+
+
+@mark_known_issue("one checkpoint can hold more merges than fit into the notice", False)
+def test_node_with_32_workers_and_a_slow_combine_leaves_within_its_notice(cluster):
+    leaver = start_job_with_slow_combine(cluster, combine_ms=60, worker_count=32)[1]
+    cluster.signal_nodes([leaver], signal.SIGTERM)
+    poll_condition(lambda: leaver.get_exit_code() is not None, 15)
+    assert_promise(leaver.get_exit_code() == 0, leaver.read_stderr())
