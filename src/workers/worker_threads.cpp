@@ -108,14 +108,16 @@ void WorkerThreads::start_thread(std::uint32_t thread_index) {
 }
 
 bool WorkerThreads::start_spare_thread(const SpareSlot& slot) {
-  const std::int64_t resident_bytes = get_resident_bytes();
-  if (slot.is_only_spare) {
-    max_resident_bytes_ = std::max(min_memory_limit_bytes, resident_bytes + (resident_bytes / 4));
-  }
-  if (resident_bytes > max_resident_bytes_) {
+  if (!slot.is_only_spare && get_resident_bytes() > max_resident_bytes_) {
     return false;
   }
-  return start_optional_thread([&] { start_thread(slot.thread_index); });
+  return start_optional_thread([&] {
+    if (slot.is_only_spare) {  // The reserve of threads exists by now, so it does not count as growth.
+      const std::int64_t resident_bytes = get_resident_bytes();
+      max_resident_bytes_ = std::max(min_memory_limit_bytes, resident_bytes + (resident_bytes / 4));
+    }
+    start_thread(slot.thread_index);
+  });
 }
 
 void WorkerThreads::release_ended_threads() {
