@@ -11,11 +11,14 @@
 #include <array>
 #include <atomic>
 #include <cfenv>
+#include <ctime>
 #include <functional>
 #include <map>
 #include <set>
 #include <string>
+#include <tuple>
 #include <utility>
+#include <vector>
 
 #include "lifeline/detail/derived_data.hpp"
 #include "os/math_fingerprint.hpp"
@@ -32,10 +35,12 @@ constexpr std::size_t max_zeroed_stack_size = std::size_t{1} << 20U;
 constexpr std::array<std::string_view, 8> machine_variable_prefixes{"SLURM_", "PBS_",     "LSB_", "OMP_",
                                                                     "CUDA_",  "HOSTNAME", "LANG", "LC_"};
 
-/// Further files are hashed when they are opened, so that `make_search` keeps enough descriptors.
+/// A file is hashed when it is opened, since `make_search` may then overwrite it. The first large ones are
+/// held instead, because most searches need no hash.
+constexpr off_t min_held_file_size = off_t{64} << 20U;
 constexpr std::size_t max_held_file_count = 16;
 
-/// Stays open until the end of `make_search`, which may remove it. It is hashed only if that is necessary.
+/// Stays open until the end of `make_search`, which may remove it.
 struct HeldFile {
   std::string path;
   int descriptor = -1;
@@ -43,7 +48,9 @@ struct HeldFile {
 
 /// What `make_search` has read, other than the problem.
 struct ExternalInputs {
-  std::map<std::pair<dev_t, ino_t>, HeldFile> held_files;
+  /// The device, inode, size and time of the last change.
+  std::set<std::tuple<dev_t, ino_t, off_t, std::time_t, std::int64_t>> opened_versions;
+  std::vector<HeldFile> held_files;
   std::set<std::pair<std::string, std::uint64_t>> hashes_by_path;
   std::map<std::string, std::string> variables;
 };
@@ -83,14 +90,15 @@ std::string get_comparable_name(const std::string& path) {
 /// The variables change only the bits that are always compared. Those are not 0, so that a node without any
 /// variable takes part in the agreement.
 std::uint64_t add_external_inputs(std::uint64_t hash, ExternalInputs& inputs) {
-  for (const auto& [identity, file] : inputs.held_files) {
+  for (const HeldFile& file : inputs.held_files) {
     inputs.hashes_by_path.emplace(file.path, hash_file_contents(file.descriptor));
   }
   std::uint64_t names_hash = 0;
   std::uint64_t contents_hash = 0;
   for (const auto& [path, file_hash] : inputs.hashes_by_path) {
-    names_hash += hash_bytes(get_comparable_name(path));
-    contents_hash += file_hash;
+    const std::uint64_t name_hash = hash_bytes(get_comparable_name(path));
+    names_hash += name_hash;
+    contents_hash += hash_pair(name_hash, file_hash);
   }
   const std::uint64_t data_hash = hash_pair(hash, hash_bytes(encode(inputs.variables)));
   return (data_hash & ~file_fingerprint_mask) | (names_hash & file_names_mask) |
@@ -98,7 +106,7 @@ std::uint64_t add_external_inputs(std::uint64_t hash, ExternalInputs& inputs) {
 }
 
 void clear_external_inputs() {
-  for (const auto& [identity, file] : external_inputs.held_files) {
+  for (const HeldFile& file : external_inputs.held_files) {
     ::close(file.descriptor);
   }
   external_inputs = {};
@@ -106,25 +114,32 @@ void clear_external_inputs() {
 
 }  // namespace
 
-/// The files in /sys, and those of size 0 in /proc, describe the machine.
+/// The files in /sys, and those of size 0 on a file system without blocks, such as /proc, describe the
+/// machine.
 void record_opened_file(const char* path, int descriptor) noexcept {
   struct stat status{};
   struct statfs file_system{};
-  if (!is_recording || ::fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode) || status.st_size == 0 ||
-      ::fstatfs(descriptor, &file_system) != 0 || file_system.f_type == SYSFS_MAGIC) {
+  if (!is_recording || ::fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode) ||
+      ::fstatfs(descriptor, &file_system) != 0 || file_system.f_type == SYSFS_MAGIC ||
+      (status.st_size == 0 && file_system.f_blocks == 0)) {
     return;
   }
-  auto& held_files = external_inputs.held_files;
-  const std::pair identity(status.st_dev, status.st_ino);
-  if (held_files.contains(identity)) {
+  auto& [opened_versions, held_files, hashes_by_path, variables] = external_inputs;
+  if (!opened_versions
+           .emplace(status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec,
+                    status.st_ctim.tv_nsec)
+           .second) {
     return;
   }
-  const int duplicate =
-      held_files.size() < max_held_file_count ? ::fcntl(descriptor, F_DUPFD_CLOEXEC, 0) : -1;
-  if (duplicate >= 0) {
-    held_files[identity] = {.path = path, .descriptor = duplicate};
+  // A duplicate of `descriptor` would keep the caller's flock() after its fclose().
+  const int held_descriptor =
+      status.st_size >= min_held_file_size && held_files.size() < max_held_file_count
+          ? ::open(("/proc/self/fd/" + std::to_string(descriptor)).c_str(), O_RDONLY | O_CLOEXEC)
+          : -1;
+  if (held_descriptor >= 0) {
+    held_files.push_back({.path = path, .descriptor = held_descriptor});
   } else {
-    external_inputs.hashes_by_path.emplace(path, hash_file_contents(descriptor));
+    hashes_by_path.emplace(path, hash_file_contents(descriptor));
   }
 }
 

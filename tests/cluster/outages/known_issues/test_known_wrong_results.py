@@ -88,6 +88,33 @@ def test_node_with_another_file_that_it_removes_changes_no_result(cluster):
     assert finish_with_joiner(cluster) == 2**16
 
 
+@pytest.mark.parametrize(
+    "changes",
+    [{"cost": ""}, {"weight": "2", "cost": "3"}, {"packed_cost_a": "100"}],
+    ids=["empty", "exchanged", "overwritten"],
+)
+def test_node_with_one_of_several_files_changed_changes_no_result(cluster, changes):
+    def write_files(files):
+        for name, text in files.items():
+            (cluster.directory / name).write_text(text)
+
+    select_typed_search(cluster, "private_weight")
+    write_files({"weight": "3", "cost": "2", "packed_cost_a": "0", "packed_cost_b": "00"})
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    write_files(changes)
+    assert finish_with_joiner(cluster) == 2**16
+
+
+@pytest.mark.parametrize("size", [1, 2**27])
+def test_closing_a_file_in_make_search_releases_its_lock(cluster, size):
+    select_typed_search(cluster, "private_weight")
+    with (cluster.directory / "weight.lock").open("w") as file:
+        file.truncate(size)
+    (cluster.directory / "accelerate").touch()
+    cluster.start_nodes(1, "--default-problem", worker_count=1)[0].assert_exit_code(0)
+    assert cluster.read_result()["result"] == 2**16
+
+
 @pytest.mark.parametrize("is_input_read", [True, False])
 def test_node_that_loads_a_cache_of_the_input_is_admitted(cluster, is_input_read):
     select_typed_search(cluster, "private_weight")

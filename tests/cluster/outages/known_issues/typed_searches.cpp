@@ -1,15 +1,20 @@
 // The searches of the known issues that depend on a type: of the result, the search, the bag or the skeleton.
 // The environment variable SEARCH_NAME selects one. All control files are in the working directory.
+#include <sys/file.h>
+
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <lifeline/lifeline.hpp>
 #include <lifeline/skeletons.hpp>
 #include <map>
+#include <memory>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <thread>
 #include <utility>
@@ -85,6 +90,8 @@ class PrivateWeight {
       std::filesystem::remove("weight.temporary");
     }
     // NOLINTEND(concurrency-mt-unsafe)
+    subtract_costs();
+    lock_twice("weight.lock");
   }
 
   [[nodiscard]] static Task make_root() { return 16; }
@@ -99,6 +106,33 @@ class PrivateWeight {
   }
 
  private:
+  /// Reads `cost`, and then the files `packed_cost_*` through one temporary file.
+  void subtract_costs() {
+    subtract_cost("cost");
+    for (const char* const name : {"packed_cost_a", "packed_cost_b"}) {
+      if (std::error_code error; std::filesystem::copy_file(
+              name, "unpacked", std::filesystem::copy_options::overwrite_existing, error)) {
+        subtract_cost("unpacked");
+      }
+    }
+  }
+
+  void subtract_cost(const char* path) {
+    if (Integer cost = 0; std::ifstream(path) >> cost) {
+      weights_.front() -= cost;
+    }
+  }
+
+  /// Only closing the file releases the first lock.
+  static void lock_twice(const char* path) {
+    for (int index = 0; index < 2; ++index) {
+      const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path, "r"), std::fclose);
+      if (file && ::flock(::fileno(file.get()), LOCK_EX | LOCK_NB) != 0) {
+        throw std::runtime_error("the closed file is still locked");
+      }
+    }
+  }
+
   std::vector<Integer> weights_;
   std::string scratch_path_;
 };
