@@ -15,13 +15,18 @@ constexpr std::size_t max_contact_count = 32;
 /// A primary that is silent for the members too is replaced within this many leases.
 constexpr int failover_lease_count = 4;
 
-/// A ClientRequest for the routes alone. Its answer shows that a member is reachable, so it must not wait
-/// behind the client's own uploads.
-struct RoutesRequest {
+/// A ClientRequest for the routes alone, or one that only renews a session. These show that a member or the
+/// client is alive, so they must not wait behind the client's own uploads.
+struct LivenessRequest {
   static constexpr MessageType type = ClientRequest::type;
   static constexpr Lane lane = Lane::control;
   ClientRequest request;
 };
+
+/// It releases no reply, so it may overtake the batches.
+bool is_renewal(const ObjectRequest& request) {
+  return request.kind == ObjectRequest::Kind::acknowledgement && request.lowest_outstanding == 0;
+}
 
 }  // namespace
 
@@ -111,10 +116,10 @@ void ClientSession::fail_calls(CallStatus status, BytesView detail) {
 void ClientSession::send_client_request(const Address& address, ClientRequest request) {
   request.is_monitor = is_monitor_;
   const MessageHeader header{.run_id = run_id_, .epoch = epoch_};
-  if (request.request) {
-    send_message(environment_, address, header, request);
+  if (!request.request || is_renewal(*request.request)) {
+    send_message(environment_, address, header, LivenessRequest{std::move(request)});
   } else {
-    send_message(environment_, address, header, RoutesRequest{std::move(request)});
+    send_message(environment_, address, header, request);
   }
 }
 
