@@ -47,14 +47,21 @@ Two repairs were built and withdrawn.
 
 A task's `update_min` or `update_max` conflicts for the rest of the run, not only until the next snapshot: a snapshot can hold the update without the task's completion.
 
+## The automatic replay was withdrawn
+
+A third model then found that a [repeated task overwrites a replayed write](bug-repeated-task-overwrites-replayed-write.md), again silently. Each round of
+testing had found another way in which repeated work sees a client's later update, and a silent loss is worse than the wait that it replaced. So journals
+lift no marker, and only `lifeline restart` replays them. The simulator still checks that a replay with a proof is complete.
+
+Not tried: an automatic replay if no task or set-up code has used any object of the bucket since the snapshot. It needs a record of the tasks' reads.
+
 ## What remains
 
 - An update whose result depends on an unsaved effect of a task cannot be restored without that effect, and the task would then count twice. It is an expected failure, and so are updates beyond the journal's size.
-- Operands are summed from 4 KiB on, and those of a user's type from 128 bytes on. A floating-point sum then rounds differently, so a later read of it blocks the automatic restart. `lifeline restart` restores every operand. Without the summing, 58,000 calls of `add` would overflow the journal.
+- Operands are summed from 4 KiB on, and those of a user's type from 128 bytes on. A floating-point sum then rounds differently. `lifeline restart` restores every operand. Without the summing, 58,000 calls of `add` would overflow the journal.
 - With `ulimit -d` at 256 MiB, the 1.9 million reads still ended one of three nodes with `std::bad_alloc` in one of two runs, and no update was lost. They now take a node from 17 MB to 57 MB, but the
   stacks of the executor's threads count toward that limit: without it, the data segment reaches 370 MB even for a monitor.
 - A repeated task may read a value that a client stored after the task's first execution, even in a later round. Reads of tasks are not log entries, and tracking them would block every job that a client steers.
-- A run that no view has ended has no proof, and waits for `lifeline restart`.
 
 ## Cost
 

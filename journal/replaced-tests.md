@@ -82,6 +82,7 @@ looked like a relaxation, the earlier form was run against the new code. Added t
   a straggler's verdict again at its removal.
 - The fixture `SpeculationRules` waits until its victim has enough tasks. After a change of message sizes, seed 1 gave the thief about seven tasks, which it finished before the second thief asked.
   With that wait, the second thief got one task. So R38 and R39 check that it begins to work within 5 ms, instead of that it still works after 5 ms.
+- Since no run replays journals by itself, four tests of `test_client_journals.py` require the blocked start, run `lifeline restart`, and then require every update as before.
 - The client journals' limit fell to 512 KiB, so `R88UpdatesOfBothHalvesOfASplitShardCountOnce` splits by joins instead of by 12 MB of client writes. A copy of the directory now resumes by itself, one
   damaged record of three no longer blocks, and a client's `write` after a task's update is reported instead of replayed: those tests assert the new outcomes. `R90LeaversThatCannotCopyTheirShardKeepItsUpdates`
   and `test_leavers_on_slow_links_lose_no_update` accept a `lifeline restart`, and still require every update.

@@ -80,7 +80,6 @@ bool ClientRecorder::write_record(bool is_last) {
   ClientRecord record{.writer = view_->find_member(self_)->process.nonce,
                       .epoch = view_->epoch,
                       .is_last = is_last,
-                      .restored_snapshot = view_->restored_snapshot,
                       .extents = list_extents(view_->shards)};
   JournalCaptures captures;
   for (const auto& [id, extent] : record.extents) {

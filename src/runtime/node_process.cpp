@@ -8,7 +8,6 @@
 #include <cstdlib>
 #include <future>
 #include <system_error>
-#include <thread>
 #include <utility>
 
 #include "os/descendants.hpp"
@@ -31,7 +30,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// How long a process waits for the write of its client journals, and a founder for those of the others.
+/// How long a process waits for the write of its client journals.
 constexpr Duration client_journal_timeout = 5s;
 
 /// Empty means: go through start-up again.
@@ -277,19 +276,6 @@ class NodeProcess {
     return session ? serve_run(*session, run_number) : std::nullopt;
   }
 
-  /// The members of the previous run store their client journals when they see its end, or the new run.
-  [[nodiscard]] RestartPoint wait_for_restart_point(const JobDescription& description,
-                                                    std::uint32_t last_run_number) const {
-    const Time deadline = get_monotonic_time() + client_journal_timeout;
-    while (true) {
-      RestartPoint point = RecoveryFiles(directory_).find_restart_point(description, last_run_number);
-      if (!point.awaits_client_journals || get_monotonic_time() >= deadline) {
-        return point;
-      }
-      std::this_thread::sleep_for(100ms);
-    }
-  }
-
   /// Leaves `session` empty, and stores the reason in the directory, if the run must not start.
   void found_run(std::optional<RunSession>& session, JobDefinition job, std::string_view previous_run_end) {
     const FounderHeartbeat heartbeat(directory_, job.run_number);
@@ -302,7 +288,7 @@ class NodeProcess {
     if (!served_job_) {
       merge_job_options(description, settings_.given_options, job.settings);
     }
-    RestartPoint point = wait_for_restart_point(description, job.run_number - 1);
+    RestartPoint point = RecoveryFiles(directory_).find_restart_point(description, job.run_number - 1);
     description.solutions = locate_solutions(
         directory_, description.solutions, read_solution_path(context_.get_program(), job.problem.get_view()),
         settings_.solution_path, job.run_number);

@@ -28,7 +28,6 @@ struct ClientRecord {
   ProcessNonce writer{};
   Epoch epoch = 0;                         ///< Of the writer's view.
   bool is_last = false;                    ///< No entry that the writer acknowledges later is answered.
-  RestoredSnapshot restored_snapshot;      ///< From which the run started.
   std::map<ShardId, ShardExtent> extents;  ///< The object shards of the writer's view.
   /// Empty unless that view ends the run: the last in-sync replicas of each shard that may have served.
   std::map<ShardId, std::set<ProcessNonce>> last_holders;

@@ -237,7 +237,7 @@ RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description
     }
   }
   bool is_waived = false;
-  std::set<std::uint32_t> marked_runs;
+  bool is_marked = false;
   for (std::uint32_t run = last_run_number; run >= std::max(origin.run_number, 1U); --run) {
     if (const std::optional<SnapshotName> accepted_point = read_waiver(run);
         accepted_point && *accepted_point <= origin) {
@@ -245,9 +245,7 @@ RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description
       break;
     }
     const std::optional<SnapshotId> marker = read_marker(run, must_have_marker_record(description, run));
-    if (marker && SnapshotName{run, *marker} >= origin) {
-      marked_runs.insert(run);
-    }
+    is_marked |= marker && SnapshotName{run, *marker} >= origin;
   }
   if (!point.warnings.empty() && !is_waived &&
       (point.lacks_listed_snapshot ||
@@ -258,44 +256,29 @@ RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description
                     "the files, and start the job again. To resume from {}, run `lifeline restart`",
                     fmt::join(point.warnings, "; "), point.description));
   }
+  point.loses_client_operations = is_marked;
   point.client_operations.origin = origin;
-  add_client_operations(point, description, std::move(marked_runs), is_waived);
+  add_client_operations(point, description.run_number, is_waived);
   return point;
 }
 
-void RecoveryFiles::add_client_operations(RestartPoint& point, const JobDescription& description,
-                                          std::set<std::uint32_t> marked_runs, bool is_waived) const {
+void RecoveryFiles::add_client_operations(RestartPoint& point, std::uint32_t run, bool is_waived) const {
   auto& [origin, replay] = point.client_operations;
-  const std::uint32_t run = description.run_number;
-  std::optional<StoredReplay> earlier = read_replay_file(get_replay_path(*directory_, run));
-  const bool has_earlier_replay = earlier && earlier->origin == origin;
-  if (earlier && has_earlier_replay) {
+  if (std::optional<StoredReplay> earlier = read_replay_file(get_replay_path(*directory_, run));
+      earlier && earlier->origin == origin) {
     replay = std::move(earlier->replay);
-    marked_runs.erase(marked_runs.begin(), marked_runs.lower_bound(run));
   }
-  if (run >= origin.run_number && (is_waived || marked_runs.contains(run))) {
+  if (run >= origin.run_number && is_waived) {
     const SnapshotId first_snapshot = run == origin.run_number ? origin.id : 0;
-    std::vector<ClientRecord> records = read_client_records(*directory_, {run, first_snapshot});
-    // R89: the journals of a run without a usable snapshot prove nothing about another state than its first.
-    const bool has_same_start =
-        run == origin.run_number || std::ranges::all_of(records, [&](const ClientRecord& record) {
-          const RestoredSnapshot& start = record.restored_snapshot;
-          return SnapshotName{start.run_number, start.id} == point.client_operations.origin &&
-                 (!start.first_empty_shard || has_earlier_replay);
-        });
-    const JournalCoverage coverage = append_journals(replay, std::move(records), first_snapshot, point.state);
-    point.awaits_client_journals = coverage == JournalCoverage::pending && has_same_start && !is_waived;
-    if (coverage == JournalCoverage::complete && has_same_start) {
-      marked_runs.erase(run);
-    }
+    append_journals(replay, read_client_records(*directory_, {run, first_snapshot}), first_snapshot,
+                    point.state);
   }
   for (SavedJournal& journal : replay.journals) {
-    journal.is_loss_accepted |= is_waived;
+    journal.is_loss_accepted = true;
   }
   if (replay.base_shard_count > 0) {
     enable_replay(point.state, replay.base_shard_count);
   }
-  point.loses_client_operations = !marked_runs.empty();
 }
 
 }  // namespace lifeline::detail

@@ -27,8 +27,6 @@ struct RestartPoint : SnapshotChoice {
   std::string description = "the root tasks";
   /// A start from this point would take back what an external client wrote or read.
   bool loses_client_operations = false;
-  /// Some members of the previous run have stored their client journals, and the others may be doing so.
-  bool awaits_client_journals = false;
   StoredReplay client_operations;
   /// The previous run may still be running, on members that were started with --seed.
   bool has_detached_predecessor = false;
@@ -84,10 +82,9 @@ class RecoveryFiles {
                                                 std::uint32_t last_run_number) const;
 
  private:
-  /// R88: adds the client journals to `point`. `marked_runs` have answered clients since its snapshot, and no
-  /// waiver accepts that loss. `is_waived` if one accepts every loss so far.
-  void add_client_operations(RestartPoint& point, const JobDescription& description,
-                             std::set<std::uint32_t> marked_runs, bool is_waived) const;
+  /// R88: adds the journals with which `run` started to `point`, and its own if `lifeline restart` has ended
+  /// it.
+  void add_client_operations(RestartPoint& point, std::uint32_t run, bool is_waived) const;
   [[nodiscard]] bool has_waiver(std::uint32_t run_number) const;
   /// Returns nothing if the waiver is absent, damaged, or of a release that named no restart point.
   [[nodiscard]] std::optional<SnapshotName> read_waiver(std::uint32_t run_number) const;

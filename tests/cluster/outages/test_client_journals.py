@@ -1,4 +1,4 @@
-"""Announced leaves take back no acknowledged update, even if links or storage are too slow for the state."""
+"""`lifeline restart` restores the clients' updates after leaves that were too short for the state."""
 
 import shutil
 import signal
@@ -38,6 +38,13 @@ def assert_restart_is_blocked(cluster):
     cluster.start_nodes(1, worker_count=1)[0].assert_exit_code(75)
 
 
+def restart_job(cluster):
+    """No run may start by itself, since its repeated tasks would see the clients' later updates."""
+    assert_restart_is_blocked(cluster)
+    cluster.run_tool("restart")
+    return resume_job(cluster)
+
+
 def start_job_on_slow_storage(cluster, start_client, node_count, *arguments):
     """The final snapshot of 8 MB would take 27 s on 3 nodes. Each register holds 1."""
     state = StateSearch(cluster, entry_count=800, value_size=10_000)
@@ -67,23 +74,21 @@ def test_leavers_on_slow_links_lose_no_update(cluster, network, start_client):
     for host in network.hosts.values():
         network.namespaces.set_link_rate(host, megabits_per_second=2)
     reclaim_nodes(cluster, nodes[:5])
-    wait_until(lambda: nodes[5].read_events("restarted") or not nodes[5].is_running(), "the run's end", 90)
-    if not nodes[5].is_running():
-        assert nodes[5].read_events("quorum_lost")
-        cluster.run_tool("restart")
-        cluster.wait_for_members([network.start_node()])
+    nodes[5].assert_exit_code(75, 90)
+    cluster.run_tool("restart")
+    cluster.wait_for_members([network.start_node()])
     assert run_on_all_registers(start_client(), "read") == {1}
     cluster.kill_processes()
 
 
 def test_leave_of_all_nodes_on_slow_storage_loses_no_update(cluster, vacated_job, start_client):
-    nodes = resume_job(cluster)
+    nodes = restart_job(cluster)
     vacated_job.wait_until_working()
     assert run_on_all_registers(start_client(), "fetch_add", value=1) == {1}
     reclaim_nodes(cluster, nodes)
     assert not vacated_job.list_snapshots()
     vacated_job.set_limits()
-    nodes = resume_job(cluster)
+    nodes = restart_job(cluster)
     assert run_on_all_registers(start_client(), "read") == {2}
     cluster.take_snapshot()
     cluster.take_snapshot()
@@ -98,7 +103,9 @@ def test_paused_replicas_that_outlast_all_other_nodes_lose_no_update(cluster, st
     cluster.wait_for_members(nodes[:4])
     reclaim_nodes(cluster, nodes[:4])
     cluster.signal_nodes(nodes[4:], signal.SIGCONT)
-    cluster.wait_for_members(nodes[4:])
+    for node in nodes[4:]:
+        node.assert_exit_code(75, 90)
+    restart_job(cluster)
     assert run_on_all_registers(start_client(), "read") == {1}
     cluster.kill_processes()
 
@@ -161,7 +168,7 @@ def test_journals_are_not_replayed_without_those_of_the_previous_run(cluster, st
 def test_copy_of_the_directory_replays_its_journals(cluster, start_client):
     original = cluster.job_directory.rename(cluster.directory / "original")
     shutil.copytree(original, cluster.job_directory)
-    resume_job(cluster)
+    restart_job(cluster)
     assert run_on_all_registers(start_client(), "read") == {1}
     cluster.kill_processes()
 

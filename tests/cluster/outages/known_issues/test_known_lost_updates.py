@@ -4,6 +4,7 @@ import signal
 
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
+from processes import wait_until
 from state_search import StateSearch
 
 INCREMENT = 2**62
@@ -25,4 +26,21 @@ def test_leave_on_slow_storage_keeps_an_update_of_a_value_that_tasks_have_stored
     state.wait_until_working()
     value = start_client().run_operation("read", "clock")
     assert_promise(value >= INCREMENT, f"the read gives {value}, which is below the acknowledged increment")
+    cluster.kill_processes()
+
+
+@mark_known_issue("repeated tasks would see the later updates of clients, so no replay is automatic", True)
+def test_job_resumes_by_itself_after_a_leave_on_slow_storage(cluster, start_client):
+    state = StateSearch(cluster, entry_count=800, value_size=10_000)
+    state.set_limits(bytes_per_second=1e5 if HAS_TRIGGER else 1e9)
+    nodes = state.start_job(3)
+    state.set_limits()
+    start_client().run_operation("create", "x", value=1)
+    cluster.signal_nodes(nodes, signal.SIGTERM)
+    for node in nodes:
+        node.wait_for_exit()
+    (node,) = cluster.start_nodes(1, worker_count=1)
+    wait_until(lambda: node.read_events("first_task") or not node.is_running(), "a task or an exit")
+    assert_promise(node.is_running(), node.read_stderr())
+    assert start_client().run_operation("read", "x") == 1
     cluster.kill_processes()
