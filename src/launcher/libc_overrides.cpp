@@ -23,7 +23,7 @@
 #include <string_view>
 
 #include "os/crash_handler.hpp"
-#include "program/derived_data.hpp"
+#include "program/external_inputs.hpp"
 #include "wire/thread_reserve.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name): the names
@@ -63,12 +63,14 @@ struct ThreadStart {
   void* (*function)(void*);
   void* argument;
   const TaskOrigin* origin;
+  InputRecording* recording;
 };
 
 void* run_thread(void* start_pointer) {
   const ThreadStart start = *std::unique_ptr<ThreadStart>(static_cast<ThreadStart*>(start_pointer));
   const SignalStack signal_stack;
   get_thread_role().origin = start.origin;
+  inherit_input_recording(start.recording);
   return start.function(start.argument);
 }
 
@@ -152,7 +154,8 @@ extern "C" {
   static const auto create_thread = &__pthread_create_2_1 != nullptr
                                         ? &__pthread_create_2_1
                                         : find_library_function<decltype(pthread_create)>("pthread_create");
-  auto* const start = new (std::nothrow) ThreadStart{function, argument, get_thread_role().origin};
+  auto* const start =
+      new (std::nothrow) ThreadStart{function, argument, get_thread_role().origin, find_input_recording()};
   if (start == nullptr) {
     return EAGAIN;
   }
@@ -170,8 +173,8 @@ extern "C" {
 [[gnu::weak]] FILE* fopen64(const char* path, const char* mode) {
   static const auto open_file = find_library_function<FILE*(const char*, const char*)>("fopen64");
   FILE* const file = (open_file != nullptr ? open_file : _IO_fopen)(path, mode);
-  if (file != nullptr && *mode == 'r') {
-    record_opened_file(path, ::fileno(file));
+  if (file != nullptr) {
+    record_opened_file(path, mode, ::fileno(file));
   }
   return file;
 }

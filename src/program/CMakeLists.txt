@@ -3,6 +3,7 @@ lifeline_add_layer(program
     arguments.cpp
     background_accumulator.cpp
     derived_data.cpp
+    external_inputs.cpp
     input_file.cpp
     json.cpp
     local_keys.cpp

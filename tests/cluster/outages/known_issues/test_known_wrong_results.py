@@ -90,8 +90,14 @@ def test_node_with_another_file_that_it_removes_changes_no_result(cluster):
 
 @pytest.mark.parametrize(
     "changes",
-    [{"cost": ""}, {"weight": "2", "cost": "3"}, {"packed_cost_a": "100"}],
-    ids=["empty", "exchanged", "overwritten"],
+    [
+        {"cost": ""},
+        {"weight": "2", "cost": "3"},
+        {"packed_cost_a": "100"},
+        {"packed_cost_b": "0", "weight": "4"},
+        {"threaded_cost": "100"},
+    ],
+    ids=["empty", "exchanged", "overwritten", "repeated", "threaded"],
 )
 def test_node_with_one_of_several_files_changed_changes_no_result(cluster, changes):
     def write_files(files):
@@ -99,10 +105,28 @@ def test_node_with_one_of_several_files_changed_changes_no_result(cluster, chang
             (cluster.directory / name).write_text(text)
 
     select_typed_search(cluster, "private_weight")
-    write_files({"weight": "3", "cost": "2", "packed_cost_a": "0", "packed_cost_b": "00"})
+    write_files({"weight": "3", "cost": "2", "packed_cost_a": "0", "packed_cost_b": "00", "threaded_cost": "0"})
     cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
     write_files(changes)
     assert finish_with_joiner(cluster) == 2**16
+
+
+def test_node_with_other_contents_of_equal_size_in_a_reused_file_changes_no_result(cluster):
+    select_typed_search(cluster, "private_weight")
+    for name in ("packed_cost_a", "packed_cost_b"):
+        (cluster.directory / name).write_text("0")
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    (cluster.directory / "packed_cost_b").write_text("1")
+    assert finish_with_joiner(cluster) == 2**16
+
+
+def test_node_that_loads_a_cache_which_the_founder_has_filled_is_admitted(cluster):
+    select_typed_search(cluster, "private_weight")
+    (cluster.directory / "weight.filled").touch()
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    cluster.wait_for_tasks([cluster.start_node(worker_count=1)])
+    (cluster.directory / "accelerate").touch()
+    assert cluster.wait_for_result()["result"] == 2**16
 
 
 @pytest.mark.parametrize("size", [1, 2**27])

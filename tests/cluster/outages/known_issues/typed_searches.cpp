@@ -9,6 +9,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <lifeline/lifeline.hpp>
 #include <lifeline/skeletons.hpp>
 #include <map>
@@ -91,6 +92,7 @@ class PrivateWeight {
     }
     // NOLINTEND(concurrency-mt-unsafe)
     subtract_costs();
+    load_cache("weight.filled");
     lock_twice("weight.lock");
   }
 
@@ -106,9 +108,13 @@ class PrivateWeight {
   }
 
  private:
-  /// Reads `cost`, and then the files `packed_cost_*` through one temporary file.
+  /// Reads `cost`, `threaded_cost` on another thread, and then the files `packed_cost_*` through one
+  /// temporary file.
   void subtract_costs() {
     subtract_cost("cost");
+    if (std::filesystem::exists("threaded_cost")) {
+      std::async(std::launch::async, [this] { subtract_cost("threaded_cost"); }).get();
+    }
     for (const char* const name : {"packed_cost_a", "packed_cost_b"}) {
       if (std::error_code error; std::filesystem::copy_file(
               name, "unpacked", std::filesystem::copy_options::overwrite_existing, error)) {
@@ -120,6 +126,13 @@ class PrivateWeight {
   void subtract_cost(const char* path) {
     if (Integer cost = 0; std::ifstream(path) >> cost) {
       weights_.front() -= cost;
+    }
+  }
+
+  /// The first node that finds the file empty fills it.
+  void load_cache(const char* path) {
+    if (std::ifstream file(path); file && !(file >> weights_.front())) {
+      std::ofstream(path) << weights_.front();
     }
   }
 

@@ -1,0 +1,217 @@
+#include "program/external_inputs.hpp"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <ctime>
+#include <list>
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "lifeline/detail/codec.hpp"
+#include "wire/hash.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// The variables with these prefixes describe the machine or the allocation.
+constexpr std::array<std::string_view, 8> machine_variable_prefixes{"SLURM_", "PBS_",     "LSB_", "OMP_",
+                                                                    "CUDA_",  "HOSTNAME", "LANG", "LC_"};
+
+/// A file is hashed when it is opened, since `make_search` may then overwrite it. The first large ones are
+/// held instead, because most searches need no hash.
+constexpr off_t min_held_file_size = off_t{64} << 20U;
+constexpr std::size_t max_held_file_count = 16;
+
+/// A file can change again within the resolution of its timestamps, so a more recent one identifies no
+/// version.
+constexpr std::time_t min_version_age_seconds = 3;
+
+constexpr std::uint64_t empty_file_hash = 1;
+
+/// Stays open until the end of `make_search`, which may remove it.
+struct HeldFile {
+  std::string path;
+  int descriptor = -1;
+};
+
+/// What `make_search` has read, other than the problem.
+struct ExternalInputs {
+  /// The path, device, inode, size and time of the last change.
+  std::set<std::tuple<std::string, dev_t, ino_t, off_t, std::time_t, std::int64_t>> opened_versions;
+  std::vector<HeldFile> held_files;
+  /// The contents of each file in the order of their reads, without adjacent repetitions.
+  std::map<std::string, std::vector<std::uint64_t>> hashes_by_path;
+  std::set<std::string> written_paths;
+  std::map<std::string, std::string> variables;
+};
+
+}  // namespace
+
+/// Each thread that constructs searches has one. It is never destroyed, since other threads may outlive that
+/// one.
+struct InputRecording {
+  std::atomic<bool> is_started = false;
+  std::recursive_mutex mutex;  ///< An allocator may call getenv().
+  ExternalInputs inputs;
+};
+
+namespace {
+
+/// A plain pointer, because getenv() also runs while no object can be constructed.
+thread_local InputRecording* thread_recording = nullptr;  // NOLINT(*-avoid-non-const-global-variables)
+
+InputRecording* create_recording() {
+  static std::mutex mutex;
+  static auto* const recordings = new std::list<InputRecording>;
+  const std::scoped_lock lock(mutex);
+  return &recordings->emplace_back();
+}
+
+std::uint64_t hash_file_contents(int descriptor) {
+  std::uint64_t hash = empty_file_hash;
+  Bytes block(std::size_t{256} << 10U, '\0');
+  off_t offset = 0;
+  for (ssize_t size = 0;
+       (size = TEMP_FAILURE_RETRY(::pread(descriptor, block.data(), block.size(), offset))) > 0;
+       offset += size) {
+    hash = hash_pair(hash, hash_bytes({block.data(), static_cast<std::size_t>(size)}));
+  }
+  return hash;
+}
+
+/// Omits what differs between the temporary files of equal nodes: the directory, digits, and the whole name
+/// of a file that is gone.
+std::string get_comparable_name(const std::string& path) {
+  std::string name = ::access(path.c_str(), F_OK) == 0 ? path.substr(path.rfind('/') + 1) : "";
+  std::erase_if(name, [](char character) { return character >= '0' && character <= '9'; });
+  return name;
+}
+
+void add_file_version(ExternalInputs& inputs, const std::string& path, int descriptor) {
+  std::vector<std::uint64_t>& hashes = inputs.hashes_by_path[path];
+  if (const std::uint64_t hash = hash_file_contents(descriptor); hashes.empty() || hashes.back() != hash) {
+    hashes.push_back(hash);
+  }
+}
+
+/// A file that `make_search` has found empty and then filled is a cache. Other nodes read its last contents.
+void add_filled_caches(ExternalInputs& inputs) {
+  for (auto& [path, hashes] : inputs.hashes_by_path) {
+    if (hashes == std::vector{empty_file_hash} && inputs.written_paths.contains(path)) {
+      if (const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC); descriptor >= 0) {
+        hashes.front() = hash_file_contents(descriptor);
+        ::close(descriptor);
+      }
+    }
+  }
+}
+
+void clear_inputs(InputRecording& recording) {
+  const std::scoped_lock lock(recording.mutex);
+  for (const HeldFile& file : recording.inputs.held_files) {
+    ::close(file.descriptor);
+  }
+  recording.inputs = {};
+}
+
+}  // namespace
+
+void start_input_recording() {
+  if (thread_recording == nullptr) {
+    thread_recording = create_recording();
+  }
+  clear_inputs(*thread_recording);
+  thread_recording->is_started = true;
+}
+
+ExternalInputHashes hash_recorded_inputs() {
+  const std::scoped_lock lock(thread_recording->mutex);
+  ExternalInputs& inputs = thread_recording->inputs;
+  for (const HeldFile& file : inputs.held_files) {
+    add_file_version(inputs, file.path, file.descriptor);
+  }
+  add_filled_caches(inputs);
+  ExternalInputHashes result{.variables = hash_bytes(encode(inputs.variables))};
+  for (const auto& [path, hashes] : inputs.hashes_by_path) {
+    const std::uint64_t name_hash = hash_bytes(get_comparable_name(path));
+    result.file_names += name_hash;
+    result.file_contents += hash_pair(name_hash, hash_bytes(encode(hashes)));
+  }
+  return result;
+}
+
+void stop_input_recording() {
+  thread_recording->is_started = false;
+  clear_inputs(*thread_recording);
+}
+
+InputRecording* find_input_recording() noexcept {
+  return thread_recording != nullptr && thread_recording->is_started ? thread_recording : nullptr;
+}
+
+void inherit_input_recording(InputRecording* recording) noexcept {
+  thread_recording = recording;
+}
+
+/// The files in /sys, and those of size 0 on a file system without blocks, such as /proc, describe the
+/// machine.
+void record_opened_file(const char* path, std::string_view mode, int descriptor) noexcept {
+  InputRecording* const recording = find_input_recording();
+  struct stat status{};
+  struct statfs file_system{};
+  if (recording == nullptr || ::fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode) ||
+      ::fstatfs(descriptor, &file_system) != 0 || file_system.f_type == SYSFS_MAGIC ||
+      (status.st_size == 0 && file_system.f_blocks == 0)) {
+    return;
+  }
+  const std::scoped_lock lock(recording->mutex);
+  ExternalInputs& inputs = recording->inputs;
+  if (!mode.starts_with('r') || mode.find('+') != std::string_view::npos) {
+    inputs.written_paths.emplace(path);
+  }
+  if (!mode.starts_with('r')) {
+    return;
+  }
+  const bool is_large = status.st_size >= min_held_file_size;
+  if ((is_large || std::time(nullptr) - status.st_ctim.tv_sec >= min_version_age_seconds) &&
+      !inputs.opened_versions
+           .emplace(path, status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec,
+                    status.st_ctim.tv_nsec)
+           .second) {
+    return;
+  }
+  // A duplicate of `descriptor` would keep the caller's flock() after its fclose().
+  const int held_descriptor =
+      is_large && inputs.held_files.size() < max_held_file_count
+          ? ::open(("/proc/self/fd/" + std::to_string(descriptor)).c_str(), O_RDONLY | O_CLOEXEC)
+          : -1;
+  if (held_descriptor >= 0) {
+    inputs.held_files.push_back({.path = path, .descriptor = held_descriptor});
+  } else {
+    add_file_version(inputs, path, descriptor);
+  }
+}
+
+/// An absolute path may differ between machines, and the files that are read from it are compared.
+void record_environment_variable(std::string_view name, std::string_view value) noexcept {
+  InputRecording* const recording = find_input_recording();
+  if (recording != nullptr && !value.starts_with('/') &&
+      std::ranges::none_of(machine_variable_prefixes,
+                           [&](std::string_view prefix) { return name.starts_with(prefix); })) {
+    const std::scoped_lock lock(recording->mutex);
+    recording->inputs.variables.emplace(name, value);
+  }
+}
+
+}  // namespace lifeline::detail
