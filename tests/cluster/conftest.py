@@ -1,6 +1,7 @@
 """The `cluster` fixture. LIFELINE_BIN_DIR names the programs' directory (default: build/release/bin)."""
 
 import shutil
+import signal
 import tempfile
 from collections.abc import Generator, Iterator
 from pathlib import Path
@@ -18,6 +19,9 @@ HAS_FAILED = pytest.StashKey[bool]()
 
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "sanitizer: also runs with the programs of the ASan and TSan builds")
+    # Under nohup, the programs would inherit SIG_IGN. They inherit no handler.
+    if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
+        signal.signal(signal.SIGHUP, lambda _signal_number, _frame: None)
 
 
 @pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]
