@@ -45,13 +45,18 @@ class SpeculationRules : public Scenario {
         500ms);
   }
 
-  /// Returns after 5 ms whether `sender` has begun to work, since a share can be as small as one task.
-  bool request_work(Process& sender, const Process& recipient) {
+  /// Returns true as soon as `sender` works, or false after 5 ms.
+  bool start_work(Process& sender, const Process& recipient) {
     drops_requests = false;
     inject_message(sender, recipient, StealRequest{});
     drops_requests = true;
+    return get_cluster().run_until([&] { return is_busy(sender); }, 5ms);
+  }
+
+  /// Returns after 5 ms whether `sender` has begun to work, since a share can be as small as one task.
+  bool request_work(Process& sender, const Process& recipient) {
     const Time end_time = get_cluster().get_time() + 5ms;
-    const bool has_worked = get_cluster().run_until([&] { return is_busy(sender); }, 5ms);
+    const bool has_worked = start_work(sender, recipient);
     get_cluster().run_for(end_time - get_cluster().get_time());
     return has_worked;
   }
@@ -123,7 +128,7 @@ TEST_P(SpeculationRules, R39TransferThatABackupHasNeedsNoRollback) {
 TEST_P(SpeculationRules, R39LostTransferRollsBackTheThiefAndItsThief) {
   block_commits();
   request_work(*thief, *victim);
-  ASSERT_TRUE(request_work(*second_thief, *thief));
+  ASSERT_TRUE(start_work(*second_thief, *thief));
   const Epoch term = get_term(*second_thief);
   get_faults().crash_processes({victim}, CloseMode::reset);
   wait_until([&] { return get_term(*second_thief) > term; }, 3s);

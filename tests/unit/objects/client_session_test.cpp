@@ -63,7 +63,7 @@ class UploadingClient : public testing::Test, private Environment {
     } else if (request.kind == ObjectRequest::Kind::acknowledgement) {
       renewal_lanes_.insert(lane);
     }
-    has_control_message_ |= lane == Lane::control;
+    has_control_message_ |= lane == Lane::control && request.kind != ObjectRequest::Kind::acknowledgement;
   }
   void log_event(std::string_view /*event*/, std::string_view /*detail*/) override {}
 
