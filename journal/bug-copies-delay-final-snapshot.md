@@ -10,6 +10,7 @@ notices, the first leaver reached 95% of its own after 6.6 s, and ended the run 
 **Fix.** That leaver exits alone if the members with later notices keep the quorum and every shard (R93). The clients' updates are in their [journals](client-journals.md) in any case.
 
 **Not fixed.** The delay itself. Each running copy may have one piece in flight, so a limit in time would need one scheduler for all copies of a node, and would change the order of R52.
+`KnownDelays.QueuedCopiesDelayNoFinalSnapshot` is an expected failure.
 
 **Cost.** That leaver exits 1 instead of 75, and its successors write its shards again.
 

@@ -5,4 +5,4 @@
 - **Cause.** The journal noted only the successful updates of tasks, not their reads or failed updates.
 - **Fix.** No run replays by itself. After `lifeline restart` the effect remains, and is a known issue.
 - **Cost.** The job waits for that command.
-- **Test.** `test_leave_of_all_nodes_on_slow_storage_loses_no_update` requires the wait.
+- **Test.** `test_leave_of_all_nodes_on_slow_storage_loses_no_update` requires the wait. `test_repeated_task_keeps_the_replayed_write_of_a_later_round` is an expected failure.

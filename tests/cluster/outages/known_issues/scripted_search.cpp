@@ -35,6 +35,14 @@ void block_first_caller() {
   }
 }
 
+/// Like block_first_caller(), but the first caller then throws.
+void throw_in_first_execution() {
+  if (!std::filesystem::exists("blocked")) {
+    block_first_caller();
+    throw std::runtime_error("exception of the first execution");
+  }
+}
+
 /// Decodes as slowly as a `std::set<int>` of 8 MB, without its CPU time and memory.
 class SlowWitness {
  public:
@@ -136,6 +144,9 @@ struct ScriptedSearch {
       context.spawn({Kind::leaf});
     } else if (script == "exception") {
       throw std::runtime_error("exception of the root task");
+    } else if (script == "first_execution_throws") {
+      throw_in_first_execution();
+      wait_for_file("finish");
     } else if (script == "child_process") {
       context.add(std::system("true") == 0 ? 1 : 0);
     } else if (script == "threads") {

@@ -4,7 +4,7 @@ import signal
 
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
-from processes import wait_until
+from processes import BIN_DIRECTORY, wait_until
 from state_search import StateSearch
 
 INCREMENT = 2**62
@@ -44,3 +44,58 @@ def test_job_resumes_by_itself_after_a_leave_on_slow_storage(cluster, start_clie
     assert_promise(node.is_running(), node.read_stderr())
     assert start_client().run_operation("read", "x") == 1
     cluster.kill_processes()
+
+
+def start_second_round(cluster, bytes_per_second):
+    """Start or resume `two-round-search` on one node, and return that node after the first round.
+
+    `bytes_per_second` limits the files of snapshots, and not the journals.
+    """
+    cluster.command_prefix = [
+        "env",
+        f"LD_PRELOAD={BIN_DIRECTORY / 'libslow-storage.so'}",
+        f"SLOW_STORAGE_BYTES_PER_SECOND={bytes_per_second}",
+    ]
+    path = cluster.directory / "second-round"
+    path.unlink(missing_ok=True)
+    node = cluster.start_node("--default-problem", worker_count=1, program="two-round-search")
+    wait_until(path.exists, "a task of the second round")
+    return node
+
+
+def replace_only_node(cluster, node):
+    cluster.signal_nodes([node], signal.SIGTERM)
+    node.wait_for_exit()
+    cluster.run_tool("restart").assert_exit_code(0)
+    start_second_round(cluster, bytes_per_second=1e9)
+
+
+@mark_known_issue("the replay precedes the tasks that run again, whatever their original order", True)
+def test_repeated_task_keeps_the_replayed_write_of_a_later_round(cluster, start_client):
+    """A task of the first round lowers `limit` from 1000 to 3."""
+    node = start_second_round(cluster, bytes_per_second=1 if HAS_TRIGGER else 1e9)
+    client = start_client()
+    assert client.run_operation("read", "limit") == 3
+    client.run_operation("write", "limit", value=100)
+    client.close()
+    replace_only_node(cluster, node)
+    value = start_client().run_operation("read", "limit")
+    assert_promise(value == 100, f"the read gives {value} after the acknowledged write of 100")
+
+
+def read_witness(client):
+    client.send_request("read", "best")
+    reply = client.read_reply()
+    client.close()
+    return reply["witness"]
+
+
+# If the record of the journal is late on a loaded host, nothing is replayed and the task's witness stays.
+@mark_known_issue("the replayed update of a record precedes that of the repeated task", False)
+def test_replayed_update_of_an_equal_value_keeps_the_witness_of_a_record(cluster, start_client):
+    node = start_second_round(cluster, bytes_per_second=1 if HAS_TRIGGER else 1e9)
+    cluster.run_process("two-round-search", "update-record", cluster.job_directory).assert_exit_code(0)
+    assert read_witness(start_client()) == "task"
+    replace_only_node(cluster, node)
+    witness = read_witness(start_client())
+    assert_promise(witness == "task", f"the witness has changed from 'task' to {witness!r}")

@@ -1,5 +1,8 @@
 """The memory of a node is proportional to the state that it holds, and fits its limit."""
 
+import json
+import subprocess
+
 from known_issue import (
     HAS_TRIGGER,
     TRIGGER_OPTIONS,
@@ -10,6 +13,8 @@ from known_issue import (
     select_typed_search,
     wait_for_blocked_task,
 )
+
+from processes import BIN_DIRECTORY, wait_until
 
 
 def list_object_shards(status):
@@ -121,3 +126,28 @@ def test_table_that_is_filled_at_full_speed_fits_while_nodes_join(cluster):
     peak_mib = max(node.read_peak_memory_mib() for node in nodes)
     assert peak_mib < 1.5 * limit_mib, "the updates are not paced"
     assert_promise(peak_mib < limit_mib, f"a node takes {peak_mib:.0f} MiB")
+
+
+@mark_known_issue("thread stacks take the part of `ulimit -d` that the client journals need later", False)
+def test_reads_of_many_names_end_no_node_with_a_data_limit(cluster):
+    """The reads raise the resident memory to 50 MiB. Without the trigger, the stacks are small."""
+    stack_mib = 8 if HAS_TRIGGER else 1
+    limit_options = [f"--data={128 << 20}", f"--stack={stack_mib << 20}", "--core=0"]
+    cluster.command_prefix = ["prlimit", *limit_options, *get_single_cpu_prefix()]
+    node = cluster.start_node("threads", "--count", 0, worker_count=1, program="scripted-search")
+    (cluster.directory / "start").touch()
+    wait_for_blocked_task(cluster)
+    request_path = cluster.directory / "requests"
+    requests = ({"id": index, "op": "read", "name": f"name-{index}"} for index in range(200_000))
+    request_path.write_text("".join(json.dumps(request) + "\n" for request in requests))
+    command = [BIN_DIRECTORY / "lifeline", "client", "--job-dir", cluster.job_directory]
+    with request_path.open() as request_file:
+        client = subprocess.Popen(command, stdin=request_file, stdout=subprocess.DEVNULL)
+    try:
+        wait_until(lambda: client.poll() is not None or not node.is_running(), "an exit", timeout_s=180)
+    finally:
+        client.kill()
+        client.wait()
+    if client.returncode != 0:
+        node.wait_for_exit()
+    assert_promise(node.is_running(), f"the node has exited: {node.read_stderr()}")
