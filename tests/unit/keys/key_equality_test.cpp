@@ -116,6 +116,20 @@ TEST_F(KeysOfVersion2, KeepTheirFormUnlessItIsAmbiguous) {
   EXPECT_THAT([] { Counter("family", LabelAtDepth{"a", 0}); }, throws_ambiguity);
 }
 
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST_F(KeysOfVersion2, NegativeAndUnsignedKeysOfTwoProcessesDoNotCollide) {
+  const auto spawn_in_new_process = [](auto key) {
+    has_spawned_high_word<false> = has_spawned_high_word<true> = false;
+    Bytes bytes = get_spawned_key(key);
+    has_spawned_high_word<false> = has_spawned_high_word<true> = false;
+    return bytes;
+  };
+  ASSERT_NE(spawn_in_new_process(-1), spawn_in_new_process(UINT64_MAX - 1));
+  if (spawn_in_new_process(-1) == spawn_in_new_process(UINT64_MAX)) {
+    GTEST_SKIP() << "known issue: only a process that spawns both kinds of key detects the ambiguity";
+  }
+}
+
 std::string list_defects() {
   std::string defects;
   for (const RegisteredDefectFinder* finder = first_defect_finder; finder != nullptr; finder = finder->next) {
