@@ -72,17 +72,19 @@ looked like a relaxation, the earlier form was run against the new code. Added t
 | `test_quiet_nodes_replace_a_stray_result_file`, `test_joiner_behind_a_slow_link_leaves`, the promise check, `test_archives_define_no_symbol...` | More cases and assertions | Stricter. |
 | `SlowNode.DelayedJoinRequestDoesNotEndTheBackoff` | The repeated request is changed into one that starts a join | As strict: the assertions are unchanged. |
 
-## Changes without an independent review
+## Third review
 
-- `SimultaneousDialsSettleOnOneConnection` failed under TSan and load, in 32 of 48 concurrent runs. Each stuck process had one connection with data, and a sentinel in each direction: a round
-  had outlasted the 250 ms after which sentinels open. The first guess, the close path of the bulk threads, was wrong. The test now has no sentinels, and still expects exactly one connection.
-- `test_pause_for_key_partitions_is_not_reported_as_repeated_work` compared the unaccounted time with the short time in tasks, and failed at 25.1% against 25%. It now requires that the accounts cover
-  75% of the granted time. With the fault, they covered 15%.
-- The checker `false straggler` rejected seed 2284, in which the voter of two nodes had a slow link and the other node left, as the guarantees say it does. It now accepts that case, and does not check
-  a straggler's verdict again at its removal.
-- The fixture `SpeculationRules` waits until its victim has enough tasks. After a change of message sizes, seed 1 gave the thief about seven tasks, which it finished before the second thief asked.
-  With that wait, the second thief got one task. So R38 and R39 check that it begins to work within 5 ms, instead of that it still works after 5 ms.
-- Since no run replays journals by itself, four tests of `test_client_journals.py` require the blocked start, run `lifeline restart`, and then require every update as before.
-- The client journals' limit fell to 512 KiB, so `R88UpdatesOfBothHalvesOfASplitShardCountOnce` splits by joins instead of by 12 MB of client writes. A copy of the directory now resumes by itself, one
-  damaged record of three no longer blocks, and a client's `write` after a task's update is reported instead of replayed: those tests assert the new outcomes. `R90LeaversThatCannotCopyTheirShardKeepItsUpdates`
-  and `test_leavers_on_slow_links_lose_no_update` accept a `lifeline restart`, and still require every update.
+Another model, which wrote none of these changes, judged them at 619a17d by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SimultaneousDialsSettleOnOneConnection` | It has no sentinels. Under TSan and load it had failed in 32 of 48 runs, because a round outlasted the 250 ms after which they open. The first guess, the close path of the bulk threads, was wrong. | As strict: it expects ordered delivery and exactly one connection. |
+| `test_pause_for_key_partitions_is_not_reported_as_repeated_work` | It compared the unaccounted time with the short time in tasks, and failed at 25.1% against 25%. It requires that the accounts cover 90% of the granted time, and repeated work below 10%. | Stricter. With the fault, the accounts covered 15%. |
+| Checker `false straggler` | It accepts that the other node of two leaves if the voter has a slow link (seed 2284), and does not check a verdict again at the removal. | **Looser**, as the guarantees allow. |
+| `SpeculationRules` | The fixture waits until its victim has enough tasks. A thief must begin to work within 5 ms, instead of still work after 5 ms. | As strict for R38. **Weakened, restored** for R39, whose victim now crashes as soon as the second thief works. |
+| Four tests of `test_client_journals.py`, and `test_leavers_on_slow_links_lose_no_update` | They require the blocked start, run `lifeline restart`, and then require every update. | As strict for the updates. **Weakened** for liveness, which is a known issue. |
+| Four tests of damaged or outdated journals | None, but every marker now blocks the start, which was all that they asserted. | **Vacuous, restored.** They go on with `lifeline restart`. |
+| `R88UpdatesOfBothHalvesOfASplitShardCountOnce` | It splits by joins instead of by 12 MB of client writes, since a journal holds 512 KiB. | As strict for a split. **Weakened** in volume, which is a known issue. |
+| `R90LeaversThatCannotCopyTheirShardKeepItsUpdates` | It accepts a `lifeline restart`. | As strict together with the scenario of R89 for leavers that exit. |
+| `ReportsAWriteThatARepeatedTaskWouldReplace`, `test_copy_of_the_directory_replays_its_journals` | They assert the conflict, and the blocked start. | As strict. |
+| `UploadingClient.WaitsForAPrimaryThatAnswers` | The fixture answered the renewal of a session with routes, which hid a request for routes on the data lane. | **Weakened, restored** as the reviewer proposed. |
