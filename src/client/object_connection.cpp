@@ -100,6 +100,7 @@ void ObjectConnection::read_directory() {
     session_.fail_calls(CallStatus::job_ended, fmt::format("it is suspended: {}", state.run_end->cause));
   } else if (state.contacts) {
     session_.add_contacts(state.contacts->addresses);
+    session_.on_listed_run(state.run_number);
   }
   if (const auto options = directory_follower_->find_new_credentials(
           token_, transport_ ? transport_->get_job_id() : JobId{})) {
@@ -111,7 +112,21 @@ void ObjectConnection::submit_call(CallPointer call) {
   if (std::exchange(is_idle_, false)) {
     busy_start_time_ = get_time();
   }
+  if (session_.has_job_ended()) {
+    poll_directory(get_time());
+  }
   session_.submit_call(std::move(call));
+}
+
+void ObjectConnection::poll_directory(Time now) {
+  if (now >= directory_time_ + directory_interval) {
+    directory_time_ = now;
+    try {
+      read_directory();
+    } catch (const std::runtime_error& error) {
+      fail_calls(error.what());
+    }
+  }
 }
 
 void ObjectConnection::check_silence(Time now) {
@@ -121,13 +136,8 @@ void ObjectConnection::check_silence(Time now) {
   if (silence_start == never || is_idle_) {
     return;
   }
-  if (now >= std::max(silence_start, directory_time_) + directory_interval) {
-    directory_time_ = now;
-    try {
-      read_directory();
-    } catch (const std::runtime_error& error) {
-      fail_calls(error.what());
-    }
+  if (now >= silence_start + directory_interval) {
+    poll_directory(now);
   }
   if (now >= std::max(silence_start, busy_start_time_) + timeout_) {
     session_.fail_calls(CallStatus::unreachable, last_failure_);

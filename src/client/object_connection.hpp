@@ -39,6 +39,7 @@ class ObjectConnection final : private Environment {
   void on_failure(const Address& address, std::string_view cause);
   void on_authentication_failure(const Address& address);
   void read_directory();
+  void poll_directory(Time now);
   void check_silence(Time now);
 
   JobLocation location_;

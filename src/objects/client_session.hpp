@@ -18,6 +18,12 @@ class ClientSession final : private RequestSender {
   void add_contacts(const std::vector<Address>& addresses);
   [[nodiscard]] const std::deque<Address>& get_contacts() const { return contacts_; }
   void submit_call(CallPointer call);
+
+  /// Whether calls fail at once, because the latest known run has ended the job.
+  [[nodiscard]] bool has_job_ended() const { return has_job_ended_; }
+  /// The job directory shows members of `run_number`. `lifeline restart` reopens a failed or cancelled job.
+  void on_listed_run(std::uint32_t run_number) { has_job_ended_ &= run_number <= run_number_; }
+
   void on_message(const Address& source, BytesView message);
 
   /// The connection to `address` was lost or refused.

@@ -46,7 +46,7 @@ void RequestStream::form_batch(const StreamSettings& settings) {
       append_operation(operations, make_operation(*entry.call), entry.call->argument);
     }
   }
-  batch.is_ordered = settings.is_monitor;
+  batch.is_ordered = settings.is_monitor && !needs_session;
   batch.request = {.kind = needs_session ? Kind::in_session : Kind::read_only,
                    .shard_index = shard_index_,
                    .range_depth = range_.depth,
@@ -125,7 +125,13 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
   if (now - progress_time_ >= retry_interval) {
     sender.on_stall(route);
   }
+  bool has_repeated_batch = false;
   for (Batch& batch : batches_) {
+    if (has_repeated_batch && batch.is_ordered) {
+      // Without a session, only a new execution orders these reads after the repeated ones.
+      batch.request.request_id = 0;
+      batch.results.reset();
+    }
     const bool is_new = batch.request.request_id == 0;
     if (is_new && !number_batch(batch)) {
       if (opening_request_id_ == 0 || is_new_term || opening_preceding_id_ < answered_probe_id_) {
@@ -141,6 +147,7 @@ Time RequestStream::poll(Time now, const Route& route, const StreamSettings& set
     const bool has_outdated_query = is_new_version && !batch.unconfirmed_backups.empty();
     const bool is_lost = batch.preceding_id < answered_probe_id_;
     if (is_new || (!batch.results && (is_new_term || has_outdated_query || is_lost))) {
+      has_repeated_batch |= !is_new;
       batch.request.lowest_outstanding = get_lowest_outstanding();
       if (batch.request.kind == Kind::in_session) {
         session_use_time_ = now;

@@ -79,7 +79,7 @@ class RequestStream {
     ObjectRequest request;           ///< Its id is 0 until it is sent.
     std::uint64_t preceding_id = 0;  ///< Probes with higher ids were sent after its latest transmission.
     std::vector<Entry> entries;
-    bool is_ordered = false;  ///< Its results are void if an earlier call was refused.
+    bool is_ordered = false;  ///< Its results are void if an earlier call was refused or is repeated.
     std::optional<SharedBytes> results;
     std::optional<SharedBytes> unconfirmed_results;
     std::vector<NodeId> unconfirmed_backups;

@@ -340,14 +340,18 @@ bool create_file_exclusively(const std::filesystem::path& path, std::string_view
                              WriteOptions options) {
   const TemporaryFile file(path);
   file.write_contents(contents, options);
-  if (::link(file.get_path().c_str(), path.c_str()) == 0) {
+  return file.link_to(path);
+}
+
+bool TemporaryFile::link_to(const std::filesystem::path& target) const {
+  if (::link(path_.c_str(), target.c_str()) == 0) {
     return true;
   }
   if (errno != EEXIST) {
-    throw_file_error("create", path);
+    throw_file_error("create", target);
   }
   // On NFS, a retransmitted link() reports EEXIST although the first request succeeded.
-  return std::filesystem::hard_link_count(file.get_path()) == 2;
+  return std::filesystem::hard_link_count(path_) == 2;
 }
 
 LivenessFile::LivenessFile(std::filesystem::path path) : path_(std::move(path)) {

@@ -112,6 +112,8 @@ class TemporaryFile {
   void write_contents(std::string_view contents, WriteOptions options) const;
   /// Also succeeds if another process has removed this file, and `target` exists.
   void rename_to(const std::filesystem::path& target) const;
+  /// Does nothing and returns false if `target` exists.
+  [[nodiscard]] bool link_to(const std::filesystem::path& target) const;
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
  private:

@@ -476,7 +476,7 @@ class NodeProcess {
   }
 
   /// `exchange` is null if the node of this process is gone.
-  ExitCode store_result(const ResultDocument& result, const JobDefinition& job, ResultExchange* exchange) {
+  NextStep store_result(const ResultDocument& result, const JobDefinition& job, ResultExchange* exchange) {
     const auto complete_duty = [exchange](bool is_stored, const ResultDocument& document) {
       if (exchange != nullptr) {
         exchange->complete_duty(is_stored, &document);
@@ -485,7 +485,16 @@ class NodeProcess {
     context_.log_event("storing_result");
     ResultDocument stored_result;
     try {
-      stored_result = context_.record_result(result);
+      // R65: the write may outlast `lifeline restart`.
+      stored_result = result.state != RunState::finished && settings_.has_shared_directory()
+                          ? directory_.restrict_to_run(job.run_number).record_result(result)
+                          : context_.record_result(result);
+    } catch (const SupersededError&) {
+      if (exchange != nullptr) {
+        exchange->complete_duty(false);
+      }
+      has_logged_end_ = false;
+      return std::nullopt;
     } catch (const std::system_error&) {
       complete_duty(false, result);
       // With a full disk, the output is the only copy, and a launcher has none either.

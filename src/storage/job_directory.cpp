@@ -116,14 +116,14 @@ void overwrite_record(const std::filesystem::path& path, std::string text) {
 
 /// Returns what `read_existing` finds at `path`. If the file is absent or damaged, writes `contents` and
 /// returns nothing.
-template <typename Read, typename Replace>
+template <typename Read, typename Write>
 auto write_unless_intact(const std::filesystem::path& path, std::string_view contents, WriteOptions options,
-                         const Read& read_existing, const Replace& replace) {
+                         const Read& read_existing, const Write& write_file) {
   auto existing = read_existing();
-  if (!existing && !create_file_exclusively(path, contents, options)) {
+  if (!existing && !write_file(path, contents, options, false)) {
     existing = read_existing();
     if (!existing) {
-      replace(path, contents, options);
+      write_file(path, contents, options, true);
     }
   }
   return existing;
@@ -223,22 +223,35 @@ void JobDirectory::check_run_is_unmixed(std::uint32_t run_number) const {
 
 /// R65: the writer creates its pending file and then looks for a successor. A successor creates its run and
 /// then removes the pending files. So the rename either precedes the successor's reads, or fails.
-void JobDirectory::replace_job_file(const std::filesystem::path& path, std::string_view contents,
-                                    WriteOptions options) const {
-  if (!writer_run_number_) {
-    replace_file(path, contents, options);
-    return;
-  }
-  const TemporaryFile file(path, fmt::format("{}{}-", pending_prefix, *writer_run_number_));
+bool JobDirectory::write_job_file(const std::filesystem::path& path, std::string_view contents,
+                                  WriteOptions options, bool may_replace) const {
+  const auto check_fence = [this] {
+    if (writer_run_number_) {
+      check_run_is_latest(*writer_run_number_);
+    }
+  };
+  const TemporaryFile file(
+      path, writer_run_number_ ? fmt::format("{}{}-", pending_prefix, *writer_run_number_) : ".");
+  bool is_written = true;
   try {
     file.write_contents(contents, options);
-    check_run_is_latest(*writer_run_number_);
-    file.rename_to(path);
+    check_fence();
+    if (may_replace) {
+      file.rename_to(path);
+    } else {
+      is_written = file.link_to(path);
+    }
   } catch (const std::system_error&) {
-    check_run_is_latest(*writer_run_number_);
+    check_fence();
     throw;
   }
-  check_run_is_latest(*writer_run_number_);  // rename_to() takes a removed file for a renamed one.
+  check_fence();  // rename_to() takes a removed file for a renamed one.
+  return is_written;
+}
+
+void JobDirectory::replace_job_file(const std::filesystem::path& path, std::string_view contents,
+                                    WriteOptions options) const {
+  static_cast<void>(write_job_file(path, contents, options, true));
 }
 
 std::filesystem::path JobDirectory::get_description_path() const {
@@ -367,7 +380,7 @@ JobDescription JobDirectory::record_job(const JobDescription& description, Bytes
   const Fingerprints& given = description.fingerprints;
   const std::optional<JobDescription> existing = write_unless_intact(
       get_description_path(), format_job_description(description), {}, [this] { return read_description(); },
-      [this](const auto&... arguments) { replace_job_file(arguments...); });
+      [this](const auto&... arguments) { return write_job_file(arguments...); });
   check_fingerprints({.description = existing}, given);
   // The job may have been released for a new build, and its input files may have moved.
   JobDescription job = existing.value_or(description);
@@ -570,8 +583,9 @@ ResultDocument JobDirectory::write_result(
     }
     return result;
   };
-  std::optional<ResultDocument> existing = write_unless_intact(
-      get_result_path(), document.text, {.is_durable = !is_temporary_}, read_existing, replace_file);
+  std::optional<ResultDocument> existing =
+      write_unless_intact(get_result_path(), document.text, {.is_durable = !is_temporary_}, read_existing,
+                          [this](const auto&... arguments) { return write_job_file(arguments...); });
   if (!existing && !is_temporary_) {
     sync_path(path_);
   }

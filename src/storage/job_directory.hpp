@@ -85,8 +85,9 @@ class JobDirectory {
   explicit JobDirectory(const std::filesystem::path& path, bool is_temporary = false)
       : path_(std::filesystem::absolute(path)), is_temporary_(is_temporary) {}
 
-  /// Returns this directory for a writer that acts for `run_number`. Its writes of job.json and the token
-  /// throw SupersededError if a later run exists, and take no effect once that run has been claimed (R65).
+  /// Returns this directory for a writer that acts for `run_number`. Its writes of job.json, the token and
+  /// the result throw SupersededError if a later run exists, and take no effect once that run has been
+  /// claimed (R65).
   [[nodiscard]] JobDirectory restrict_to_run(std::uint32_t run_number) const;
 
   /// Throws SupersededError if a run follows `run_number`.
@@ -191,7 +192,10 @@ class JobDirectory {
  private:
   ResultDocument write_result(ResultDocument document,
                               const std::function<std::optional<ResultDocument>()>& read_own_result) const;
-  /// Replaces a file that all runs share, with the fence of restrict_to_run.
+  /// Writes a file that all runs share, with the fence of restrict_to_run. Returns false if the file exists,
+  /// unless `may_replace`.
+  [[nodiscard]] bool write_job_file(const std::filesystem::path& path, std::string_view contents,
+                                    WriteOptions options, bool may_replace) const;
   void replace_job_file(const std::filesystem::path& path, std::string_view contents,
                         WriteOptions options) const;
 

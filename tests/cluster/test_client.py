@@ -109,6 +109,26 @@ def test_end_of_the_job_is_an_error(job):
     assert reply["error"] == "job_ended"
 
 
+def test_client_follows_the_restart_of_a_cancelled_job(job):
+    cluster = job.cluster
+    command = job.get_client_command("--job-dir", cluster.job_directory)
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as client:
+
+        def read_error():
+            print(json.dumps({"op": "read", "name": "x"}), file=client.stdin, flush=True)
+            return json.loads(client.stdout.readline())["error"]
+
+        assert read_error() == "not_found"
+        cluster.run_tool("cancel").assert_exit_code(0)
+        for node in cluster.nodes:
+            node.wait_for_exit()
+        assert read_error() == "job_ended"
+        cluster.run_tool("restart").assert_exit_code(0)
+        job.start_nodes(1)
+        # The first request may still belong to a session of the cancelled run.
+        assert [read_error(), read_error()] in (["not_found"] * 2, ["unknown_session", "not_found"])
+
+
 def test_restart_never_takes_back_an_acknowledged_write(job):
     cluster = job.cluster
     job.run_client([{"op": "create", "name": "x", "value": 1, "home": 2}])

@@ -85,6 +85,23 @@ def test_next_node_writes_the_result_after_the_writer_crashes(cluster):
     assert len(list_result_writers(cluster)) == 2
 
 
+def test_late_write_of_a_cancellation_does_not_end_the_restarted_job(cluster):
+    library = BIN_DIRECTORY / "libslow-result-sync.so"
+    cluster.command_prefix = ["env", f"LD_PRELOAD={library}", "RESULT_SYNC_DELAY_MS=4000"]
+    (writer,) = cluster.start_busy_nodes(1, "--task-us", 1_000_000, worker_count=1)
+    cluster.command_prefix = ["env", f"LD_PRELOAD={library}"]
+    canceller = cluster.start_process("lifeline", "cancel", "--job-dir", cluster.job_directory)
+    wait_until(lambda: list(cluster.job_directory.glob(".*result.json*")), "the start of the write")
+    writer.send_signal(signal.SIGSTOP)
+    canceller.assert_exit_code(0)
+    cluster.run_tool("restart").assert_exit_code(0)
+    cluster.start_node(worker_count=1).wait_for_event("first_task")
+    writer.send_signal(signal.SIGCONT)
+    wait_until(lambda: not writer.is_running() or len(writer.read_events("joined")) > 1, "an exit or a join")
+    assert not (cluster.job_directory / "result.json").exists()
+    cluster.kill_processes()
+
+
 def make_stray_result(cluster, kind):
     """Return a file that is no result of a job with a report of 800 kB, but is large enough to be one."""
     if kind in ("empty", "zeros"):

@@ -156,6 +156,20 @@ TEST_F(LargeReplies, ReadsOfAMonitorKeepTheirOrder) {
   EXPECT_TRUE(std::ranges::is_sorted(reads, {}, get_count));
 }
 
+TEST_F(LargeReplies, ReadsOfAMonitorKeepTheirOrderIfRequestsAreLost) {
+  Sender& writer = add_sender();
+  Sender& monitor = add_sender({.is_client = true, .is_monitor = true});
+  monitor.loss_probability = 0.2;
+  std::vector<CallPointer> reads;
+  for (int count = 0; count < 500; ++count) {
+    reads.push_back(monitor.start_call(make_log_call(Inspect{0})));
+    monitor.exchange_messages();
+    writer.run_call(make_log_call(Increment{}));
+  }
+  monitor.wait_for_call(reads.back());
+  EXPECT_TRUE(std::ranges::is_sorted(reads, {}, get_count));
+}
+
 TEST_F(LargeReplies, IdleClientLeavesNoLargeReplyInItsSession) {
   for (std::uint64_t count = 0; count < 10; ++count) {
     Sender& client = add_sender();
