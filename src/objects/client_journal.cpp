@@ -49,6 +49,11 @@ OperationResult read_state(ObjectStore& store, const ObjectKey& key) {
   return store.execute_operation({{.key = key, .opcode = Opcode::read}, {}}, true);
 }
 
+bool has_home(ObjectStore& store, const ObjectKey& key, BytesView home_index) {
+  const OperationResult state = read_state(store, key);
+  return state.status == CallStatus::has_home && state.bytes == home_index;
+}
+
 std::uint64_t hash_state(const OperationResult& state) {
   return hash_pair(hash_bytes(state.bytes), is_success(state.status) ? 0 : to_number(state.status));
 }
@@ -90,7 +95,7 @@ void ClientJournal::record_operation(ObjectStore& store, const Operation& operat
     return;
   }
   const ObjectKey key = get_journal_key(operation);
-  adopt_set_up_creation(key);
+  adopt_set_up_creation(key, store);
   // `combine` returns nothing and commutes with the tasks' updates, so its operand is all that matters.
   const bool is_combination = operation.opcode == Opcode::combine;
   const std::uint64_t previous_hash = is_combination ? 0 : hash_state(read_state(store, operation.key));
@@ -123,6 +128,17 @@ void ClientJournal::record_job_operation(const Operation& operation, CallStatus 
   const Opcode opcode = operation.opcode == Opcode::provisional_update && is_success(status)
                             ? decode<ProvisionalUpdate>(operation.argument).opcode
                             : operation.opcode;
+  const bool may_record_creation = phase_index == 0 && status == CallStatus::ok && operation.key.group == 0 &&
+                                   operation.argument.size() <= max_creation_size;
+  // The `bind` that precedes a `create` with a chosen home is no step of the set-up code.
+  if (opcode == Opcode::bind && may_record_creation && job_updates_.size() <= max_creation_count) {
+    job_updates_.try_emplace(get_journal_key(operation),
+                             Step{.snapshot = snapshot,
+                                  .opcode = Opcode::bind,
+                                  .expected_hash = hash_state({CallStatus::not_found}),
+                                  .is_job_update = true,
+                                  .bytes = Bytes(operation.argument)});
+  }
   // Set-up code may decide on the result of any step.
   if (operation.set_up_step != 0 ? opcode == Opcode::combine
                                  : !(is_success(status) && is_ordered_update(opcode))) {
@@ -133,8 +149,7 @@ void ClientJournal::record_job_operation(const Operation& operation, CallStatus 
   Step step{.snapshot = snapshot, .opcode = Opcode::write, .is_job_update = true};
   Step& bucket = job_updates_.try_emplace(get_bucket_key(operation.key), step).first->second;
   bucket.snapshot = std::max(bucket.snapshot, expires ? snapshot : UINT64_MAX);
-  if (opcode == Opcode::create && status == CallStatus::ok && operation.key.group == 0 &&
-      operation.set_up_step != 0 && phase_index == 0 && operation.argument.size() <= max_creation_size &&
+  if (opcode == Opcode::create && may_record_creation && operation.set_up_step != 0 &&
       job_updates_.size() <= max_creation_count) {
     step.opcode = Opcode::create;
     step.type = operation.type;
@@ -145,14 +160,18 @@ void ClientJournal::record_job_operation(const Operation& operation, CallStatus 
 
 // No task precedes the first set-up code, and its repeated `create` does not change an object that exists. So
 // `lifeline restart` may create the object in its place, and then restores the clients' updates to it.
-void ClientJournal::adopt_set_up_creation(const ObjectKey& key) {
-  if (const auto entry = job_updates_.find(key);
-      entry != job_updates_.end() && entry->second.opcode == Opcode::create) {
+void ClientJournal::adopt_set_up_creation(const ObjectKey& key, ObjectStore& store) {
+  const auto entry = job_updates_.find(key);
+  if (entry == job_updates_.end() || entry->second.opcode == Opcode::write) {
+    return;
+  }
+  // A `bind` also succeeds, without an effect, if the name is in use.
+  if (entry->second.opcode == Opcode::create || has_home(store, key, entry->second.bytes)) {
     Step& step = add_step(key, std::move(entry->second));
     step.is_job_update = false;
     step.conflict_snapshot = step.snapshot;
-    job_updates_.erase(entry);
   }
+  job_updates_.erase(entry);
 }
 
 void ClientJournal::mark_conflict(const ObjectKey& key, SnapshotId snapshot) {

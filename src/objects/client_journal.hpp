@@ -65,7 +65,7 @@ class ClientJournal {
 
   Step& add_step(const ObjectKey& key, Step step);
   Step* find_last_step(const ObjectKey& key, SnapshotId snapshot);
-  void adopt_set_up_creation(const ObjectKey& key);
+  void adopt_set_up_creation(const ObjectKey& key, ObjectStore& store);
   void mark_conflict(const ObjectKey& key, SnapshotId snapshot);
   void limit_memory(SnapshotId snapshot);
   void record_operand(const Operation& operation, SnapshotId snapshot);

@@ -90,6 +90,13 @@ class ClientJournalTest : public testing::Test {
                                   phase_index);
   }
 
+  /// Runs the `bind` with which the first set-up code chooses the home of `name`.
+  void bind_in_set_up(std::string_view name, std::uint32_t home_index) {
+    const Bytes argument = encode(home_index);
+    const Operation operation{{.key = {.address = make_address(name)}, .opcode = Opcode::bind}, argument};
+    journal_.record_job_operation(operation, store_.execute_operation(operation).status, snapshot_, 0);
+  }
+
   bool replay_journal() {
     return ClientJournal::replay_steps({.first_snapshot = snapshot_, .pieces = read_pieces(journal_)},
                                        restored_.value());
@@ -182,6 +189,26 @@ TEST_F(ClientJournalTest, ReportsAndRestoresTheObjectsThatTheFirstSetUpCodeHasCr
   EXPECT_FALSE(replay_journal());
   EXPECT_EQ(integer_.read(reader_), 3);
   EXPECT_EQ(sum_.read(reader_), 105);
+}
+
+TEST_F(ClientJournalTest, RestoresTheHomeThatTheFirstSetUpCodeHasChosen) {
+  bind_in_set_up("integer", 70);
+  bind_in_set_up("integer", 71);
+  const Operation read{{.key = {.address = make_address("integer")}, .opcode = Opcode::read}, {}};
+  journal_.record_operation(store_, read, snapshot_, [&] { return store_.execute_operation(read).status; });
+  replay_journal();
+  const OperationResult state = restored_->execute_operation(read);
+  ASSERT_EQ(state.status, CallStatus::has_home);
+  EXPECT_EQ(decode<std::uint32_t>(state.bytes), 70U);
+}
+
+TEST_F(ClientJournalTest, RestoresNoHomeForANameThatWasInUse) {
+  integer_.create(task_, 0);
+  bind_in_set_up("integer", 70);
+  run_set_up_step<Register<std::int64_t>>("integer", Opcode::destroy, 0);
+  integer_.create(client_, 7);
+  replay_journal();
+  EXPECT_EQ(integer_.read(reader_), 7);
 }
 
 TEST_F(ClientJournalTest, ReportsAnAddThatWouldPreemptALaterCreationBySetUpCode) {
