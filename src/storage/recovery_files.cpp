@@ -19,6 +19,8 @@ constexpr std::string_view marker_prefix = "marker-";
 constexpr std::string_view crash_prefix = "crash-";
 constexpr const char* no_marker_name = "no-marker";
 constexpr const char* waiver_name = "waiver";
+/// The contents of `no-marker` in a run that has a replay file.
+constexpr std::string_view replay_notice = "replay\n";
 
 std::string_view get_alert_prefix(MemoryConsumer consumer) {
   return consumer == MemoryConsumer::tasks ? "memory-alert-" : "replica-alert-";
@@ -62,7 +64,11 @@ bool RecoveryFiles::has_waiver(std::uint32_t run_number) const {
 
 void RecoveryFiles::write_no_marker(std::uint32_t run_number, bool is_durable) const {
   const fs::path run_path = directory_->get_run_path(run_number);
-  const FileDescriptor file(run_path / no_marker_name, O_WRONLY | O_CREAT);
+  if (has_shared_file(get_replay_path(*directory_, run_number))) {
+    replace_file(run_path / no_marker_name, replay_notice, {.is_durable = true});
+  } else {
+    const FileDescriptor file(run_path / no_marker_name, O_WRONLY | O_CREAT);
+  }
   if (is_durable) {
     sync_path(run_path);
   }
@@ -236,17 +242,18 @@ RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description
       ++point.exhausted_run_count;
     }
   }
-  bool is_waived = false;
+  std::optional<std::uint32_t> waiver_run_number;
   bool is_marked = false;
   for (std::uint32_t run = last_run_number; run >= std::max(origin.run_number, 1U); --run) {
     if (const std::optional<SnapshotName> accepted_point = read_waiver(run);
         accepted_point && *accepted_point <= origin) {
-      is_waived = run >= description.run_number;
+      waiver_run_number = run;
       break;
     }
     const std::optional<SnapshotId> marker = read_marker(run, must_have_marker_record(description, run));
     is_marked |= marker && SnapshotName{run, *marker} >= origin;
   }
+  const bool is_waived = waiver_run_number >= description.run_number;
   if (!point.warnings.empty() && !is_waived &&
       (point.lacks_listed_snapshot ||
        description.directory_inode != read_inode_number(directory_->get_path()))) {
@@ -258,17 +265,50 @@ RestartPoint RecoveryFiles::find_restart_point(const JobDescription& description
   }
   point.loses_client_operations = is_marked;
   point.client_operations.origin = origin;
-  add_client_operations(point, description.run_number, is_waived);
+  add_client_operations(point, find_last_started_run(description, last_run_number),
+                        waiver_run_number.value_or(0));
   return point;
 }
 
-void RecoveryFiles::add_client_operations(RestartPoint& point, std::uint32_t run, bool is_waived) const {
-  auto& [origin, replay] = point.client_operations;
-  if (std::optional<StoredReplay> earlier = read_replay_file(get_replay_path(*directory_, run));
-      earlier && earlier->origin == origin) {
-    replay = std::move(earlier->replay);
+std::uint32_t RecoveryFiles::find_last_started_run(const JobDescription& description,
+                                                   std::uint32_t last_run_number) const {
+  for (std::uint32_t run = last_run_number; run > description.run_number; --run) {
+    if (read_marker(run, false) || has_shared_file(directory_->get_run_path(run) / no_marker_name)) {
+      return run;
+    }
   }
-  if (run >= origin.run_number && is_waived) {
+  return description.run_number;
+}
+
+JournalReplay RecoveryFiles::find_last_replay(SnapshotName origin, std::uint32_t last_run_number,
+                                              std::uint32_t waiver_run_number) const {
+  // The runs in between may have started from a snapshot that is now damaged. No run falls back to the root
+  // tasks, and an earlier replay over them may precede `lifeline restart --from-root`.
+  const std::uint32_t first_run_number =
+      origin.run_number > 0 ? origin.run_number + 1 : std::max(last_run_number, 1U);
+  for (std::uint32_t run = last_run_number; run >= first_run_number; --run) {
+    const fs::path path = get_replay_path(*directory_, run);
+    std::optional<StoredReplay> stored = read_replay_file(path);
+    if (stored && stored->origin == origin) {
+      return std::move(stored->replay);
+    }
+    if (!stored && run > waiver_run_number &&
+        read_shared_file(directory_->get_run_path(run) / no_marker_name) == replay_notice) {
+      throw UnreadableJobError(fmt::format(
+          "{} is missing or damaged, so a restart would take back values that external clients wrote. "
+          "Complete the copy or restore the file, and start the job again. `lifeline restart` accepts the "
+          "loss",
+          path.string()));
+    }
+  }
+  return {};
+}
+
+void RecoveryFiles::add_client_operations(RestartPoint& point, std::uint32_t run,
+                                          std::uint32_t waiver_run_number) const {
+  auto& [origin, replay] = point.client_operations;
+  replay = find_last_replay(origin, run, waiver_run_number);
+  if (run > 0 && run >= origin.run_number && run <= waiver_run_number) {
     const SnapshotId first_snapshot = run == origin.run_number ? origin.id : 0;
     append_journals(replay, read_client_records(*directory_, {run, first_snapshot}), first_snapshot,
                     point.state);

@@ -4,7 +4,8 @@
 //   run-N/solution-size-K       the size of the partial solution file when snapshot K was saved
 //   run-N/clients-K/, replay    see client_files.hpp
 //   run-N/marker-K              external clients were answered after the capture of snapshot K
-//   run-N/no-marker             stands in for the marker until there is one, so that a missing one shows
+//   run-N/no-marker             stands in for the marker until there is one, so that a missing one shows;
+//                               not empty if the run has a replay file
 //   run-N/crash-NONCE           a task crashed that process
 //   run-N/memory-alert-NONCE    tasks are about to exhaust that process's memory; if unlocked, it has died
 //   run-N/replica-alert-NONCE   the same for its replicas
@@ -76,15 +77,22 @@ class RecoveryFiles {
   void write_waiver(std::uint32_t run_number, SnapshotName restart_point) const;
 
   /// Like SnapshotCatalog::choose_snapshot. The caller must have claimed the next run, so that no earlier one
-  /// can add a marker unseen (R13). Also throws UnreadableJobError if a marker (R66) or a later snapshot
-  /// (R67) may still arrive.
+  /// can add a marker unseen (R13). Also throws UnreadableJobError if a marker (R66), a replay file or a
+  /// later snapshot (R67) may still arrive.
   [[nodiscard]] RestartPoint find_restart_point(const JobDescription& description,
                                                 std::uint32_t last_run_number) const;
 
  private:
-  /// R88: adds the journals with which `run` started to `point`, and its own if `lifeline restart` has ended
-  /// it.
-  void add_client_operations(RestartPoint& point, std::uint32_t run, bool is_waived) const;
+  /// Returns the run that `description` names, or a later one if job.json was lost or is from a backup.
+  [[nodiscard]] std::uint32_t find_last_started_run(const JobDescription& description,
+                                                    std::uint32_t last_run_number) const;
+  /// Returns the journals of the latest run that replayed any over `origin`. Throws UnreadableJobError if a
+  /// run after `waiver_run_number` has lost its replay file, and has no marker to block the start.
+  [[nodiscard]] JournalReplay find_last_replay(SnapshotName origin, std::uint32_t last_run_number,
+                                               std::uint32_t waiver_run_number) const;
+  /// R88: adds the last replay up to `run` to `point`, and the journals of `run` if `lifeline restart` has
+  /// ended it. `waiver_run_number` is 0 if no waiver covers `point`.
+  void add_client_operations(RestartPoint& point, std::uint32_t run, std::uint32_t waiver_run_number) const;
   [[nodiscard]] bool has_waiver(std::uint32_t run_number) const;
   /// Returns nothing if the waiver is absent, damaged, or of a release that named no restart point.
   [[nodiscard]] std::optional<SnapshotName> read_waiver(std::uint32_t run_number) const;

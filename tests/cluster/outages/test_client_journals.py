@@ -22,6 +22,13 @@ def run_on_all_registers(client, operation, **fields):
     return {reply.get("value") for reply in replies}
 
 
+def assert_objects_are_missing(client, names):
+    for name in names:
+        client.send_request("read", name)
+    assert {client.read_reply().get("error") for _ in names} == {"not_found"}
+    client.close()
+
+
 def reclaim_nodes(cluster, nodes):
     cluster.signal_nodes(nodes, signal.SIGTERM)
     for node in nodes:
@@ -34,8 +41,13 @@ def resume_job(cluster):
     return nodes
 
 
+def assert_node_asks_for_restart(node):
+    node.assert_exit_code(75, 90)
+    assert "`lifeline restart`" in node.read_stderr()
+
+
 def assert_restart_is_blocked(cluster):
-    cluster.start_nodes(1, worker_count=1)[0].assert_exit_code(75)
+    assert_node_asks_for_restart(cluster.start_node(worker_count=1))
 
 
 def restart_job(cluster):
@@ -62,6 +74,31 @@ def vacate_job_on_slow_storage(cluster, start_client):
     return state
 
 
+def start_job_without_periodic_snapshots(cluster):
+    state = StateSearch(cluster, entry_count=100, value_size=10_000)
+    return state, state.start_job(1, "--snapshot-interval-s", 3600)
+
+
+def suspend_job(cluster, nodes):
+    cluster.wait_for_status(lambda status: not status.get("unloaded_shard_count"), "the load of all shards")
+    cluster.signal_nodes(nodes, signal.SIGINT)
+    for node in nodes:
+        node.assert_exit_code(75)
+
+
+def journal_registers(cluster, state, nodes, start_client):
+    """Create each register with the value 1, and end the run without a snapshot."""
+    state.full_disk_path.touch()
+    run_on_all_registers(start_client(), "create", value=1)
+    reclaim_nodes(cluster, nodes)
+    state.full_disk_path.unlink()
+
+
+def monitor_all_registers(cluster, start_client):
+    """Return the set of the registers' values. A monitor causes no restart marker."""
+    return run_on_all_registers(start_client("--job-dir", cluster.job_directory, "--monitor"), "read")
+
+
 def test_leavers_on_slow_links_lose_no_update(cluster, network, start_client):
     """The replicas of each node take 20 s at 2 Mbit/s. The run may also lose its quorum."""
     cluster.program = "shared-state-search"
@@ -74,7 +111,7 @@ def test_leavers_on_slow_links_lose_no_update(cluster, network, start_client):
     for host in network.hosts.values():
         network.namespaces.set_link_rate(host, megabits_per_second=2)
     reclaim_nodes(cluster, nodes[:5])
-    nodes[5].assert_exit_code(75, 90)
+    assert_node_asks_for_restart(nodes[5])
     cluster.run_tool("restart")
     cluster.wait_for_members([network.start_node()])
     assert run_on_all_registers(start_client(), "read") == {1}
@@ -110,7 +147,7 @@ def test_paused_replicas_that_outlast_all_other_nodes_lose_no_update(cluster, st
     cluster.kill_processes()
 
 
-def test_journals_that_precede_the_replies_of_a_replacement_block_the_restart(cluster, start_client):
+def test_journals_of_leavers_are_replayed_after_the_crash_of_their_replacement(cluster, start_client):
     _, nodes = start_job_on_slow_storage(cluster, start_client, 3, "--leave-timeout-ms", 20_000)
     cluster.signal_nodes(nodes, signal.SIGTERM)
     wait_until(lambda: list(cluster.job_directory.glob("run-1/clients-*/process-*")), "a client record")
@@ -119,7 +156,9 @@ def test_journals_that_precede_the_replies_of_a_replacement_block_the_restart(cl
         node.assert_exit_code(0, 30)
     run_on_all_registers(start_client(), "write", value=2)
     cluster.kill_nodes([replacement])
-    assert_restart_is_blocked(cluster)
+    restart_job(cluster)
+    assert run_on_all_registers(start_client(), "read") == {1}
+    cluster.kill_processes()
 
 
 def test_update_after_unsaved_set_up_code_is_restored_only_by_a_restart(cluster, start_client):
@@ -136,32 +175,99 @@ def test_update_after_unsaved_set_up_code_is_restored_only_by_a_restart(cluster,
     cluster.kill_processes()
 
 
-def test_journals_are_not_replayed_over_an_older_snapshot(cluster, start_client):
-    """The second run needs 8 s to load the snapshot of 8 MB, and 8 s to write one, which its notice lacks."""
-    state = StateSearch(cluster, entry_count=800, value_size=10_000)
-    nodes = state.start_job(1)
+def test_replay_over_an_older_snapshot_restores_the_independent_updates(cluster, start_client):
+    state, nodes = start_job_without_periodic_snapshots(cluster)
     cluster.take_snapshot()
-    reclaim_nodes(cluster, nodes)
-    state.set_limits(bytes_per_second=1e6)
-    nodes = cluster.start_nodes(1, "--leave-timeout-ms", 5000, worker_count=1)
-    cluster.wait_for_members(nodes)
-    run_on_all_registers(start_client(), "create", value=1)
-    reclaim_nodes(cluster, nodes)
+    start_client().run_operation("create", "y", value=1)
+    cluster.take_snapshot()
+    cluster.kill_nodes(nodes)
+    nodes = resume_job(cluster)
+    assert start_client().run_operation("fetch_add", "y", value=1) == 1
+    journal_registers(cluster, state, nodes, start_client)
     latest_snapshot = state.list_snapshots()[-1]
     assert latest_snapshot.parent.name == "run-1"
     next(latest_snapshot.glob("node-*")).write_bytes(b"")
-    assert_restart_is_blocked(cluster)
+    restart_job(cluster)
+    assert run_on_all_registers(start_client(), "read") == {1}
+    assert_objects_are_missing(start_client(), ["y"])
+    cluster.kill_processes()
+
+
+def test_fallback_from_the_first_snapshot_after_a_replay_repeats_the_replay(cluster, start_client):
+    """Only a loader finds the wrong checksum, so a run without a replay starts from the damaged snapshot."""
+    state, nodes = start_job_without_periodic_snapshots(cluster)
+    cluster.take_snapshot()
+    journal_registers(cluster, state, nodes, start_client)
+    nodes = restart_job(cluster)
+    assert monitor_all_registers(cluster, start_client) == {1}
+    state.wait_until_working()
+    cluster.wait_for_status(lambda status: not status.get("unloaded_shard_count"), "the load of all shards")
+    cluster.take_snapshot()
+    cluster.kill_nodes(nodes)
+    (path,) = state.list_snapshots()[-1].glob("node-*")
+    contents = bytearray(path.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    path.write_bytes(contents)
+    node = cluster.start_node(worker_count=1)
+    node.wait_for_event("snapshot_damaged")
+    node.wait_for_event("founded", 2)
+    cluster.wait_for_members([node])
+    assert run_on_all_registers(start_client(), "read") == {1}
+    cluster.kill_processes()
+
+
+@pytest.mark.parametrize("description_fault", ["backup", "missing"])
+def test_restart_replays_a_run_that_job_json_does_not_name(cluster, start_client, description_fault):
+    state, nodes = start_job_without_periodic_snapshots(cluster)
+    suspend_job(cluster, nodes)
+    backup = shutil.copytree(cluster.job_directory, cluster.directory / "backup")
+    journal_registers(cluster, state, resume_job(cluster), start_client)
+    if description_fault == "backup":
+        shutil.copytree(backup, cluster.job_directory, dirs_exist_ok=True)
+        restart_job(cluster)
+    else:
+        (cluster.job_directory / "job.json").unlink()
+        cluster.run_tool("restart", "--accept-build").assert_exit_code(0)
+        resume_job(cluster)
+    assert run_on_all_registers(start_client(), "read") == {1}
+    cluster.kill_processes()
+
+
+def test_missing_replay_file_blocks_the_start_after_a_run_without_a_marker(cluster, start_client):
+    journal_registers(cluster, *start_job_without_periodic_snapshots(cluster), start_client)
+    nodes = restart_job(cluster)
+    assert monitor_all_registers(cluster, start_client) == {1}
+    cluster.kill_nodes(nodes)
+    (replay_path,) = cluster.job_directory.glob("run-*/replay")
+    moved_path = replay_path.rename(cluster.directory / "replay")
+    node = cluster.start_node(worker_count=1)
+    wait_until(lambda: node.read_events("founded") or not node.is_running(), "a new run or an exit")
+    assert node.get_exit_code() == 1
+    assert f"{replay_path} is missing or damaged" in node.read_stderr()
+    moved_path.rename(replay_path)
+    nodes = resume_job(cluster)
+    assert monitor_all_registers(cluster, start_client) == {1}
+    cluster.kill_nodes(nodes)
+    (later_replay_path,) = set(cluster.job_directory.glob("run-*/replay")) - {replay_path}
+    later_replay_path.write_bytes(b"")
+    cluster.start_node(worker_count=1).assert_exit_code(1)
+    cluster.run_tool("restart").assert_exit_code(0)
+    resume_job(cluster)
+    cluster.kill_processes()
 
 
 @pytest.mark.usefixtures("vacated_job")
-def test_journals_are_not_replayed_without_those_of_the_previous_run(cluster, start_client):
+def test_restart_without_the_replay_file_restores_only_the_last_run(cluster, start_client):
     cluster.run_tool("restart")
     nodes = resume_job(cluster)
     start_client().run_operation("create", "y", value=1)
     reclaim_nodes(cluster, nodes)
     (replay_path,) = cluster.job_directory.glob("run-*/replay")
     replay_path.unlink()
-    assert_restart_is_blocked(cluster)
+    restart_job(cluster)
+    assert start_client().run_operation("read", "y") == 1
+    assert_objects_are_missing(start_client(), NAMES)
+    cluster.kill_processes()
 
 
 @pytest.mark.usefixtures("vacated_job")
@@ -174,10 +280,12 @@ def test_copy_of_the_directory_replays_its_journals(cluster, start_client):
 
 
 @pytest.mark.usefixtures("vacated_job")
-def test_damaged_client_records_block_the_restart(cluster):
+def test_restart_ignores_damaged_client_records(cluster, start_client):
     for path in cluster.job_directory.glob("run-1/clients-*/process-*"):
         path.write_bytes(path.read_bytes()[:-1])
-    assert_restart_is_blocked(cluster)
+    restart_job(cluster)
+    assert_objects_are_missing(start_client(), NAMES)
+    cluster.kill_processes()
 
 
 @pytest.mark.usefixtures("vacated_job")
