@@ -289,9 +289,13 @@ class NodeProcess {
       merge_job_options(description, settings_.given_options, job.settings);
     }
     RestartPoint point = RecoveryFiles(directory_).find_restart_point(description, job.run_number - 1);
-    description.solutions = locate_solutions(
+    const std::optional<SolutionRecord> solutions = locate_solutions(
         directory_, description.solutions, read_solution_path(context_.get_program(), job.problem.get_view()),
         settings_.solution_path, job.run_number);
+    if (solutions && !point.snapshots.empty()) {
+      check_solution_transfer(directory_, description, *solutions, point.snapshots.front(), job.run_number);
+    }
+    description.solutions = solutions;
     job.settings.key_version = choose_key_version(description, point);
     description.has_version_1_names = job.settings.key_version == KeyVersion::version_1;
     if (point.has_detached_predecessor && description.solutions) {

@@ -24,6 +24,7 @@ lifeline_add_layer(storage
     solution_file.cpp
     solution_location.cpp
     solution_parts.cpp
+    solution_snapshot.cpp
     solution_takeover.cpp
     statistics_json.cpp
     timeline_file.cpp

@@ -54,6 +54,18 @@ bool has_older_partial_file(const JobDirectory& directory, const JobDescription&
          read_partial_file_size(directory, description, snapshot.run_number).value_or(size) < size;
 }
 
+/// For a snapshot that job.json does not list. Throws DecodeError if its lines are lost, so that the founder
+/// tries the listed ones, whose partial file may have come with a backup.
+void check_partial_file(const JobDirectory& directory, const JobDescription& description,
+                        SnapshotName snapshot, std::uint32_t last_run_number) {
+  if (has_older_partial_file(directory, description, snapshot)) {
+    throw DecodeError("its partial solution file was replaced by a shorter one");
+  }
+  if (has_damaged_partial_file(directory, description, snapshot, last_run_number)) {
+    throw DecodeError("its partial solution file was changed");
+  }
+}
+
 }  // namespace
 
 std::string describe_snapshot(SnapshotName snapshot) {
@@ -161,9 +173,8 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
             has_lost_partial_file(*directory_, description, candidate->run_number, last_run_number)) {
           throw DecodeError("its partial solution file is missing");
         }
-        if (has_list && std::ranges::count(description.snapshots, *candidate) == 0 &&
-            has_older_partial_file(*directory_, description, *candidate)) {
-          throw DecodeError("its partial solution file was replaced by a shorter one");
+        if (has_list && std::ranges::count(description.snapshots, *candidate) == 0) {
+          check_partial_file(*directory_, description, *candidate, last_run_number);
         }
         choice.state = std::move(*state);
         std::copy_if(candidate, candidates.end(), std::back_inserter(choice.snapshots),

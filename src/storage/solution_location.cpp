@@ -11,6 +11,8 @@
 #include "os/signals.hpp"
 #include "storage/path_json.hpp"
 #include "storage/solution_parts.hpp"
+#include "storage/solution_snapshot.hpp"
+#include "storage/solution_takeover.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -226,6 +228,51 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
     record.location.first_local_run_number = run_number;
   }
   return record;
+}
+
+void check_solution_transfer(const JobDirectory& directory, const JobDescription& description,
+                             const SolutionRecord& record, SnapshotName snapshot, std::uint32_t run_number) {
+  const std::optional<SolutionRecord>& previous = description.solutions;
+  if (previous && previous->job_directory == record.job_directory) {
+    return;
+  }
+  const PartialFiles files(directory, description.start_unix_time_ns, run_number - 1);
+  const SolutionParts parts = files.locate_parts(record.location.path);
+  for (std::uint32_t run = snapshot.run_number; run < run_number; ++run) {
+    if (has_shared_file(parts.get_part_path(run))) {
+      return;  // The path is right, and the takeover checks the contents.
+    }
+  }
+  WrittenSolutions saved;
+  try {
+    saved = read_saved_solutions(directory, snapshot);
+  } catch (const DecodeError&) {
+    return;  // The run marks the damaged shard, and the next founder chooses another snapshot.
+  }
+  if (may_have_saved_lines(parts, saved)) {
+    return;
+  }
+  const fs::path part_path = parts.get_part_path(saved.run_number);
+  const fs::path relocated_path =
+      previous ? files.locate_parts(relocate_path(directory, *previous)).get_part_path(saved.run_number)
+               : part_path;
+  throw UnreadableJobError(fmt::format(
+      "the job directory may be an incomplete copy, and nothing was deleted: {} is missing{}. Complete the "
+      "copy or restore the file, and start the job again. If the file is in another directory, give the "
+      "problem's arguments with that --solutions. To discard the saved work, run `lifeline restart "
+      "--from-root`",
+      relocated_path.string(), relocated_path == part_path ? "" : ", and so is " + part_path.string()));
+}
+
+bool has_damaged_partial_file(const JobDirectory& directory, const JobDescription& description,
+                              SnapshotName snapshot, std::uint32_t last_run_number) {
+  if (!description.solutions) {
+    return false;
+  }
+  const PartialFiles files(directory, description.start_unix_time_ns, last_run_number);
+  const fs::path path = find_current_path(directory, files, *description.solutions);
+  return files.has_files(path) &&
+         !may_have_saved_lines(files.locate_parts(path), read_saved_solutions(directory, snapshot));
 }
 
 bool has_lost_partial_file(const JobDirectory& directory, const JobDescription& description,

@@ -23,6 +23,17 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
                                                const std::string& original_path,
                                                const std::string& requested_path, std::uint32_t run_number);
 
+/// Throws UnreadableJobError if the job directory was moved since `description` was written, and no file at
+/// the path of `record`, from locate_solutions, has the lines of the snapshot. If run `run_number` stored
+/// `record`, the position of the partial file relative to the job directory would be lost.
+void check_solution_transfer(const JobDirectory& directory, const JobDescription& description,
+                             const SolutionRecord& record, SnapshotName snapshot, std::uint32_t run_number);
+
+/// Returns whether the job has partial files, and none has the lines of the snapshot. Reads those lines.
+/// Throws like SnapshotReader.
+bool has_damaged_partial_file(const JobDirectory& directory, const JobDescription& description,
+                              SnapshotName snapshot, std::uint32_t last_run_number);
+
 /// Returns whether the job has a partial file of a run before `run_number`, and of no later one.
 bool has_lost_partial_file(const JobDirectory& directory, const JobDescription& description,
                            std::uint32_t run_number, std::uint32_t last_run_number);

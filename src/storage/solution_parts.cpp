@@ -122,6 +122,22 @@ std::vector<fs::path> SolutionParts::list_all_parts() const {
   return list_siblings(final_path_, get_part_prefix(final_path_));
 }
 
+std::vector<SolutionParts::SideFile> SolutionParts::list_all_side_files(std::string_view prefix) const {
+  std::vector<SideFile> files;
+  for (const fs::path& path : list_siblings(final_path_, get_side_prefix(final_path_))) {
+    if (const std::string name = path.extension().string().erase(0, 1); name.starts_with(prefix)) {
+      SideFile& file = files.emplace_back(SideFile{.path = path});
+      std::from_chars(name.data() + prefix.size(), name.data() + name.size(), file.number);
+      for (std::uint32_t run_number = 1; run_number <= get_run_number(); ++run_number) {
+        if (path == get_side_path(run_number, name)) {
+          file.run_number = run_number;
+        }
+      }
+    }
+  }
+  return files;
+}
+
 void SolutionParts::remove_files(std::uint32_t end_run_number) const {
   for (std::uint32_t run_number = first_local_run_number_; run_number < end_run_number; ++run_number) {
     ::unlink(get_part_path(run_number).c_str());

@@ -51,6 +51,10 @@ class SolutionParts {
   /// Returns the partial files of any job with this final path.
   [[nodiscard]] std::vector<std::filesystem::path> list_all_parts() const;
 
+  /// Returns the hidden files of any job with this final path whose own name starts with `prefix`. Their
+  /// `run_number` is 0 unless they are of a run of this job.
+  [[nodiscard]] std::vector<SideFile> list_all_side_files(std::string_view prefix) const;
+
   /// Removes the files of the local runs below `end_run_number`. Ignores errors.
   void remove_files(std::uint32_t end_run_number) const;
 

@@ -83,6 +83,19 @@ class Takeover {
     throw_missing_solutions(parts_.get_part_path(saved_.run_number), advice);
   }
 
+  /// Changes no file.
+  bool has_saved_lines() {
+    while (++attempt_count_ <= max_attempt_count) {
+      if (!list_incomplete_moves().empty() ||
+          std::ranges::any_of(list_source_paths(run_number_ + 1),
+                              [this](const fs::path& path) { return check_file(path); })) {
+        return true;
+      }
+      std::this_thread::sleep_for(retry_delay);
+    }
+    return false;
+  }
+
  private:
   /// Returns false if no file has the saved lines.
   bool advance_takeover() {
@@ -109,16 +122,37 @@ class Takeover {
       }
     }
     // The job directory from which this one was copied may have continued, or finished.
+    return std::ranges::any_of(list_source_paths(run_number_),
+                               [this](const fs::path& path) { return copy_foreign_file(path); }) ||
+           std::ranges::any_of(list_incomplete_moves(),
+                               [this](const SideFile& rest) { return copy_foreign_move(rest); });
+  }
+
+  /// Returns the files that may have all saved lines. Only a digest identifies them in another job's file.
+  [[nodiscard]] std::vector<fs::path> list_source_paths(std::uint32_t end_run_number) const {
     std::vector<fs::path> paths;
-    for (std::uint32_t run = saved_.run_number; run < run_number_; ++run) {
+    for (std::uint32_t run = saved_.run_number; run < end_run_number; ++run) {
       paths.push_back(parts_.get_part_path(run));
       paths.push_back(parts_.get_side_path(run, staged_name));
     }
     if (saved_.digest) {
       std::ranges::copy(parts_.list_all_parts(), std::back_inserter(paths));
       paths.push_back(parts_.get_final_path());
+      for (const SideFile& staged : parts_.list_all_side_files(staged_name)) {
+        if (staged.run_number == 0) {
+          paths.push_back(staged.path);
+        }
+      }
     }
-    return std::ranges::any_of(paths, [this](const fs::path& path) { return copy_foreign_file(path); });
+    return paths;
+  }
+
+  /// Like list_source_paths, for the `rest-M` files.
+  [[nodiscard]] std::vector<SideFile> list_incomplete_moves() const {
+    std::vector<SideFile> rests = parts_.list_all_side_files(rest_prefix);
+    std::erase_if(
+        rests, [&](const SideFile& rest) { return !saved_.digest && rest.run_number < saved_.run_number; });
+    return rests;
   }
 
   /// Returns whether `path` exists and has the saved lines. Reads no file twice in vain.
@@ -230,9 +264,45 @@ class Takeover {
   }
 
   bool copy_foreign_file(const fs::path& path) {
-    if (!check_file(path)) {
+    return check_file(path) &&
+           install_copy([&](const FileDescriptor& copy) { copy_range(path, 0, saved_.assigned_size, copy); });
+  }
+
+  /// Joins the two files of a move that another job directory has begun, and may be continuing. That move
+  /// truncates `rest` only to an offset from which its target has the lines.
+  bool copy_foreign_move(const SideFile& rest) {
+    // The next attempt completes a move of an owned run, which needs no space for a copy.
+    if (rest.run_number >= parts_.get_first_owned_run_number() || rejected_digests_.contains(rest.path)) {
       return false;
     }
+    const bool is_installed = install_copy([&](const FileDescriptor& copy) {
+      const std::uint64_t offset =
+          copy_range(rest.path, 0, std::min(rest.number, saved_.assigned_size), copy);
+      if (const fs::path target_path = fs::path(rest.path).replace_extension(target_name);
+          has_shared_file(target_path)) {
+        copy_range(target_path, offset, saved_.assigned_size, copy);
+      }
+    });
+    rejected_digests_[rest.path] = digest_;
+    return is_installed;
+  }
+
+  /// Copies the saved lines that `path` has from offset `begin` to `end`. Returns the end of those it has
+  /// read.
+  std::uint64_t copy_range(const fs::path& path, std::uint64_t begin, std::uint64_t end,
+                           const FileDescriptor& copy) const {
+    std::uint64_t read_end = begin;
+    read_file_range(FileDescriptor(path, O_RDONLY), {.offset = begin, .size = end - begin},
+                    [&](std::uint64_t offset, BytesView text) {
+                      write_saved_ranges(copy, offset, text);
+                      read_end = offset + text.size();
+                      return true;
+                    });
+    return read_end;
+  }
+
+  /// Makes the file that `write_copy` fills the partial file, or returns false if it lacks a saved line.
+  bool install_copy(const std::function<void(const FileDescriptor&)>& write_copy) {
     for (const SideFile& incomplete_copy : parts_.list_side_files(copy_prefix)) {
       if (incomplete_copy.run_number < run_number_) {
         ::unlink(incomplete_copy.path.c_str());
@@ -242,13 +312,9 @@ class Takeover {
         parts_.get_side_path(run_number_, fmt::format("{}{:x}", copy_prefix, generate_random_number()));
     try {
       const FileDescriptor copy(copy_path, O_WRONLY | O_CREAT);
-      read_file_range(FileDescriptor(path, O_RDONLY), {.size = saved_.assigned_size},
-                      [&](std::uint64_t offset, BytesView text) {
-                        write_saved_ranges(copy, offset, text);
-                        return true;
-                      });
+      write_copy(copy);
       copy.sync_data();
-      if (check_file(copy_path)) {  // The owner of `path` may have changed it.
+      if (check_file(copy_path)) {  // The owner of the source may have changed it.
         install_part(copy_path, run_number_);
         return true;
       }
@@ -291,6 +357,14 @@ class Takeover {
 };
 
 }  // namespace
+
+bool may_have_saved_lines(const SolutionParts& parts, const WrittenSolutions& saved) {
+  try {
+    return saved.ranges.empty() || Takeover(parts, saved).has_saved_lines();
+  } catch (const std::system_error&) {
+    return true;  // The takeover repeats the read, and reports an error that persists.
+  }
+}
 
 SolutionDigest take_over_solutions(const SolutionParts& parts, const WrittenSolutions& saved) {
   if (!saved.ranges.empty()) {

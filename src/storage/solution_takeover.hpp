@@ -18,6 +18,10 @@
 
 namespace lifeline::detail {
 
+/// Returns false only if a takeover by the run after that of `parts` would find no file with the saved lines.
+/// Reads them, and changes no file.
+bool may_have_saved_lines(const SolutionParts& parts, const WrittenSolutions& saved);
+
 /// Creates the partial file of the current run unless it exists, and returns the digest of the saved lines.
 /// Throws std::runtime_error, and discards nothing, if no file has them.
 SolutionDigest take_over_solutions(const SolutionParts& parts, const WrittenSolutions& saved);

@@ -70,6 +70,46 @@ def test_backup_that_is_restored_over_a_newer_job_resumes(cluster, is_newer_file
     assert f"from snapshot 1 of run {1 if is_newer_file_lost else 2}" in process.read_stderr()
 
 
+def test_backup_that_is_restored_over_a_damaged_partial_file_resumes(cluster):
+    project = make_saved_project(cluster, 1)
+    backup_directory = shutil.copytree(project.directory, cluster.directory / "backup")
+    project.suspend_after_progress()
+    (part_path,) = project.list_parts()
+    part_path.write_bytes(bytes(part_path.stat().st_size))
+    shutil.copytree(backup_directory, project.directory, dirs_exist_ok=True)
+    project.assert_resumed()
+
+
+@pytest.mark.parametrize("source_state", ["empty", "write intent", "deleted"])
+def test_start_before_the_arrival_of_the_partial_file_can_be_repeated(cluster, source_state):
+    source = make_saved_project(cluster, 2)  # The first snapshot may precede the receipt of the first write.
+    (source_part_path,) = source.list_parts()
+    transit_path = source_part_path.rename(cluster.directory / source_part_path.name)
+    project = Project(cluster, cluster.directory / "target")
+    project.solution_path.parent.mkdir(parents=True)
+    source.job_directory.rename(project.job_directory)
+    if source_state == "write intent":
+        source_part_path.with_name(f".{transit_path.name.replace('.part-', '.run-')}.writer-1-0").touch()
+    elif source_state == "deleted":
+        shutil.rmtree(source.directory)
+    part_path = project.solution_path.with_name(transit_path.name)
+    process = project.resume_job()
+    process.assert_exit_code(1)
+    transit_path.rename(part_path)
+    project.assert_resumed()
+    assert f"{part_path} is missing" in process.read_stderr()
+    assert not project.list_parts()
+
+
+def test_moved_job_without_its_partial_file_restarts_from_the_root_tasks(cluster):
+    project = make_saved_project(cluster, 2)
+    project.list_parts()[0].unlink()
+    project.job_directory = project.job_directory.rename(project.directory / "moved-job")
+    project.resume_job().assert_exit_code(1)
+    project.run_tool("restart", "--from-root").assert_exit_code(0)
+    project.assert_exact_answer(project.resume_job())
+
+
 def test_job_of_release_0_1_finds_the_partial_file_that_was_copied_with_it(cluster):
     unpack_version_1_project(cluster).assert_resumed()
 

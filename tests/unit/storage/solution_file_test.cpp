@@ -245,6 +245,55 @@ TEST(SolutionFile, R68TransferredFileWithFurtherLinesIsNeitherShortenedNorDelete
   }
 }
 
+/// Leaves the files of a move of run 2 that has stopped at offset `rest_number`, and returns their contents.
+std::map<fs::path, Bytes> write_interrupted_move(const SavedJob& job, std::size_t rest_number,
+                                                 std::size_t rest_size) {
+  const SolutionParts parts(job.make_job(2));
+  const Bytes& lines = job.get_saved_lines();
+  std::map<fs::path, Bytes> files{
+      {parts.get_side_path(2, fmt::format("rest-{}", rest_number)), lines.substr(0, rest_size)}};
+  if (rest_size < lines.size()) {
+    files[parts.get_side_path(2, "target")] = Bytes(rest_size, '\0') + lines.substr(rest_size);
+  }
+  fs::remove(job.get_part_path(1));
+  for (const auto& [path, contents] : files) {
+    std::ofstream(path, std::ios::binary) << contents;
+  }
+  return files;
+}
+
+TEST(SolutionFile, CopyOfTheJobReadsTheInterruptedMoveOfTheOriginalAndLeavesIt) {
+  const std::size_t size = SavedJob().get_saved_lines().size();
+  // In the last case, the original has completed a further step since the copy has opened `rest-M`.
+  for (const auto& [rest_number, rest_size] : std::vector<std::pair<std::size_t, std::size_t>>{
+           {size, size}, {size / 3, size / 3}, {0, 0}, {size / 2, size / 3}}) {
+    for (const bool is_copied_before_the_move : {true, false}) {
+      const SavedJob job;
+      const std::map<fs::path, Bytes> files = write_interrupted_move(job, rest_number, rest_size);
+      JobDefinition definition = job.make_job(is_copied_before_the_move ? 2 : 3, 2);
+      if (!is_copied_before_the_move) {
+        definition.run_nonces = job.make_job(3).run_nonces;
+        definition.solutions.first_owned_run_number = 3;
+      }
+      const Bytes expected = job.finish_run(definition);
+      SolutionFile(definition).remove_parts();
+      EXPECT_EQ(read_file(job.get_path()), expected);
+      for (const auto& [path, contents] : files) {
+        EXPECT_EQ(read_file(path), contents);
+      }
+    }
+  }
+}
+
+TEST(SolutionFile, InterruptedMoveWithOtherLinesIsRejected) {
+  const SavedJob job;
+  const std::map<fs::path, Bytes> files = write_interrupted_move(job, 1000, 1000);
+  overwrite_bytes(files.rbegin()->first, 2000, "other");
+  EXPECT_THAT([&] { SolutionFile(job.make_job(2, 2)).open_file(job.describe_file()); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("was deleted")));
+  EXPECT_EQ(job.list_names().size(), files.size());
+}
+
 TEST(SolutionFile, DirectoryWithoutHardLinksFailsTheOpening) {
   const SavedJob job;
   const auto open_file = [&] {

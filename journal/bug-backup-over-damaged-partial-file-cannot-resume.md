@@ -1,0 +1,19 @@
+# A backup did not resume over a damaged partial file
+
+**Found by** a model that tested 619a17d.
+
+**Symptom.** A block of the newer partial solution file was zeroed, and a backup was extracted over the job. Every start failed with "was
+changed", although the backup's snapshot and partial file were intact.
+
+**Cause.** The founder judged the newer snapshot by the name and the size of its partial file. The digest is in the root shard, so only the
+takeover compared it, and that follows the choice of the snapshot.
+
+**Fix.** For a snapshot that `job.json` does not list, the founder reads the layout from the root shard, and searches the files that a
+takeover would read. If the job has partial files and none has the lines, it passes over the snapshot, which stays on the disk.
+
+**Cost.** One more read of the root shard and the saved lines, after a backup was extracted or a run ended between the writes of a manifest
+and of the list.
+
+**Open.** The founder does not check the two files of an interrupted move (`rest-M` and `target`), and takes them for intact.
+
+**Test.** `test_backup_that_is_restored_over_a_damaged_partial_file_resumes`.
