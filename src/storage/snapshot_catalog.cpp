@@ -62,7 +62,7 @@ void check_partial_file(const JobDirectory& directory, const JobDescription& des
     throw DecodeError("its partial solution file was replaced by a shorter one");
   }
   if (has_damaged_partial_file(directory, description, snapshot, last_run_number)) {
-    throw DecodeError("its partial solution file was changed");
+    throw DecodeError("its partial solution file is missing or was changed");
   }
 }
 
@@ -173,7 +173,7 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
             has_lost_partial_file(*directory_, description, candidate->run_number, last_run_number)) {
           throw DecodeError("its partial solution file is missing");
         }
-        if (has_list && std::ranges::count(description.snapshots, *candidate) == 0) {
+        if (is_written_by_founder && std::ranges::count(description.snapshots, *candidate) == 0) {
           check_partial_file(*directory_, description, *candidate, last_run_number);
         }
         choice.state = std::move(*state);

@@ -152,16 +152,34 @@ fs::path find_current_path(const JobDirectory& directory, const PartialFiles& fi
   return choose_path(files, {}, record.location.path, relocate_path(directory, record), {});
 }
 
+bool is_other_job_directory(const fs::path& path, const SolutionRecord& record) {
+  std::error_code ignored;
+  return fs::exists(path / "job.json", ignored) && !fs::equivalent(path, record.job_directory, ignored);
+}
+
+/// Returns whether another job directory has the recorded position relative to the path of `record`, and so
+/// resumes from the files there. Unlike an inode number, that position survives a transfer.
+bool has_transferred_original(const SolutionRecord& previous, const SolutionRecord& record) {
+  const fs::path previous_path = previous.location.path;
+  const fs::path path = record.location.path;
+  const fs::path original_directory =
+      (path.parent_path() / fs::path(previous.job_directory).lexically_relative(previous_path.parent_path()))
+          .lexically_normal();
+  return is_other_job_directory(original_directory, record) &&
+         is_same_file_name((original_directory / previous_path.lexically_relative(previous.job_directory))
+                               .lexically_normal(),
+                           path);
+}
+
 /// R68: sets the runs whose files `record`, of run `run_number`, may take over and may shorten.
 void assign_ownership(const SolutionRecord& previous, SolutionRecord& record, std::uint32_t run_number) {
-  std::error_code ignored;
-  const bool has_original = fs::exists(fs::path(previous.job_directory) / "job.json", ignored) &&
-                            !fs::equivalent(previous.job_directory, record.job_directory, ignored);
+  const bool has_original = is_other_job_directory(previous.job_directory, record);
   const bool is_copy = record.job_directory_inode != previous.job_directory_inode || has_original;
   const bool has_same_output = record.output_directory_inode == previous.output_directory_inode;
   record.location.first_owned_run_number =
-      is_copy && has_same_output ? run_number
-                                 : std::min(previous.location.first_owned_run_number, run_number);
+      (is_copy && has_same_output) || has_transferred_original(previous, record)
+          ? run_number
+          : std::min(previous.location.first_owned_run_number, run_number);
   record.location.first_local_run_number =
       is_copy || !has_same_output ? run_number
                                   : std::min(previous.location.first_local_run_number, run_number);
@@ -266,13 +284,23 @@ void check_solution_transfer(const JobDirectory& directory, const JobDescription
 
 bool has_damaged_partial_file(const JobDirectory& directory, const JobDescription& description,
                               SnapshotName snapshot, std::uint32_t last_run_number) {
-  if (!description.solutions) {
+  if (!description.solutions && description.run_number > 0) {
+    return false;
+  }
+  const WrittenSolutions saved = read_saved_solutions(directory, snapshot);
+  if (!saved.digest || saved.ranges.empty()) {
     return false;
   }
   const PartialFiles files(directory, description.start_unix_time_ns, last_run_number);
-  const fs::path path = find_current_path(directory, files, *description.solutions);
-  return files.has_files(path) &&
-         !may_have_saved_lines(files.locate_parts(path), read_saved_solutions(directory, snapshot));
+  fs::path path;
+  if (description.solutions) {
+    path = find_current_path(directory, files, *description.solutions);
+  } else if (const std::optional<Bytes> problem = directory.read_problem(description.fingerprints.problem)) {
+    // The job.json is of release 0.1. The problem of a job that has written lines starts with their path.
+    path = find_closest_path(directory, Decoder(*problem).read<std::string>(),
+                             [&files](const fs::path& other) { return files.has_files(other); });
+  }
+  return !path.empty() && files.has_files(path) && !may_have_saved_lines(files.locate_parts(path), saved);
 }
 
 bool has_lost_partial_file(const JobDirectory& directory, const JobDescription& description,

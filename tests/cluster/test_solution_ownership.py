@@ -46,6 +46,20 @@ def test_backup_and_original_both_finish_after_a_transfer(cluster, is_backup_old
     project.assert_resumed()
 
 
+def test_copy_of_a_transferred_job_directory_leaves_the_partial_file_of_the_original(cluster):
+    source = make_saved_project(cluster, 2)
+    project = Project(cluster, shutil.copytree(source.directory, cluster.directory / "transferred"))
+    shutil.rmtree(source.directory)
+    (part_path,) = project.list_parts()
+    contents = part_path.read_bytes()
+    copy = Project(cluster, project.directory)
+    copy.job_directory = shutil.copytree(project.job_directory, project.directory / "copy")
+    copy.assert_resumed()
+    copy.solution_path.unlink()
+    assert part_path.read_bytes() == contents
+    project.assert_resumed()
+
+
 def test_damaged_file_of_a_copy_fails_the_check_beside_an_intact_original(cluster):
     project = make_saved_project(cluster, 1)
     project.assert_resumed()
@@ -219,6 +233,15 @@ def test_backup_of_version_1_ignores_the_snapshot_of_another_build(cluster):
     process = unpack_version_1_project(cluster).resume_job()
     project.assert_exact_answer(process)
     assert "another build" in process.read_stderr() and "from snapshot 1 of run 2" in process.read_stderr()
+
+
+def test_backup_of_version_1_resumes_over_an_upgraded_job_without_partial_files(cluster):
+    project = unpack_version_1_project(cluster)
+    for _ in range(2):  # The first snapshot may precede the receipt of the first write.
+        project.suspend_after_progress()
+    for part_path in project.list_parts():
+        part_path.unlink()
+    unpack_version_1_project(cluster).assert_resumed()
 
 
 def test_job_keeps_the_replacement_character_that_an_earlier_build_put_into_its_file_name(cluster):
