@@ -37,7 +37,11 @@ fs::path relocate_path(const JobDirectory& directory, const SolutionRecord& reco
   const fs::path relocated_path =
       (fs::canonical(directory.get_path()) / path.lexically_relative(record.job_directory))
           .lexically_normal();
-  return is_same_file_name(relocated_path, path) ? path : relocated_path;
+  // The inode number spares a copy the access to the original's file system, which may not answer.
+  const bool may_be_alias = relocated_path != path && (record.output_directory_inode == 0 ||
+                                                       read_inode_number(relocated_path.parent_path()) ==
+                                                           record.output_directory_inode);
+  return may_be_alias && is_same_file_name(relocated_path, path) ? path : relocated_path;
 }
 
 /// The partial files of a job, which their names identify among those of other jobs.
@@ -103,6 +107,7 @@ std::optional<SolutionRecord> restore_path_bytes(std::optional<SolutionRecord> r
   return record;
 }
 
+/// `relocated_path` must not be another name of `recorded_path`.
 fs::path choose_path(const PartialFiles& files, const fs::path& original_path, const fs::path& recorded_path,
                      const fs::path& relocated_path, const fs::path& requested_path) {
   for (const fs::path& path : {requested_path, relocated_path, recorded_path, original_path}) {
@@ -116,7 +121,7 @@ fs::path choose_path(const PartialFiles& files, const fs::path& original_path, c
                       "the job is suspended",
                       path.string(), requested_path.string()));
     }
-    return is_same_file_name(path, recorded_path) ? recorded_path : path;
+    return path != relocated_path && is_same_file_name(path, recorded_path) ? recorded_path : path;
   }
   if (!requested_path.empty()) {
     return requested_path;
@@ -129,8 +134,10 @@ fs::path choose_path(const PartialFiles& files, const fs::path& original_path, c
 fs::path choose_unrecorded_path(const JobDirectory& directory, const PartialFiles& files,
                                 const fs::path& original_path, const fs::path& requested_path) {
   const auto has_own_files = [&](const fs::path& path) { return files.has_files(path); };
+  const fs::path closest_path = find_closest_path(directory, original_path, has_own_files);
   fs::path path = choose_path(files, original_path, original_path,
-                              find_closest_path(directory, original_path, has_own_files), requested_path);
+                              is_same_file_name(closest_path, original_path) ? original_path : closest_path,
+                              requested_path);
   if (requested_path.empty() && !files.has_files(path)) {
     const auto has_any_parts = [&](const fs::path& other) {
       return !files.locate_parts(other).list_all_parts().empty();
@@ -173,8 +180,8 @@ bool has_transferred_original(const SolutionRecord& previous, const SolutionReco
 
 /// R68: sets the runs whose files `record`, of run `run_number`, may take over and may shorten.
 void assign_ownership(const SolutionRecord& previous, SolutionRecord& record, std::uint32_t run_number) {
-  const bool has_original = is_other_job_directory(previous.job_directory, record);
-  const bool is_copy = record.job_directory_inode != previous.job_directory_inode || has_original;
+  const bool is_copy = record.job_directory_inode != previous.job_directory_inode ||
+                       is_other_job_directory(previous.job_directory, record);
   const bool has_same_output = record.output_directory_inode == previous.output_directory_inode;
   record.location.first_owned_run_number =
       (is_copy && has_same_output) || has_transferred_original(previous, record)

@@ -24,6 +24,9 @@ lifeline_add_program(exit-client NO_INSTALL SOURCES exit_client.cpp DEPENDS life
 lifeline_add_program(seed-client NO_INSTALL SOURCES seed_client.cpp DEPENDS lifeline::lifeline)
 add_library(failing-close MODULE failing_close.cpp)
 set_target_properties(failing-close PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_library(forbidden-stat MODULE forbidden_stat.cpp)
+target_compile_features(forbidden-stat PRIVATE cxx_std_20)
+set_target_properties(forbidden-stat PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_library(documented_fragments OBJECT documented_fragments.cpp)
 target_link_libraries(documented_fragments PRIVATE lifeline::lifeline)
 

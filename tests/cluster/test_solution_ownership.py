@@ -60,6 +60,15 @@ def test_copy_of_a_transferred_job_directory_leaves_the_partial_file_of_the_orig
     project.assert_resumed()
 
 
+def test_complete_copy_resumes_without_an_access_to_the_original(cluster):
+    cluster.command_prefix = ["env", f"LD_PRELOAD={BIN_DIRECTORY / 'libforbidden-stat.so'}"]
+    original = make_saved_project(cluster, 1)
+    copy = Project(cluster, shutil.copytree(original.directory, cluster.directory / "copy"))
+    cluster.command_prefix.append(f"FORBIDDEN_PATH={original.directory}")
+    original.resume_job().assert_exit_code(99)
+    copy.assert_resumed()
+
+
 def test_damaged_file_of_a_copy_fails_the_check_beside_an_intact_original(cluster):
     project = make_saved_project(cluster, 1)
     project.assert_resumed()
