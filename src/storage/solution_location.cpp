@@ -11,6 +11,8 @@
 #include "os/signals.hpp"
 #include "storage/path_json.hpp"
 #include "storage/solution_parts.hpp"
+#include "storage/solution_snapshot.hpp"
+#include "storage/solution_takeover.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -35,7 +37,11 @@ fs::path relocate_path(const JobDirectory& directory, const SolutionRecord& reco
   const fs::path relocated_path =
       (fs::canonical(directory.get_path()) / path.lexically_relative(record.job_directory))
           .lexically_normal();
-  return is_same_file_name(relocated_path, path) ? path : relocated_path;
+  // The inode number spares a copy the access to the original's file system, which may not answer.
+  const bool may_be_alias = relocated_path != path && (record.output_directory_inode == 0 ||
+                                                       read_inode_number(relocated_path.parent_path()) ==
+                                                           record.output_directory_inode);
+  return may_be_alias && is_same_file_name(relocated_path, path) ? path : relocated_path;
 }
 
 /// The partial files of a job, which their names identify among those of other jobs.
@@ -101,6 +107,7 @@ std::optional<SolutionRecord> restore_path_bytes(std::optional<SolutionRecord> r
   return record;
 }
 
+/// `relocated_path` must not be another name of `recorded_path`.
 fs::path choose_path(const PartialFiles& files, const fs::path& original_path, const fs::path& recorded_path,
                      const fs::path& relocated_path, const fs::path& requested_path) {
   for (const fs::path& path : {requested_path, relocated_path, recorded_path, original_path}) {
@@ -114,7 +121,7 @@ fs::path choose_path(const PartialFiles& files, const fs::path& original_path, c
                       "the job is suspended",
                       path.string(), requested_path.string()));
     }
-    return is_same_file_name(path, recorded_path) ? recorded_path : path;
+    return path != relocated_path && is_same_file_name(path, recorded_path) ? recorded_path : path;
   }
   if (!requested_path.empty()) {
     return requested_path;
@@ -127,8 +134,10 @@ fs::path choose_path(const PartialFiles& files, const fs::path& original_path, c
 fs::path choose_unrecorded_path(const JobDirectory& directory, const PartialFiles& files,
                                 const fs::path& original_path, const fs::path& requested_path) {
   const auto has_own_files = [&](const fs::path& path) { return files.has_files(path); };
+  const fs::path closest_path = find_closest_path(directory, original_path, has_own_files);
   fs::path path = choose_path(files, original_path, original_path,
-                              find_closest_path(directory, original_path, has_own_files), requested_path);
+                              is_same_file_name(closest_path, original_path) ? original_path : closest_path,
+                              requested_path);
   if (requested_path.empty() && !files.has_files(path)) {
     const auto has_any_parts = [&](const fs::path& other) {
       return !files.locate_parts(other).list_all_parts().empty();
@@ -150,16 +159,34 @@ fs::path find_current_path(const JobDirectory& directory, const PartialFiles& fi
   return choose_path(files, {}, record.location.path, relocate_path(directory, record), {});
 }
 
+bool is_other_job_directory(const fs::path& path, const SolutionRecord& record) {
+  std::error_code ignored;
+  return fs::exists(path / "job.json", ignored) && !fs::equivalent(path, record.job_directory, ignored);
+}
+
+/// Returns whether another job directory has the recorded position relative to the path of `record`, and so
+/// resumes from the files there. Unlike an inode number, that position survives a transfer.
+bool has_transferred_original(const SolutionRecord& previous, const SolutionRecord& record) {
+  const fs::path previous_path = previous.location.path;
+  const fs::path path = record.location.path;
+  const fs::path original_directory =
+      (path.parent_path() / fs::path(previous.job_directory).lexically_relative(previous_path.parent_path()))
+          .lexically_normal();
+  return is_other_job_directory(original_directory, record) &&
+         is_same_file_name((original_directory / previous_path.lexically_relative(previous.job_directory))
+                               .lexically_normal(),
+                           path);
+}
+
 /// R68: sets the runs whose files `record`, of run `run_number`, may take over and may shorten.
 void assign_ownership(const SolutionRecord& previous, SolutionRecord& record, std::uint32_t run_number) {
-  std::error_code ignored;
-  const bool has_original = fs::exists(fs::path(previous.job_directory) / "job.json", ignored) &&
-                            !fs::equivalent(previous.job_directory, record.job_directory, ignored);
-  const bool is_copy = record.job_directory_inode != previous.job_directory_inode || has_original;
+  const bool is_copy = record.job_directory_inode != previous.job_directory_inode ||
+                       is_other_job_directory(previous.job_directory, record);
   const bool has_same_output = record.output_directory_inode == previous.output_directory_inode;
   record.location.first_owned_run_number =
-      is_copy && has_same_output ? run_number
-                                 : std::min(previous.location.first_owned_run_number, run_number);
+      (is_copy && has_same_output) || has_transferred_original(previous, record)
+          ? run_number
+          : std::min(previous.location.first_owned_run_number, run_number);
   record.location.first_local_run_number =
       is_copy || !has_same_output ? run_number
                                   : std::min(previous.location.first_local_run_number, run_number);
@@ -226,6 +253,61 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
     record.location.first_local_run_number = run_number;
   }
   return record;
+}
+
+void check_solution_transfer(const JobDirectory& directory, const JobDescription& description,
+                             const SolutionRecord& record, SnapshotName snapshot, std::uint32_t run_number) {
+  const std::optional<SolutionRecord>& previous = description.solutions;
+  if (previous && previous->job_directory == record.job_directory) {
+    return;
+  }
+  const PartialFiles files(directory, description.start_unix_time_ns, run_number - 1);
+  const SolutionParts parts = files.locate_parts(record.location.path);
+  for (std::uint32_t run = snapshot.run_number; run < run_number; ++run) {
+    if (has_shared_file(parts.get_part_path(run))) {
+      return;  // The path is right, and the takeover checks the contents.
+    }
+  }
+  WrittenSolutions saved;
+  try {
+    saved = read_saved_solutions(directory, snapshot);
+  } catch (const DecodeError&) {
+    return;  // The run marks the damaged shard, and the next founder chooses another snapshot.
+  }
+  if (may_have_saved_lines(parts, saved)) {
+    return;
+  }
+  const fs::path part_path = parts.get_part_path(saved.run_number);
+  const fs::path relocated_path =
+      previous ? files.locate_parts(relocate_path(directory, *previous)).get_part_path(saved.run_number)
+               : part_path;
+  throw UnreadableJobError(fmt::format(
+      "the job directory may be an incomplete copy, and nothing was deleted: {} is missing{}. Complete the "
+      "copy or restore the file, and start the job again. If the file is in another directory, give the "
+      "problem's arguments with that --solutions. To discard the saved work, run `lifeline restart "
+      "--from-root`",
+      relocated_path.string(), relocated_path == part_path ? "" : ", and so is " + part_path.string()));
+}
+
+bool has_damaged_partial_file(const JobDirectory& directory, const JobDescription& description,
+                              SnapshotName snapshot, std::uint32_t last_run_number) {
+  if (!description.solutions && description.run_number > 0) {
+    return false;
+  }
+  const WrittenSolutions saved = read_saved_solutions(directory, snapshot);
+  if (!saved.digest || saved.ranges.empty()) {
+    return false;
+  }
+  const PartialFiles files(directory, description.start_unix_time_ns, last_run_number);
+  fs::path path;
+  if (description.solutions) {
+    path = find_current_path(directory, files, *description.solutions);
+  } else if (const std::optional<Bytes> problem = directory.read_problem(description.fingerprints.problem)) {
+    // The job.json is of release 0.1. The problem of a job that has written lines starts with their path.
+    path = find_closest_path(directory, Decoder(*problem).read<std::string>(),
+                             [&files](const fs::path& other) { return files.has_files(other); });
+  }
+  return !path.empty() && files.has_files(path) && !may_have_saved_lines(files.locate_parts(path), saved);
 }
 
 bool has_lost_partial_file(const JobDirectory& directory, const JobDescription& description,
