@@ -282,8 +282,9 @@ def test_tool_fails_if_no_member_answers(cluster):
 
 
 @pytest.mark.sanitizer
-def test_wait_and_watch_outlive_their_seed(cluster):
-    [founder] = cluster.start_busy_nodes(1, *SMALL_TREE.get_timed_arguments(6, 4))
+def test_wait_and_watch_outlive_their_seed(cluster, search):
+    search.task_count = 1_000_000
+    [founder] = cluster.start_busy_nodes(1, *search.get_arguments())
     address = founder.wait_for_event("listening")["detail"]
     seed = ["--seed", address, "--token-file", cluster.job_directory / "token"]
     waiters = [cluster.start_process("lifeline", "wait", *options) for options in (seed, ["--job-dir=job"])]
@@ -295,14 +296,14 @@ def test_wait_and_watch_outlive_their_seed(cluster):
         cluster.run_tool("leave", *(node.get_node_id() for node in old_nodes)).assert_exit_code(0)
         assert {member["pid"] for member in cluster.get_status()["nodes"]} == {node.pid for node in new_nodes}
         old_nodes = new_nodes
-    cluster.assert_finished(SMALL_TREE.get_result())
+    search.finish_job()
     for waiter in waiters:
-        assert_exact_output(waiter)
+        assert_exact_output(waiter, search)
     watcher.assert_exit_code(0)
     statuses = [json.loads(line) for line in watcher.read_stdout().splitlines()]
     task_counts = [status["task_count"] for status in statuses]
     assert task_counts == sorted(task_counts)
-    assert (statuses[-1]["state"], task_counts[-1]) == ("finished", SMALL_TREE.task_count)
+    assert (statuses[-1]["state"], task_counts[-1]) == ("finished", search.task_count)
 
 
 def test_leave_refuses_an_unknown_id_and_removes_no_node(cluster):
