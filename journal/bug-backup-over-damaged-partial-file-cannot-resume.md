@@ -15,5 +15,6 @@ takeover would read. If the job has partial files and none has the lines, it pas
 and of the list.
 
 **Open.** The founder does not check the two files of an interrupted move (`rest-M` and `target`), and takes them for intact.
+`test_backup_resumes_over_a_damaged_interrupted_takeover` shows that, and is expected to fail.
 
 **Test.** `test_backup_that_is_restored_over_a_damaged_partial_file_resumes`.

@@ -15,5 +15,6 @@ same path. The position only ever removes ownership, so the limits of R68 on a t
 
 **Open.** If the original is renamed too, or is of release 0.1, nothing tells the two directories apart. The first to run continues in the
 file, and the other finds its lines by their digest in that job's partial or finished file.
+`test_original_resumes_after_a_copy_of_its_transferred_job_directory` shows that, and is expected to fail.
 
 **Test.** `test_copy_of_a_transferred_job_directory_leaves_the_partial_file_of_the_original`.

@@ -14,5 +14,6 @@ whether the original job directory still existed.
 
 **Open.** A node still blocks on a stalled original if the copy has the same inode numbers, as a block-level clone does, is of release 0.1, or
 lacks its partial file. Only the original can tell then whose files they are, and a guess after a timeout could take another job's file.
+`test_node_on_a_copy_does_not_wait_for_the_file_system_of_the_original` shows that, and is expected to fail.
 
 **Test.** `test_complete_copy_resumes_without_an_access_to_the_original`.

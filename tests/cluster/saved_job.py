@@ -1,6 +1,7 @@
 """A suspended job with a solution file, for tests that copy, move and damage its files."""
 
 import json
+import shutil
 import signal
 from pathlib import Path
 
@@ -81,4 +82,11 @@ def make_saved_project(cluster: Cluster, suspension_count: int = 2) -> Project:
     project = Project(cluster, cluster.directory / "project")
     for _ in range(suspension_count):
         project.suspend_after_progress(*project.get_arguments())
+    return project
+
+
+def unpack_version_1_project(cluster: Cluster) -> Project:
+    shutil.unpack_archive(Path(__file__).parent / "snapshots/version-1-solutions.tar.gz", cluster.directory)
+    project = Project(cluster, cluster.directory / "project")
+    project.run_tool("restart", "--accept-build").assert_exit_code(0)
     return project

@@ -8,14 +8,7 @@ from pathlib import Path
 
 import pytest
 from processes import BIN_DIRECTORY, wait_until
-from saved_job import PROGRAM, Project, make_saved_project, read_files
-
-
-def unpack_version_1_project(cluster):
-    shutil.unpack_archive(Path(__file__).parent / "snapshots/version-1-solutions.tar.gz", cluster.directory)
-    project = Project(cluster, cluster.directory / "project")
-    project.run_tool("restart", "--accept-build").assert_exit_code(0)
-    return project
+from saved_job import PROGRAM, Project, make_saved_project, read_files, unpack_version_1_project
 
 
 def test_job_that_is_moved_beside_another_keeps_its_own_path(cluster):

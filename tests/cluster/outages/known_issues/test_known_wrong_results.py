@@ -105,7 +105,9 @@ def test_node_with_one_of_several_files_changed_changes_no_result(cluster, chang
             (cluster.directory / name).write_text(text)
 
     select_typed_search(cluster, "private_weight")
-    write_files({"weight": "3", "cost": "2", "packed_cost_a": "0", "packed_cost_b": "00", "threaded_cost": "0"})
+    write_files(
+        {"weight": "3", "cost": "2", "packed_cost_a": "0", "packed_cost_b": "00", "threaded_cost": "0"}
+    )
     cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
     write_files(changes)
     assert finish_with_joiner(cluster) == 2**16

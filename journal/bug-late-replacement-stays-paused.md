@@ -1,0 +1,16 @@
+# The job stays paused after late replacements have taken over
+
+**Found by** a model that checked a record of clients' requests.
+
+**Symptom.** All nodes got a notice of 10 s, and the final snapshot took longer. Replacements started after 8 s and copied every shard, and the
+leavers exited 0. No task completed and no client was answered until the snapshot was written, 81 s later. The replacements then ended the run,
+loaded the snapshot in a new one, and failed the pending request with `unknown_session`. Meanwhile `status` showed a running job with busy
+workers, and `--timeout-s` did not end the client's wait. No data was lost. With replacements after 6 s, the job continued at once.
+
+**Cause.** At three quarters of its notice, a leaver requests a suspension (`Lifecycle::poll_leave`). Nothing withdraws the request, so
+`View::is_stopping` stays true after `is_vacating` has ended. The snapshot stays final, which pauses the workers and holds all requests.
+
+**Open.** No fix was attempted yet, since withdrawing the suspension request changes rule R79.
+
+**Test.** `test_job_continues_after_a_takeover_by_late_replacements`, which is expected to fail. The mark is not strict, and the test is skipped
+if the replacements miss the notice, as they can on a loaded host.
