@@ -88,4 +88,5 @@ Another model, which wrote none of these changes, judged them at 619a17d by read
 | `R90LeaversThatCannotCopyTheirShardKeepItsUpdates` | It accepts a `lifeline restart`. | As strict together with the scenario of R89 for leavers that exit. |
 | `ReportsAWriteThatARepeatedTaskWouldReplace`, `test_copy_of_the_directory_replays_its_journals` | They assert the conflict, and the blocked start. | As strict. |
 | `UploadingClient.WaitsForAPrimaryThatAnswers` | The fixture answered the renewal of a session with routes, which hid a request for routes on the data lane. | **Weakened, restored** as the reviewer proposed. |
-| `test_wait_and_watch_outlive_their_seed` | Its job of 6 s could end before the second leave, and now ends when the test releases it. | The assertions are unchanged. |
+| `test_wait_and_watch_outlive_their_seed` | Its job of 6 s could end before the second leave, and now ends when the test releases it. | As strict, by a further model: every assertion remains. |
+| The four tests of damaged or outdated journals, as restored | See above. | Stricter assertions, by a further model. **Weaker** in two ways: the blocked start may take 90 s instead of 60 s, and no leave overlaps the load of the older snapshot. |

@@ -1,5 +1,6 @@
 #include "objects/client_journal.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <deque>
 #include <utility>
@@ -149,8 +150,13 @@ void ClientJournal::record_job_operation(const Operation& operation, CallStatus 
   Step step{.snapshot = snapshot, .opcode = Opcode::write, .is_job_update = true};
   Step& bucket = job_updates_.try_emplace(get_bucket_key(operation.key), step).first->second;
   bucket.snapshot = std::max(bucket.snapshot, expires ? snapshot : UINT64_MAX);
-  if (opcode == Opcode::create && may_record_creation && operation.set_up_step != 0 &&
-      job_updates_.size() <= max_creation_count) {
+  // Binds have their own limit. The first comparison spares most calls the count.
+  const auto has_space = [this] {
+    const auto is_counted = [](const auto& entry) { return entry.second.opcode != Opcode::bind; };
+    return job_updates_.size() <= (2 * max_creation_count) + 1 &&
+           std::cmp_less_equal(std::ranges::count_if(job_updates_, is_counted), max_creation_count);
+  };
+  if (opcode == Opcode::create && may_record_creation && operation.set_up_step != 0 && has_space()) {
     step.opcode = Opcode::create;
     step.type = operation.type;
     step.bytes = operation.argument;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <pthread.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -15,7 +16,9 @@
 #include <mutex>
 #include <set>
 #include <string>
+#include <thread>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "lifeline/detail/codec.hpp"
@@ -50,8 +53,9 @@ struct ExternalInputs {
   /// The path, device, inode, size and time of the last change.
   std::set<std::tuple<std::string, dev_t, ino_t, off_t, std::time_t, std::int64_t>> opened_versions;
   std::vector<HeldFile> held_files;
-  /// The contents of each file in the order of their reads, without adjacent repetitions.
-  std::map<std::string, std::vector<std::uint64_t>> hashes_by_path;
+  std::map<std::string, std::set<std::uint64_t>> hashes_by_path;
+  /// Those that the calling thread has read. What the others read may depend on their timing.
+  std::set<std::string> caller_paths;
   std::set<std::string> written_paths;
   std::map<std::string, std::string> variables;
 };
@@ -61,6 +65,7 @@ struct ExternalInputs {
 /// Each thread that constructs searches has one. It is never destroyed, since other threads may outlive that
 /// one.
 struct InputRecording {
+  std::thread::id caller = std::this_thread::get_id();
   std::atomic<bool> is_started = false;
   std::recursive_mutex mutex;  ///< An allocator may call getenv().
   ExternalInputs inputs;
@@ -75,6 +80,10 @@ InputRecording* create_recording() {
   static std::mutex mutex;
   static auto* const recordings = new std::list<InputRecording>;
   const std::scoped_lock lock(mutex);
+  if (recordings->empty()) {
+    // A child process may inherit the locked mutex of a recording.
+    ::pthread_atfork(nullptr, nullptr, [] { thread_recording = nullptr; });
+  }
   return &recordings->emplace_back();
 }
 
@@ -99,18 +108,15 @@ std::string get_comparable_name(const std::string& path) {
 }
 
 void add_file_version(ExternalInputs& inputs, const std::string& path, int descriptor) {
-  std::vector<std::uint64_t>& hashes = inputs.hashes_by_path[path];
-  if (const std::uint64_t hash = hash_file_contents(descriptor); hashes.empty() || hashes.back() != hash) {
-    hashes.push_back(hash);
-  }
+  inputs.hashes_by_path[path].insert(hash_file_contents(descriptor));
 }
 
 /// A file that `make_search` has found empty and then filled is a cache. Other nodes read its last contents.
 void add_filled_caches(ExternalInputs& inputs) {
   for (auto& [path, hashes] : inputs.hashes_by_path) {
-    if (hashes == std::vector{empty_file_hash} && inputs.written_paths.contains(path)) {
+    if (hashes == std::set{empty_file_hash} && inputs.written_paths.contains(path)) {
       if (const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC); descriptor >= 0) {
-        hashes.front() = hash_file_contents(descriptor);
+        hashes = {hash_file_contents(descriptor)};
         ::close(descriptor);
       }
     }
@@ -143,10 +149,16 @@ ExternalInputHashes hash_recorded_inputs() {
   }
   add_filled_caches(inputs);
   ExternalInputHashes result{.variables = hash_bytes(encode(inputs.variables))};
+  std::set<std::pair<std::string, std::uint64_t>> versions;
   for (const auto& [path, hashes] : inputs.hashes_by_path) {
-    const std::uint64_t name_hash = hash_bytes(get_comparable_name(path));
-    result.file_names += name_hash;
-    result.file_contents += hash_pair(name_hash, hash_bytes(encode(hashes)));
+    const std::string name = get_comparable_name(path);
+    result.file_names += inputs.caller_paths.contains(path) ? hash_bytes(name) : 0;
+    // Threads may share out the inputs differently on each node, but the caller's files are distinct.
+    for (const std::uint64_t hash : hashes) {
+      if (inputs.caller_paths.contains(path) || versions.emplace(name, hash).second) {
+        result.file_contents += hash_pair(hash_bytes(name), hash);
+      }
+    }
   }
   return result;
 }
@@ -182,6 +194,9 @@ void record_opened_file(const char* path, std::string_view mode, int descriptor)
   }
   if (!mode.starts_with('r')) {
     return;
+  }
+  if (std::this_thread::get_id() == recording->caller) {
+    inputs.caller_paths.emplace(path);
   }
   const bool is_large = status.st_size >= min_held_file_size;
   if ((is_large || std::time(nullptr) - status.st_ctim.tv_sec >= min_version_age_seconds) &&

@@ -202,6 +202,16 @@ TEST_F(ClientJournalTest, RestoresTheHomeThatTheFirstSetUpCodeHasChosen) {
   EXPECT_EQ(decode<std::uint32_t>(state.bytes), 70U);
 }
 
+TEST_F(ClientJournalTest, ChosenHomesDisplaceNoCreationOfTheFirstSetUpCode) {
+  for (int index = 0; index < 1000; ++index) {
+    bind_in_set_up("name-" + std::to_string(index), 70);
+  }
+  run_set_up_step<Register<std::int64_t>>("integer", Opcode::create, 0);
+  integer_.fetch_add(client_, 7);
+  replay_journal();
+  EXPECT_EQ(integer_.read(reader_), 7);
+}
+
 TEST_F(ClientJournalTest, RestoresNoHomeForANameThatWasInUse) {
   integer_.create(task_, 0);
   bind_in_set_up("integer", 70);

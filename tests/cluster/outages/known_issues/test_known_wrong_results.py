@@ -131,6 +131,55 @@ def test_node_that_loads_a_cache_which_the_founder_has_filled_is_admitted(cluste
     assert cluster.wait_for_result()["result"] == 2**16
 
 
+def test_other_files_of_a_thread_do_not_end_the_comparison(cluster):
+    select_typed_search(cluster, "private_weight")
+    (cluster.directory / "weight").write_text("1")
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    (cluster.directory / "weight").write_text("1000")
+    (cluster.directory / "threaded_cost").write_text("0")
+    assert finish_with_joiner(cluster) == 2**16
+
+
+def assert_joiner_is_admitted(cluster):
+    joiner = cluster.start_node(worker_count=1)
+
+    def is_decided(status):
+        busy_pids = [node["pid"] for node in status["nodes"] if node["task_count"]]
+        return not joiner.is_running() or joiner.pid in busy_pids
+
+    cluster.wait_for_status(is_decided, "a refusal or a completed task")
+    assert_promise(joiner.is_running(), joiner.read_stderr())
+    cluster.kill_processes()
+
+
+def test_node_that_unpacks_equal_inputs_in_another_order_is_admitted(cluster):
+    select_typed_search(cluster, "private_weight")
+    paths = [cluster.directory / "packed_cost_a", cluster.directory / "packed_cost_b"]
+    for path, text in zip(paths, ["0", "00"]):
+        path.write_text(text)
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    for path, text in zip(paths, ["00", "0"]):
+        path.write_text(text)
+    assert_joiner_is_admitted(cluster)
+
+
+@mark_known_issue("every file that a thread of make_search has opened counts as an input", True)
+def test_node_whose_thread_reads_a_further_file_without_effect_is_admitted(cluster):
+    select_typed_search(cluster, "private_weight")
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    if HAS_TRIGGER:
+        (cluster.directory / "threaded_cost").write_text("0")
+    assert_joiner_is_admitted(cluster)
+
+
+def test_child_that_make_search_forks_during_a_read_can_open_a_file(cluster):
+    select_typed_search(cluster, "private_weight")
+    with (cluster.directory / "large").open("w") as file:
+        file.truncate(60 << 20)
+    (cluster.directory / "accelerate").touch()
+    cluster.start_nodes(1, "--default-problem", worker_count=1)[0].assert_exit_code(0)
+
+
 @pytest.mark.parametrize("size", [1, 2**27])
 def test_closing_a_file_in_make_search_releases_its_lock(cluster, size):
     select_typed_search(cluster, "private_weight")

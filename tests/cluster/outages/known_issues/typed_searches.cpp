@@ -1,6 +1,8 @@
 // The searches of the known issues that depend on a type: of the result, the search, the bag or the skeleton.
 // The environment variable SEARCH_NAME selects one. All control files are in the working directory.
 #include <sys/file.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
@@ -94,6 +96,9 @@ class PrivateWeight {
     subtract_costs();
     load_cache("weight.filled");
     lock_twice("weight.lock");
+    if (std::filesystem::exists("large")) {
+      fork_during_read("large");
+    }
   }
 
   [[nodiscard]] static Task make_root() { return 16; }
@@ -133,6 +138,20 @@ class PrivateWeight {
   void load_cache(const char* path) {
     if (std::ifstream file(path); file && !(file >> weights_.front())) {
       std::ofstream(path) << weights_.front();
+    }
+  }
+
+  /// The child processes open a file while another thread of their parent opens `path`.
+  static void fork_during_read(const char* path) {
+    const auto reader = std::async(std::launch::async, [path] { std::ifstream(path).close(); });
+    while (reader.wait_for(1ms) != std::future_status::ready) {
+      const pid_t child = ::fork();
+      if (child == 0) {
+        std::ofstream("child-output").close();
+        ::execlp("true", "true", nullptr);  // NOLINT(*-vararg)
+        std::abort();
+      }
+      ::waitpid(child, nullptr, 0);
     }
   }
 
