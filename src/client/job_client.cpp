@@ -54,9 +54,9 @@ void JobClient::connect_to_job(const std::string& token, JobId job_id) {
           .on_connection_refused =
               [this](const Address& address) { on_absence(address, "connection refused"); },
           .on_authentication_failure =
-              [this](const Address& address) {
+              [this](const Address& address, const std::string& cause) {
                 addresses_with_other_token_.insert(address);
-                on_absence(address, "authentication failed, because its token differs");
+                on_absence(address, cause);
               },
           .on_other_job = [this](const Address& address) { on_absence(address, other_job_cause); },
           .on_unreachable = [this](const Address& address,

@@ -31,7 +31,10 @@ void ObjectConnection::connect_to_job(const std::string& token, JobId job_id) {
           .on_connection_lost = [this](const Address& address) { on_failure(address, "connection lost"); },
           .on_connection_refused =
               [this](const Address& address) { on_failure(address, "connection refused"); },
-          .on_authentication_failure = [this](const Address& address) { on_authentication_failure(address); },
+          .on_authentication_failure =
+              [this](const Address& address, const std::string& cause) {
+                on_authentication_failure(address, cause);
+              },
           .on_other_job = [this](const Address& address) { on_failure(address, other_job_cause); },
           .on_unreachable = [this](const Address& address,
                                    const std::string& cause) { on_failure(address, cause); }});
@@ -58,8 +61,8 @@ void ObjectConnection::on_failure(const Address& address, std::string_view cause
 
 /// Without a directory the token cannot change, so there is no reason to wait once all seeds have rejected
 /// it.
-void ObjectConnection::on_authentication_failure(const Address& address) {
-  on_failure(address, "authentication failed, because its token differs");
+void ObjectConnection::on_authentication_failure(const Address& address, const std::string& cause) {
+  on_failure(address, cause);
   if (!location_.directory && std::ranges::count(location_.seeds, address) > 0) {
     rejecting_seeds_.insert(address);
     if (std::ranges::all_of(location_.seeds,

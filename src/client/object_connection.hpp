@@ -37,7 +37,7 @@ class ObjectConnection final : private Environment {
   void connect_to_job(const std::string& token, JobId job_id);
   void on_message(const Address& source, BytesView message);
   void on_failure(const Address& address, std::string_view cause);
-  void on_authentication_failure(const Address& address);
+  void on_authentication_failure(const Address& address, const std::string& cause);
   void read_directory();
   void poll_directory(Time now);
   void check_silence(Time now);

@@ -106,8 +106,8 @@ void ContactProber::on_connection_refused(const Address& address) {
   record_failure(address, ContactState::absent, "connection refused");
 }
 
-void ContactProber::on_authentication_failure(const Address& address) {
-  record_failure(address, ContactState::other_token, "authentication failed, because its token differs");
+void ContactProber::on_authentication_failure(const Address& address, const std::string& cause) {
+  record_failure(address, ContactState::other_token, cause);
 }
 
 void ContactProber::on_other_job(const Address& address) {

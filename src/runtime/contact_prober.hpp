@@ -32,7 +32,7 @@ class ContactProber {
   /// `summary` is empty if the process at `source` is not a member.
   void on_reply(const Address& source, const std::optional<RunSummary>& summary);
   void on_connection_refused(const Address& address);
-  void on_authentication_failure(const Address& address);
+  void on_authentication_failure(const Address& address, const std::string& cause);
   void on_other_job(const Address& address);
   void on_unreachable(const Address& address, const std::string& cause);
 

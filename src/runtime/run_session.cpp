@@ -131,8 +131,8 @@ TransportCallbacks RunSession::make_transport_callbacks() {
               },
           .on_connection_refused = [this](const Address& address) { on_connection_refused(address); },
           .on_authentication_failure =
-              [this](const Address& address) {
-                prober_.on_authentication_failure(address);
+              [this](const Address& address, const std::string& cause) {
+                prober_.on_authentication_failure(address, cause);
                 loop_.schedule_poll();
               },
           .on_other_job =

@@ -91,7 +91,9 @@ void TransportContext::report_failure(const Address& address, CloseCause cause,
       call_if_set(callbacks.on_connection_refused, address);
       break;
     case CloseCause::authentication_failed:
-      call_if_set(callbacks.on_authentication_failure, address);
+      call_if_set(
+          callbacks.on_authentication_failure, address,
+          detail == other_version_cause ? detail : "authentication failed, because its token differs");
       break;
     case CloseCause::other_job:
       call_if_set(callbacks.on_other_job, address);

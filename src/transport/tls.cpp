@@ -13,8 +13,13 @@ namespace {
 constexpr BytesView protocol_name = "lifeline/3";
 
 [[noreturn]] void throw_tls_error() {
-  const char* const reason = ERR_reason_error_string(ERR_get_error());
+  const auto error = ERR_get_error();
   ERR_clear_error();
+  // An acceptor sends this alert if it does not know `protocol_name`, and another one for a wrong key.
+  if (ERR_GET_LIB(error) == ERR_LIB_SSL && ERR_GET_REASON(error) == SSL_R_SSLV3_ALERT_HANDSHAKE_FAILURE) {
+    throw TlsError(other_version_cause);
+  }
+  const char* const reason = ERR_reason_error_string(error);
   throw TlsError(std::string("TLS failure: ") + (reason != nullptr ? reason : "the session was shut down"));
 }
 

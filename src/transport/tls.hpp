@@ -17,6 +17,11 @@ class TlsError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// The message of a dialer's TlsError if the acceptor has another protocol.
+inline constexpr const char* other_version_cause =
+    "it runs another version of lifeline, or another program; use the tool and the program of the job's "
+    "version";
+
 struct OpenSslDeleter {
   void operator()(SSL_CTX* context) const;
   void operator()(SSL* session) const;

@@ -84,7 +84,7 @@ struct TransportCallbacks {
   std::function<void(const Address& address)> on_connection_refused;
 
   /// The process at `address`, which this one dialed, has another token or speaks another protocol.
-  std::function<void(const Address& address)> on_authentication_failure;
+  std::function<void(const Address& address, const std::string& cause)> on_authentication_failure;
 
   /// The process at `address` has the token, but another job id. The queued messages were dropped.
   std::function<void(const Address& address)> on_other_job;

@@ -5,7 +5,9 @@ import os
 import resource
 import shutil
 import signal
+import socketserver
 import subprocess
+import threading
 import time
 
 import pytest
@@ -209,3 +211,23 @@ def test_elapsed_time_is_not_negative_on_a_clock_behind_the_founders(cluster, se
     path.write_text(json.dumps(description))
     assert cluster.wait_for_tasks([cluster.start_node()])["elapsed_seconds"] == 0
     cluster.kill_processes()
+
+
+def test_tool_names_another_version_and_not_the_token(cluster):
+    """The server answers the first TLS record as a node of release 0.2 does."""
+    handshake_failure_alert = bytes.fromhex("15 0303 0002 02 28")
+
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            record_header = self.rfile.read(5)
+            self.rfile.read(int.from_bytes(record_header[3:], "big"))
+            self.wfile.write(handshake_failure_alert)
+
+    (cluster.directory / "token").write_text("secret")
+    with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        address = f"127.0.0.1:{server.server_address[1]}"
+        tool = cluster.run_process("lifeline", "status", "--seed", address, "--token-file", "token")
+        server.shutdown()
+    tool.assert_exit_code(1)
+    assert "another version" in tool.read_stderr() and "token" not in tool.read_stderr()
