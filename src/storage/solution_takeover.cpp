@@ -51,6 +51,32 @@ bool is_text(const FileDescriptor& file, std::uint64_t size) {
   return text_size == size;
 }
 
+using TextConsumer = std::function<void(std::uint64_t offset, BytesView text)>;
+
+/// Reads the bytes that `path` has from offset `begin` to `end`, and returns the end of those it has read.
+std::uint64_t read_path_range(const fs::path& path, std::uint64_t begin, std::uint64_t end,
+                              const TextConsumer& consume) {
+  std::uint64_t read_end = begin;
+  read_file_range(FileDescriptor(path, O_RDONLY), {.offset = begin, .size = std::max(begin, end) - begin},
+                  [&](std::uint64_t offset, BytesView text) {
+                    consume(offset, text);
+                    read_end = offset + text.size();
+                    return true;
+                  });
+  return read_end;
+}
+
+/// Reads `range` from the two files of a move, which may be continuing. It truncates `rest` only to an offset
+/// from which its target has the lines.
+void read_move_range(const SideFile& rest, SolutionRange range, const TextConsumer& consume) {
+  const std::uint64_t offset =
+      read_path_range(rest.path, range.offset, std::min(rest.number, range.get_end()), consume);
+  if (const fs::path target_path = fs::path(rest.path).replace_extension(target_name);
+      offset < range.get_end() && has_shared_file(target_path)) {
+    read_path_range(target_path, offset, range.get_end(), consume);
+  }
+}
+
 class Takeover {
  public:
   Takeover(const SolutionParts& parts, const WrittenSolutions& saved)
@@ -86,7 +112,8 @@ class Takeover {
   /// Changes no file.
   bool has_saved_lines() {
     while (++attempt_count_ <= max_attempt_count) {
-      if (!list_incomplete_moves().empty() ||
+      if (std::ranges::any_of(list_incomplete_moves(),
+                              [this](const SideFile& rest) { return check_move(rest); }) ||
           std::ranges::any_of(list_source_paths(run_number_ + 1),
                               [this](const fs::path& path) { return check_file(path); })) {
         return true;
@@ -103,7 +130,14 @@ class Takeover {
       if (rest.number < std::exchange(min_rest_size_, std::min(min_rest_size_, rest.number))) {
         attempt_count_ = 1;  // Another process may win every step of a move.
       }
-      complete_move(rest);
+      if (const std::uint64_t size = fs::file_size(rest.path);
+          size >= std::min(rest.number, saved_.ranges.back().get_end()) ||
+          has_shared_file(parts_.get_part_path(rest.run_number))) {
+        complete_move(rest);
+      } else {  // The file of a backup may have the lines.
+        require_file(rest.path);
+        damaged_file_ = {rest.path, SolutionDigest{.size = size}};
+      }
     }
     if (has_shared_file(part_path_)) {
       return check_owned_file(part_path_);
@@ -167,6 +201,23 @@ class Takeover {
     }
     require_file(path);  // A file that has lost its name may have been moved meanwhile.
     rejected_digests_[path] = digest_;
+    return false;
+  }
+
+  /// Like check_file, for the two files of a move.
+  bool check_move(const SideFile& rest) {
+    if (!saved_.digest || rejected_digests_.contains(rest.path)) {
+      return !saved_.digest;
+    }
+    SolutionHasher hasher;
+    for (const SolutionRange& range : saved_.ranges) {
+      read_move_range(rest, range, [&](std::uint64_t /*offset*/, BytesView text) { hasher.add_text(text); });
+    }
+    if (hasher.get_digest() == *saved_.digest) {
+      return true;
+    }
+    require_file(rest.path);  // Another process may have advanced the move meanwhile.
+    rejected_digests_[rest.path] = hasher.get_digest();
     return false;
   }
 
@@ -264,41 +315,26 @@ class Takeover {
   }
 
   bool copy_foreign_file(const fs::path& path) {
-    return check_file(path) &&
-           install_copy([&](const FileDescriptor& copy) { copy_range(path, 0, saved_.assigned_size, copy); });
+    return check_file(path) && install_copy([&](const FileDescriptor& copy) {
+             read_path_range(path, 0, saved_.assigned_size, make_range_writer(copy));
+           });
   }
 
-  /// Joins the two files of a move that another job directory has begun, and may be continuing. That move
-  /// truncates `rest` only to an offset from which its target has the lines.
+  /// Joins the two files of a move that another job directory has begun, and may be continuing.
   bool copy_foreign_move(const SideFile& rest) {
     // The next attempt completes a move of an owned run, which needs no space for a copy.
     if (rest.run_number >= parts_.get_first_owned_run_number() || rejected_digests_.contains(rest.path)) {
       return false;
     }
     const bool is_installed = install_copy([&](const FileDescriptor& copy) {
-      const std::uint64_t offset =
-          copy_range(rest.path, 0, std::min(rest.number, saved_.assigned_size), copy);
-      if (const fs::path target_path = fs::path(rest.path).replace_extension(target_name);
-          has_shared_file(target_path)) {
-        copy_range(target_path, offset, saved_.assigned_size, copy);
-      }
+      read_move_range(rest, {.size = saved_.assigned_size}, make_range_writer(copy));
     });
     rejected_digests_[rest.path] = digest_;
     return is_installed;
   }
 
-  /// Copies the saved lines that `path` has from offset `begin` to `end`. Returns the end of those it has
-  /// read.
-  std::uint64_t copy_range(const fs::path& path, std::uint64_t begin, std::uint64_t end,
-                           const FileDescriptor& copy) const {
-    std::uint64_t read_end = begin;
-    read_file_range(FileDescriptor(path, O_RDONLY), {.offset = begin, .size = end - begin},
-                    [&](std::uint64_t offset, BytesView text) {
-                      write_saved_ranges(copy, offset, text);
-                      read_end = offset + text.size();
-                      return true;
-                    });
-    return read_end;
+  [[nodiscard]] TextConsumer make_range_writer(const FileDescriptor& copy) const {
+    return [this, &copy](std::uint64_t offset, BytesView text) { write_saved_ranges(copy, offset, text); };
   }
 
   /// Makes the file that `write_copy` fills the partial file, or returns false if it lacks a saved line.

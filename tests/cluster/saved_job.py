@@ -85,6 +85,14 @@ def make_saved_project(cluster: Cluster, suspension_count: int = 2) -> Project:
     return project
 
 
+def transfer_project(source: Project) -> Project:
+    """Like a move to another file system, this changes every inode number."""
+    cluster = source.cluster
+    project = Project(cluster, shutil.copytree(source.directory, cluster.directory / "transferred"))
+    shutil.rmtree(source.directory)
+    return project
+
+
 def unpack_version_1_project(cluster: Cluster) -> Project:
     shutil.unpack_archive(Path(__file__).parent / "snapshots/version-1-solutions.tar.gz", cluster.directory)
     project = Project(cluster, cluster.directory / "project")

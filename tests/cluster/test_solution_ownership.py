@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from processes import BIN_DIRECTORY, wait_until
-from saved_job import PROGRAM, Project, make_saved_project, read_files, unpack_version_1_project
+from saved_job import PROGRAM, Project, make_saved_project, read_files, transfer_project, unpack_version_1_project
 
 
 def test_job_that_is_moved_beside_another_keeps_its_own_path(cluster):
@@ -40,9 +40,7 @@ def test_backup_and_original_both_finish_after_a_transfer(cluster, is_backup_old
 
 
 def test_copy_of_a_transferred_job_directory_leaves_the_partial_file_of_the_original(cluster):
-    source = make_saved_project(cluster, 2)
-    project = Project(cluster, shutil.copytree(source.directory, cluster.directory / "transferred"))
-    shutil.rmtree(source.directory)
+    project = transfer_project(make_saved_project(cluster, 2))
     (part_path,) = project.list_parts()
     contents = part_path.read_bytes()
     copy = Project(cluster, project.directory)
@@ -51,6 +49,20 @@ def test_copy_of_a_transferred_job_directory_leaves_the_partial_file_of_the_orig
     copy.solution_path.unlink()
     assert part_path.read_bytes() == contents
     project.assert_resumed()
+
+
+@pytest.mark.parametrize("original_kind", ["renamed", "version_1"])
+def test_original_resumes_after_a_copy_of_its_transferred_job_directory(cluster, original_kind):
+    if original_kind == "version_1":
+        original = unpack_version_1_project(cluster)
+    else:
+        original = transfer_project(make_saved_project(cluster))
+        original.job_directory = original.job_directory.rename(original.directory / "renamed-job")
+    copy = Project(cluster, original.directory)
+    copy.job_directory = shutil.copytree(original.job_directory, original.directory / "copy")
+    copy.assert_resumed()
+    copy.solution_path.rename(cluster.directory / "solutions-of-the-copy.jsonl")
+    original.assert_resumed()
 
 
 def test_complete_copy_resumes_without_an_access_to_the_original(cluster):
@@ -94,6 +106,63 @@ def test_backup_that_is_restored_over_a_damaged_partial_file_resumes(cluster):
     part_path.write_bytes(bytes(part_path.stat().st_size))
     shutil.copytree(backup_directory, project.directory, dirs_exist_ok=True)
     project.assert_resumed()
+
+
+def interrupt_takeover(cluster, project):
+    """Kill a node in its first write to the file `target`, and return that file and `rest-M`."""
+    (part_path,) = project.list_parts()
+    # The write intent of a killed node makes the takeover move the lines to a new file.
+    part_path.with_name(f".{part_path.name.replace('.part-', '.run-')}.writer-{2**40}-0").touch()
+    command_prefix = cluster.command_prefix
+    cluster.command_prefix = [
+        *command_prefix,
+        "SLOW_STORAGE_BYTES_PER_SECOND=1",
+        "SLOW_STORAGE_PATH_TEXT=.target",
+    ]
+    node = cluster.start_node("--job-dir", project.job_directory, program=PROGRAM)
+    cluster.command_prefix = command_prefix
+    output_directory = project.solution_path.parent
+    (target_path,) = wait_until(lambda: list(output_directory.glob(".*.target")), "the start of the move")
+    cluster.kill_nodes([node])
+    (rest_path,) = output_directory.glob(".*.rest-*")
+    return [target_path, rest_path]
+
+
+@pytest.mark.parametrize("damage", ["zeroed", "truncated", "none"])
+def test_backup_resumes_over_a_damaged_interrupted_takeover(cluster, damage):
+    cluster.command_prefix = ["env", f"LD_PRELOAD={BIN_DIRECTORY / 'libslow-storage.so'}"]
+    project = make_saved_project(cluster)
+    backup_directory = shutil.copytree(project.directory, cluster.directory / "backup")
+    project.suspend_after_progress()
+    for path in interrupt_takeover(cluster, project):
+        if damage != "none":
+            path.write_bytes(bytes(path.stat().st_size if damage == "zeroed" else 0))
+    shutil.copytree(backup_directory, project.directory, dirs_exist_ok=True)
+    process = project.resume_job()
+    project.assert_exact_answer(process)
+    assert ("from snapshot 1 of run 3" if damage == "none" else "from snapshot") in process.read_stderr()
+
+
+@pytest.mark.parametrize("damage", ["deleted", "truncated"])
+def test_backup_resumes_over_a_finished_job_that_has_lost_its_solution_file(cluster, damage):
+    project = make_saved_project(cluster)
+    backup_directory = shutil.copytree(project.directory, cluster.directory / "backup")
+    project.assert_resumed()
+    moved_path = project.solution_path.rename(cluster.directory / "moved.jsonl")
+    project.run_tool("restart").assert_exit_code(1)
+    moved_path.rename(project.solution_path)
+    shutil.copytree(backup_directory, project.directory, dirs_exist_ok=True)
+    project.run_tool("restart").assert_exit_code(1)
+    if damage == "deleted":
+        project.solution_path.unlink()
+    else:
+        os.truncate(project.solution_path, 1000)
+    process = project.resume_job()
+    process.assert_exit_code(1)
+    project.run_tool("restart").assert_exit_code(0)
+    project.assert_resumed()
+    assert "lifeline restart" in process.read_stderr()
+    assert list(project.job_directory.glob("run-*/damaged-result.json"))
 
 
 @pytest.mark.parametrize("source_state", ["empty", "write intent", "deleted"])

@@ -5,11 +5,10 @@ import shutil
 import pytest
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
-from processes import BIN_DIRECTORY, wait_until
-from saved_job import PROGRAM, Project, make_saved_project, unpack_version_1_project
+from processes import BIN_DIRECTORY
+from saved_job import Project, make_saved_project, transfer_project, unpack_version_1_project
 
 FORBIDDEN_STAT_EXIT_CODE = 99
-OWNERSHIP_REASON = "nothing tells the original from the copy, so the first to run owns the partial file"
 VERSION_1_ORIGINAL_DIRECTORY = "/tmp/lifeline-sample"  # The problem in the sample's archive has this path.
 
 
@@ -32,61 +31,17 @@ def assert_resume_promise(project, expected_error_text):
     assert "from snapshot" in process.read_stderr()
 
 
-@pytest.mark.parametrize(
-    "original_kind",
-    [
-        # A copy leaves a partial file alone that has lines beyond the snapshot.
-        pytest.param("renamed", marks=mark_known_issue(OWNERSHIP_REASON, False)),
-        pytest.param("version_1", marks=mark_known_issue(OWNERSHIP_REASON, True)),
-    ],
-)
-def test_original_resumes_after_a_copy_of_its_transferred_job_directory(cluster, original_kind):
-    if original_kind == "version_1":
-        original = prepare_version_1_project(cluster)
-    else:
-        source = make_saved_project(cluster)
-        original = Project(cluster, shutil.copytree(source.directory, cluster.directory / "transferred"))
-        shutil.rmtree(source.directory)
-        if HAS_TRIGGER:
-            original.job_directory = original.job_directory.rename(original.directory / "renamed-job")
+# A copy leaves a partial file alone that has lines beyond the snapshot.
+@mark_known_issue("the first to run owns the partial file, unless the other is its sibling", False)
+def test_renamed_original_resumes_after_a_copy_in_another_parent_directory(cluster):
+    original = transfer_project(make_saved_project(cluster))
+    if HAS_TRIGGER:
+        original.job_directory = original.job_directory.rename(original.directory / "renamed-job")
     copy = Project(cluster, original.directory)
-    copy.job_directory = shutil.copytree(original.job_directory, original.directory / "copy")
-    copy.assert_resumed()
+    copy.job_directory = shutil.copytree(original.job_directory, cluster.directory / "copies" / "job")
+    copy.assert_resumed(*copy.get_arguments())
     copy.solution_path.rename(cluster.directory / "solutions-of-the-copy.jsonl")
     assert_resume_promise(original, "is missing")
-
-
-def interrupt_takeover(cluster, project):
-    """Kill a node in its first write to the file `target`, and return that file and `rest-M`."""
-    (part_path,) = project.list_parts()
-    # The write intent of a killed node makes the takeover move the lines to a new file.
-    part_path.with_name(f".{part_path.name.replace('.part-', '.run-')}.writer-{2**40}-0").touch()
-    command_prefix = cluster.command_prefix
-    cluster.command_prefix = [
-        *command_prefix,
-        "SLOW_STORAGE_BYTES_PER_SECOND=1",
-        "SLOW_STORAGE_PATH_TEXT=.target",
-    ]
-    node = cluster.start_node("--job-dir", project.job_directory, program=PROGRAM)
-    cluster.command_prefix = command_prefix
-    output_directory = project.solution_path.parent
-    (target_path,) = wait_until(lambda: list(output_directory.glob(".*.target")), "the start of the move")
-    cluster.kill_nodes([node])
-    (rest_path,) = output_directory.glob(".*.rest-*")
-    return [target_path, rest_path]
-
-
-# If the newer snapshot counts no further line, the partial file of the backup serves it too.
-@mark_known_issue("the founder takes the two files of an interrupted move for intact", False)
-def test_backup_resumes_over_a_damaged_interrupted_takeover(cluster):
-    cluster.command_prefix = ["env", f"LD_PRELOAD={BIN_DIRECTORY / 'libslow-storage.so'}"]
-    project = make_saved_project(cluster)
-    backup_directory = shutil.copytree(project.directory, cluster.directory / "backup")
-    project.suspend_after_progress()
-    for path in interrupt_takeover(cluster, project) if HAS_TRIGGER else project.list_parts():
-        path.write_bytes(bytes(path.stat().st_size))
-    shutil.copytree(backup_directory, project.directory, dirs_exist_ok=True)
-    assert_resume_promise(project, "was changed")
 
 
 @mark_known_issue("only the original's directories can tell whose files the copy has", True)
