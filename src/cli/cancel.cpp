@@ -13,8 +13,7 @@ using namespace std::chrono_literals;
 constexpr const char* cancel_cause = "requested with `lifeline cancel`";
 
 /// A suspended job has no member that could decide its end, so the tool stores it.
-ResultDocument cancel_suspended_job(const JobDirectory& directory) {
-  directory.check_ownership();
+ResultDocument cancel_latest_run(const JobDirectory& directory) {
   const DirectoryState state = directory.read_state();
   const JobDescription description = state.description.value_or(JobDescription{});
   const View view{.outcome = {.state = RunState::cancelled, .text = SharedBytes(cancel_cause)}};
@@ -22,6 +21,17 @@ ResultDocument cancel_suspended_job(const JobDirectory& directory) {
                           .start_unix_time_ns = description.start_unix_time_ns,
                           .run_number = state.run_number};
   return directory.record_result(make_result_document(view, job, get_unix_time_ns()));
+}
+
+/// Each further attempt follows the start of another run.
+ResultDocument cancel_suspended_job(const JobDirectory& directory) {
+  directory.check_ownership();
+  while (true) {
+    try {
+      return cancel_latest_run(directory);
+    } catch (const SupersededError&) {  // NOLINT(bugprone-empty-catch)
+    }
+  }
 }
 
 /// Returns the end that the members report, or a RunEnd if there are none.
@@ -57,11 +67,14 @@ JobEnd stop_members(JobClient& client, const JobOptions& job) {
 ResultDocument store_end(JobClient& client, const JobDirectory& directory, const JobEnd& end) {
   const auto* reported_result = std::get_if<ResultDocument>(&end);
   try {
-    if (reported_result == nullptr) {
-      return cancel_suspended_job(directory);
+    if (reported_result != nullptr) {
+      client.wait_for_result_file();
+      try {
+        return directory.record_result(*reported_result);
+      } catch (const SupersededError&) {  // NOLINT(bugprone-empty-catch): the later run is cancelled.
+      }
     }
-    client.wait_for_result_file();
-    return directory.record_result(*reported_result);
+    return cancel_suspended_job(directory);
   } catch (const std::system_error& error) {
     throw std::runtime_error(fmt::format(
         "the job has stopped, but its end is not stored, so the next node that starts resumes it: {}; remove "

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <cerrno>
+#include <system_error>
+
 namespace lifeline::detail {
 namespace {
 
@@ -11,6 +14,9 @@ void check_is_directory(const std::filesystem::path& path) {
     throw ArgumentError(fmt::format("--job-dir: {} is not a directory", path.string()));
   }
   if (::access(path.c_str(), R_OK | X_OK) != 0) {
+    if (errno != EACCES) {
+      throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
+    }
     throw std::runtime_error(
         fmt::format("{} is private; its owner can let a group read it with `lifeline share`", path.string()));
   }

@@ -11,16 +11,16 @@
 #include "storage/recovery_files.hpp"
 #include "storage/run_liveness.hpp"
 #include "storage/snapshot_catalog.hpp"
+#include "storage/solution_location.hpp"
 
 namespace lifeline::detail {
 namespace {
 
-/// Returns true if a member answers or the contact file changes.
+/// Returns true if a member answers or the contact file changes, and false once the run's end is stored.
 bool is_run_alive(const JobOptions& job, const DirectoryState& state) {
   try {
     JobClient client(job.location);
-    client.fetch_description(job.timeout);
-    return true;
+    return client.fetch_description(job.timeout).has_value();
   } catch (const JobUnreachableError&) {
     return job.location.directory->read_state().contacts != state.contacts;
   }
@@ -75,6 +75,16 @@ SnapshotName find_accepted_point(const JobDirectory& directory, const DirectoryS
   return catalog.find_latest_snapshot().value_or(SnapshotName{});
 }
 
+bool is_finished(const DirectoryState& state) {
+  return state.result && state.result->state == RunState::finished;
+}
+
+void check_job_can_reopen(const JobDirectory& directory, const DirectoryState& state) {
+  if (is_finished(state) && !can_recompute_lost_solutions(directory, *state.result)) {
+    throw std::runtime_error(describe_job_end(*state.result));
+  }
+}
+
 ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   if (!job.get_existing_location().directory) {
     throw ArgumentError("--job-dir is required, because a job restarts from its directory");
@@ -85,9 +95,7 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   if (state.run_number == 0 && !(options.starts_from_root && state.description)) {
     throw std::runtime_error(fmt::format("no job has started in {}", directory.get_path().string()));
   }
-  if (state.result && state.result->state == RunState::finished) {
-    throw std::runtime_error(describe_job_end(*state.result));
-  }
+  check_job_can_reopen(directory, state);
   if (!options.starts_from_root && (state.description || !options.accepts_build)) {
     RecoveryFiles(directory).check_directory(state);
   }
@@ -95,6 +103,9 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
       options.starts_from_root ? SnapshotName{} : find_accepted_point(directory, state);
   const std::uint32_t run_number = claim_ended_run(job, state, options);
   wait_for_directory_leases(directory, run_number);
+  // R65: an earlier run may have stored its result until the claim.
+  const DirectoryState claimed_state = directory.read_unchecked_state();
+  check_job_can_reopen(directory, claimed_state);
   RecoveryFiles(directory).write_waiver(run_number, restart_point);
   if (options.accepts_build || options.starts_from_root) {
     JobDescription description = directory.read_description().value_or(
@@ -113,10 +124,10 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   }
   directory.write_run_end(run_number,
                           {.kind = RunEndKind::vacated, .cause = "reopened by `lifeline restart`"});
-  if (state.result) {
-    directory.delete_result();
-  } else if (state.has_damaged_result) {
+  if (claimed_state.has_damaged_result || is_finished(claimed_state)) {
     directory.rename_damaged_result(run_number);
+  } else if (claimed_state.result) {
+    directory.delete_result();
   }
   print_output(fmt::format("the next node that starts on the job directory {}\n",
                            options.starts_from_root ? "starts from the root tasks" : "resumes the job"));

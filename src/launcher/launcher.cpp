@@ -62,6 +62,8 @@ struct LaunchOutcome {
   void store_result(const ResultDocument& document, const auto& record_result) {
     try {
       result = record_result(document);
+    } catch (const SupersededError& error) {
+      print_diagnostic(fmt::format("the end of run {} is not stored: {}", document.run_number, error.what()));
     } catch (const std::system_error& error) {
       print_diagnostic(error.what());
       result = document;

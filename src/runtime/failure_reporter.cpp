@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "client/job_client.hpp"
+#include "lifeline/input_file.hpp"
 #include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
@@ -29,7 +30,7 @@ using namespace std::chrono_literals;
 constexpr Duration report_timeout = 10s;
 constexpr Duration description_timeout = 1s;
 constexpr Duration reply_timeout = 500ms;
-/// The time for the network thread to end the job at the crash limit, before the reporter does.
+/// The time for the network thread to end the job, before the reporter does.
 constexpr Duration job_end_timeout = 4s;
 /// The voters, and enough further members that some survive a crash of all replicas of a shard.
 constexpr std::size_t max_recipient_count = 16;
@@ -58,6 +59,15 @@ TaskFailure describe_failure(const Crash& crash) {
   std::future<TaskFailure> future = add_task.get_future();
   std::thread(std::move(add_task)).detach();
   return future.wait_for(description_timeout) == std::future_status::ready ? future.get() : failure;
+}
+
+std::optional<std::string> find_input_file_change() {
+  try {
+    check_mapped_files();
+    return std::nullopt;
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
 }
 
 void send_report(const FailureReporter::Membership& membership, const CrashReport& report,
@@ -147,6 +157,10 @@ void FailureReporter::report_crash(const Crash& crash) {
     return;
   }
   const Membership membership = get_membership();
+  // A read beyond the end of a truncated input file raises SIGBUS, and other contents can cause any crash.
+  if (std::optional<std::string> cause = membership.view ? find_input_file_change() : std::nullopt) {
+    fail_job(crash, membership, std::move(*cause));
+  }
   record_crash(membership);
   const TaskFailure failure = describe_failure(crash);
   const std::string details = failure.cause + failure.format_details() + save_failure(failure, membership);
@@ -160,8 +174,7 @@ void FailureReporter::report_crash(const Crash& crash) {
                            .description = fmt::format("at {} with {}", membership.address, details)};
   send_report(membership, report, !crash.is_main_thread);
   if (const std::size_t count = report.crashed_processes.size(); count >= max_task_crash_count) {
-    std::this_thread::sleep_for(crash.is_main_thread ? Duration{} : job_end_timeout);
-    fail_job(membership, format_crash_error(count, report.description));
+    fail_job(crash, membership, format_crash_error(count, report.description));
   }
 }
 
@@ -190,7 +203,9 @@ std::set<ProcessNonce> FailureReporter::list_crashed_processes(const Membership&
   return nonces;
 }
 
-void FailureReporter::fail_job(const Membership& membership, std::string error) const {
+/// Throws SupersededError if a later run exists.
+void FailureReporter::fail_job(const Crash& crash, const Membership& membership, std::string error) const {
+  std::this_thread::sleep_for(crash.is_main_thread ? Duration{} : job_end_timeout);
   View view = *membership.view;
   view.outcome = {.state = RunState::failed, .text = SharedBytes(std::move(error))};
   const ResultDocument result =

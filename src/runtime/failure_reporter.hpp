@@ -47,7 +47,7 @@ class FailureReporter {
   void report_crash(const Crash& crash);
   void record_crash(const Membership& membership) const;
   [[nodiscard]] std::set<ProcessNonce> list_crashed_processes(const Membership& membership) const;
-  void fail_job(const Membership& membership, std::string error) const;
+  [[noreturn]] void fail_job(const Crash& crash, const Membership& membership, std::string error) const;
 
   /// Returns the line that tells how to repeat the failure, or why that is impossible.
   [[nodiscard]] std::string save_failure(const TaskFailure& failure, const Membership& membership) const;

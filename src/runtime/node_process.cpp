@@ -324,7 +324,8 @@ class NodeProcess {
                                              .job_id = job.fingerprints.job_id,
                                              .previous_address = address_,
                                              .failed_start_count = failed_start_count_,
-                                             .lease = job.settings.lease});
+                                             .lease = job.settings.lease,
+                                             .superseded_voters = list_superseded_voters(job.run_number)});
     if (job.run_number > 1) {
       report_restart(job.run_number, previous_run_end, point.description);
     }
@@ -349,8 +350,22 @@ class NodeProcess {
     options.join_deadline = join_deadline_;
     options.previous_address = address_;
     options.failed_start_count = failed_start_count_;
+    options.superseded_voters = list_superseded_voters(run_number);
     RunSession session(context_, std::move(options));
     return serve_run(session, run_number);
+  }
+
+  /// R130: they cannot see run `run_number` in the directory, and may still have a majority in theirs.
+  [[nodiscard]] std::vector<Address> list_superseded_voters(std::uint32_t run_number) const {
+    std::vector<Address> addresses;
+    if (served_view_ && !served_view_->has_ended() && served_job_ && served_job_->run_number < run_number) {
+      for (const Member& member : served_view_->members) {
+        if (served_view_->is_voter(member.id) && !member.process.has_shared_directory) {
+          addresses.push_back(member.process.address);
+        }
+      }
+    }
+    return addresses;
   }
 
   NextStep serve_run(RunSession& session, std::uint32_t run_number) {
@@ -362,6 +377,7 @@ class NodeProcess {
       context_.get_workers().stop();
       statistics_ = end.statistics;
       served_job_ = end.job;
+      served_view_ = end.view;
       address_ = session.get_address();
       join_deadline_ = get_monotonic_time() + settings_.join_timeout;
     }
@@ -394,10 +410,7 @@ class NodeProcess {
         return is_final_state(end.view->outcome.state) ? conclude_job(end, run_number, exchange)
                                                        : conclude_run(end, run_number);
       case SessionEnd::Reason::end_reported:
-        return end.summary.run_end
-                   ? report_suspension(end.summary.run_end->cause)
-                   : report_result(context_.record_result(
-                         parse_result_document(concatenate_bytes(end.summary.result_parts)).value()));
+        return adopt_reported_end(end.summary);
       case SessionEnd::Reason::left:
         return ExitCode::success;
       case SessionEnd::Reason::leave_timeout:
@@ -449,6 +462,18 @@ class NodeProcess {
     return std::nullopt;
   }
 
+  NextStep adopt_reported_end(const RunSummary& summary) {
+    if (summary.run_end) {
+      return report_suspension(summary.run_end->cause);
+    }
+    try {
+      return report_result(
+          context_.record_result(parse_result_document(concatenate_bytes(summary.result_parts)).value()));
+    } catch (const SupersededError&) {
+      return std::nullopt;
+    }
+  }
+
   NextStep conclude_job(const SessionEnd& end, std::uint32_t run_number, ResultExchange& exchange) {
     const RunOutcome& outcome = end.view->outcome;
     log_end(outcome.state);
@@ -489,10 +514,7 @@ class NodeProcess {
     context_.log_event("storing_result");
     ResultDocument stored_result;
     try {
-      // R65: the write may outlast `lifeline restart`.
-      stored_result = result.state != RunState::finished && settings_.has_shared_directory()
-                          ? directory_.restrict_to_run(job.run_number).record_result(result)
-                          : context_.record_result(result);
+      stored_result = context_.record_result(result);
     } catch (const SupersededError&) {
       if (exchange != nullptr) {
         exchange->complete_duty(false);
@@ -620,6 +642,7 @@ class NodeProcess {
 
   // From the latest run of which this process was a member.
   std::optional<JobDefinition> served_job_;
+  ViewPointer served_view_;
   std::optional<Address> address_;
   NodeStatistics statistics_;
   bool is_private_founder_ = false;

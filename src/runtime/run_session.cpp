@@ -475,6 +475,10 @@ void RunSession::on_view_change(const View& view) {
   has_contacts_of_last_view_ = false;
   start_watch_.on_view(view, node_.get_job()->settings, get_monotonic_time());
   tool_server_.on_view_change();
+  // R130: a claimed run may never start, so only its member tells them.
+  for (const Address& address : std::exchange(options_.superseded_voters, {})) {
+    tool_server_.send_summary(address);
+  }
   if (memory_alerts_.on_view_change(view)) {
     loop_.schedule_poll();
   }

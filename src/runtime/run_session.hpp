@@ -38,6 +38,8 @@ struct SessionOptions {
   bool has_restart_marker = false;          ///< Then the run is not given up before its full timeout.
   RunLiveness liveness;                     ///< What an earlier session has observed of this run.
   std::optional<Duration> lease;            ///< Of the run, if the contact file names it.
+  /// The voters without the job directory of an earlier run that this process has left before its end.
+  std::vector<Address> superseded_voters;
 };
 
 struct SessionEnd {

@@ -89,9 +89,13 @@ void ToolServer::on_view_change() {
   const bool awaits_result = needs_stored_result(node_->get_view()->outcome) && result_document_.empty();
   if (node_->get_view()->has_ended() && !is_restarting(*node_->get_view()) && !awaits_result) {
     for (const auto& [nonce, address] : std::exchange(evicted_nodes_, {})) {
-      send_reply(address, 0, make_summary());
+      send_summary(address);
     }
   }
+}
+
+void ToolServer::send_summary(const Address& address) {
+  send_reply(address, 0, make_summary());
 }
 
 void ToolServer::publish_result(SharedBytes document) {

@@ -29,6 +29,9 @@ class ToolServer {
   void publish_result(SharedBytes document);
   [[nodiscard]] bool has_recipients() const { return !subscriptions_.empty() || !evicted_nodes_.empty(); }
 
+  /// Sends the summary without a request. Requires a view.
+  void send_summary(const Address& address);
+
   /// Keeps the connections to evicted nodes open, and returns the time of the next call.
   Time poll(Time now);
 

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 
 #include "os/files.hpp"
@@ -149,6 +150,12 @@ bool is_private_file(const std::filesystem::path& path) {
          (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
 }
 
+/// Whether `code` says that a path is unsuitable, and not that its file system has failed or is full.
+bool is_path_error(const std::error_code& code) {
+  constexpr std::array codes{EACCES, EEXIST, EINVAL, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, EPERM, EROFS};
+  return std::ranges::count(codes, code.value()) > 0;
+}
+
 bool contains_name(const std::vector<std::string>& names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
 }
@@ -172,6 +179,12 @@ void keep_replaced_result(const std::filesystem::path& directory) {
     path = directory / fmt::format("{}.{}", replaced_result_name, number);
   }
   link_unless_present(directory / result_name, path);
+}
+
+/// R65: an answer is right whichever run finds it, but the failure or cancellation of a superseded run ends
+/// nothing.
+JobDirectory restrict_result_writer(const JobDirectory& directory, const ResultDocument& document) {
+  return document.state == RunState::finished ? directory : directory.restrict_to_run(document.run_number);
 }
 
 /// Runs are numbered in sequence, so an entry such as a backup named by its date is not the latest run.
@@ -278,8 +291,11 @@ void JobDirectory::create_directory() const {
       throw std::system_error(ENOTDIR, std::generic_category());
     }
   } catch (const std::system_error& error) {
-    throw ArgumentError(
-        fmt::format("--job-dir: cannot create {}: {}", path_.string(), error.code().message()));
+    const std::string action = fmt::format("--job-dir: cannot create {}", path_.string());
+    if (is_path_error(error.code())) {
+      throw ArgumentError(fmt::format("{}: {}", action, error.code().message()));
+    }
+    throw std::system_error(error.code(), action);
   }
   check_directory_owner(path_);
 }
@@ -539,7 +555,8 @@ ResultDocument JobDirectory::record_result(ResultDocument document) const {
                             fmt::format("the result is not stored, because {} describes another job: {}",
                                         get_description_path().string(), *mismatch));
   }
-  return write_result(std::move(document), [this] { return read_result(); });
+  const JobDirectory writer = restrict_result_writer(*this, document);
+  return writer.write_result(std::move(document), [this] { return read_result(); });
 }
 
 std::string JobDirectory::read_result_fingerprint() const {
@@ -560,15 +577,19 @@ ResultDocument JobDirectory::record_private_result(ResultDocument document,
                                                    const std::string& earlier_fingerprint) const {
   restrict_write_access(path_);
   const JobId job_id = document.fingerprints.job_id;
+  const DirectoryState state = read_unchecked_state();
   // A foreign result.json would keep an unfinished job of this directory from resuming.
-  if (const DirectoryState state = read_unchecked_state();
-      state.run_number > 0 && !state.result && !state.has_damaged_result &&
+  if (state.run_number > 0 && !state.result && !state.has_damaged_result &&
       state.get_fingerprints().job_id.lineage != job_id.lineage) {
     replace_file(path_ / fmt::format("result-{}.json", format_job_id(job_id)), document.text,
                  {.is_durable = true});
     return document;
   }
-  return write_result(std::move(document), [&] { return read_private_result(job_id, earlier_fingerprint); });
+  // A node with seeds may have been given the job's shared directory.
+  const JobDirectory writer =
+      state.get_fingerprints().job_id == job_id ? restrict_result_writer(*this, document) : *this;
+  return writer.write_result(std::move(document),
+                             [&] { return read_private_result(job_id, earlier_fingerprint); });
 }
 
 ResultDocument JobDirectory::write_result(

@@ -85,9 +85,8 @@ class JobDirectory {
   explicit JobDirectory(const std::filesystem::path& path, bool is_temporary = false)
       : path_(std::filesystem::absolute(path)), is_temporary_(is_temporary) {}
 
-  /// Returns this directory for a writer that acts for `run_number`. Its writes of job.json, the token and
-  /// the result throw SupersededError if a later run exists, and take no effect once that run has been
-  /// claimed (R65).
+  /// Returns this directory for a writer that acts for `run_number`. Its writes of job.json and the token
+  /// throw SupersededError if a later run exists, and take no effect once that run has been claimed (R65).
   [[nodiscard]] JobDirectory restrict_to_run(std::uint32_t run_number) const;
 
   /// Throws SupersededError if a run follows `run_number`.
@@ -105,7 +104,7 @@ class JobDirectory {
   [[nodiscard]] std::filesystem::path get_result_path() const;
 
   /// Creates the directory, which only its owner can read, and its parents if needed. Throws ArgumentError if
-  /// that fails, and like check_directory_owner.
+  /// the path does not allow that, and like check_directory_owner.
   void create_directory() const;
 
   /// Whether the directory has a token that this user cannot read.
@@ -171,7 +170,8 @@ class JobDirectory {
   [[nodiscard]] std::optional<ResultDocument> read_result() const;
 
   /// Writes result.json durably unless read_result() finds one, and returns the document that it then holds.
-  /// Throws std::system_error if job.json describes another job.
+  /// Throws std::system_error if job.json describes another job. A failure or a cancellation is written as by
+  /// restrict_to_run(document.run_number).
   ResultDocument record_result(ResultDocument document) const;
 
   /// Returns the fingerprint of the text of result.json, which is empty if the file is absent.

@@ -114,6 +114,7 @@ ResultDocument make_result_document(const View& view, const JobDefinition& job, 
           .error = std::string(outcome.state == RunState::finished ? "" : outcome.text.get_view()),
           .fingerprints = job.fingerprints,
           .task_count = outcome.statistics.task_count,
+          .run_number = job.run_number,
           .epoch = view.epoch,
           .solutions = summarize_solutions(outcome, job)};
 }
@@ -175,6 +176,7 @@ std::optional<ResultDocument> parse_result_document(std::string text, bool verif
                               .error = json.value("error", ""),
                               .fingerprints = parse_fingerprints(json),
                               .task_count = json.at("statistics").at("task_count"),
+                              .run_number = json.at("statistics").value("run_count", 0U),
                               .epoch = json.at("statistics").at("epoch"),
                               .solutions = parse_solutions(json)};
       }

@@ -25,6 +25,7 @@ struct ResultDocument {
   std::string error;                    ///< The cause, unless `finished`.
   Fingerprints fingerprints;
   std::uint64_t task_count = 0;
+  std::uint32_t run_number = 0;  ///< Of the run that has ended the job.
   Epoch epoch = 0;
   std::optional<SolutionSummary> solutions;  ///< Of a finished job with a solution file.
 

@@ -127,6 +127,18 @@ def test_write_to_the_mapped_file_fails_the_job(cluster, table, task_count):
     assert f"input_file_changed: {table}" in document["error"]
 
 
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_truncation_of_the_mapped_file_fails_the_job_and_crashes_no_node(cluster, table, node_count):
+    """The next task reads beyond the end of the file, which raises SIGBUS."""
+    arguments = ["--table", table, "--task-count", ENTRY_COUNT, "--task-us", 20_000]
+    nodes = cluster.start_busy_nodes(node_count, *arguments, worker_count=1)
+    os.truncate(table, 0)
+    assert cluster.wait_for_result()["error"].startswith(f"input_file_changed: {table}")
+    for node in nodes:
+        node.assert_exit_code(1)
+        assert not node.read_events("task_crashed")
+
+
 def test_write_to_the_copy_of_a_node_fails_the_job_before_the_periodic_check(cluster, table):
     """The node with the copy runs all tasks within the interval of that check, and does not report."""
     arguments = ["--task-count", 10]

@@ -229,3 +229,37 @@ def test_node_joins_on_a_full_copy_on_write_disk_after_all_contacts_have_left(cl
     wait_until(lambda: node.read_events("joined") or not node.is_running(), f"the join or the exit of {node}")
     cluster.kill_processes()
     assert_promise(node.read_events("joined"), node.read_stderr())
+
+
+@pytest.mark.parametrize("command", ["node", "run"])
+def test_io_error_of_the_job_directory_is_no_bad_argument(cluster, search, faults, command):
+    def run_command(job_directory):
+        return cluster.run_process(cluster.program, command, "--job-dir", job_directory, *search.get_arguments())
+
+    (faults / "fail-job").touch()
+    process = run_command(cluster.job_directory)
+    process.assert_exit_code(1)
+    assert f"cannot create {cluster.job_directory}: Input/output error" in process.read_stderr()
+    run_command(faults / "fail-job" / "below-a-file").assert_exit_code(2)
+
+
+@pytest.mark.parametrize("step", ["probe", "claim"])
+def test_restart_takes_back_a_cancellation_that_is_stored_before_its_claim(cluster, search, faults, step):
+    (node,) = search.start_job(1)
+    cluster.run_tool("cancel").assert_exit_code(0)
+    node.assert_exit_code(1)
+    result_path = cluster.job_directory / "result.json"
+    pending_path = result_path.rename(cluster.directory / "pending-result.json")
+    (faults / "stop-run-2").touch()
+    timeout_s = 20 if step == "probe" else 0.1
+    tool = cluster.start_process("lifeline", "restart", "--job-dir", cluster.job_directory, "--timeout-s", timeout_s)
+    if step == "probe":
+        time.sleep(1)  # The probe takes at least 5 s.
+    else:
+        wait_until_stopped(tool)
+    pending_path.rename(result_path)
+    wait_until_stopped(tool)
+    tool.send_signal(signal.SIGCONT)
+    tool.assert_exit_code(0)
+    cluster.start_busy_nodes(1)
+    search.finish_job([node], run_count=3)

@@ -1,12 +1,14 @@
 // A library for LD_PRELOAD. The files in the directory FILE_FAULT_DIRECTORY select its faults:
 //
-//   stop-NAME     the process that removes this file stops itself before it renames a file to NAME
+//   stop-NAME     the process that removes this file stops itself before it renames a file to NAME, or
+//                 creates a directory NAME
 //   slow-renames  each rename takes the number of milliseconds in this file
 //   full-disk     each rename fails with ENOSPC, as does an overwrite of contacts.json with copy-on-write
-//   fail-NAME     each rename to NAME fails with ENOSPC
+//   fail-NAME     each rename to NAME fails with ENOSPC, and each creation of a directory NAME with EIO
 //   stale-NAME    each listing of a directory NAME fails with ESTALE
 #include <dirent.h>
 #include <dlfcn.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -39,14 +41,18 @@ std::string get_file_name(int descriptor) {
   return fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor), error).filename();
 }
 
+void stop_if_selected(const std::string& name) {
+  if (::unlink(get_fault_path("stop-" + name).c_str()) == 0) {
+    static_cast<void>(std::raise(SIGSTOP));
+  }
+}
+
 }  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 extern "C" int rename(const char* source, const char* target) noexcept {
   const std::string name = fs::path(target).filename();
-  if (::unlink(get_fault_path("stop-" + name).c_str()) == 0) {
-    static_cast<void>(std::raise(SIGSTOP));
-  }
+  stop_if_selected(name);
   if (int delay_ms = 0; std::ifstream(get_fault_path("slow-renames")) >> delay_ms) {
     std::this_thread::sleep_for(std::chrono::milliseconds(delay_ms));
   }
@@ -55,6 +61,16 @@ extern "C" int rename(const char* source, const char* target) noexcept {
     return -1;
   }
   return find_next_function<int(const char*, const char*)>("rename")(source, target);
+}
+
+extern "C" int mkdir(const char* path, mode_t mode) noexcept {
+  const std::string name = fs::path(path).filename();
+  stop_if_selected(name);
+  if (fs::exists(get_fault_path("fail-" + name))) {
+    errno = EIO;
+    return -1;
+  }
+  return find_next_function<int(const char*, mode_t)>("mkdir")(path, mode);
 }
 
 extern "C" ssize_t pwritev(int descriptor, const iovec* vectors, int count, off_t offset) {
