@@ -14,7 +14,7 @@ takeover would read. If the job has partial files and none has the lines, it pas
 **Cost.** One more read of the root shard and the saved lines, after a backup was extracted or a run ended between the writes of a manifest
 and of the list.
 
-**Open.** The founder does not check the two files of an interrupted move (`rest-M` and `target`), and takes them for intact.
-`test_backup_resumes_over_a_damaged_interrupted_takeover` shows that, and is expected to fail.
+**Second fix.** The founder took the two files of an interrupted move (`rest-M` and `target`) for intact. It now computes their digest too, and a
+takeover passes over a `rest-M` that is too short.
 
-**Test.** `test_backup_that_is_restored_over_a_damaged_partial_file_resumes`.
+**Tests.** `test_backup_that_is_restored_over_a_damaged_partial_file_resumes` and `test_backup_resumes_over_a_damaged_interrupted_takeover`.

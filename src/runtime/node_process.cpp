@@ -453,9 +453,10 @@ class NodeProcess {
         break;
       case SessionEnd::Reason::lacks_input_files:
         map_input_files(end.summary.mapped_files);
+        [[fallthrough]];
+      case SessionEnd::Reason::superseded:
         seeds_.insert(seeds_.end(), end.summary.contacts.begin(), end.summary.contacts.end());
         break;
-      case SessionEnd::Reason::superseded:
       case SessionEnd::Reason::signal:
         break;
     }

@@ -302,8 +302,9 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
     start_watch_.on_writer_answer();
   }
   prober_.on_reply(source, is_other_run ? std::nullopt : summary);
-  if (is_other_run && !directory_agent_ && summary->run_number > run_number) {
+  if (!end_ && is_other_run && !directory_agent_ && summary->run_number > run_number) {
     end_session(SessionEnd::Reason::superseded);
+    end_->summary = *summary;
   } else if (!end_ && !directory_agent_ && job != nullptr && summary &&
              summary->run_nonce == job->get_run_nonce(run_number) &&
              (!summary->result_parts.empty() || summary->run_end)) {

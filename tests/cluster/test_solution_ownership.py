@@ -8,7 +8,14 @@ from pathlib import Path
 
 import pytest
 from processes import BIN_DIRECTORY, wait_until
-from saved_job import PROGRAM, Project, make_saved_project, read_files, transfer_project, unpack_version_1_project
+from saved_job import (
+    PROGRAM,
+    Project,
+    make_saved_project,
+    read_files,
+    transfer_project,
+    unpack_version_1_project,
+)
 
 
 def test_job_that_is_moved_beside_another_keeps_its_own_path(cluster):

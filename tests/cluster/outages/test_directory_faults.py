@@ -234,7 +234,8 @@ def test_node_joins_on_a_full_copy_on_write_disk_after_all_contacts_have_left(cl
 @pytest.mark.parametrize("command", ["node", "run"])
 def test_io_error_of_the_job_directory_is_no_bad_argument(cluster, search, faults, command):
     def run_command(job_directory):
-        return cluster.run_process(cluster.program, command, "--job-dir", job_directory, *search.get_arguments())
+        arguments = ["--job-dir", job_directory, *search.get_arguments()]
+        return cluster.run_process(cluster.program, command, *arguments)
 
     (faults / "fail-job").touch()
     process = run_command(cluster.job_directory)
@@ -251,8 +252,8 @@ def test_restart_takes_back_a_cancellation_that_is_stored_before_its_claim(clust
     result_path = cluster.job_directory / "result.json"
     pending_path = result_path.rename(cluster.directory / "pending-result.json")
     (faults / "stop-run-2").touch()
-    timeout_s = 20 if step == "probe" else 0.1
-    tool = cluster.start_process("lifeline", "restart", "--job-dir", cluster.job_directory, "--timeout-s", timeout_s)
+    options = ["--job-dir", cluster.job_directory, "--timeout-s", 20 if step == "probe" else 0.1]
+    tool = cluster.start_process("lifeline", "restart", *options)
     if step == "probe":
         time.sleep(1)  # The probe takes at least 5 s.
     else:

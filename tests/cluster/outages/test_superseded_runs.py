@@ -17,7 +17,7 @@ MAX_CRASH_COUNT = 3
 
 
 def test_third_crash_in_a_superseded_run_does_not_fail_the_job(cluster):
-    """The last node stores the failure twice: from its run's last view, and 4 s later from the crash handler."""
+    """The last node stores the failure twice: from its last view, and 4 s later from the crash handler."""
     trigger_path = cluster.directory / "trigger"
     trigger_path.touch()
     cluster.program = "lifeline-faulty-search"
@@ -63,7 +63,7 @@ def has_view_of_two_members(nodes):
 
 @pytest.mark.parametrize(
     "founder_fate",
-    ["continued", pytest.param("killed", marks=mark_known_issue("no process tells them of the later run", False))],
+    ["continued", pytest.param("killed", marks=mark_known_issue("nothing reports the later run", False))],
 )
 def test_wait_ignores_the_failure_of_seed_members_of_a_superseded_run(cluster, founder_fate):
     """The founder has no worker, so the root task runs on one of the two other members."""
