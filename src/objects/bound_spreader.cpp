@@ -25,25 +25,33 @@ void BoundSpreader::on_view(const TreePosition& tree) {
   if (std::exchange(phase_index_, context_.get_view().phase.index) != context_.get_view().phase.index) {
     if (!entries_.empty()) {
       context_.get_environment().get_executor().dispose_value(
-          std::pair(std::exchange(entries_, {}), std::exchange(revisions_, {})));
+          std::pair(std::exchange(entries_, {}), std::exchange(positions_, {})));
     }
   }
   const View& view = context_.get_view();
   const ShardConfig* own_shard = view.find_shard(view.find_member(context_.get_self())->task_shard);
-  gateway_.set_proposer(own_shard == nullptr
-                            ? Proposer{}
-                            : Proposer{context_.get_job().run_number, own_shard->term, own_shard->id});
-  for (auto& [revision, entry] : entries_) {
-    entry.update.discard_provisional_record(is_rolled_back_);
+  const Proposer own_proposer = own_shard == nullptr
+                                    ? Proposer{}
+                                    : Proposer{context_.get_job().run_number, own_shard->term, own_shard->id};
+  gateway_.set_proposer(own_proposer);
+  if (std::erase_if(proposers_, [this](const Proposer& proposer) { return is_rolled_back(proposer); }) > 0) {
+    for (auto& [revision, entry] : entries_) {
+      entry.update.discard_provisional_record(should_discard_);
+    }
+    gateway_.discard_provisional_records(should_discard_);
   }
-  gateway_.discard_provisional_records(is_rolled_back_);
+  proposers_.insert(own_proposer);
 }
 
 // R28: the view that lets other workers repeat a proposer's tasks also ends its proposals.
 bool BoundSpreader::is_rolled_back(const Proposer& proposer) const {
   const ShardConfig* shard = context_.get_view().find_shard(proposer.shard);
-  if (proposer.run_number == context_.get_job().run_number && shard != nullptr &&
-      shard->term == proposer.term && shard->owner == shard->get_primary()) {
+  return proposer.run_number != context_.get_job().run_number || shard == nullptr ||
+         shard->term != proposer.term || shard->owner != shard->get_primary();
+}
+
+bool BoundSpreader::should_discard(const Proposer& proposer) const {
+  if (!is_rolled_back(proposer)) {
     return false;
   }
   context_.trace_branch("provisional_record_discarded");
@@ -64,16 +72,22 @@ void BoundSpreader::merge_updates(std::uint64_t phase_index, const std::vector<B
     return;
   }
   for (BoundUpdate update : updates) {
-    update.discard_provisional_record(is_rolled_back_);
-    const auto [position, is_new] = revisions_.try_emplace(remove_home(update.address));
-    Revision& revision = position->second;
-    if (!is_new && !entries_.at(revision).update.merge(update)) {
+    update.discard_provisional_record(should_discard_);
+    if (const auto position = positions_.find(remove_home(update.address)); position == positions_.end()) {
+      positions_.emplace(
+          remove_home(update.address),
+          entries_.emplace_hint(entries_.end(), ++last_revision_, Entry{.update = update, .source = source}));
+    } else if (position->second->second.update.merge(update)) {
+      auto node = entries_.extract(position->second);
+      node.key() = ++last_revision_;
+      node.mapped().source = source;
+      position->second = entries_.insert(entries_.end(), std::move(node));
+    } else {
       continue;
     }
-    Entry entry{.update = is_new ? update : std::move(entries_.extract(revision).mapped().update),
-                .source = source};
-    revision = ++last_revision_;
-    entries_.emplace_hint(entries_.end(), revision, std::move(entry));
+    if (update.mark) {
+      proposers_.insert(update.mark->proposer);
+    }
     gateway_.merge_bound(update);
     context_.wake_at(context_.get_time());
   }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "membership/messenger.hpp"
@@ -34,6 +36,8 @@ class BoundSpreader {
 
   void on_announcement(const Sender& sender, const BoundAnnouncement& announcement);
   [[nodiscard]] bool is_rolled_back(const Proposer& proposer) const;
+  /// Like is_rolled_back(), for the proposer of a record that the caller then discards.
+  [[nodiscard]] bool should_discard(const Proposer& proposer) const;
   void send_repair();
   /// Sends one announcement with about `piece_bytes` of the entries after `revision`. Returns the revision of
   /// the last.
@@ -42,10 +46,13 @@ class BoundSpreader {
   MemberContext& context_;
   Messenger& messenger_;
   ObjectGateway& gateway_;
-  ProposerPredicate is_rolled_back_ = std::bind_front(&BoundSpreader::is_rolled_back, this);
+  ProposerPredicate should_discard_ = std::bind_front(&BoundSpreader::should_discard, this);
   std::uint64_t phase_index_ = 0;
   std::map<Revision, Entry> entries_;  ///< By their latest change.
-  std::map<ObjectAddress, Revision> revisions_;
+  boost::unordered_flat_map<ObjectAddress, std::map<Revision, Entry>::iterator, AddressHash> positions_;
+  /// Includes those of all provisional records, here and in the gateway. The initial one counts as rolled
+  /// back, and stands for the gateway's earlier proposer.
+  std::set<Proposer> proposers_{Proposer{}};
   Revision last_revision_ = 0;
   std::vector<NodeId> tree_neighbors_;         ///< In the current view.
   std::map<NodeId, Revision> sent_revisions_;  ///< A neighbor has been sent all entries up to this.

@@ -36,8 +36,11 @@ void ObjectGateway::submit_call(std::uint64_t generation, const CallPointer& cal
 }
 
 bool ObjectGateway::merge_locked(const BoundUpdate& update) {
-  const auto [entry, is_new] = bounds_.try_emplace(remove_home(update.address), update);
-  return is_new || (entry->second.get_state().type == update.type && entry->second.merge_update(update));
+  if (const auto entry = bounds_->find(remove_home(update.address)); entry != bounds_->end()) {
+    return entry->second->merge_update(update);
+  }
+  bounds_->emplace(remove_home(update.address), std::make_unique<NodeBound>(update));
+  return true;
 }
 
 std::shared_ptr<WorkerBound> ObjectGateway::watch_bound(std::uint64_t generation,
@@ -47,9 +50,10 @@ std::shared_ptr<WorkerBound> ObjectGateway::watch_bound(std::uint64_t generation
     throw_object_error(CallStatus::cancelled);
   }
   // A bound that has arrived along the tree is watched already.
-  const bool is_watched = bounds_.contains(remove_home(empty_record.address));
+  const bool is_watched = bounds_->contains(remove_home(empty_record.address));
   merge_locked(empty_record);
-  std::shared_ptr<WorkerBound> bound = bounds_.at(remove_home(empty_record.address)).add_worker();
+  std::shared_ptr<WorkerBound> bound = bounds_->at(remove_home(empty_record.address))->add_worker();
+  bound->source = bounds_;
   lock.unlock();
   if (!is_watched) {
     submit_call(generation, make_call({.address = empty_record.address}, empty_record.type, Opcode::watch,
@@ -64,7 +68,7 @@ Bytes ObjectGateway::get_record(std::uint64_t generation, const ObjectAddress& a
   if (generation != generation_) {
     throw_object_error(CallStatus::cancelled);
   }
-  const BoundUpdate& state = bounds_.at(remove_home(address)).get_state();
+  const BoundUpdate& state = bounds_->at(remove_home(address))->get_state();
   return combine_records(
       worker.type, scope == RecordScope::committed ? state.get_committed_record() : BytesView(state.record),
       worker.own_record);
@@ -76,7 +80,7 @@ void ObjectGateway::add_own_record(std::uint64_t generation, const ObjectAddress
   if (generation != generation_) {
     throw_object_error(CallStatus::cancelled);
   }
-  bounds_.at(remove_home(address)).add_own_record(worker, record);
+  bounds_->at(remove_home(address))->add_own_record(worker, record);
 }
 
 CallPointer ObjectGateway::propose_record(std::uint64_t generation, const BoundUpdate& proposal) {
@@ -112,12 +116,24 @@ std::shared_ptr<ObjectGateway::Constant> ObjectGateway::get_constant(const Const
 void ObjectGateway::begin_generation(std::uint64_t phase_index) {
   const std::scoped_lock lock(mutex_);
   ++generation_;
+  std::erase_if(stale_bounds_, [](const std::weak_ptr<BoundMap>& bounds) { return bounds.expired(); });
+  if (!bounds_->empty()) {
+    auto previous_bounds = std::make_shared<BoundMap>();
+    if (phase_index > phase_index_) {  // All tasks have ended, so idle workers retain nothing.
+      previous_bounds->swap(*bounds_);
+    } else {
+      previous_bounds.swap(bounds_);
+      stale_bounds_.push_back(previous_bounds);
+    }
+    if (dispose_) {
+      dispose_(std::move(previous_bounds));
+    }
+  }
   phase_index_ = phase_index;
   for (const CallPointer& call : std::exchange(calls_, {})) {
     complete_call(*call, CallStatus::cancelled);
   }
   has_calls_ = false;
-  bounds_.clear();
   proposals_.clear();
   // A constant is named by its content, so it stays as long as consecutive rounds use it.
   for (auto entry = constants_.begin(); entry != constants_.end();) {
@@ -141,6 +157,13 @@ std::vector<CallPointer> ObjectGateway::take_calls() {
 void ObjectGateway::merge_bound(const BoundUpdate& update) {
   const std::scoped_lock lock(mutex_);
   merge_locked(update);
+  for (const std::weak_ptr<BoundMap>& pointer : stale_bounds_) {
+    if (const std::shared_ptr<BoundMap> bounds = pointer.lock()) {
+      if (const auto entry = bounds->find(remove_home(update.address)); entry != bounds->end()) {
+        entry->second->merge_update(update);
+      }
+    }
+  }
 }
 
 void ObjectGateway::set_proposer(const Proposer& proposer) {
@@ -150,8 +173,8 @@ void ObjectGateway::set_proposer(const Proposer& proposer) {
 
 void ObjectGateway::discard_provisional_records(const ProposerPredicate& is_rolled_back) {
   const std::scoped_lock lock(mutex_);
-  for (auto& [address, bound] : bounds_) {
-    bound.discard_provisional_record(is_rolled_back);
+  for (auto& [address, bound] : *bounds_) {
+    bound->discard_provisional_record(is_rolled_back);
   }
 }
 

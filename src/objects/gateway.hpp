@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
 #include <memory>
@@ -12,7 +13,7 @@
 namespace lifeline::detail {
 
 /// The boundary between a process's workers and its object service. It outlives node ids and runs, and all
-/// that it holds belongs to one generation: one phase under one node id. All functions are thread-safe.
+/// that it shares belongs to one generation: one phase under one node id. All functions are thread-safe.
 class ObjectGateway {
  public:
   /// What a worker needs to share its tasks' effects.
@@ -46,7 +47,7 @@ class ObjectGateway {
   [[nodiscard]] Bytes get_record(std::uint64_t generation, const ObjectAddress& address,
                                  const WorkerBound& worker, RecordScope scope) const;
   /// Lets `worker` prune by `record`, which its running task has found. Throws in an earlier generation,
-  /// whose bounds no longer improve, so that the task ends.
+  /// so that the task ends.
   void add_own_record(std::uint64_t generation, const ObjectAddress& address, WorkerBound& worker,
                       BytesView record);
   /// Returns the call that it has started, or null if the proposal improves nothing.
@@ -75,6 +76,9 @@ class ObjectGateway {
   Bytes take_proposals();
 
  private:
+  /// The pointers keep a rehash brief.
+  using BoundMap = boost::unordered_flat_map<ObjectAddress, std::unique_ptr<NodeBound>, AddressHash>;
+
   /// Returns whether `update` has changed the bound.
   bool merge_locked(const BoundUpdate& update);
 
@@ -87,7 +91,10 @@ class ObjectGateway {
   std::atomic<bool> has_calls_ = false;  ///< Spares the lock in polls; the wake-up orders it.
   std::atomic<bool> has_checkpoint_request_ = false;
   std::optional<Proposer> proposer_;
-  std::map<ObjectAddress, NodeBound> bounds_;
+  std::shared_ptr<BoundMap> bounds_ = std::make_shared<BoundMap>();
+  /// Those of earlier generations that a rolled-back task may still read. They keep improving, because the
+  /// task may need a better bound to return, and so to free its worker.
+  std::vector<std::weak_ptr<BoundMap>> stale_bounds_;
   std::map<ObjectAddress, BoundUpdate> proposals_;
   std::map<ConstantKey, std::shared_ptr<Constant>> constants_;
 };

@@ -17,7 +17,7 @@ void NodeBound::add_own_record(WorkerBound& worker, BytesView record) const {
 }
 
 bool NodeBound::merge_update(const BoundUpdate& update) {
-  const bool has_changed = state_.merge(update);
+  const bool has_changed = state_.type == update.type && state_.merge(update);
   if (has_changed) {
     update_cells();
   }

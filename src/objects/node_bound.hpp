@@ -14,6 +14,7 @@ struct alignas(64) WorkerBound {
   /// The worker's own provisional record, or empty. Its later tasks commit only with or after the task that
   /// found it, so they may prune by it (R27).
   Bytes own_record;
+  std::shared_ptr<const void> source;  ///< Keeps the NodeBound that updates `cell` alive after a rollback.
 };
 
 /// The best record that a node knows, and the bounds that its workers derive from it. Not thread-safe, except
@@ -27,7 +28,7 @@ class NodeBound {
   std::shared_ptr<WorkerBound> add_worker();
   void add_own_record(WorkerBound& worker, BytesView record) const;
 
-  /// Returns whether `update` has changed the state.
+  /// Returns whether `update` has changed the state. One of another type never does.
   bool merge_update(const BoundUpdate& update);
 
   void discard_provisional_record(const ProposerPredicate& is_rolled_back);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
 
@@ -80,7 +81,7 @@ class WorkerAccess : public ObjectAccess {
   ConfirmationLog confirmations_;
   std::uint64_t set_up_step_count_ = 0;
   std::uint64_t wait_ns_ = 0;
-  std::map<ObjectAddress, std::shared_ptr<WorkerBound>> bounds_;
+  boost::unordered_flat_map<ObjectAddress, std::shared_ptr<WorkerBound>, AddressHash> bounds_;
   std::optional<ConstantCollector> constant_collector_;
   std::map<ObjectGateway::ConstantKey, std::shared_ptr<const void>> constants_;
 };

@@ -44,6 +44,19 @@ TEST_F(WorkerBoundTest, ProposalEndsATaskWhoseBoundCannotImprove) {
               testing::ThrowsMessage<std::exception>(testing::HasSubstr("cancelled")));
 }
 
+TEST_F(WorkerBoundTest, BoundOfARolledBackTaskImprovesAfterTheNodeHasJoinedAgain) {
+  record.propose(context, 5, 7);
+  const TypeId type = gateway->take_calls().front()->type;
+  for (const int value : {4, 3}) {
+    gateway->begin_generation(0);
+    gateway->begin_generation(1);
+    gateway->merge_bound({.address = make_address("record"),
+                          .type = type,
+                          .record = encode(Record<int, int, false>{value, 7})});
+    EXPECT_EQ(record.get_cached_bound(context), value);
+  }
+}
+
 TEST_F(WorkerBoundTest, RunningTaskKeepsItsCacheWhileLaterChunksGetAnEmptyOne) {
   const Cache<int, int> cache("cache");
   const auto caches = std::make_shared<NodeCaches>();

@@ -147,6 +147,8 @@ struct ScriptedSearch {
     } else if (script == "first_execution_throws") {
       throw_in_first_execution();
       wait_for_file("finish");
+    } else if (script == "bound_wait") {
+      wait_for_bound_of_repetition(context);
     } else if (script == "child_process") {
       context.add(std::system("true") == 0 ? 1 : 0);
     } else if (script == "threads") {
@@ -163,6 +165,22 @@ struct ScriptedSearch {
         context.spawn({Kind::leaf, index});
       }
     }
+  }
+
+  /// The first execution returns once it sees the proposal of the second, and the second only after that.
+  static void wait_for_bound_of_repetition(Context& context) {
+    const lifeline::GlobalRef<lifeline::MaximumRecord<int>> best("best");
+    if (std::filesystem::exists("blocked")) {
+      wait_for_file("release");
+      best.propose(context, 1);
+      return context.spawn({Kind::leaf});
+    }
+    static_cast<void>(best.get_cached_bound(context));
+    std::ofstream("blocked") << ::getpid() << '\n';
+    while (best.get_cached_bound(context) < 1) {
+      std::this_thread::sleep_for(5ms);
+    }
+    std::ofstream("returned") << '\n';
   }
 
   void spawn_long_task(Context& context) const {
@@ -209,6 +227,9 @@ struct ScriptedSearch {
       }
     } else if (script == "fallible_add" ? !std::filesystem::exists("release")
                                         : script == "long_task_after_add") {
+      std::this_thread::sleep_for(10ms);
+      return context.spawn({Kind::leaf});
+    } else if (script == "bound_wait" && !std::filesystem::exists("returned")) {
       std::this_thread::sleep_for(10ms);
       return context.spawn({Kind::leaf});
     } else if (script == "timed_adds") {

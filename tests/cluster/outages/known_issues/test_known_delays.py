@@ -31,6 +31,18 @@ def test_work_behind_a_long_task_is_released(cluster, script):
     assert_promise(has_started, "no task behind the long task has started after 3 s")
 
 
+def test_rolled_back_task_that_waits_for_a_better_bound_returns(cluster):
+    nodes = start_script(cluster, 3, "bound_wait")
+    blocked_node = wait_for_blocked_task(cluster)
+    cluster.signal_nodes([blocked_node], signal.SIGSTOP)
+    cluster.wait_for_members([node for node in nodes if node != blocked_node])
+    cluster.signal_nodes([blocked_node], signal.SIGCONT)
+    cluster.wait_for_members(nodes)
+    (cluster.directory / "release").touch()
+    assert poll_condition((cluster.directory / "returned").exists, 20), "the task keeps its worker"
+    assert cluster.wait_for_result()["result"] == 1
+
+
 def assert_add_is_visible(cluster, start_client, script):
     start_script(cluster, 3, script, "--count", CHAIN_LENGTH)
     blocked_node = wait_for_blocked_task(cluster)
