@@ -17,9 +17,6 @@ namespace {
 
 constexpr std::size_t max_backlog_size = std::size_t{16} << 20U;
 
-/// R108: a merge counts toward the backlog by its size, or by its share of this time if that is more.
-constexpr auto max_backlog_duration = std::chrono::seconds(1);
-
 /// After this many bytes, even a small merge may reallocate a large container.
 constexpr std::size_t max_inline_total_size = std::size_t{64} << 20U;
 
@@ -50,8 +47,9 @@ class MergeBatch {
   bool is_taken_ = false;
 };
 
+/// R108: a merge counts toward the backlog by its size, or by its share of the time if that is more.
 std::size_t get_backlog_size(std::size_t merge_size) {
-  const double share = to_seconds(get_merge_duration()) / to_seconds(max_backlog_duration);
+  const double share = to_seconds(get_merge_duration()) / to_seconds(max_merge_backlog_duration);
   return std::max(merge_size, static_cast<std::size_t>(share * static_cast<double>(max_backlog_size)));
 }
 
@@ -124,6 +122,7 @@ class BackgroundAccumulator final : public ResultAccumulator {
   }
 
   [[nodiscard]] Bytes encode_result() const override {
+    const UserCodeScope scope;
     if (!strand_.is_idle()) {
       post_task<void>([] {}).wait();
     }

@@ -39,7 +39,7 @@ class UserCodeScope {
   UserCodeScope();
 
   /// The threads that user code starts inherit `origin`, so it should outlive them.
-  explicit UserCodeScope(const TaskOrigin& origin) { get_thread_role() = {.origin = &origin}; }
+  explicit UserCodeScope(const TaskOrigin& origin) : UserCodeScope() { get_thread_role().origin = &origin; }
 
   ~UserCodeScope() { get_thread_role() = previous_role_; }
   UserCodeScope(const UserCodeScope&) = delete;

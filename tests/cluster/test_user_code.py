@@ -245,3 +245,17 @@ def test_closed_input_and_error_change_nothing(cluster):
     process = cluster.run_process("/bin/sh", "-c", 'exec "$@" <&- 2>&-', "sh", *command)
     process.assert_exit_code(0)
     assert process.read_stdout() == f"{LEAF_COUNT}\n"
+
+
+def test_network_thread_calls_no_function_of_a_user_type(cluster):
+    cluster.program = "thread-probe-search"
+    nodes = cluster.start_busy_nodes(5)
+    cluster.wait_for_stable_members(nodes)
+    cluster.take_snapshot()
+    cluster.kill_nodes(nodes[:1])
+    cluster.remove_nodes(nodes[1:2])
+    nodes = nodes[2:] + cluster.start_busy_nodes(1)
+    (cluster.directory / "release").touch()
+    for node in nodes:
+        node.assert_exit_code(0)
+    assert cluster.read_result()["result"] == 20 * 2**6
