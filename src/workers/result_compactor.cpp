@@ -1,34 +1,57 @@
 #include "workers/result_compactor.hpp"
 
+#include <algorithm>
+#include <chrono>
 #include <utility>
+
+#include "lifeline/detail/result_encoding.hpp"
+#include "program/merge_duration.hpp"
 
 namespace lifeline::detail {
 namespace {
 
 constexpr std::size_t min_combined_delta_count = 16;
 
+bool is_small(const Bytes& delta) {
+  return count_expanded_bytes(delta) < min_large_result_size;
+}
+
 }  // namespace
 
+bool ResultCompactor::is_merge_slow(Duration merge_duration, std::uint32_t worker_count) {
+  return merge_duration * static_cast<Duration::rep>(min_combined_delta_count * worker_count) >
+         max_merge_backlog_duration;
+}
+
 void ResultCompactor::prepare_publication(const Application& application, std::uint64_t collection_count,
-                                          Publication& publication) {
+                                          Publication& publication, bool is_eager) {
   discard_collected_deltas(collection_count);
   pending_delta_ = publication.result_delta;
   pending_combination_.clear();
-  if (pending_delta_.empty() || deltas_.size() < min_combined_delta_count ||
-      total_size_ < 2 * deltas_.front().size()) {
+  if (pending_delta_.empty() || deltas_.empty()) {
+    return;
+  }
+  is_eager = is_eager && is_small(pending_delta_) && std::ranges::all_of(deltas_, is_small);
+  if (!is_eager && (deltas_.size() < min_combined_delta_count || total_size_ < 2 * deltas_.front().size())) {
     return;
   }
   const std::unique_ptr<ResultAccumulator> accumulator = application.make_accumulator();
   for (const Bytes& delta : deltas_) {
     accumulator->merge(delta);
   }
+  const auto start_time = std::chrono::steady_clock::now();
   accumulator->merge(pending_delta_);
+  if (is_eager) {
+    record_merge_duration(std::chrono::steady_clock::now() - start_time);
+  }
   pending_combination_ = accumulator->encode_result();
   publication.combined_result = {.bytes = pending_combination_, .collection_count = collection_count_};
 }
 
-void ResultCompactor::confirm_publication(std::uint64_t collection_count) {
-  if (collection_count == collection_count_ && !pending_combination_.empty()) {
+bool ResultCompactor::confirm_publication(std::uint64_t collection_count) {
+  const bool is_combined = collection_count == collection_count_ && !pending_combination_.empty();
+  const bool has_added_delta = !is_combined && !pending_delta_.empty();
+  if (is_combined) {
     deltas_.clear();
     total_size_ = 0;
     pending_delta_ = std::exchange(pending_combination_, {});
@@ -38,6 +61,7 @@ void ResultCompactor::confirm_publication(std::uint64_t collection_count) {
     total_size_ += pending_delta_.size();
     deltas_.push_back(std::exchange(pending_delta_, {}));
   }
+  return has_added_delta;
 }
 
 void ResultCompactor::discard_collected_deltas(std::uint64_t collection_count) {

@@ -12,13 +12,18 @@ namespace lifeline::detail {
 /// size has doubled, so the total cost is proportional to the size of the deltas.
 class ResultCompactor {
  public:
-  /// Sets `publication.combined_result` if that is due. `collection_count` is a recent value of the chunk
-  /// pool's.
-  void prepare_publication(const Application& application, std::uint64_t collection_count,
-                           Publication& publication);
+  /// True if the deltas that `worker_count` workers would keep apart take a replica too long to merge.
+  [[nodiscard]] static bool is_merge_slow(Duration merge_duration, std::uint32_t worker_count);
 
-  /// `collection_count` is the chunk pool's at the time of the publication.
-  void confirm_publication(std::uint64_t collection_count);
+  /// Sets `publication.combined_result` if that is due. `collection_count` is a recent value of the chunk
+  /// pool's. With `is_eager`, it is due for any two small deltas, and their merge is a sample of
+  /// get_merge_duration().
+  void prepare_publication(const Application& application, std::uint64_t collection_count,
+                           Publication& publication, bool is_eager = false);
+
+  /// `collection_count` is the chunk pool's at the time of the publication. Returns whether the publication
+  /// has increased the number of uncollected deltas.
+  bool confirm_publication(std::uint64_t collection_count);
 
   void discard_collected_deltas(std::uint64_t collection_count);
 

@@ -93,7 +93,8 @@ void Worker::publish_if_in_long_task(bool (*flush_stores)()) {
     batch_state_ = BatchState::observed;
     return;
   }
-  if (!lock || batch_state_ != BatchState::observed) {
+  if (!lock || batch_state_ != BatchState::observed ||
+      (!requests_->is_halted() && WorkerClock::now() < requests_->get_handover_time())) {
     return;
   }
   batch_state_ = BatchState::uninspectable;
@@ -244,7 +245,8 @@ void Worker::report_bag_size() {
 }
 
 void Worker::serve_requests() {
-  if (pacing_.should_isolate() || time_ >= pacing_.get_split_time(requests_->get_share_throttle())) {
+  const bool should_isolate = pacing_.should_isolate() && time_ >= requests_->get_handover_time();
+  if (should_isolate || time_ >= get_split_time()) {
     claimed_share_count_ = requests_->claim_shares();
   }
   if (claimed_share_count_ > 0) {
@@ -258,7 +260,7 @@ void Worker::serve_requests() {
     bag_->isolate_next_task(released_bags_);
     pacing_.record_stall_release(time_, released_bags_.size());
   }
-  if (pacing_.should_isolate()) {
+  if (should_isolate) {
     bag_->isolate_next_task(released_bags_);
     publish_bag(NextStep::run_isolated_task);
   } else if (is_isolated_ || !released_bags_.empty() || bag_->get_solution_size() >= solution_block_size ||
@@ -270,6 +272,10 @@ void Worker::serve_requests() {
   }
 }
 
+WorkerClock::time_point Worker::get_split_time() const {
+  return std::max(pacing_.get_split_time(requests_->get_share_throttle()), requests_->get_handover_time());
+}
+
 /// While a thread is idle or a thief waits, the tasks of the records may be all that they can get.
 bool Worker::must_publish_records() const {
   const std::size_t size = bag_->get_key_record_size();
@@ -279,7 +285,7 @@ bool Worker::must_publish_records() const {
 void Worker::run_batch(std::uint32_t signal) {
   std::optional<WorkerClock::duration> share_wait;
   if (requests_->has_demand()) {
-    share_wait = pacing_.get_split_time(requests_->get_share_throttle()) - time_;
+    share_wait = get_split_time() - time_;
   }
   const YieldCondition condition{.signal = &requests_->get_signal(),
                                  .expected_signal = signal,
@@ -339,12 +345,15 @@ void Worker::publish_bag(NextStep next_step) {
   Publication publication = start_publication();
   publication.held_chunk = held_chunk;
   ResultDelta result = bag_->take_result_delta();
-  pacing_.record_result_delta(time_, result, scheduler_->get_worker_count(), get_merge_duration());
+  const Duration merge_duration = get_merge_duration();
+  const bool is_merge_slow = ResultCompactor::is_merge_slow(merge_duration, scheduler_->get_worker_count());
+  pacing_.record_result_delta(time_, result, scheduler_->get_worker_count(), merge_duration);
   publication.result_delta = std::move(result.bytes);
   publication.detached_entry_count = result.detached_entry_count;
   publication.solutions = bag_->take_solutions();
   publication.key_records = bag_->take_key_records();
-  compactor_.prepare_publication(*program_, requests_->get_collection_count(), publication);
+  compactor_.prepare_publication(*program_, requests_->get_collection_count(), publication,
+                                 is_merge_slow || merge_duration == Duration());
   if (service_) {
     WorkStatistics& statistics = publication.statistics;
     publication.deferred_updates = service_->take_deferred_updates();
@@ -357,8 +366,8 @@ void Worker::publish_bag(NextStep next_step) {
   const auto park_cost = next_step == NextStep::park ? std::optional(advance_time()) : std::nullopt;
   const std::optional<PublicationReceipt> receipt =
       scheduler_->publish(index_, std::move(publication), next_step, std::exchange(claimed_share_count_, 0));
-  if (receipt) {
-    compactor_.confirm_publication(receipt->collection_count);
+  if (receipt && compactor_.confirm_publication(receipt->collection_count) && is_merge_slow) {
+    requests_->record_slow_merge(time_, merge_duration);
   }
   if (held_chunk) {
     origin_ = {.phase = origin_.phase, .chunk = std::move(held_chunk->bytes)};

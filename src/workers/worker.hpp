@@ -45,6 +45,7 @@ class Worker final : private WaitListener {
   /// Serves the requests that are pending before a batch.
   void report_bag_size();
   void serve_requests();
+  [[nodiscard]] WorkerClock::time_point get_split_time() const;
   [[nodiscard]] bool must_publish_records() const;
   [[nodiscard]] bool has_confirmations() const { return service_ && service_->has_confirmations(); }
   void run_batch(std::uint32_t signal);

@@ -3,7 +3,21 @@
 #include <algorithm>
 #include <span>
 
+#include "program/merge_duration.hpp"
+
 namespace lifeline::detail {
+
+void WorkerRequests::record_slow_merge(WorkerClock::time_point now, Duration merge_duration) {
+  // A pause of the process can inflate `merge_duration`, and only a further merge corrects it.
+  constexpr auto max_handover_delay = std::chrono::seconds(4);
+  const auto add_merge = [&](WorkerClock::time_point time) {
+    return std::min(std::max(time, now - max_merge_backlog_duration) + merge_duration,
+                    now + max_handover_delay);
+  };
+  WorkerClock::time_point time = get_handover_time();
+  while (!handover_time_.compare_exchange_weak(time, add_merge(time), relaxed)) {
+  }
+}
 
 std::uint32_t WorkerRequests::claim_shares() {
   const std::uint32_t demand = demand_.load(relaxed);

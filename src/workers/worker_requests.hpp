@@ -67,6 +67,13 @@ class WorkerRequests {
 
   [[nodiscard]] ShareThrottle& get_share_throttle() { return share_throttle_; }
 
+  /// Records a delta that takes a replica `merge_duration`.
+  void record_slow_merge(WorkerClock::time_point now, Duration merge_duration);
+
+  /// R144: each handover of work causes result deltas, so none starts before this time, at which the pending
+  /// merges are expected to fit into `max_merge_backlog_duration`.
+  [[nodiscard]] WorkerClock::time_point get_handover_time() const { return handover_time_.load(relaxed); }
+
   /// Returns how many chunks the caller should split off for idle workers and remote thieves. The claim keeps
   /// other workers from serving the same demand.
   std::uint32_t claim_shares();
@@ -120,6 +127,7 @@ class WorkerRequests {
   std::atomic<std::uint32_t> shares_per_worker_ = 0;
   std::atomic<std::uint32_t> claimed_share_count_ = 0;
   ShareThrottle share_throttle_;
+  std::atomic<WorkerClock::time_point> handover_time_{};
   std::atomic<std::uint32_t> surplus_count_ = 0;  ///< That of RunPermits, less the recent claims.
   std::atomic<WorkerClock::time_point> stall_time_ = WorkerClock::time_point::max();
   std::atomic<PauseCause> pause_cause_ = PauseCause::none;

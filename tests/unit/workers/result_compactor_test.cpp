@@ -34,6 +34,17 @@ TEST(ResultAccumulator, MergesLargeAndSmallDeltasAndReportsAMalformedOne) {
   EXPECT_THROW(static_cast<void>(total->encode_result()), DecodeError);
 }
 
+TEST(ResultCompactor, KeepsOneSmallDeltaIfItIsEager) {
+  const std::shared_ptr<Program> program = load_program(MapSearch());
+  ResultCompactor compactor;
+  for (std::uint64_t count = 1; count <= 3; ++count) {
+    Publication publication;
+    publication.result_delta = encode(ResultKind::search, MapSearch::Result{{7, 1}});
+    compactor.prepare_publication(*program, 0, publication, true);
+    EXPECT_EQ(compactor.confirm_publication(0), count == 1);
+  }
+}
+
 TEST(ResultCompactor, BoundsTheDeltasAndLosesNoneToAConcurrentCollection) {
   const std::shared_ptr<Program> program = load_program(MapSearch());
   const std::unique_ptr<ResultAccumulator> total = program->make_accumulator();

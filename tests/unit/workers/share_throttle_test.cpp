@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "workers/worker_pacing.hpp"
+#include "workers/worker_requests.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -45,6 +46,17 @@ TEST(ShareThrottle, DelayStartsWithEachPiece) {
   pacing.end_piece(start_time + 2us, throttle);
   pacing.begin_piece(start_time + 1s);
   EXPECT_GT(pacing.get_split_time(throttle), start_time + 1s + 50us);
+}
+
+TEST(WorkerRequests, HandoversWaitForTheMergesBeyondOneSecondButAtMostFourSeconds) {
+  WorkerRequests requests(1, 1);
+  const WorkerClock::time_point now(1h);
+  requests.record_slow_merge(now, 600ms);
+  EXPECT_LT(requests.get_handover_time(), now);
+  requests.record_slow_merge(now, 600ms);
+  EXPECT_EQ(requests.get_handover_time(), now + 200ms);
+  requests.record_slow_merge(now, 60s);
+  EXPECT_EQ(requests.get_handover_time(), now + 4s);
 }
 
 }  // namespace

@@ -162,7 +162,6 @@ def test_node_with_a_slow_combine_leaves_within_its_notice(cluster):
     cluster.remove_nodes(nodes[1:2])
 
 
-@mark_known_issue("one checkpoint can hold more merges than fit into the notice", False)
 def test_node_with_32_workers_and_a_slow_combine_leaves_within_its_notice(cluster):
     leaver = start_job_with_slow_combine(cluster, combine_ms=60, worker_count=32)[1]
     cluster.signal_nodes([leaver], signal.SIGTERM)

@@ -32,7 +32,6 @@ def assert_no_straggler(cluster, duration_s):
     assert_promise(not events, events)
 
 
-@mark_known_issue("each replica merges many small results one by one, however slow `combine` is", False)
 def test_slow_combine_of_a_small_result_evicts_no_node(cluster):
     select_typed_search(cluster, "slow_combine")
     nodes = cluster.start_nodes(5, 13, 100_000 if HAS_TRIGGER else 300_000, worker_count=4)
