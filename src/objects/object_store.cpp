@@ -506,7 +506,10 @@ std::optional<std::string> ObjectStore::read_display_value() {
 
 std::vector<BoundUpdate> ObjectStore::take_bound_updates() {
   std::vector<BoundUpdate> updates;
-  for (const ObjectAddress& address : std::exchange(changed_records_, {})) {
+  std::vector addresses(changed_records_.begin(), changed_records_.end());
+  changed_records_ = decltype(changed_records_)();
+  std::ranges::sort(addresses);  // The order of announcements must not depend on the hash table.
+  for (const ObjectAddress& address : addresses) {
     if (const std::optional<StoredObject> record = find_object({.address = address});
         record && record->is_watched) {
       updates.push_back({.address = address,

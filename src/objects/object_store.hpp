@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 #include <map>
 #include <set>
@@ -190,7 +191,7 @@ class ObjectStore {
   std::uint64_t hidden_object_count_ = 0;
   std::map<ObjectAddress, DecodedAccumulator> accumulators_;  ///< By address without the home index.
   std::uint64_t decoded_bytes_ = 0;
-  std::set<ObjectAddress> changed_records_;
+  boost::unordered_flat_set<ObjectAddress, AddressHash> changed_records_;
   bool has_display_change_ = false;
   /// For the tracked ids that are not found yet; null outside a scan. Absent after a change of
   /// `set_up_group`.
