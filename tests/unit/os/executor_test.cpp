@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "os/thread_pool.hpp"
+#include "wire/invariant.hpp"
+#include "wire/user_code.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -102,6 +104,17 @@ TEST(ThreadPool, DisposesOfAValueOnAnotherThread) {
   get_thread_pool().dispose_value(
       std::shared_ptr<void>(nullptr, [thread](void*) { thread->set_value(std::this_thread::get_id()); }));
   EXPECT_NE(thread->get_future().get(), std::this_thread::get_id());
+}
+
+TEST(UserCodeScope, ThrowsOnTheNetworkThread) {
+  const auto enter_scope = [](const auto&... origin) {
+    std::async(std::launch::async, [&] {
+      mark_network_thread();
+      const UserCodeScope scope(origin...);
+    }).get();
+  };
+  EXPECT_THROW(enter_scope(), InvariantViolation);
+  EXPECT_THROW(enter_scope(TaskOrigin{}), InvariantViolation);
 }
 
 }  // namespace
