@@ -14,6 +14,7 @@
 #include "os/elf_file.hpp"
 #include "os/kernel_file.hpp"
 #include "os/system.hpp"
+#include "wire/thread_reserve.hpp"
 
 // AddressSanitizer defines these. Unless it knows the stack, an exception leaves that stack's frames
 // poisoned. NOLINTBEGIN(*-reserved-identifier, cert-dcl37-c, cert-dcl51-cpp, readability-identifier-naming)
@@ -102,12 +103,7 @@ void set_default_stack_size(std::size_t extra_size) {
 
 void call_on_new_stack(const std::function<void()>& function) {
   constexpr std::size_t guard_size = std::size_t{1} << 20U;
-  pthread_attr_t attributes;
-  std::size_t size = 0;
-  ::pthread_attr_init(&attributes);
-  ::pthread_attr_getstacksize(&attributes, &size);
-  ::pthread_attr_destroy(&attributes);
-  size += guard_size;
+  const std::size_t size = get_default_stack_size() + guard_size;
   void* const stack = ::mmap(nullptr, size, PROT_READ | PROT_WRITE,
                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
   if (stack == MAP_FAILED) {

@@ -45,7 +45,7 @@ NodeContext::NodeContext(std::shared_ptr<Program> program, NodeSettings settings
                 .process_start_time = to_time_point(start_time),
                 .callbacks = make_worker_callbacks(),
                 .make_service =
-                    [this, caches = std::make_shared<NodeCaches>([] { return read_available_bytes(); })](
+                    [this, caches = std::make_shared<NodeCaches>(read_allocatable_bytes)](
                         std::uint32_t /*worker_index*/) {
                       return std::make_unique<DelayedWorkerAccess>(object_gateway_, caches);
                     },

@@ -1,7 +1,10 @@
 #include "wire/thread_reserve.hpp"
 
 #include <pthread.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <cstdint>
@@ -52,8 +55,34 @@ void release_reserve() {
 
 }  // namespace
 
+std::size_t get_default_stack_size() {
+  pthread_attr_t attributes;
+  std::size_t size = 0;
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_getstacksize(&attributes, &size);
+  ::pthread_attr_destroy(&attributes);
+  return size;
+}
+
+bool has_space_for_stacks(int new_thread_count) {
+  rlimit data_limit{};
+  rlimit address_limit{};
+  ::getrlimit(RLIMIT_DATA, &data_limit);
+  ::getrlimit(RLIMIT_AS, &address_limit);
+  const rlim_t limit_bytes = std::min(data_limit.rlim_cur, address_limit.rlim_cur);
+  struct stat threads{};
+  if (limit_bytes == RLIM_INFINITY || ::stat("/proc/self/task", &threads) != 0) {
+    return true;
+  }
+  // The directory has two links and one for each thread. The stack of the main thread grows on demand.
+  const rlim_t stack_count =
+      std::max<rlim_t>(threads.st_nlink, 3) - 3 + static_cast<rlim_t>(new_thread_count);
+  return stack_count * get_default_stack_size() <= limit_bytes / 2;
+}
+
 bool start_optional_thread(const std::function<void()>& start_thread) {
-  if (Clock::now() < release_time.load() + refill_delay) {
+  if (Clock::now() < release_time.load() + refill_delay ||
+      !has_space_for_stacks(std::max(reserve_size - reserved_count, 0) + 1)) {
     return false;
   }
   bool has_started = false;

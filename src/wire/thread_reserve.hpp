@@ -2,9 +2,16 @@
 // consists of blocked threads, which end as soon as any thread cannot start. See journal/bug-thread-limit.md.
 #pragma once
 
+#include <cstddef>
 #include <functional>
 
 namespace lifeline::detail {
+
+std::size_t get_default_stack_size();
+
+/// Stacks count toward `ulimit -d` and `ulimit -v`. Returns whether those of the process and of
+/// `new_thread_count` further threads leave half of each limit to the heap.
+bool has_space_for_stacks(int new_thread_count);
 
 /// Calls `start_thread` only if the process can start further threads afterwards. Returns false if it cannot,
 /// or if `start_thread` throws.

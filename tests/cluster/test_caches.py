@@ -48,6 +48,13 @@ def test_only_worker_of_a_rejoined_node_runs_tasks_beside_its_abandoned_one(clus
         cluster.kill_processes()
 
 
+def test_caches_fit_into_the_data_limit(cluster):
+    cluster.program = PROGRAM
+    cluster.command_prefix = ["prlimit", f"--data={192 << 20}", f"--stack={8 << 20}", "--core=0"]
+    cluster.start_node("--task-count", 4_000_000, "--round-count", 1, worker_count=1)
+    cluster.assert_finished(make_result(4_000_000, round_count=1))
+
+
 @pytest.mark.sanitizer
 def test_count_is_exact_through_a_crash_and_a_leave(cluster):
     cluster.program = PROGRAM

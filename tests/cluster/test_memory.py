@@ -150,15 +150,18 @@ def test_proposals_wait_in_bounded_memory_while_a_replica_is_paused(cluster, tri
     assert trigger_path.with_suffix(".proposed").exists()
 
 
-@pytest.mark.parametrize("large_node_count", [1, 3])
-def test_small_joiners_get_only_the_replicas_that_fit(cluster, large_node_count):
+@pytest.mark.parametrize(
+    "large_node_count, limit_option",
+    [(1, f"--rss={100 << 20}"), (3, f"--rss={100 << 20}"), (1, f"--data={192 << 20}")],
+)
+def test_small_joiners_get_only_the_replicas_that_fit(cluster, large_node_count, limit_option):
     cluster.program = "shared-state-search"
     arguments = ["--value-size", 100_000, "--key-count", 3000, "--sleep-us", 5000]
     large_nodes = cluster.start_busy_nodes(large_node_count, *arguments)
     cluster.wait_for_status(
         lambda status: sum(node["object_count"] for node in status["nodes"]) == 3000, "a table of 300 MB"
     )
-    cluster.command_prefix = ["prlimit", f"--rss={100 << 20}"]
+    cluster.command_prefix = ["prlimit", limit_option, f"--stack={8 << 20}"]
     small_nodes = cluster.start_busy_nodes(3)
     time.sleep(3)
     status = cluster.wait_for_members(large_nodes + small_nodes)

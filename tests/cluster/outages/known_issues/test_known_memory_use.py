@@ -128,7 +128,6 @@ def test_table_that_is_filled_at_full_speed_fits_while_nodes_join(cluster):
     assert_promise(peak_mib < limit_mib, f"a node takes {peak_mib:.0f} MiB")
 
 
-@mark_known_issue("thread stacks take the part of `ulimit -d` that the client journals need later", False)
 def test_reads_of_many_names_end_no_node_with_a_data_limit(cluster):
     """The reads raise the resident memory to 50 MiB. Without the trigger, the stacks are small."""
     stack_mib = 8 if HAS_TRIGGER else 1
