@@ -16,7 +16,8 @@ therefore all belong to completed tasks, and the monitor thread publishes them w
 ## What stays open
 
 A long task that has already called `add` shares its operand with the completed tasks. Separating them needs a copy or a `combine` for every
-task, which was not built. A search with its own `Bag` or a solution file allows no inspection at all.
+task, which was not built. A copy does not suffice, because an operand has no inverse with which to remove the published part, and a slow `combine`
+would then delay every task. A search with its own `Bag` or a solution file allows no inspection at all.
 
 ## Cost
 

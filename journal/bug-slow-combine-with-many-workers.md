@@ -1,4 +1,4 @@
-# A slow `combine` on 32 workers makes leavers miss their notice (open)
+# A slow `combine` on 32 workers made leavers miss their notice
 
 ## How it showed
 
@@ -10,10 +10,20 @@ A model that tested [the bound on the backlog of merges](bug-slow-combine-backlo
 By reading: the backlog is tested only between checkpoints, and one checkpoint holds up to 16 deltas per worker, which is 512 merges. The workers'
 pacing has no sample of the merge time when a node starts.
 
-## Attempts
+## Fix
 
-None. A remedy to try is to limit a worker's pending deltas by their merge time.
+R144: if those deltas would take over 1 s to merge, a worker combines each small delta with its uncollected one, so a checkpoint holds one per
+worker. It does so too until the process has two samples of the merge time, and supplies them. The node counts the merge time of its
+remaining deltas, and splits or isolates nothing while that exceeds 1 s. The delay is at most 4 s, because a pause can inflate the samples.
+
+The leaver of the test exited within 2 s, and the job with 1 s of tasks and a `combine` of 300 ms took 14 s. The simulator models the workers and has no merge
+time, so it does not cover the rule.
+
+## Cost
+
+With a slow `combine`, workers spend time on merges, and an idle worker or a joiner can wait up to 4 s longer for a split.
 
 ## Test
 
-`test_node_with_32_workers_and_a_slow_combine_leaves_within_its_notice`, an expected failure.
+`test_node_with_32_workers_and_a_slow_combine_leaves_within_its_notice`, `test_slow_combine_of_a_small_result_evicts_no_node`,
+`ResultCompactor.KeepsOneSmallDeltaIfItIsEager` and `WorkerRequests.HandoversWaitForTheMergesBeyondOneSecondButAtMostFourSeconds`.

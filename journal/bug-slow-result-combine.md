@@ -13,7 +13,7 @@ The network thread merged results below 256 KiB itself.
 R106: it passes every merge, encoding and destruction of a result to the thread pool, also the maps of a checkpoint. Only registers of
 numbers have inline arithmetic, since another type has the user's operators. `UserCodeScope` asserts the rule.
 
-Each handover of work still makes a delta, so a short job with such a `combine` takes 60 to 100 s for 1 s of tasks. That stays a known issue.
+Each handover of work makes a delta, so a short job with such a `combine` still took 60 to 100 s for 1 s of tasks, until [R144](bug-slow-combine-with-many-workers.md).
 [The backlog](bug-slow-combine-backlog.md) of a long job is bounded.
 
 ## Cost
@@ -22,4 +22,5 @@ One thread switch per checkpoint on each replica, and one per result in the last
 
 ## Test
 
-`test_slow_combine_of_a_small_result_evicts_no_node`. An eviction fails it, and a miss of its limit of 60 s is an expected failure.
+`test_slow_combine_of_a_small_result_evicts_no_node` and `UserCodeScope.ThrowsOnTheNetworkThread`.
+`test_network_thread_calls_no_function_of_a_user_type` also covers constructors, destructors and serializers, which may run outside any scope. It found no violation.

@@ -11,9 +11,9 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <utility>
 
 #include "os/kernel_file.hpp"
+#include "wire/thread_reserve.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -101,16 +101,11 @@ std::int64_t read_available_bytes(const fs::path& root) {
   return std::max<std::int64_t>(available_bytes, 0);
 }
 
+// The mapped size would be no measure of the heap in use, because the allocator keeps freed memory mapped.
 std::int64_t read_allocatable_bytes() {
-  std::int64_t allocatable_bytes = read_available_bytes();
-  for (const auto& [resource, key] : {std::pair(RLIMIT_DATA, "VmData:"), std::pair(RLIMIT_AS, "VmSize:")}) {
-    if (rlimit limit{}; ::getrlimit(resource, &limit) == 0 && limit.rlim_cur < max_limit_bytes) {
-      const std::int64_t mapped_bytes = read_number("/proc/self/status", key).value_or(0) * 1024;
-      allocatable_bytes =
-          std::min(allocatable_bytes, static_cast<std::int64_t>(limit.rlim_cur) - mapped_bytes);
-    }
-  }
-  return std::max<std::int64_t>(allocatable_bytes, 0);
+  const auto heap_limit_bytes =
+      static_cast<std::int64_t>(std::min<std::uint64_t>(estimate_heap_limit(), max_limit_bytes));
+  return std::clamp<std::int64_t>(heap_limit_bytes - get_resident_bytes(), 0, read_available_bytes());
 }
 
 void set_min_mapped_block_size(std::size_t size) {

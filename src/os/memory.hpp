@@ -11,8 +11,7 @@ std::int64_t get_resident_bytes();
 /// machine, its control groups and RLIMIT_RSS allow. Tests pass a `root` with their own proc and sys.
 std::int64_t read_available_bytes(const std::filesystem::path& root = "/");
 
-/// Like read_available_bytes(), but at most what `ulimit -d` and `ulimit -v` let this process map in
-/// addition.
+/// Like read_available_bytes(), but at most what `ulimit -d` and `ulimit -v` leave to the heap.
 std::int64_t read_allocatable_bytes();
 
 /// Makes the pages of a writable range resident without changing them. Does nothing before Linux 5.14.

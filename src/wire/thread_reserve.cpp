@@ -53,6 +53,23 @@ void release_reserve() {
   }
 }
 
+/// Returns the lower of `ulimit -d` and `ulimit -v`, in bytes.
+std::size_t get_mapping_limit() {
+  rlimit data_limit{};
+  rlimit address_limit{};
+  ::getrlimit(RLIMIT_DATA, &data_limit);
+  ::getrlimit(RLIMIT_AS, &address_limit);
+  return std::min(data_limit.rlim_cur, address_limit.rlim_cur);
+}
+
+/// Excludes that of the main thread, which grows on demand.
+std::size_t count_stacks() {
+  constexpr std::size_t initial_link_count = 3;  // The directory has two links, and one for each thread.
+  struct stat threads{};
+  ::stat("/proc/self/task", &threads);
+  return std::max<std::size_t>(threads.st_nlink, initial_link_count) - initial_link_count;
+}
+
 }  // namespace
 
 std::size_t get_default_stack_size() {
@@ -65,19 +82,18 @@ std::size_t get_default_stack_size() {
 }
 
 bool has_space_for_stacks(int new_thread_count) {
-  rlimit data_limit{};
-  rlimit address_limit{};
-  ::getrlimit(RLIMIT_DATA, &data_limit);
-  ::getrlimit(RLIMIT_AS, &address_limit);
-  const rlim_t limit_bytes = std::min(data_limit.rlim_cur, address_limit.rlim_cur);
-  struct stat threads{};
-  if (limit_bytes == RLIM_INFINITY || ::stat("/proc/self/task", &threads) != 0) {
-    return true;
-  }
-  // The directory has two links and one for each thread. The stack of the main thread grows on demand.
-  const rlim_t stack_count =
-      std::max<rlim_t>(threads.st_nlink, 3) - 3 + static_cast<rlim_t>(new_thread_count);
-  return stack_count * get_default_stack_size() <= limit_bytes / 2;
+  const std::size_t limit_bytes = get_mapping_limit();
+  return limit_bytes == RLIM_INFINITY ||
+         (count_stacks() + static_cast<std::size_t>(new_thread_count)) * get_default_stack_size() <=
+             limit_bytes / 2;
+}
+
+std::size_t estimate_heap_limit() {
+  // The pool, the reserve and the background threads need at most this with stacks of 8 MiB.
+  constexpr std::size_t max_runtime_stack_bytes = std::size_t{512} << 20U;
+  const std::size_t limit_bytes = get_mapping_limit();
+  return limit_bytes - std::clamp(count_stacks() * get_default_stack_size(),
+                                  std::min(limit_bytes / 2, max_runtime_stack_bytes), limit_bytes);
 }
 
 bool start_optional_thread(const std::function<void()>& start_thread) {

@@ -13,6 +13,9 @@ std::size_t get_default_stack_size();
 /// `new_thread_count` further threads leave half of each limit to the heap.
 bool has_space_for_stacks(int new_thread_count);
 
+/// Returns the bytes of those limits that neither current nor future stacks take.
+std::size_t estimate_heap_limit();
+
 /// Calls `start_thread` only if the process can start further threads afterwards. Returns false if it cannot,
 /// or if `start_thread` throws.
 bool start_optional_thread(const std::function<void()>& start_thread);

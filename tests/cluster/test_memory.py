@@ -170,6 +170,18 @@ def test_small_joiners_get_only_the_replicas_that_fit(cluster, large_node_count,
     cluster.kill_processes()
 
 
+def test_nodes_with_a_data_limit_tolerate_crashes_and_resume(cluster):
+    cluster.program = "shared-state-search"
+    cluster.command_prefix = ["prlimit", f"--data={160 << 20}", f"--stack={8 << 20}"]
+    for _ in range(2):
+        arguments = ["--value-size", 1000, "--key-count", 1000, "--sleep-us", 5000]
+        nodes = cluster.start_busy_nodes(3, *arguments, worker_count=1)
+        cluster.wait_for_stable_members(nodes)
+        cluster.signal_nodes(nodes[:1], signal.SIGINT)
+        for node in nodes:
+            node.assert_exit_code(75)
+
+
 def test_small_nodes_that_die_of_their_replicas_do_not_fail_the_job(cluster):
     """With this lease, placement learns the sizes too late. The test acts as the OOM killer."""
     cluster.program = "shared-state-search"

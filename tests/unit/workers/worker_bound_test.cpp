@@ -37,7 +37,7 @@ TEST_F(WorkerBoundTest, ProposalOfARolledBackTaskIsInItsCachedRecord) {
   EXPECT_EQ(record.get_cached_record(context).witness, 7);
 }
 
-TEST_F(WorkerBoundTest, ProposalEndsATaskWhoseBoundCannotImprove) {
+TEST_F(WorkerBoundTest, ProposalEndsATaskOfAnEarlierGeneration) {
   record.propose(context, 5, 7);
   gateway->begin_generation(0);
   EXPECT_THAT([&] { record.propose(context, 4, 7); },
