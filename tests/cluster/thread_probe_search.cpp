@@ -23,7 +23,9 @@ class ProbedSum {
   ProbedSum() { abort_on_main_thread(); }
   explicit ProbedSum(std::uint64_t sum) : sum_(sum) { abort_on_main_thread(); }
   ProbedSum(const ProbedSum& other) : ProbedSum(other.sum_) {}
+  ProbedSum(ProbedSum&& other) noexcept : ProbedSum(other.sum_) {}
   ProbedSum& operator=(const ProbedSum&) = default;
+  ProbedSum& operator=(ProbedSum&&) = default;
   ~ProbedSum() { abort_on_main_thread(); }
 
   [[nodiscard]] std::uint64_t get_sum() const { return sum_; }
