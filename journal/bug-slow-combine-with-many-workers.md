@@ -13,15 +13,19 @@ pacing has no sample of the merge time when a node starts.
 ## Fix
 
 R144: if those deltas would take over 1 s to merge, a worker combines each small delta with its uncollected one, so a checkpoint holds one per
-worker. It does so too until the process has two samples of the merge time, and supplies them. The node counts the merge time of its
+worker. Otherwise it does so every 20 to 250 ms, to measure the merge time. The node counts the merge time of its
 remaining deltas, and splits or isolates nothing while that exceeds 1 s. The delay is at most 4 s, because a pause can inflate the samples.
 
-The leaver of the test exited within 2 s, and the job with 1 s of tasks and a `combine` of 300 ms took 14 s. The simulator models the workers and has no merge
+On two loaded cores, 20 of 20 leavers exited within 2.2 s, and the job with 1 s of tasks and a `combine` of 300 ms took 9 to 16 s. The simulator models the workers and has no merge
 time, so it does not cover the rule.
+
+## Failed attempt
+
+With samples only at the start of the process, 3 of 12 leavers still missed their notice. By reading, the first deltas are identities, which merge quickly.
 
 ## Cost
 
-With a slow `combine`, workers spend time on merges, and an idle worker or a joiner can wait up to 4 s longer for a split.
+Each sample is one small merge, whose cost was not measured. With a slow `combine`, workers spend time on merges, and an idle worker or a joiner can wait up to 4 s longer for a split.
 
 ## Test
 

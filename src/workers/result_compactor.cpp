@@ -11,6 +11,8 @@ namespace lifeline::detail {
 namespace {
 
 constexpr std::size_t min_combined_delta_count = 16;
+constexpr WorkerClock::duration min_sample_interval = std::chrono::milliseconds(20);
+constexpr WorkerClock::duration max_sample_interval = std::chrono::milliseconds(250);
 
 bool is_small(const Bytes& delta) {
   return count_expanded_bytes(delta) < min_large_result_size;
@@ -35,14 +37,17 @@ void ResultCompactor::prepare_publication(const Application& application, std::u
   if (!is_eager && (deltas_.size() < min_combined_delta_count || total_size_ < 2 * deltas_.front().size())) {
     return;
   }
+  const auto start_time = WorkerClock::now();
   const std::unique_ptr<ResultAccumulator> accumulator = application.make_accumulator();
   for (const Bytes& delta : deltas_) {
     accumulator->merge(delta);
   }
-  const auto start_time = std::chrono::steady_clock::now();
+  const auto merge_start_time = WorkerClock::now();
   accumulator->merge(pending_delta_);
   if (is_eager) {
-    record_merge_duration(std::chrono::steady_clock::now() - start_time);
+    const auto now = WorkerClock::now();
+    record_merge_duration(now - merge_start_time);
+    next_sample_time_ = now + std::clamp(200 * (now - start_time), min_sample_interval, max_sample_interval);
   }
   pending_combination_ = accumulator->encode_result();
   publication.combined_result = {.bytes = pending_combination_, .collection_count = collection_count_};

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "workers/chunk_pool.hpp"
+#include "workers/spin_policy.hpp"
 
 namespace lifeline::detail {
 
@@ -14,6 +15,9 @@ class ResultCompactor {
  public:
   /// True if the deltas that `worker_count` workers would keep apart take a replica too long to merge.
   [[nodiscard]] static bool is_merge_slow(Duration merge_duration, std::uint32_t worker_count);
+
+  /// The time of a merge depends on the results, so it is measured repeatedly, before deltas accumulate.
+  [[nodiscard]] bool is_sample_due(WorkerClock::time_point now) const { return now >= next_sample_time_; }
 
   /// Sets `publication.combined_result` if that is due. `collection_count` is a recent value of the chunk
   /// pool's. With `is_eager`, it is due for any two small deltas, and their merge is a sample of
@@ -33,6 +37,7 @@ class ResultCompactor {
   std::size_t total_size_ = 0;
   Bytes pending_delta_;
   Bytes pending_combination_;
+  WorkerClock::time_point next_sample_time_;
 };
 
 }  // namespace lifeline::detail

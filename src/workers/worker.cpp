@@ -353,7 +353,7 @@ void Worker::publish_bag(NextStep next_step) {
   publication.solutions = bag_->take_solutions();
   publication.key_records = bag_->take_key_records();
   compactor_.prepare_publication(*program_, requests_->get_collection_count(), publication,
-                                 is_merge_slow || merge_duration == Duration());
+                                 is_merge_slow || compactor_.is_sample_due(time_));
   if (service_) {
     WorkStatistics& statistics = publication.statistics;
     publication.deferred_updates = service_->take_deferred_updates();

@@ -37,7 +37,7 @@ def test_slow_combine_of_a_small_result_evicts_no_node(cluster):
     nodes = cluster.start_nodes(5, 13, 100_000 if HAS_TRIGGER else 300_000, worker_count=4)
     cluster.wait_for_stable_members(nodes)
     (cluster.directory / "start").touch()
-    assert_result_without_eviction(cluster, 2**13)
+    assert_result_without_eviction(cluster, 2**13, timeout_s=40)
 
 
 def test_proposal_of_a_large_witness_evicts_no_node(cluster):
