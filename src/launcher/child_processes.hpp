@@ -16,7 +16,8 @@ namespace lifeline::detail {
 struct ChildProcess {
   NodeInstance instance;
   pid_t pid = 0;
-  bool is_killed = false;  ///< The launcher sent SIGKILL.
+  bool is_killed = false;   ///< The launcher sent SIGKILL.
+  bool is_leaving = false;  ///< The launcher sent SIGTERM.
 };
 
 struct ChildExit {

@@ -188,6 +188,9 @@ class Launcher {
       stop_schedule(exit_timeout);
       return;
     }
+    if (!exits.empty()) {
+      has_node_error_ = false;
+    }
     for (const auto& [child, wait_status] : exits) {
       const bool has_exited = WIFEXITED(wait_status);
       const auto exit_code = static_cast<ExitCode>(WEXITSTATUS(wait_status));
@@ -204,12 +207,12 @@ class Launcher {
         throw ArgumentError(failure);
       }
       print_diagnostic(failure);
-      has_node_error_ |= has_exited;
+      has_node_error_ |= has_exited && !child.is_leaving;
       outcome_.have_nodes_succeeded = false;
     }
     // Further nodes would most probably fail in the same way, or would undo the suspension.
     if (children_.get_children().empty() && !settings_.machine &&
-        (!outcome_.have_nodes_succeeded || (has_suspended_node_ && is_job_suspended()))) {
+        (has_node_error_ || (has_suspended_node_ && is_job_suspended()))) {
       stop_schedule(Duration{});
     }
   }
@@ -413,7 +416,8 @@ class Launcher {
   LaunchOutcome outcome_;
   bool is_schedule_active_ = true;
   bool has_started_ = false;
-  bool has_node_error_ = false;  ///< A node has exited with an error. After a mere death, the job may go on.
+  /// One of the latest exits was an error. After a mere death or a failed leave, the job may go on.
+  bool has_node_error_ = false;
   bool has_read_error_ = false;
   bool has_suspended_node_ = false;
   bool has_forwarded_interrupt_ = false;

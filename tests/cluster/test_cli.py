@@ -154,6 +154,53 @@ def test_launcher_does_not_wait_for_a_later_join_after_a_suspension(cluster):
     assert "the job is suspended" in launcher.read_stderr()
 
 
+def test_launcher_awaits_a_later_join_after_a_failed_leave_and_a_crash_of_all_nodes(cluster, search):
+    search.task_count = 100
+    options = ["--lease-ms", 600_000, "--leave-timeout-ms", 200, *search.get_arguments()]
+    launcher = start_launcher(cluster, 3, *options, schedule="1h join 1\n")
+    status = cluster.wait_for_status(lambda status: status["tolerated_crash_count"] == 1, "three members")
+    *paused_pids, leaver_pid = [node["pid"] for node in status["nodes"]]
+    for pid in paused_pids:
+        os.kill(pid, signal.SIGSTOP)
+    os.kill(leaver_pid, signal.SIGTERM)
+    wait_until(lambda: read_process_log(cluster.job_directory, "exit"), "the exit of the leaver")
+    for pid in paused_pids:
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: launcher.read_stderr().count("was ended by signal 9") == 2, "the reports of the deaths")
+    search.release_final_task()
+    cluster.start_node("--recovery-timeout-s", 1).assert_exit_code(0)
+    assert_exact_output(launcher, search)
+
+
+def test_launcher_runs_a_later_join_after_its_last_node_has_missed_the_leave_timeout(cluster, search):
+    nodes = search.start_job(2, "--lease-ms", 600_000)
+    schedule = "3s leave 1 notice=1h\n5s join 1\n"
+    launcher = start_launcher(cluster, 1, "--leave-timeout-ms", 200, schedule=schedule)
+    cluster.wait_for_status(
+        lambda status: len(status["nodes"]) == 3 or read_process_log(cluster.job_directory, "leave"),
+        "the join of the launcher's node",
+    )
+    cluster.signal_nodes(nodes, signal.SIGSTOP)
+    wait_until(lambda: read_process_log(cluster.job_directory, "exit"), "the exit of the leaver")
+    cluster.signal_nodes(nodes, signal.SIGCONT)
+    wait_until(
+        lambda: not launcher.is_running() or len(read_process_log(cluster.job_directory, "start")) == 2,
+        "the later join",
+    )
+    search.accelerate()
+    search.release_final_task()
+    assert_exact_output(launcher, search)
+
+
+def test_launcher_does_not_wait_for_a_later_join_if_its_nodes_cannot_join(cluster, search):
+    cluster.signal_nodes(search.start_job(1), signal.SIGSTOP)
+    options = ["--join-timeout-s", 1, "--recovery-timeout-s", 600]
+    launcher = start_launcher(cluster, 1, *options, schedule="1h join 1\n")
+    launcher.assert_exit_code(1)
+    assert "no node remains" in launcher.read_stderr()
+    cluster.kill_processes()
+
+
 @pytest.mark.parametrize("action, option", [("crash", ""), ("pause", "for=1h")])
 def test_launcher_without_a_running_node_reports_the_result_of_another_node(cluster, search, action, option):
     search.task_count = 100
