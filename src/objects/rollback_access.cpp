@@ -19,8 +19,15 @@ RollbackAccess::RollbackAccess(std::optional<std::string> kept_family)
 void RollbackAccess::begin_speculation() {
   is_speculating_ = true;
   has_improved_bound_ = false;
+  has_used_cache_ = false;
   // A rollback that emptied the caches would make a search that relies on them exponential, or endless.
   committed_cache_scope_ = exchange_cache_scope({speculative_caches_, proposer_.term + 1});
+}
+
+const CacheHandle* RollbackAccess::load_cache(ObjectAddress address, const void* type,
+                                              const CacheLayout& layout) {
+  has_used_cache_ = true;
+  return SequentialAccess::load_cache(address, type, layout);
 }
 
 void RollbackAccess::on_call(const Call& call) {

@@ -25,6 +25,12 @@ class RollbackAccess final : public SequentialAccess {
   /// Whether the last rolled-back execution has improved a bound that is not provisional, as a skeleton does.
   [[nodiscard]] bool has_improved_bound() const { return has_improved_bound_; }
 
+  /// Whether a task has used a cache since begin_speculation(). A rolled-back execution starts with empty
+  /// ones.
+  [[nodiscard]] bool has_used_cache() const { return has_used_cache_; }
+
+  const CacheHandle* load_cache(ObjectAddress address, const void* type, const CacheLayout& layout) override;
+
   /// Throws std::runtime_error if a job would fail at the end of this phase (R28).
   void check_provisional_reads();
 
@@ -49,6 +55,7 @@ class RollbackAccess final : public SequentialAccess {
   bool is_speculating_ = false;
   bool has_update_ = false;
   bool has_improved_bound_ = false;
+  bool has_used_cache_ = false;
   std::vector<PreviousState> undo_log_;
   std::map<std::string, std::string> updated_objects_;
 };

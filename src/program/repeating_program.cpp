@@ -29,16 +29,26 @@ class RepeatingBag final : public WorkerBag {
     const std::size_t first_block_index = records_.size();
     YieldCondition batch = condition;
     batch.task_limit = scope_ == RollbackScope::task ? batch_size_ : max_batch_size;
+    bool may_run_other_tasks = false;
     if (scope_ == RollbackScope::task || !std::exchange(has_rolled_back_round_, true)) {
       const bool has_update = run_and_roll_back(batch);
-      batch_size_ = has_update ? 1 : std::min(2 * batch_size_, max_batch_size);
+      batch_size_ = has_update ? 1 : std::min(2 * batch_size_, batch_size_limit_);
+      // A repetition that prunes by an entry of a cache or an object reaches later tasks of the bag.
+      may_run_other_tasks = batch.task_limit > 1 && (has_update || access_->has_used_cache());
     }
     const std::uint64_t task_count = bag_->process_tasks(batch);
     access_->commit_updates();
     RecordBlocks records = bag_->take_key_records();
     // With a better bound, the batch prunes more, and reaches states that its first execution has not.
     if (scope_ == RollbackScope::task && !access_->has_improved_bound()) {
-      check_repeated_spawns(std::span(records_).subspan(first_block_index), records);
+      try {
+        check_repeated_spawns(std::span(records_).subspan(first_block_index), records);
+      } catch (const std::runtime_error&) {
+        if (!may_run_other_tasks) {
+          throw;
+        }
+        batch_size_ = batch_size_limit_ = 1;
+      }
     }
     std::ranges::move(records, std::back_inserter(records_));
     return task_count;
@@ -88,6 +98,8 @@ class RepeatingBag final : public WorkerBag {
   std::vector<EncodedBag> spilled_bags_;  ///< The last one runs first.
   RecordBlocks records_;
   std::uint64_t batch_size_ = 1;
+  /// 1 once the spawns of a batch have differed, since only those of single tasks are then comparable.
+  std::uint64_t batch_size_limit_ = max_batch_size;
   bool has_rolled_back_round_ = false;
 };
 

@@ -119,6 +119,62 @@ TEST(RepeatedSpawns, MayOmitRecordsWhichThenStillRun) {
   EXPECT_EQ(run_sequential(RepeatingProgram(*program, RollbackScope::task)).result_json, "3");
 }
 
+constexpr std::int64_t plain_state_count = 200;
+
+/// Each plain state spawns the next two, and a keyed task that counts 1.
+void expand_state(std::int64_t state, std::int64_t key, Context<ScriptedSearch>& context) {
+  if (state == plain_state_count) {
+    return context.add(1);
+  }
+  context.spawn_unique(key, plain_state_count);
+  for (std::int64_t next = state + 1; next < std::min(state + 3, plain_state_count); ++next) {
+    context.spawn(next);
+  }
+}
+
+TEST(RepeatedSpawns, MayFollowTasksThatACachePrunes) {
+  const auto program = load_script([](std::int64_t task, auto& context) {
+    if (task == plain_state_count || Cache<std::int64_t, int>("visited").update_min(context, task, 0)) {
+      expand_state(task, task, context);
+    }
+  });
+  EXPECT_EQ(run_sequential(RepeatingProgram(*program, RollbackScope::task)).result_json, "201");
+}
+
+TEST(RepeatedSpawns, MayFollowTasksThatATablePrunes) {
+  constexpr std::int64_t parent_count = 100;
+  // The child of a parent adds nothing to the result, and from the 20th parent on a table records that.
+  const auto program = load_script([](std::int64_t task, auto& context) {
+    const GlobalRef<Table<std::int64_t, int>> subtree_results("subtree_results");
+    if (task < 0) {
+      for (std::int64_t parent = parent_count - 1; parent >= 0; --parent) {
+        context.spawn(parent);
+      }
+    } else if (task < parent_count) {
+      context.spawn_unique(task, 2 * parent_count);
+      if (!subtree_results.find(context, task)) {
+        context.spawn(parent_count + task);
+      }
+    } else if (task == 2 * parent_count) {
+      context.add(1);
+    } else if (task >= parent_count + 20) {
+      subtree_results.get_or_insert(context, task - parent_count, 0);
+    }
+  });
+  EXPECT_EQ(run_sequential(RepeatingProgram(*program, RollbackScope::task)).result_json, "100");
+}
+
+TEST(RepeatedSpawns, MustHaveTheSameKeysInASearchWithACache) {
+  std::int64_t varying_key = plain_state_count;
+  const auto program = load_script([&](std::int64_t task, auto& context) {
+    if (Cache<std::int64_t, int>("visited").update_min(context, task, 0)) {
+      expand_state(task, task % 50 == 20 || task % 50 == 21 ? ++varying_key : task, context);
+    }
+  });
+  EXPECT_THAT([&] { run_sequential(RepeatingProgram(*program, RollbackScope::task)); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("with another key")));
+}
+
 TEST(TreeSampler, GivesNoEstimateForAClosure) {
   const auto program = load_script([](std::int64_t /*task*/, auto& context) { context.spawn_unique(0, 0); });
   std::mt19937_64 random;
