@@ -166,7 +166,7 @@ def test_launcher_awaits_a_later_join_after_a_failed_leave_and_a_crash_of_all_no
     wait_until(lambda: read_process_log(cluster.job_directory, "exit"), "the exit of the leaver")
     for pid in paused_pids:
         os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: launcher.read_stderr().count("was ended by signal 9") == 2, "the reports of the deaths")
+    wait_until(lambda: launcher.read_stderr().count("was ended by signal 9") == 2, "both reports of a death")
     search.release_final_task()
     cluster.start_node("--recovery-timeout-s", 1).assert_exit_code(0)
     assert_exact_output(launcher, search)

@@ -105,20 +105,6 @@ TEST(RepeatedSpawns, MustHaveTheSameKeysCostsAndTasks) {
   }
 }
 
-TEST(RepeatedSpawns, MayOmitRecordsWhichThenStillRun) {
-  int execution_count = 0;
-  const auto program = load_script([&](std::int64_t task, auto& context) {
-    context.add(1);
-    if (task < 0) {
-      context.spawn_unique(1, 1);
-      if (++execution_count == 1) {
-        context.spawn_unique(2, 2);
-      }
-    }
-  });
-  EXPECT_EQ(run_sequential(RepeatingProgram(*program, RollbackScope::task)).result_json, "3");
-}
-
 constexpr std::int64_t plain_state_count = 200;
 
 /// Each plain state spawns the next two, and a keyed task that counts 1.
@@ -173,6 +159,20 @@ TEST(RepeatedSpawns, MustHaveTheSameKeysInASearchWithACache) {
   });
   EXPECT_THAT([&] { run_sequential(RepeatingProgram(*program, RollbackScope::task)); },
               ThrowsMessage<std::runtime_error>(HasSubstr("with another key")));
+}
+
+TEST(RepeatedSpawns, MayOmitRecordsWhichThenStillRun) {
+  int execution_count = 0;
+  const auto program = load_script([&](std::int64_t task, auto& context) {
+    context.add(1);
+    if (task < 0) {
+      context.spawn_unique(1, 1);
+      if (++execution_count == 1) {
+        context.spawn_unique(2, 2);
+      }
+    }
+  });
+  EXPECT_EQ(run_sequential(RepeatingProgram(*program, RollbackScope::task)).result_json, "3");
 }
 
 TEST(TreeSampler, GivesNoEstimateForAClosure) {
