@@ -9,4 +9,6 @@
   exiting 0 looks exactly like one that has finished. The job must count the second within 5 s if it is the last task, so it counts the first if the notice
   comes later. A longer hold only moves the limit, and delays every round. Repeating each task whose child died of a signal would never end for a task that
   kills its own child after a timeout.
+  Repeating it only once would end, but misses that solver, and a shell that outlives its killed command. It would also restart a child that an operator has
+  killed on purpose. If no notice follows, the signal is an input of the task, and `sequential` counts the same output.
 - **Test.** `test_child_that_is_signalled_long_before_its_node_changes_no_result`, an expected failure

@@ -14,6 +14,8 @@ Found by a model that tested e13a3b1.
     program. It misses `std::less<>`, and does not compile if an earlier header has used `std::less<double>`.
   - A sentinel with the key -infinity in each worker's map. `map[NaN]` does find that entry. But tasks would see it, and `emplace`, `insert` and every insertion
     into a set drop a NaN without touching it.
+  - A class with checked lookups that derives from the map, as the type of `get_result()`. A prototype outside the library saw a direct `[NaN]`, but not one in
+    a function that takes `Result&`, and `std::max` of it and a `Result` no longer compiled. It also cannot replace a map in a user's struct.
 - **Why no check of the result can work.** After `++map[NaN]` the map equals that of a correct program which has incremented the existing key. Only
   refusing all such maps would remain, and the manual lists them as results.
 - **Cost.** None.

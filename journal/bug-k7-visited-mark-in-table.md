@@ -30,6 +30,8 @@ equal. By 2, Memo must report 0, so Visited does too. That excludes a detection 
 |---|---|
 | Hide the entries of rolled-back tasks | 1. A committed task may have found the entry, and spawned a child that relies on it. |
 | Also delay that task's checkpoint until the inserting task commits, and roll both back together | 1 for clients. A long task would also hold back the checkpoints and leaves of all its readers. |
+| Hide the entry only from the repetition of the task that inserted it, as set-up code gets its earlier answers again | 1, for that read. A task also has no identity: two tasks can have equal bytes, a `Bag` shows no single tasks, and a repeated subtree differs once a bound has improved. |
+| Run the repeated task twice, with and without the entry, and compare its outputs | 1, in the second execution, whose other operations and side effects are real. |
 | Fail the job, or restart it from the root tasks, if a task finds such an entry | 2, at nearly every crash of a search with a memo table. A snapshot does not help, since it holds the entries of running tasks. |
 
 `claim`, `spawn_unique` and `Cache` state the intent, and are exact. `check` detects the mistake, because it sees both executions.

@@ -17,15 +17,16 @@ Take two programs with one task, whose node crashes after `update_min` has store
 
 | Program | Task | Right result |
 |---|---|---|
-| Skips ties | `old = read(); update_min(x); if (x < old) add(1);` | 1 |
-| Keeps ties | `old = read(); update_min(x); if (x <= old) add(0);` | 0 |
+| Prunes strictly, as in the test | `old = read(); if (x <= old) { update_min(x); add(1); }` | 1 |
+| Also counts improvements | `old = read(); if (x <= old) { update_min(x); add(x < old ? 2 : 1); }` | 2 |
 
-Both repeated tasks read `x`, store `x` and add nothing, so the histories are equal. The runtime can report 0 for both, or fail both. The first is
+Both repeated tasks read `x`, store `x` and add 1, so the histories are equal. The runtime can report 1 for both, or fail both. The first is
 a wrong answer, so it fails both. A task whose result does not depend on who stored the value says so with `read_uncommitted`.
 
 | Remedy | Why it fails |
 |---|---|
 | Restore the last committed value | A read would miss an acknowledged update. |
+| Accept the store if the repeated task has changed the result | The second program does so too. |
 | Restart from a snapshot | It may hold the same provisional value. |
 | Repeat the round | The objects' state at its start is not kept, and committed additions cannot be undone. |
 
