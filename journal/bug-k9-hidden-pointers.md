@@ -14,9 +14,13 @@ Found by a model that tested e13a3b1.
   constructor of a union finds the packed pointer, but not the array. The `optimize` attribute first seemed useless, because at `-O0` the calls of
   `std::move` and of placement `new` stay, and hide the store. A trivial assignment calls nothing, but missed a class with a `const` field, and so did an
   `always_inline` placement `new`. The probe now initializes a variable whose address has escaped.
-- **Open.** With GCC 12, a private array of pointers beside an array of `char` or `unsigned char`. Such a class may alias every type, so both stores
-  become unknown, exactly as for a correct class with such an array. Refusing all of those would refuse most boards.
-- **Cost.** One small function for each class that is copied as bytes. With Clang, a class of alignment 1 with a union or a
+- **Beside an array of `char`.** Such a class may alias every type, so both stores become unknown, exactly as for a correct class. A second probe uses GCC 12's
+  points-to analysis, which merges adjacent fields unless one may hold a pointer. It stores two addresses on either side of a boundary. If the optimizer tells them
+  apart and no padding is there, a pointer is. A class without padding takes one probe, and any other one for each word. Of 4,900 generated classes without pointers,
+  under eleven sets of options, none was refused. Of 100 with an array of pointers and one of `char`, 90 were.
+- **Open.** A class with an array of `char`, and padding or a floating-point field, that is packed, has over 256 bytes, or has a bit-field or padding after its pointers.
+  Padding separates fields for the analysis as a pointer does. The first two would take a probe for each byte or word, each of which copies the class.
+- **Cost.** Up to 33 small functions for each class that is copied as bytes. With Clang, a class of alignment 1 with a union or a
   bit-field needs `is_pointer_free`, and so does one of 8 bytes or more that the builtin refuses.
 - **Test.** `CompileError.POINTER_ARRAY_IN_TASK`, `PACKED_POINTER_IN_TASK` and `POINTER_UNDER_PRAGMA_PACK`; the tests of `test_value_limits.py` that
-  compile a class. `test_private_array_of_pointers_beside_an_array_of_char_is_refused` is an expected failure.
+  compile a class. `test_private_array_of_pointers_before_a_bit_field_and_an_array_of_char_is_refused` is an expected failure.

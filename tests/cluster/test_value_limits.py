@@ -63,9 +63,21 @@ def test_private_array_of_pointers_in_an_unassignable_class_is_refused_without_o
     assert "contains a pointer" in compile_without_optimization("g++-12", source)
 
 
+@pytest.mark.parametrize("fields", ["char name_[8] = {};", "char name_[3] = {}; double cost_ = 0;"])
+def test_private_array_of_pointers_beside_an_array_of_char_is_refused(fields):
+    assert "contains a pointer" in compile_without_optimization("g++-12", make_range_source(fields))
+
+
+@pytest.mark.parametrize("fields", ["char name_[8] = {};", "char name_[3] = {}; double cost_ = 0;"])
+def test_private_array_of_integers_beside_an_array_of_char_is_accepted(fields):
+    source = make_range_source(fields).replace("const int*", "long")
+    assert compile_without_optimization("g++-12", source) == ""
+
+
 @pytest.mark.xfail(reason="for GCC, a class with an array of char may alias every type", strict=True)
-def test_private_array_of_pointers_beside_an_array_of_char_is_refused():
-    assert "error" in compile_without_optimization("g++-12", make_range_source("char name_[8] = {};"))
+def test_private_array_of_pointers_before_a_bit_field_and_an_array_of_char_is_refused():
+    source = make_range_source("unsigned flag_ : 1 = 0; char name_[8] = {};")
+    assert "error" in compile_without_optimization("g++-12", source)
 
 
 @pytest.mark.parametrize(

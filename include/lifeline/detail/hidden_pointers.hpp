@@ -2,8 +2,12 @@
 // private array (journal/bug-k9-hidden-pointers.md).
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <type_traits>
+#include <utility>
+
+#include "lifeline/detail/padding.hpp"
 
 namespace lifeline::detail {
 
@@ -81,10 +85,63 @@ template <typename T>
   }
 }
 
+/// `value` has no gap to the words before and after it. Offsets into this count from `origin`, which must be
+/// one word for the points-to analysis.
+template <typename T>
+struct FramedValue {
+  void* origin;
+  char before[alignof(T) > 16 ? alignof(T) - sizeof(void*) : 16 - sizeof(void*)];
+  T value;
+  char after[sizeof(void*)];
+};
+
+/// Never runs. It covers a class with an array of char, which may alias every type. The points-to analysis
+/// merges adjacent fields unless one is a pointer or an array of them. So if it tells the word that ends at
+/// `Begin` from the one that starts at `End`, a pointer or padding is between them. Requires that the only
+/// padding there can be in the two bytes next to `Begin`.
+template <typename T, std::size_t Begin, std::size_t End>
+[[gnu::used, gnu::noipa, gnu::optimize("O2")]] void probe_field_boundary(FramedValue<T>* source) {
+  using Word [[gnu::may_alias, gnu::aligned(1)]] = char* volatile;
+  constexpr std::size_t offset = sizeof(source->origin) + sizeof(source->before);
+  bool has_padding = false;
+  if constexpr (!std::has_unique_object_representations_v<T>) {
+    alignas(T) unsigned char mask[sizeof(T) + 1];
+    __builtin_memset(mask, 0xFF, sizeof(mask));
+    __builtin_clear_padding(reinterpret_cast<UnionOf<T>*>(mask));
+    has_padding = (mask[Begin - 1] & mask[Begin]) != 0xFF;
+  }
+  FramedValue<T> frame(static_cast<FramedValue<T>&&>(*source));
+  char first_target = 0;
+  char second_target = 0;
+  *reinterpret_cast<Word*>(reinterpret_cast<char*>(&frame) + (offset + Begin - sizeof(Word))) = &first_target;
+  *reinterpret_cast<Word*>(reinterpret_cast<char*>(&frame) + (offset + End)) = &second_target;
+  const bool is_merged = *reinterpret_cast<Word*>(reinterpret_cast<char*>(&frame) +
+                                                  (offset + Begin - sizeof(Word))) == &second_target;
+  if (__builtin_constant_p(is_merged) && __builtin_constant_p(has_padding) && !is_merged && !has_padding) {
+    report_hidden_pointer();
+  }
+}
+
+/// A class that may have padding takes one probe for each word.
+inline constexpr std::size_t max_probed_word_count = 32;
+
+template <typename T, std::size_t... Indices>
+void probe_word_boundaries(std::index_sequence<Indices...> /*indices*/) {
+  (static_cast<void>(&probe_field_boundary<T, (Indices + 1) * sizeof(void*), (Indices + 1) * sizeof(void*)>),
+   ...);
+}
+
 template <typename T>
 void reject_hidden_pointers() {
   if constexpr (sizeof(T) >= sizeof(void*)) {
     static_cast<void>(&probe_aliasing<T>);
+#if __GNUC__ == 12  // The probe depends on details of the optimizer.
+    if constexpr (std::has_unique_object_representations_v<T>) {
+      static_cast<void>(&probe_field_boundary<T, 0, sizeof(T)>);
+    } else if constexpr (alignof(T) >= alignof(void*) && sizeof(T) <= max_probed_word_count * sizeof(void*)) {
+      probe_word_boundaries<T>(std::make_index_sequence<sizeof(T) / sizeof(void*)>());
+    }
+#endif
   }
 }
 
