@@ -6,8 +6,7 @@ Found by a model that tested e13a3b1.
 - **Cause.** Every integer key was widened to 64 bits, which drops the sign.
 - **Fix.** A negative key has a further byte. Keys cannot be converted, since their bytes do not show their type, so a job keeps
   the *key version* with which it began. Snapshot format 3 stores it. A node of an older job fails it with `ambiguous_snapshot`
-  once it has spawned both a negative key and an unsigned one of 2^63 or more. The types alone cannot show that, because most
-  programs with unsigned keys also spawn the literal 0.
+  at a key that [may collide](bug-upgraded-keys-collide-across-processes.md).
 - **Cost.** A negative key is 9 bytes, and so takes about 45 bytes on its primary instead of 20. Every integer key costs one more
   load and branch.
 - **Test.** `SpawnedKeys.IntegersAreOneKeyExactlyIfTheyAreEqual`, `KeysOfVersion2`,

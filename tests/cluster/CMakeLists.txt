@@ -10,6 +10,8 @@ lifeline_add_program(lifeline-ambiguous-search NO_INSTALL SOURCES ambiguous_type
 lifeline_add_program(lifeline-upgrade-search NO_INSTALL SOURCES upgrade_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-character-key-search NO_INSTALL SOURCES character_array_key.cpp DEPENDS sample_search)
 lifeline_add_program(lifeline-key-upgrade-search NO_INSTALL SOURCES key_upgrade_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(lifeline-unsigned-key-search NO_INSTALL SOURCES key_upgrade_search.cpp DEPENDS lifeline::lifeline)
+target_compile_definitions(lifeline-unsigned-key-search PRIVATE LIFELINE_SAMPLE_HAS_UNSIGNED_KEY)
 lifeline_add_program(lifeline-value-search NO_INSTALL SOURCES value_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-cache-search NO_INSTALL SOURCES cache_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-repeated-search NO_INSTALL SOURCES repeated_search.cpp DEPENDS lifeline::lifeline)

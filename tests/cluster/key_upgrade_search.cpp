@@ -51,6 +51,9 @@ struct KeyUpgradeSearch {
     context.get_result().recorded_state_count.add(is_recording() ? 1U : 0U);
     Count("count", Label{"label"}).add(context, 1U);
     Count("count", lifeline::Int128{-3}).add(context, 1U);
+#ifdef LIFELINE_SAMPLE_HAS_UNSIGNED_KEY
+    return context.spawn_unique(UINT64_MAX, Task{0});  // The snapshot has the key -1.
+#endif
     for (const int step : {1, 45, ring_size - 45, ring_size - 1}) {
       const Task next_state = ((state + (ring_size / 2) + step) % ring_size) - (ring_size / 2);
       context.spawn_unique(next_state, next_state);

@@ -60,6 +60,14 @@ def test_negative_keys_of_version_2_are_not_visited_again(cluster, monkeypatch, 
     assert report == {"label_count": RING_SIZE, "wide_key_count": RING_SIZE}
 
 
+def test_unsigned_key_with_the_bits_of_a_saved_negative_key_fails_the_job(cluster):
+    unpack_sample(cluster, "version-2-keys")
+    process = run_job(cluster, "lifeline-unsigned-key-search")
+    process.assert_exit_code(1)
+    assert "ambiguous_snapshot" in process.read_stderr()
+    assert read_result(cluster, KEY_PROGRAM)["result"]["state_count"] == RING_SIZE
+
+
 def test_ising_job_of_version_1_with_two_components_resumes_with_its_arguments(cluster):
     """Version 1 searched all components in one tree. Its `sequential` gave the expected optimum."""
     unpack_sample(cluster, "version-1-ising")

@@ -2,9 +2,10 @@
 // word. Integers have one form for all types, and a char array has that of a string.
 #pragma once
 
-#include <atomic>
+#include <algorithm>
 #include <cstring>
 #include <stdexcept>
+#include <type_traits>
 
 #include "lifeline/detail/json.hpp"
 #include "lifeline/detail/key_record.hpp"
@@ -18,14 +19,30 @@ namespace lifeline::detail {
 template <bool IsWide>
 inline bool has_integer_keys = false;
 
-/// Whether this process has spawned a signed, or an unsigned, key whose word has its highest bit set.
-template <bool IsSigned>
-inline std::atomic<bool> has_spawned_high_word = false;
+/// The least value of the program's signed key types of that class, or 0.
+template <bool IsWide>
+inline Int128 min_signed_key = 0;
+
+/// Whether the program has unsigned keys of exactly 64 bits, or of 128 bits.
+template <bool IsWide>
+inline bool has_full_unsigned_keys = false;
 
 // NOLINTEND(*-avoid-non-const-global-variables)
 
-template <bool IsWide>
-inline const bool integer_key_registration = (has_integer_keys<IsWide> = true);
+template <typename Key>
+bool register_integer_key() {
+  constexpr bool is_wide = sizeof(Key) > word_size;
+  if constexpr (is_signed_number<Key>) {
+    const auto min_key = static_cast<Int128>(~UInt128{0} << ((8 * sizeof(Key)) - 1));
+    min_signed_key<is_wide> = std::min(min_signed_key<is_wide>, min_key);
+  } else if constexpr (sizeof(Key) >= word_size) {
+    has_full_unsigned_keys<is_wide> = true;
+  }
+  return has_integer_keys<is_wide> = true;
+}
+
+template <typename Key>
+inline const bool integer_key_registration = register_integer_key<Key>();
 
 inline std::string find_integer_key_defect() {
   return has_integer_keys<false> && has_integer_keys<true>
@@ -37,17 +54,20 @@ inline std::string find_character_array_defect() {
   return "cut a spawned key that is a char array or a string literal at its first null character";
 }
 
-/// Before version 3, a negative key had the word of an unsigned one. Fails a job that has both kinds.
-template <bool IsSigned>
-[[gnu::noinline, gnu::cold]] void record_high_word() {
-  if (!has_spawned_high_word<IsSigned>) {
-    has_spawned_high_word<IsSigned> = true;
-  }
-  if (has_spawned_high_word<!IsSigned>) {
+/// Before version 3, a negative key had the bits of an unsigned one. Throws if the program has a key type of
+/// the other signedness with the bits of `key`, since a snapshot does not show which types it has spawned.
+template <typename Key>
+[[gnu::noinline, gnu::cold]] void check_key_signedness(Key key) {
+  constexpr bool is_wide = sizeof(Key) > word_size;
+  // NOLINTNEXTLINE(bugprone-signed-char-misuse)
+  const auto signed_key = static_cast<std::conditional_t<is_wide, Int128, std::int64_t>>(key);
+  if (signed_key < 0 &&
+      (is_signed_number<Key> ? has_full_unsigned_keys<is_wide> : signed_key >= min_signed_key<is_wide>)) {
     throw std::runtime_error(
         "ambiguous_snapshot: the job began before format version 3, which took a negative key for the "
-        "unsigned "
-        "key with the same 64 bits, and it spawns both kinds; start it again in a new job directory");
+        "unsigned key with the same bits. It spawns such a key, and the program has signed and unsigned key "
+        "types. If it never spawns both kinds, give all integer keys one type, also literals, and run "
+        "`lifeline restart --accept-build`. Otherwise start it again in a new job directory");
   }
 }
 
@@ -56,20 +76,19 @@ template <typename Key>
 [[gnu::always_inline]] inline std::optional<std::uint64_t> find_key_word(const Key& key) {
   if constexpr (Integer<Key>) {
     constexpr bool is_wide = sizeof(Key) > word_size;
-    static_cast<void>(&integer_key_registration<is_wide>);
+    static_cast<void>(&integer_key_registration<Key>);
     const auto word = static_cast<std::uint64_t>(key);  // NOLINT(bugprone-signed-char-misuse)
     if constexpr (is_wide) {
       static_cast<void>(&defect_finder_registration<&find_integer_key_defect>);
-      const bool is_word = static_cast<UInt128>(key) == word && !has_spawn_keys_before(KeyVersion::version_3);
-      return is_word ? std::optional(word) : std::nullopt;
-    } else if (has_spawn_keys_before(KeyVersion::version_3)) [[unlikely]] {
-      if (word >> 63U != 0) {
-        record_high_word<is_signed_number<Key>>();
-      }
-      return word;
-    } else {
-      return is_negative(key) ? std::nullopt : std::optional(word);
     }
+    if (has_spawn_keys_before(KeyVersion::version_3)) [[unlikely]] {
+      if (is_wide || word >> 63U != 0) {
+        check_key_signedness(key);
+      }
+      return is_wide ? std::nullopt : std::optional(word);
+    }
+    const bool is_word = static_cast<UInt128>(key) == word;  // NOLINT(bugprone-signed-char-misuse)
+    return is_word ? std::optional(word) : std::nullopt;
   } else if constexpr (sizeof(Key) <= word_size && !std::is_array_v<Key> && is_raw<Key>() &&
                        !contains_float<Key>) {
     std::uint64_t word = 0;

@@ -102,32 +102,53 @@ TEST(FamilyKeys, ConversionToAStringHidesNoField) {
 class KeysOfVersion2 : public testing::Test {
  protected:
   void SetUp() override { set_served_key_version(KeyVersion::version_2); }
-  void TearDown() override { set_served_key_version(latest_key_version); }
+  void TearDown() override {
+    set_served_key_version(latest_key_version);
+    select_key_types<std::int64_t, std::uint64_t, Int128, UInt128>();
+  }
+
+  /// Replaces the registrations of this executable by those of a program with only `Keys`.
+  template <typename... Keys>
+  static void select_key_types() {
+    min_signed_key<false> = min_signed_key<true> = 0;
+    has_full_unsigned_keys<false> = has_full_unsigned_keys<true> = false;
+    (register_integer_key<Keys>(), ...);
+  }
+
+  static auto throws_ambiguity() {
+    return ThrowsMessage<std::runtime_error>(HasSubstr("ambiguous_snapshot"));
+  }
 };
 
 TEST_F(KeysOfVersion2, KeepTheirFormUnlessItIsAmbiguous) {
-  const auto throws_ambiguity = ThrowsMessage<std::runtime_error>(HasSubstr("ambiguous_snapshot"));
+  select_key_types<int, unsigned, Int128>();
   EXPECT_EQ(get_spawned_key(UInt128{5}), encode(UInt128{5}));
   EXPECT_EQ(get_spawned_key(Int128{-5}), encode(Int128{-5}));
   EXPECT_EQ(get_spawned_key(-5), encode(std::int64_t{-5}));
   EXPECT_EQ(get_spawned_key(5U), encode(std::uint64_t{5}));
-  EXPECT_THAT([] { get_spawned_key(UINT64_MAX); }, throws_ambiguity);
+  EXPECT_THAT([] { get_spawned_key(UINT64_MAX); }, throws_ambiguity());
   EXPECT_EQ(Counter("family", Label{"a"}), Counter("family/a"));
-  EXPECT_THAT([] { Counter("family", LabelAtDepth{"a", 0}); }, throws_ambiguity);
+  EXPECT_THAT([] { Counter("family", LabelAtDepth{"a", 0}); }, throws_ambiguity());
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_F(KeysOfVersion2, NegativeAndUnsignedKeysOfTwoProcessesDoNotCollide) {
-  const auto spawn_in_new_process = [](auto key) {
-    has_spawned_high_word<false> = has_spawned_high_word<true> = false;
-    Bytes bytes = get_spawned_key(key);
-    has_spawned_high_word<false> = has_spawned_high_word<true> = false;
-    return bytes;
-  };
-  ASSERT_NE(spawn_in_new_process(-1), spawn_in_new_process(UINT64_MAX - 1));
-  if (spawn_in_new_process(-1) == spawn_in_new_process(UINT64_MAX)) {
-    GTEST_SKIP() << "known issue: only a process that spawns both kinds of key detects the ambiguity";
+  select_key_types<int, std::uint64_t, Int128, UInt128>();
+  EXPECT_THAT([] { get_spawned_key(-1); }, throws_ambiguity());
+  EXPECT_THAT([] { get_spawned_key(UINT64_MAX); }, throws_ambiguity());
+  EXPECT_THAT([] { get_spawned_key(static_cast<std::uint64_t>(INT32_MIN)); }, throws_ambiguity());
+  EXPECT_THAT([] { get_spawned_key(Int128{-1}); }, throws_ambiguity());
+  EXPECT_THAT([] { get_spawned_key(~UInt128{0}); }, throws_ambiguity());
+}
+
+TEST_F(KeysOfVersion2, ThatNoOtherTypeOfTheProgramCanSpawnAreAccepted) {
+  select_key_types<int, std::uint64_t>();
+  EXPECT_EQ(get_spawned_key(0), encode(std::uint64_t{0}));
+  for (const std::uint64_t key : {std::uint64_t{1} << 63U, static_cast<std::uint64_t>(INT32_MIN) - 1}) {
+    EXPECT_EQ(get_spawned_key(key), encode(key));
   }
+  select_key_types<std::uint64_t, UInt128>();
+  EXPECT_EQ(get_spawned_key(UINT64_MAX), encode(UINT64_MAX));
+  EXPECT_EQ(get_spawned_key(~UInt128{0}), encode(~UInt128{0}));
 }
 
 std::string list_defects() {
