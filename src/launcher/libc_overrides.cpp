@@ -3,9 +3,12 @@
 // program, of a sanitizer or of a static C library take precedence. See journal/user-code-crashes.md.
 #include "launcher/libc_overrides.hpp"
 
+#include <alloca.h>
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <pthread.h>
 #include <spawn.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <threads.h>
@@ -32,6 +35,9 @@
 /// Defined only in a static executable, which has no dlsym().
 extern "C" [[gnu::weak]] decltype(pthread_create) __pthread_create_2_1;
 
+/// Defined only in a static executable, in which posix_spawn() loads it.
+extern "C" [[gnu::weak]] decltype(execvpe) __execvpe;
+
 /// Another name of the C library's fopen(), for a static executable.
 extern "C" FILE* _IO_fopen(const char* path, const char* mode);
 
@@ -57,6 +63,42 @@ Function* find_library_function(const char* name) {
   while (true) {
     ::syscall(SYS_exit_group, exit_code);
   }
+}
+
+using ExecFunction = int(const char*, char* const*, char* const*);
+
+/// Signal handlers and the child of a vfork() call these, and must not call dlsym(). They are null in a
+/// static executable, and before their initialization.
+ExecFunction* const library_execve = find_library_function<ExecFunction>("execve");
+ExecFunction* const library_execvpe = find_library_function<ExecFunction>("execvpe");
+const auto library_access = find_library_function<int(const char*, int)>("access");
+[[maybe_unused]] const auto library_stat = find_library_function<int(const char*, struct stat*)>("stat");
+
+/// Returns `result`, which is that of a lookup of `path`.
+int record_lookup(const char* path, int result) {
+  if (result != 0) {
+    record_failed_lookup(path, "r");
+  }
+  return result;
+}
+
+/// Calls `execute` with the null-terminated arguments of execl(), and leaves `list` behind them. It allocates
+/// nothing, since it runs in the child of a fork().
+template <typename Function>
+int call_with_argument_array(const char* first_argument, std::va_list& list, Function execute) {
+  std::va_list counted_list;
+  va_copy(counted_list, list);
+  std::size_t count = 1;
+  for (const char* argument = first_argument; argument != nullptr; argument = va_arg(counted_list, char*)) {
+    ++count;
+  }
+  va_end(counted_list);
+  auto** const arguments = static_cast<char**>(::alloca(count * sizeof(char*)));
+  arguments[0] = const_cast<char*>(first_argument);
+  for (std::size_t index = 1; index < count; ++index) {
+    arguments[index] = va_arg(list, char*);
+  }
+  return execute(arguments);
 }
 
 struct ThreadStart {
@@ -103,7 +145,7 @@ extern "C" {
 /// Signal handlers and locks call this, so it cannot look up the original. Like that, it reads six arguments.
 [[gnu::weak, gnu::no_sanitize_address]] long syscall(long number, ...) noexcept {
   constexpr long max_error_number = 4095;
-  if (number == SYS_exit_group || number == SYS_exit) {
+  if (number == SYS_exit_group || number == SYS_exit || number == SYS_execve || number == SYS_execveat) {
     on_exit_call("syscall");
   }
   std::array<long, 6> arguments{};
@@ -125,6 +167,67 @@ extern "C" {
   return number;
 }
 #endif
+
+// No code of the node runs after a successful exec, so the call itself is the crash. The functions of the C
+// library do not call one another through these names.
+
+[[gnu::weak]] int execve(const char* path, char* const* arguments, char* const* environment) noexcept {
+  on_exit_call("exec");
+  return library_execve != nullptr ? library_execve(path, arguments, environment)
+                                   : static_cast<int>(::syscall(SYS_execve, path, arguments, environment));
+}
+
+[[gnu::weak]] int execvpe(const char* file, char* const* arguments, char* const* environment) noexcept {
+  on_exit_call("exec");
+  ExecFunction* const execute = library_execvpe != nullptr ? library_execvpe : &__execvpe;
+  return (execute != nullptr ? execute : find_library_function<ExecFunction>("execvpe"))(file, arguments,
+                                                                                         environment);
+}
+
+[[gnu::weak]] int execveat(int descriptor, const char* path, char* const* arguments, char* const* environment,
+                           int flags) noexcept {
+  on_exit_call("exec");
+  return static_cast<int>(::syscall(SYS_execveat, descriptor, path, arguments, environment, flags));
+}
+
+[[gnu::weak]] int fexecve(int descriptor, char* const* arguments, char* const* environment) noexcept {
+  return ::execveat(descriptor, "", arguments, environment, AT_EMPTY_PATH);
+}
+
+[[gnu::weak]] int execv(const char* path, char* const* arguments) noexcept {
+  return ::execve(path, arguments, environ);
+}
+
+[[gnu::weak]] int execvp(const char* file, char* const* arguments) noexcept {
+  return ::execvpe(file, arguments, environ);
+}
+
+[[gnu::weak]] int execl(const char* path, const char* argument, ...) noexcept {
+  std::va_list list;
+  va_start(list, argument);
+  const int result =
+      call_with_argument_array(argument, list, [&](char** arguments) { return ::execv(path, arguments); });
+  va_end(list);
+  return result;
+}
+
+[[gnu::weak]] int execlp(const char* file, const char* argument, ...) noexcept {
+  std::va_list list;
+  va_start(list, argument);
+  const int result =
+      call_with_argument_array(argument, list, [&](char** arguments) { return ::execvp(file, arguments); });
+  va_end(list);
+  return result;
+}
+
+[[gnu::weak]] int execle(const char* path, const char* argument, ...) noexcept {
+  std::va_list list;
+  va_start(list, argument);
+  const int result = call_with_argument_array(
+      argument, list, [&](char** arguments) { return ::execve(path, arguments, va_arg(list, char**)); });
+  va_end(list);
+  return result;
+}
 
 /// SIGKILL has no handler.
 [[gnu::weak]] int raise(int signal_number) noexcept {
@@ -175,6 +278,8 @@ extern "C" {
   FILE* const file = (open_file != nullptr ? open_file : _IO_fopen)(path, mode);
   if (file != nullptr) {
     record_opened_file(path, mode, ::fileno(file));
+  } else {
+    record_failed_lookup(path, mode);
   }
   return file;
 }
@@ -182,6 +287,20 @@ extern "C" {
 #ifndef __USE_FILE_OFFSET64  // That makes it another name of fopen64().
 [[gnu::weak]] FILE* fopen(const char* path, const char* mode) {
   return ::fopen64(path, mode);
+}
+#endif
+
+/// These show which files `make_search` misses, also with std::filesystem::exists().
+[[gnu::weak]] int access(const char* path, int mode) noexcept {
+  const int result =
+      library_access != nullptr ? library_access(path, mode) : ::faccessat(AT_FDCWD, path, mode, 0);
+  return mode == F_OK || mode == R_OK ? record_lookup(path, result) : result;
+}
+
+#if __GLIBC_PREREQ(2, 33)  // Earlier versions define stat() in their header.
+[[gnu::weak]] int stat(const char* path, struct stat* status) noexcept {
+  return record_lookup(
+      path, library_stat != nullptr ? library_stat(path, status) : ::fstatat(AT_FDCWD, path, status, 0));
 }
 #endif
 

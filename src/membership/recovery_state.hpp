@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "membership/search_file.hpp"
 #include "wire/types.hpp"
 
 namespace lifeline::detail {
@@ -44,6 +45,7 @@ struct RecoveryState {
   std::set<ProcessNonce> crashed_processes;
   /// Of the data that each node derives from the problem. No task runs on a node that has another.
   std::optional<std::uint64_t> search_fingerprint;
+  SearchFiles search_files;  ///< Of the member that has reported `search_fingerprint`.
 
   [[nodiscard]] bool has_running_snapshot() const { return started_snapshot > settled_snapshot; }
   [[nodiscard]] bool is_snapshot_failing() const { return settled_snapshot > saved_snapshot; }
@@ -61,6 +63,7 @@ struct RecoveryState {
     }
     if (!search_fingerprint) {
       search_fingerprint = other.search_fingerprint;
+      search_files = other.search_files;
     }
     crashed_processes.insert(other.crashed_processes.begin(), other.crashed_processes.end());
   }

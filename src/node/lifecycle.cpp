@@ -73,6 +73,7 @@ void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState s
   // Another build may hold the same data in another form.
   if (state.search_fingerprint.program == job_->fingerprints.program) {
     view.recovery.search_fingerprint = state.search_fingerprint.search;
+    view.recovery.search_files = std::move(state.search_fingerprint.files);
   }
   start_member(dependencies_.view_factory->adopt_view(std::move(view)));
 }
@@ -166,12 +167,12 @@ bool Node::Lifecycle::agree_on_search(const View& view) {
   if (dependencies_.search_agreement == nullptr) {
     return false;
   }
-  const std::optional<std::uint64_t> fingerprint =
-      dependencies_.search_agreement->set_job_fingerprint(view.recovery.search_fingerprint);
+  const std::optional<SearchFingerprint> fingerprint = dependencies_.search_agreement->set_job_fingerprint(
+      view.recovery.search_fingerprint, view.recovery.search_files);
   if (!fingerprint || (requests_.recovery && requests_.recovery->search_fingerprint)) {
     return false;
   }
-  add_recovery_request({.search_fingerprint = fingerprint});
+  add_recovery_request({.search_fingerprint = fingerprint->hash, .search_files = fingerprint->files});
   return true;
 }
 

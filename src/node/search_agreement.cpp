@@ -2,47 +2,82 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace lifeline::detail {
 namespace {
 
-bool are_compatible(std::uint64_t left, std::uint64_t right) {
-  const bool have_equal_names = ((left ^ right) & file_names_mask) == 0;
-  return ((left ^ right) & (have_equal_names ? UINT64_MAX : ~file_fingerprint_mask)) == 0;
+/// Whether `reader` has read, and left unchanged, what `writer` has stored in place of an outdated cache.
+bool has_loaded_cache(const SearchFile& reader, const SearchFile& writer) {
+  return reader.contents_hash == writer.final_hash && reader.final_hash == writer.final_hash;
+}
+
+/// A file that both nodes have looked up must be equal, or missing on both. A node that has read fewer files
+/// of a name and misses none has not looked up the others.
+bool are_conflicting(const SearchFile& left, const SearchFile& right) {
+  return left.name == right.name && left.contents_hash != right.contents_hash &&
+         (left.read_count == right.read_count ||
+          (left.read_count < right.read_count ? left : right).is_missing) &&
+         !has_loaded_cache(left, right) && !has_loaded_cache(right, left);
+}
+
+/// Returns why a node with `own` must not run the tasks of `job`, if so.
+std::optional<std::string> find_difference(const SearchFingerprint& own, const SearchFingerprint& job) {
+  if (const auto file = std::ranges::find_first_of(own.files, job.files, are_conflicting);
+      file != own.files.end()) {
+    return fmt::format(
+        "`make_search` opens the file `{}` (without directory and digits), which differs from that of the "
+        "job's first node, or is missing on one of the two",
+        file->name);
+  }
+  if (own.hash != job.hash) {
+    return fmt::format(
+        "the data that it derives from the problem, in `make_search` or in static initializers, has the "
+        "fingerprint {:016x}, and that of the job has {:016x}. A file or an environment variable that "
+        "`make_search` reads may differ. Functions such as `sin` and `exp` round differently on other "
+        "processors and with other versions of libm",
+        own.hash, job.hash);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
-void SearchAgreement::wait_for_agreement(std::uint64_t fingerprint) {
+void SearchAgreement::wait_for_agreement(const SearchFingerprint& fingerprint) {
   std::unique_lock lock(mutex_);
   own_fingerprint_ = fingerprint;
-  if (job_fingerprint_ != fingerprint) {
+  is_compared_ = false;
+  const auto is_agreed = [&] { return job_fingerprint_ && !find_difference(fingerprint, *job_fingerprint_); };
+  if (!is_agreed()) {
     callbacks_.wake_network_thread();
+    condition_.wait(lock, is_agreed);
   }
-  condition_.wait(lock, [&] { return job_fingerprint_ && are_compatible(*job_fingerprint_, fingerprint); });
 }
 
-std::optional<std::uint64_t> SearchAgreement::set_job_fingerprint(std::optional<std::uint64_t> fingerprint) {
+std::optional<SearchFingerprint> SearchAgreement::set_job_fingerprint(std::optional<std::uint64_t> hash,
+                                                                      const SearchFiles& files) {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(job_fingerprint_, fingerprint) != fingerprint) {
+  if (!hash) {
+    job_fingerprint_.reset();
+    return own_fingerprint_;
+  }
+  if (!job_fingerprint_ || job_fingerprint_->hash != *hash || job_fingerprint_->files != files) {
+    job_fingerprint_ = {.hash = *hash, .files = files};
+    is_compared_ = false;
     condition_.notify_all();
   }
-  if (fingerprint && own_fingerprint_ && !are_compatible(*fingerprint, *own_fingerprint_) && !refusal_) {
-    refusal_ = fmt::format(
-        "refused: this node computes differently from the job: the data that it derives from the problem, in "
-        "`make_search` or in static initializers, has the fingerprint {:016x}, and that of the job has "
-        "{:016x}. "
-        "A file or an environment variable that `make_search` reads may differ. Functions such as `sin` and "
-        "`exp` round differently on "
-        "other processors and with other versions of "
-        "libm. Derive the data in `validate` and keep it in the problem, so that all nodes receive one copy. "
-        "If "
-        "the difference cannot affect the result, return only what can from a member `get_derived_data()`",
-        *own_fingerprint_, *fingerprint);
-    callbacks_.leave_job();
+  if (own_fingerprint_ && !refusal_ && !std::exchange(is_compared_, true)) {
+    if (const std::optional<std::string> difference = find_difference(*own_fingerprint_, *job_fingerprint_)) {
+      refusal_ = fmt::format(
+          "refused: this node computes differently from the job: {}. Derive the data in `validate` and keep "
+          "it in the problem, so that all nodes receive one copy. If the difference cannot affect the "
+          "result, return only what can from a member `get_derived_data()`",
+          *difference);
+      callbacks_.leave_job();
+    }
   }
-  return fingerprint ? std::nullopt : own_fingerprint_;
+  return std::nullopt;
 }
 
 std::optional<std::string> SearchAgreement::get_refusal() const {

@@ -7,14 +7,14 @@
 #include <optional>
 #include <string>
 
+#include "membership/search_file.hpp"
+
 namespace lifeline::detail {
 
-/// These bits of a search's fingerprint cover the names and the contents of the files that `make_search` has
-/// read. The contents are compared only if the names are equal, since one node may compute a table that the
-/// others load.
-inline constexpr std::uint64_t file_names_mask = 0xFFFF'0000;
-inline constexpr std::uint64_t file_contents_mask = 0xFFFF;
-inline constexpr std::uint64_t file_fingerprint_mask = file_names_mask | file_contents_mask;
+struct SearchFingerprint {
+  std::uint64_t hash = 0;
+  SearchFiles files;
+};
 
 /// Keeps a process from using its search until the job has the same fingerprint of it. The first fingerprint
 /// that a member reports becomes the job's. Thread-safe.
@@ -28,10 +28,11 @@ class SearchAgreement {
   explicit SearchAgreement(Callbacks callbacks) : callbacks_(std::move(callbacks)) {}
 
   /// For threads that run user code. Never returns if the job has another fingerprint.
-  void wait_for_agreement(std::uint64_t fingerprint);
+  void wait_for_agreement(const SearchFingerprint& fingerprint);
 
   /// Takes the fingerprint of the current view. If that has none, returns the one to report, if any.
-  std::optional<std::uint64_t> set_job_fingerprint(std::optional<std::uint64_t> fingerprint);
+  std::optional<SearchFingerprint> set_job_fingerprint(std::optional<std::uint64_t> hash,
+                                                       const SearchFiles& files);
 
   /// Returns an error message once `leave_job` has been called.
   [[nodiscard]] std::optional<std::string> get_refusal() const;
@@ -40,8 +41,9 @@ class SearchAgreement {
   Callbacks callbacks_;
   mutable std::mutex mutex_;
   std::condition_variable condition_;
-  std::optional<std::uint64_t> own_fingerprint_;
-  std::optional<std::uint64_t> job_fingerprint_;
+  std::optional<SearchFingerprint> own_fingerprint_;
+  std::optional<SearchFingerprint> job_fingerprint_;
+  bool is_compared_ = false;  ///< Each poll of the network thread calls set_job_fingerprint().
   std::optional<std::string> refusal_;
 };
 

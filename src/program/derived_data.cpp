@@ -7,6 +7,8 @@
 #include <cfenv>
 #include <cstring>
 #include <functional>
+#include <mutex>
+#include <utility>
 
 #include "lifeline/detail/derived_data.hpp"
 #include "os/math_fingerprint.hpp"
@@ -29,11 +31,15 @@ bool has_thread_rounded() {
   return std::fetestexcept(FE_INEXACT) != 0;
 }
 
-/// The variables change only the bits that are always compared. Those are not 0, so that a node without any
-/// variable takes part in the agreement.
-std::uint64_t add_external_inputs(std::uint64_t hash, const ExternalInputHashes& inputs) {
-  return (hash_pair(hash, inputs.variables) & ~file_fingerprint_mask) |
-         (inputs.file_names & file_names_mask) | (inputs.file_contents & file_contents_mask);
+/// The files of the search that this process has constructed last. Never destroyed, like the agreement.
+struct RecordedFiles {
+  std::mutex mutex;
+  SearchFiles files;
+};
+
+RecordedFiles& get_recorded_files() {
+  static auto* const files = new RecordedFiles;
+  return *files;
 }
 
 }  // namespace
@@ -48,7 +54,10 @@ SearchAgreement& require_search_agreement() {
 
 void verify_search_fingerprint(std::uint64_t fingerprint) {
   if (SearchAgreement* const agreement = required_agreement; agreement != nullptr && fingerprint != 0) {
-    agreement->wait_for_agreement(fingerprint);
+    std::unique_lock lock(get_recorded_files().mutex);
+    const SearchFingerprint own_fingerprint{.hash = fingerprint, .files = get_recorded_files().files};
+    lock.unlock();
+    agreement->wait_for_agreement(own_fingerprint);
   }
 }
 
@@ -82,10 +91,12 @@ std::uint64_t DerivedDataHasher::finish_hash() const {
       !has_opaque_value_ && (has_declaration_ || (has_thread_rounded() && !has_static_rounding));
   const std::uint64_t data_hash = hash_ + (is_complete ? 0 : compute_math_fingerprint());
   // Only a value that cannot be listed can hide an external input.
-  const std::uint64_t fingerprint = has_opaque_value_ ? add_external_inputs(data_hash, hash_recorded_inputs())
-                                                      : data_hash & ~file_fingerprint_mask;
+  ExternalInputHashes inputs = has_opaque_value_ ? hash_recorded_inputs() : ExternalInputHashes{};
   stop_input_recording();
-  return fingerprint;
+  const std::scoped_lock lock(get_recorded_files().mutex);
+  get_recorded_files().files = std::move(inputs.files);
+  // The first is not 0, so that a node without any variable takes part in the agreement.
+  return has_opaque_value_ ? hash_pair(data_hash, inputs.variables) : data_hash;
 }
 
 }  // namespace lifeline::detail

@@ -10,10 +10,13 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
+#include <climits>
 #include <ctime>
 #include <list>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <thread>
@@ -40,12 +43,21 @@ constexpr std::size_t max_held_file_count = 16;
 /// version.
 constexpr std::time_t min_version_age_seconds = 3;
 
+/// Views contain the names.
+constexpr std::size_t max_file_name_count = 128;
+
 constexpr std::uint64_t empty_file_hash = 1;
 
 /// Stays open until the end of `make_search`, which may remove it.
 struct HeldFile {
   std::string path;
   int descriptor = -1;
+};
+
+/// A file as it was opened with the mode `a+`.
+struct AppendedFile {
+  int descriptor = -1;  ///< That of the program, which may close it.
+  off_t size = 0;
 };
 
 /// What `make_search` has read, other than the problem.
@@ -56,7 +68,9 @@ struct ExternalInputs {
   std::map<std::string, std::set<std::uint64_t>> hashes_by_path;
   /// Those that the calling thread has read. What the others read may depend on their timing.
   std::set<std::string> caller_paths;
-  std::set<std::string> written_paths;
+  std::map<std::string, int> errors_by_path;
+  std::map<std::string, AppendedFile> appended_files;
+  std::set<std::pair<dev_t, ino_t>> written_files;
   std::map<std::string, std::string> variables;
 };
 
@@ -99,10 +113,23 @@ std::uint64_t hash_file_contents(int descriptor) {
   return hash;
 }
 
-/// Omits what differs between the temporary files of equal nodes: the directory, digits, and the whole name
-/// of a file that is gone.
+std::optional<std::uint64_t> hash_file(const std::string& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) {
+    return std::nullopt;
+  }
+  const std::uint64_t hash = hash_file_contents(descriptor);
+  ::close(descriptor);
+  return hash;
+}
+
+bool has_file(const std::string& path) {
+  return ::access(path.c_str(), F_OK) == 0;
+}
+
+/// Omits what differs between the temporary files of equal nodes: the directory and digits.
 std::string get_comparable_name(const std::string& path) {
-  std::string name = ::access(path.c_str(), F_OK) == 0 ? path.substr(path.rfind('/') + 1) : "";
+  std::string name = path.substr(path.rfind('/') + 1, NAME_MAX);
   std::erase_if(name, [](char character) { return character >= '0' && character <= '9'; });
   return name;
 }
@@ -111,16 +138,84 @@ void add_file_version(ExternalInputs& inputs, const std::string& path, int descr
   inputs.hashes_by_path[path].insert(hash_file_contents(descriptor));
 }
 
-/// A file that `make_search` has found empty and then filled is a cache. Other nodes read its last contents.
-void add_filled_caches(ExternalInputs& inputs) {
-  for (auto& [path, hashes] : inputs.hashes_by_path) {
-    if (hashes == std::set{empty_file_hash} && inputs.written_paths.contains(path)) {
-      if (const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC); descriptor >= 0) {
-        hashes = {hash_file_contents(descriptor)};
-        ::close(descriptor);
-      }
+/// Returns the hash of what `make_search` has written to `path` without reading it, if anything.
+std::optional<std::uint64_t> find_output_hash(const ExternalInputs& inputs, const std::string& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0 || !inputs.written_files.contains({status.st_dev, status.st_ino})) {
+    return std::nullopt;
+  }
+  const std::optional<std::uint64_t> hash = hash_file(path);
+  return hash && !inputs.hashes_by_path.at(path).contains(*hash) ? hash : std::nullopt;
+}
+
+/// The mode `a+` also serves logs, so such a file is an input only if it was closed without growing.
+void add_appended_inputs(ExternalInputs& inputs) {
+  for (const auto& [path, file] : inputs.appended_files) {
+    struct stat status{};
+    struct stat open_status{};
+    if (::stat(path.c_str(), &status) != 0 || status.st_size != file.size ||
+        (::fstat(file.descriptor, &open_status) == 0 && open_status.st_ino == status.st_ino)) {
+      continue;
+    }
+    if (const std::optional<std::uint64_t> hash = hash_file(path)) {
+      inputs.hashes_by_path[path].insert(*hash);
+      inputs.caller_paths.insert(path);
     }
   }
+}
+
+/// Omits a file that was empty or missing and is no longer so. That is a cache or a log, which has supplied
+/// no data.
+std::map<std::string, SearchFile> group_files_by_name(const ExternalInputs& inputs) {
+  std::map<std::string, SearchFile> files;
+  std::set<std::pair<std::string, std::uint64_t>> versions;
+  for (const auto& [path, hashes] : inputs.hashes_by_path) {
+    const std::optional<std::uint64_t> output_hash = find_output_hash(inputs, path);
+    if (output_hash && hashes == std::set{empty_file_hash}) {
+      continue;
+    }
+    const std::string name = has_file(path) ? get_comparable_name(path) : "(removed)";
+    const bool is_caller_path = inputs.caller_paths.contains(path);
+    std::uint64_t contents_hash = 0;
+    // Threads may share out the inputs differently on each node, but the caller's files are distinct.
+    for (const std::uint64_t hash : hashes) {
+      contents_hash += is_caller_path || versions.emplace(name, hash).second ? hash : 0;
+    }
+    SearchFile& file = files[name];
+    file.read_count += is_caller_path ? 1 : 0;
+    file.contents_hash += contents_hash;
+    file.final_hash += output_hash.value_or(contents_hash);
+  }
+  for (const auto& [path, error] : inputs.errors_by_path) {
+    if (!inputs.hashes_by_path.contains(path) && (error != ENOENT || !has_file(path))) {
+      files[get_comparable_name(path)].is_missing = true;
+    }
+  }
+  return files;
+}
+
+/// The names beyond the limit form one entry, which is compared between nodes on which they are equal.
+SearchFiles list_search_files(const ExternalInputs& inputs) {
+  SearchFiles files;
+  SearchFile other_files;
+  std::uint64_t other_names_hash = 0;
+  for (auto& [name, file] : group_files_by_name(inputs)) {
+    if (files.size() < max_file_name_count) {
+      file.name = name;
+      files.push_back(std::move(file));
+    } else {
+      other_names_hash += hash_bytes(name);
+      other_files.read_count += file.read_count;
+      other_files.contents_hash += hash_pair(hash_bytes(name), file.contents_hash);
+      other_files.final_hash += hash_pair(hash_bytes(name), file.final_hash);
+      other_files.is_missing |= file.is_missing;
+    }
+  }
+  if (other_names_hash != 0) {
+    other_files.name = "(one of the further files " + std::to_string(other_names_hash) + ")";
+    files.push_back(std::move(other_files));
+  }
+  return files;
 }
 
 void clear_inputs(InputRecording& recording) {
@@ -142,25 +237,14 @@ void start_input_recording() {
 }
 
 ExternalInputHashes hash_recorded_inputs() {
+  thread_recording->is_started = false;  // The lookups below are not those of `make_search`.
   const std::scoped_lock lock(thread_recording->mutex);
   ExternalInputs& inputs = thread_recording->inputs;
   for (const HeldFile& file : inputs.held_files) {
     add_file_version(inputs, file.path, file.descriptor);
   }
-  add_filled_caches(inputs);
-  ExternalInputHashes result{.variables = hash_bytes(encode(inputs.variables))};
-  std::set<std::pair<std::string, std::uint64_t>> versions;
-  for (const auto& [path, hashes] : inputs.hashes_by_path) {
-    const std::string name = get_comparable_name(path);
-    result.file_names += inputs.caller_paths.contains(path) ? hash_bytes(name) : 0;
-    // Threads may share out the inputs differently on each node, but the caller's files are distinct.
-    for (const std::uint64_t hash : hashes) {
-      if (inputs.caller_paths.contains(path) || versions.emplace(name, hash).second) {
-        result.file_contents += hash_pair(hash_bytes(name), hash);
-      }
-    }
-  }
-  return result;
+  add_appended_inputs(inputs);
+  return {.variables = hash_bytes(encode(inputs.variables)), .files = list_search_files(inputs)};
 }
 
 void stop_input_recording() {
@@ -190,7 +274,11 @@ void record_opened_file(const char* path, std::string_view mode, int descriptor)
   const std::scoped_lock lock(recording->mutex);
   ExternalInputs& inputs = recording->inputs;
   if (!mode.starts_with('r') || mode.find('+') != std::string_view::npos) {
-    inputs.written_paths.emplace(path);
+    inputs.written_files.emplace(status.st_dev, status.st_ino);
+  }
+  if (mode.starts_with('a') && mode.find('+') != std::string_view::npos) {
+    inputs.appended_files.try_emplace(path, AppendedFile{.size = status.st_size}).first->second.descriptor =
+        descriptor;
   }
   if (!mode.starts_with('r')) {
     return;
@@ -216,6 +304,19 @@ void record_opened_file(const char* path, std::string_view mode, int descriptor)
   } else {
     add_file_version(inputs, path, descriptor);
   }
+}
+
+void record_failed_lookup(const char* path, std::string_view mode) noexcept {
+  const int error = errno;
+  if (InputRecording* const recording = find_input_recording(); recording != nullptr && error != EFAULT) {
+    const std::scoped_lock lock(recording->mutex);
+    if (mode.starts_with('w')) {  // A cache that cannot be stored is no missing input.
+      recording->inputs.errors_by_path.erase(path);
+    } else {
+      recording->inputs.errors_by_path.insert_or_assign(path, error);
+    }
+  }
+  errno = error;
 }
 
 /// An absolute path may differ between machines, and the files that are read from it are compared.

@@ -24,6 +24,8 @@ CAUSES = {
     "kill": "SIGKILL",
     "alarm": "SIGALRM",
     "errx": "a call of exit()",
+    "exec": "a call of exec()",
+    "execlp": "a call of exec()",
     **{name: f"a call of {name}()" for name in ["exit", "_exit", "_Exit", "quick_exit"]},
     **({"syscall": "a call of syscall()"} if os.uname().machine == "x86_64" else {}),
 }
@@ -103,6 +105,13 @@ def test_crashes_of_lone_nodes_end_the_job_with_their_cause(cluster):
     replay = cluster.run_process(PROGRAM, "replay", "--job-dir", cluster.job_directory)
     replay.assert_exit_code(2)
     assert "outside" in replay.read_stderr() and "cause_fault" in replay.read_stderr()
+
+
+def test_task_that_calls_exec_without_fork_fails_the_job(cluster):
+    for _ in range(4):
+        cluster.start_node("--fault", "exec").wait_for_exit()
+    assert cluster.has_ended()
+    assert cluster.read_result()["error"].startswith("task_crashed")
 
 
 def test_signals_from_other_processes_do_not_count(cluster):

@@ -1,5 +1,6 @@
 // A binary tree whose user code ends its process, throws or uses its environment, in a chosen way and place.
 #include <err.h>
+#include <fcntl.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/mman.h>
@@ -46,7 +47,28 @@ void check_forked_child(void (*end_child)(), int expected_status, int signal_num
   }
 }
 
+/// Each child exits with the code in its variable STATUS.
+void check_exec_in_children() {
+  constexpr const char* script = "exit ${STATUS:-3}";
+  static const std::array<const char*, 4> argument_array{"sh", "-c", script, nullptr};
+  static const std::array<const char*, 2> variable_array{"STATUS=4", nullptr};
+  static auto* const arguments = const_cast<char* const*>(argument_array.data());
+  static auto* const variables = const_cast<char* const*>(variable_array.data());
+  check_forked_child([] { ::execl("/bin/sh", "sh", "-c", script, nullptr); }, W_EXITCODE(3, 0));
+  check_forked_child([] { ::execlp("sh", "sh", "-c", script, nullptr); }, W_EXITCODE(3, 0));
+  check_forked_child([] { ::execv("/bin/sh", arguments); }, W_EXITCODE(3, 0));
+  check_forked_child([] { ::execvp("sh", arguments); }, W_EXITCODE(3, 0));
+  check_forked_child([] { ::execle("/bin/sh", "sh", "-c", script, nullptr, variables); }, W_EXITCODE(4, 0));
+  check_forked_child([] { ::execve("/bin/sh", arguments, variables); }, W_EXITCODE(4, 0));
+  check_forked_child([] { ::execvpe("sh", arguments, variables); }, W_EXITCODE(4, 0));
+  check_forked_child([] { ::fexecve(::open("/bin/sh", O_RDONLY | O_CLOEXEC), arguments, variables); },
+                     W_EXITCODE(4, 0));
+  check_forked_child([] { ::_exit(::execvp("missing-program", arguments) == -1 && errno != 0 ? 5 : 6); },
+                     W_EXITCODE(5, 0));
+}
+
 void check_forked_children() {
+  check_exec_in_children();
   check_forked_child([] { std::exit(0); }, 0);
   check_forked_child([] { ::_exit(3); }, W_EXITCODE(3, 0));
   check_forked_child([] { std::quick_exit(4); }, W_EXITCODE(4, 0));
@@ -108,6 +130,10 @@ extern "C" [[gnu::noinline]] void cause_fault(const std::string& fault) {
       {"_Exit", [] { std::_Exit(0); }},
       {"syscall", [] { ::syscall(SYS_exit_group, 0); }},
       {"exec", [] { ::execl("/bin/true", "true", nullptr); }},
+      {"execlp", [] { ::execlp("true", "true", nullptr); }},
+#ifdef __x86_64__
+      {"assembly", [] { asm volatile("mov $231, %eax; xor %edi, %edi; syscall"); }},  // exit_group(0)
+#endif
       {"quick_exit", [] { std::quick_exit(0); }},
       {"pthread_exit", [] { ::pthread_exit(nullptr); }},
       {"raise", [] { std::raise(SIGKILL); }},

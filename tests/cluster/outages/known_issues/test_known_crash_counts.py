@@ -1,5 +1,6 @@
 """Three deaths fail a job if its tasks have caused them, and only then."""
 
+import os
 import signal
 
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
@@ -30,10 +31,11 @@ def test_unrelated_kills_during_memory_alerts_do_not_fail_the_job(cluster):
     assert_promise(node.wait_for_exit() == 0, node.read_stderr())
 
 
-@mark_known_issue("no handler runs when a task replaces the node's program", True)
-def test_task_that_calls_exec_without_fork_fails_the_job(cluster):
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="the task has assembly code for x86-64 only")
+@mark_known_issue("no code of the node runs at an exit system call in inline assembly", True)
+def test_task_that_exits_by_inline_assembly_fails_the_job(cluster):
     cluster.program = "lifeline-user-code-search"
     for _ in range(MAX_CRASH_COUNT + 1):
-        cluster.start_node("--fault", "exec" if HAS_TRIGGER else "_exit").wait_for_exit()
+        cluster.start_node("--fault", "assembly" if HAS_TRIGGER else "_exit").wait_for_exit()
     assert_promise(cluster.has_ended(), "each further node dies, and the job has no error")
     assert cluster.read_result()["error"].startswith("task_crashed")

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 
 import pytest
 from known_issue import (
@@ -60,11 +61,10 @@ def test_node_with_other_environment_in_private_fields_changes_no_result(
     assert finish_with_joiner(cluster) == 2**16
 
 
-def test_nodes_with_an_equal_file_or_none_and_other_machine_variables_are_admitted(cluster, monkeypatch):
+def test_nodes_with_an_equal_file_and_other_machine_variables_are_admitted(cluster, monkeypatch):
     select_typed_search(cluster, "private_weight")
     (cluster.directory / "weight").write_text("1")
     cluster.start_busy_nodes(2, "--default-problem", worker_count=1)
-    (cluster.directory / "weight").unlink()
     monkeypatch.setenv("TMPDIR", str(cluster.directory))
     monkeypatch.setenv("SLURM_JOB_ID", "2")
     cluster.wait_for_tasks([cluster.start_node(worker_count=1)])
@@ -163,12 +163,24 @@ def test_node_that_unpacks_equal_inputs_in_another_order_is_admitted(cluster):
     assert_joiner_is_admitted(cluster)
 
 
-@mark_known_issue("every file that a thread of make_search has opened counts as an input", True)
+@mark_known_issue("a file that one node reads and another misses may have changed a private field", True)
 def test_node_whose_thread_reads_a_further_file_without_effect_is_admitted(cluster):
     select_typed_search(cluster, "private_weight")
     cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
     if HAS_TRIGGER:
         (cluster.directory / "threaded_cost").write_text("0")
+    assert_joiner_is_admitted(cluster)
+
+
+def test_node_whose_thread_prefetches_other_files_is_admitted(cluster):
+    start_weighted_founder(cluster, {"prefetched_a": "1"})
+    (cluster.directory / "prefetched_a").rename(cluster.directory / "prefetched_b")
+    assert_joiner_is_admitted(cluster)
+
+
+def test_node_that_writes_a_log_into_an_empty_file_is_admitted(cluster):
+    start_weighted_founder(cluster, {"empty_log": ""})
+    (cluster.directory / "empty_log").write_text("")
     assert_joiner_is_admitted(cluster)
 
 
@@ -190,28 +202,81 @@ def test_closing_a_file_in_make_search_releases_its_lock(cluster, size):
     assert cluster.read_result()["result"] == 2**16
 
 
-@pytest.mark.parametrize("is_input_read", [True, False])
-def test_node_that_loads_a_cache_of_the_input_is_admitted(cluster, is_input_read):
+def start_weighted_founder(cluster, files):
     select_typed_search(cluster, "private_weight")
-    (cluster.directory / "weight").write_text("1")
-    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
-    (cluster.directory / "weight.cache").write_text("1 cached")
-    if not is_input_read:
+    for name, text in files.items():
+        (cluster.directory / name).write_text(text)
+    return cluster.start_busy_nodes(1, "--default-problem", worker_count=1)[0]
+
+
+@pytest.mark.parametrize("is_input_read", [True, False])
+@pytest.mark.parametrize("old_files", [{}, {"weight.cache": "outdated"}], ids=["missing", "outdated"])
+def test_node_that_loads_a_cache_of_the_input_is_admitted(cluster, monkeypatch, old_files, is_input_read):
+    monkeypatch.setenv("CACHE_PATH", "weight.cache")
+    start_weighted_founder(cluster, {"weight": "1", **old_files})
+    if is_input_read:
+        (cluster.directory / "read_input").touch()
+    else:
         (cluster.directory / "weight").unlink()
     cluster.wait_for_tasks([cluster.start_node(worker_count=1)])
     (cluster.directory / "accelerate").touch()
     assert cluster.wait_for_result()["result"] == 2**16
 
 
-@mark_known_issue("a node that reads no file may have computed what the others have loaded", True)
-def test_node_without_the_file_of_its_private_fields_changes_no_result(cluster):
-    select_typed_search(cluster, "private_weight")
+def test_node_that_loads_a_cache_and_another_input_changes_no_result(cluster, monkeypatch):
+    monkeypatch.setenv("CACHE_PATH", "weight.cache")
+    start_weighted_founder(cluster, {"weight": "1"})
     (cluster.directory / "weight").write_text("1000")
-    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    (cluster.directory / "read_input").touch()
+    assert finish_with_joiner(cluster) == 2**16
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["weight", "cost_2", "part_" + "x" * 190]
+    + [f"{prefix}_cost" for prefix in ["optional", "accessible", "threaded", "appended"]],
+    ids=lambda name: name[:15],
+)
+def test_node_without_the_file_of_its_private_fields_changes_no_result(cluster, name):
+    start_weighted_founder(cluster, {"weight": "1001", "cost_1": "0", "part_": "0", name: "500"})
+    (cluster.directory / name).unlink()
+    assert finish_with_joiner(cluster) == (500 if name == "weight" else 501) * 2**16
+
+
+def test_node_with_a_file_that_the_founder_lacks_changes_no_result(cluster):
+    start_weighted_founder(cluster, {})
+    (cluster.directory / "weight").write_text("1000")
+    assert finish_with_joiner(cluster) == 2**16
+
+
+@pytest.mark.parametrize("name", ["appended_cost", "consumed_cost"])
+def test_node_with_another_file_that_it_opens_for_writing_changes_no_result(cluster, name):
+    start_weighted_founder(cluster, {"weight": "3", name: "2"})
+    (cluster.directory / name).write_text("0")
+    assert finish_with_joiner(cluster) == 2**16
+
+
+def test_resumed_job_refuses_a_node_without_the_file_of_its_private_fields(cluster):
+    founder = start_weighted_founder(cluster, {"weight": "1000"})
+    founder.send_signal(signal.SIGINT)
+    founder.assert_exit_code(75)
+    (cluster.directory / "accelerate").touch()
+    (cluster.directory / "weight").unlink()
+    node = cluster.start_node(worker_count=1)
+    node.assert_exit_code(1)
+    assert "the file `weight`" in node.read_stderr()
+    (cluster.directory / "weight").write_text("1000")
+    cluster.start_node(worker_count=1).assert_exit_code(0)
+    assert cluster.read_result()["result"] == 1000 * 2**16
+
+
+@mark_known_issue("a node that lists a directory never looks up the missing file", True)
+def test_node_with_another_directory_listing_in_private_fields_changes_no_result(cluster):
+    start_weighted_founder(cluster, {"weight": "3", "listed_cost": "2"})
     if HAS_TRIGGER:
-        (cluster.directory / "weight").unlink()
+        (cluster.directory / "listed_cost").unlink()
     result = finish_with_joiner(cluster)
-    assert_promise(result == 1000 * 2**16, result)
+    assert_promise(result == 2**16, result)
 
 
 def test_rollback_check_accepts_branch_and_bound_with_optional_keys(cluster):

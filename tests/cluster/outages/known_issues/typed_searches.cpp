@@ -86,15 +86,33 @@ class PrivateWeight {
     if (const char* const text = std::getenv("WEIGHT")) {
       weights_.front() = std::stoull(text);
     } else {
-      std::ifstream("weight") >> weights_.front();
+      load_weight();
     }
-    std::ifstream("weight.cache") >> weights_.front();
     if (std::ifstream("weight.temporary") >> weights_.front()) {
       std::filesystem::remove("weight.temporary");
     }
     // NOLINTEND(concurrency-mt-unsafe)
     subtract_costs();
     load_cache("weight.filled");
+    if (Integer cost = 0; std::ifstream("consumed_cost") >> cost) {
+      weights_.front() -= cost;
+      std::ofstream("consumed_cost") << "consumed";
+    }
+    read_appended_files();
+    for (std::string name = "part_"; std::filesystem::exists("part_") && name.size() < 200; name += 'x') {
+      subtract_cost(name.c_str());
+    }
+    for (int index = 1; index <= 3; ++index) {
+      subtract_cost(("cost_" + std::to_string(index)).c_str());
+    }
+    if (std::filesystem::exists("optional_cost")) {
+      subtract_cost("optional_cost");
+    }
+    if (::access("accessible_cost", R_OK) == 0) {
+      subtract_cost("accessible_cost");
+    }
+    read_listed_files();
+    std::fstream("empty_log", std::ios::in | std::ios::out | std::ios::ate) << ::getpid() << '\n';
     lock_twice("weight.lock");
     if (std::filesystem::exists("large")) {
       fork_during_read("large");
@@ -113,6 +131,40 @@ class PrivateWeight {
   }
 
  private:
+  /// With the variable CACHE_PATH, a node that finds no number there renames a new cache to that path.
+  void load_weight() {
+    const char* const cache_path = std::getenv("CACHE_PATH");  // NOLINT(concurrency-mt-unsafe)
+    const bool is_cached = cache_path != nullptr && std::ifstream(cache_path) >> weights_.front();
+    if (!is_cached || std::filesystem::exists("read_input")) {
+      std::ifstream("weight") >> weights_.front();
+    }
+    if (cache_path != nullptr && !is_cached) {
+      std::ofstream("new_cache") << weights_.front() << " cached";
+      std::filesystem::rename("new_cache", cache_path);
+    }
+  }
+
+  /// Reads the files `listed_*`, and opens the files `prefetched_*` on another thread.
+  void read_listed_files() {
+    for (const auto& entry : std::filesystem::directory_iterator(".")) {
+      const std::string name = entry.path().filename();
+      if (name.starts_with("listed_")) {
+        subtract_cost(name.c_str());
+      } else if (name.starts_with("prefetched_")) {
+        std::async(std::launch::async, [&] { std::ifstream(name).close(); }).get();
+      }
+    }
+  }
+
+  /// Opens an input and a log with the mode `a+`.
+  void read_appended_files() {
+    constexpr auto mode = std::ios::in | std::ios::app;
+    if (Integer cost = 0; std::fstream("appended_cost", mode) >> cost) {
+      weights_.front() -= cost;
+    }
+    std::fstream("appended_log", mode) << ::getpid() << '\n';
+  }
+
   /// Reads `cost`, `threaded_cost` on another thread, and then the files `packed_cost_*` through one
   /// temporary file.
   void subtract_costs() {
