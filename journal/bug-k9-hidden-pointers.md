@@ -16,7 +16,7 @@ Found by a model that tested e13a3b1.
   `always_inline` placement `new`. The probe now initializes a variable whose address has escaped.
 - **Beside an array of `char`.** Such a class may alias every type, so both stores become unknown, exactly as for a correct class. A second probe uses GCC 12's
   points-to analysis, which merges adjacent fields unless one may hold a pointer. It stores two addresses on either side of a boundary. If the optimizer tells them
-  apart and no padding is there, a pointer is. A class without padding takes one probe, and any other one for each word. Of 4,900 generated classes without pointers,
+  apart and no padding is there, a pointer is. A class without padding takes one probe, and any other one for each word. Of 5,200 generated classes without pointers,
   under eleven sets of options, none was refused. Of 100 with an array of pointers and one of `char`, 90 were.
 - **Open.** A class with an array of `char`, and padding or a floating-point field, that is packed, has over 256 bytes, or has a bit-field or padding after its pointers.
   Padding separates fields for the analysis as a pointer does. The first two would take a probe for each byte or word, each of which copies the class.

@@ -6,7 +6,7 @@
 - **Cause.** All files shared 16 bits for their names and 16 for their contents. Any other name ended the comparison, and failed lookups were not recorded.
 - **Fix.** A file that two nodes both look up must be equal, or missing on both. The view and the manifest have an entry with 64-bit hashes for each name. The executable
   also wraps `stat` and `access`, since most programs test for a file before they open it. A missing or empty file that `make_search` then writes has supplied no data, and has
-  no entry. Nor has one with the mode `w+`, which holds only what `make_search` has written.
+  no entry, even if it was also missing in another directory. Nor has one with the mode `w+`, which holds only what `make_search` has written.
 - **Failed attempt.** Comparing only the final contents of a rewritten file admits a rebuilt cache, but also two different inputs that are overwritten with one text. An entry
   therefore has both hashes, and the final one counts only against a node that has read exactly that.
 - **Why some equal nodes stay refused.** `if (file >> x) weight -= x;` and `if (file >> x) weight -= 0;` make the same calls. Without the file on one node, the first must be

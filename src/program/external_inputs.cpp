@@ -69,6 +69,7 @@ struct ExternalInputs {
   /// Those that the calling thread has read. What the others read may depend on their timing.
   std::set<std::string> caller_paths;
   std::map<std::string, int> errors_by_path;
+  std::set<std::string> unwritable_paths;
   std::map<std::string, AppendedFile> appended_files;
   std::set<std::pair<dev_t, ino_t>> written_files;
   std::map<std::string, std::string> variables;
@@ -164,8 +165,23 @@ void add_appended_inputs(ExternalInputs& inputs) {
   }
 }
 
-/// Omits a file that was empty or missing and is no longer so. That is a cache or a log, which has supplied
-/// no data.
+/// Omits the name of a cache: a missing file that exists by now, or that `make_search` has failed to create.
+/// It may have been looked up in several directories.
+std::set<std::string> list_missing_names(const ExternalInputs& inputs) {
+  std::set<std::string> names;
+  std::set<std::string> cache_names;
+  for (const auto& [path, error] : inputs.errors_by_path) {
+    if (inputs.unwritable_paths.contains(path) || (error == ENOENT && has_file(path))) {
+      cache_names.insert(get_comparable_name(path));
+    } else if (!inputs.hashes_by_path.contains(path)) {
+      names.insert(get_comparable_name(path));
+    }
+  }
+  std::erase_if(names, [&](const std::string& name) { return cache_names.contains(name); });
+  return names;
+}
+
+/// Omits an empty file that `make_search` has filled. That is a cache or a log, which has supplied no data.
 std::map<std::string, SearchFile> group_files_by_name(const ExternalInputs& inputs) {
   std::map<std::string, SearchFile> files;
   std::set<std::pair<std::string, std::uint64_t>> versions;
@@ -186,10 +202,8 @@ std::map<std::string, SearchFile> group_files_by_name(const ExternalInputs& inpu
     file.contents_hash += contents_hash;
     file.final_hash += output_hash.value_or(contents_hash);
   }
-  for (const auto& [path, error] : inputs.errors_by_path) {
-    if (!inputs.hashes_by_path.contains(path) && (error != ENOENT || !has_file(path))) {
-      files[get_comparable_name(path)].is_missing = true;
-    }
+  for (const std::string& name : list_missing_names(inputs)) {
+    files[name].is_missing = true;
   }
   return files;
 }
@@ -310,8 +324,8 @@ void record_failed_lookup(const char* path, std::string_view mode) noexcept {
   const int error = errno;
   if (InputRecording* const recording = find_input_recording(); recording != nullptr && error != EFAULT) {
     const std::scoped_lock lock(recording->mutex);
-    if (mode.starts_with('w')) {  // A cache that cannot be stored is no missing input.
-      recording->inputs.errors_by_path.erase(path);
+    if (mode.starts_with('w')) {
+      recording->inputs.unwritable_paths.emplace(path);
     } else {
       recording->inputs.errors_by_path.insert_or_assign(path, error);
     }

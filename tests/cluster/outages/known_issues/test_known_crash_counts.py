@@ -3,6 +3,7 @@
 import os
 import signal
 
+import pytest
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
 from processes import wait_until

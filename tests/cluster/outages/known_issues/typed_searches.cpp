@@ -131,10 +131,13 @@ class PrivateWeight {
   }
 
  private:
-  /// With the variable CACHE_PATH, a node that finds no number there renames a new cache to that path.
+  /// With the variable CACHE_PATH, a node that finds no number there or below `shared` renames a new cache to
+  /// that path.
   void load_weight() {
     const char* const cache_path = std::getenv("CACHE_PATH");  // NOLINT(concurrency-mt-unsafe)
-    const bool is_cached = cache_path != nullptr && std::ifstream(cache_path) >> weights_.front();
+    const bool is_cached =
+        cache_path != nullptr && (std::ifstream(std::string("shared/") + cache_path) >> weights_.front() ||
+                                  std::ifstream(cache_path) >> weights_.front());
     if (!is_cached || std::filesystem::exists("read_input")) {
       std::ifstream("weight") >> weights_.front();
     }
