@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/find.hpp>
+#include <cctype>
 
 #include "clique/dimacs.hpp"
 #include "common/line_reader.hpp"
@@ -105,14 +107,57 @@ bool has_count_header(const std::vector<Edge>& pairs, std::size_t line_number) {
                    "weight`; if the first column numbers the rows, save the file without it");
 }
 
-/// Whether the current line, which names the columns, can stand for `vertex vertex weight`.
-bool names_weighted_edge(const LineReader& reader) {
-  const auto has_name = [&reader](std::size_t index, std::initializer_list<std::string_view> names) {
-    return reader.get_field_count() == 3 &&
-           std::ranges::any_of(names, [&](std::string_view name) { return reader.has_keyword(index, name); });
-  };
-  return reader.get_field_count() >= 3 && !has_name(0, {"id", "idx", "index", "row", "edge", "edge_id"}) &&
-         !has_name(2, {"target", "to", "dst", "destination", "v", "node2", "vertex2"});
+/// Returns the names in `header` that are not empty, in lower case and without blanks, quotes and
+/// underscores. Spaces separate names only outside quotes, and only in a line without a comma, a semicolon or
+/// a tab between names.
+std::vector<std::string> list_column_names(std::string_view header) {
+  header.remove_prefix(std::min(header.size(), header.find_first_not_of(" \t")));
+  header = header.substr(0, header.find_last_not_of(" \t,;") + 1);
+  const std::string_view separators = header.find_first_of(",;\t") != std::string_view::npos ? ",;\t" : " ";
+  std::vector<std::string> names(1);
+  bool is_quoted = false;
+  for (const char character : header) {
+    if (character == '"') {
+      is_quoted = !is_quoted;
+    } else if (separators.find(character) != std::string_view::npos && !(is_quoted && character == ' ')) {
+      names.emplace_back();
+    } else if (character != ' ' && character != '_') {
+      names.back() += static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
+    }
+  }
+  std::erase(names, "");
+  return names;
+}
+
+bool is_index_name(std::string_view name) {
+  constexpr std::array names{"id", "idx", "index", "row", "edge", "edgeid", "rowid", "unnamed:0"};
+  return std::ranges::find(names, name) != names.end();
+}
+
+bool is_second_vertex_name(std::string_view name) {
+  for (const std::string_view suffix : {"id", "node", "vertex"}) {
+    name.remove_suffix(name.ends_with(suffix) ? suffix.size() : 0);
+  }
+  constexpr std::array names{"target", "to", "dst", "destination", "v", "node2", "vertex2"};
+  return std::ranges::find(names, name) != names.end();
+}
+
+/// Whether `header`, which names the columns, can stand for `vertex vertex weight`.
+bool names_weighted_edge(std::string_view header) {
+  const std::vector<std::string> names = list_column_names(header);
+  // Without quotes or other separators, over 3 words do not show where a name ends.
+  return (names.size() > 3 && header.find_first_of(",;\t\"") == std::string_view::npos) ||
+         (names.size() >= 3 && !is_index_name(names[0]) && !is_second_vertex_name(names[2]));
+}
+
+/// Whether the first line, which reads as a comment, names a column `#` before the two vertices.
+bool starts_with_number_sign_column(std::string_view contents) {
+  if (!contents.starts_with("#,") && !contents.starts_with("#;")) {
+    return false;
+  }
+  const std::vector<std::string> names =
+      list_column_names(contents.substr(0, contents.find_first_of("\r\n")));
+  return names.size() == 3 && is_second_vertex_name(names[2]);
 }
 
 /// Starts at the first line with an edge. Fields after the two vertices are ignored.
@@ -158,7 +203,7 @@ Graph parse_graph(std::string_view contents) {
   }
   if (reader.get_field_count() >= 2 && !reader.is_number(0) && !reader.is_number(1)) {
     const std::size_t line_number = reader.get_line_number();
-    const bool allows_weights = names_weighted_edge(reader);
+    const bool allows_weights = names_weighted_edge(reader.get_line());
     const bool has_unnamed_column = reader.has_empty_first_cell();
     if (!reader.read_line()) {
       reader.throw_error("the file ends after the column names of an edge list");
@@ -167,6 +212,8 @@ Graph parse_graph(std::string_view contents) {
         (!allows_weights || (has_unnamed_column && !reader.has_empty_first_cell()))) {
       throw_index_column_error(line_number);
     }
+  } else if (reader.get_field_count() == 3 && starts_with_number_sign_column(contents)) {
+    throw_index_column_error(1);
   }
   return read_edge_list(reader);
 }

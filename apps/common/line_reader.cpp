@@ -154,6 +154,7 @@ bool LineReader::read_line() {
       fields_.emplace_back(start, std::find_if(start, line.end(), is_separator));
     }
     if (!fields_.empty() && !(has_c_comments_ && has_keyword(0, "c"))) {
+      line_ = line;
       return true;
     }
   }

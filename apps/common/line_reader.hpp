@@ -55,6 +55,8 @@ class LineReader {
   /// Requires that the current line has as many fields as `format`.
   void require_format(std::string_view format) const;
 
+  /// The current line without its comment.
+  [[nodiscard]] std::string_view get_line() const { return line_; }
   [[nodiscard]] std::size_t get_field_count() const { return fields_.size(); }
   [[nodiscard]] std::string_view get_field(std::size_t index) const { return fields_[index]; }
   [[nodiscard]] bool is_number(std::size_t index) const {
@@ -79,6 +81,7 @@ class LineReader {
 
  private:
   std::string_view remainder_;
+  std::string_view line_;
   std::size_t line_number_;
   std::vector<std::string_view> fields_;
   bool has_c_comments_ = true;

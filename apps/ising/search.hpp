@@ -28,6 +28,7 @@ struct WindowReport {
   Spins witness;
   std::vector<lifeline::Solution<ReportedEnergy, Spins>> solutions;
   bool is_truncated = false;
+  ReportedEnergy max_rounding_error;
   std::string energy_formula;
 };
 
@@ -35,6 +36,7 @@ struct TargetReport {
   bool is_found = false;
   std::optional<ReportedEnergy> value;
   std::optional<Spins> witness;
+  ReportedEnergy max_rounding_error;
   std::string energy_formula;
 };
 

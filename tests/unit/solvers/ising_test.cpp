@@ -171,8 +171,9 @@ TEST(Ising, OptimumOverComponentsIsTheSumOfTheirOptima) {
 }
 
 /// Returns the result without its formula.
-std::string solve_text(std::string_view text) {
+std::string solve_text(std::string_view text, const Options& options = {}) {
   Problem problem{.instance = parse_instance(text)};
+  problem.options = options;
   problem.validate();
   const Search search = std::get<Search>(problem.make_search());
   std::string json =
@@ -193,6 +194,13 @@ TEST(Ising, ReportsTheErrorOfCouplingsWithTooManyDigits) {
   EXPECT_EQ(
       solve_text("2 1\n1 2 1.000000000000000001999"),
       R"({"optimum":-1.0,"exact_optimum":"-1.000000000000000001","max_rounding_error":1e-18,"witness":[1,-1]})");
+}
+
+TEST(Ising, ReportsTheRoundingErrorWithAWindowOrATarget) {
+  for (const Options& options : {Options{.window = 0}, Options{.target = 0}}) {
+    const std::string json = solve_text("2 1\n1 2 1.000000000000000001999", options);
+    EXPECT_NE(json.find(R"("max_rounding_error":1e-18)"), std::string::npos) << json;
+  }
 }
 
 TEST(Ising, RoundsOptionValuesDown) {

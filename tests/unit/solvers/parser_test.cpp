@@ -156,12 +156,17 @@ TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {
   const std::string rows = "0,101,102\n1,101,103\n2,102,103\n";
   for (const std::string header :
        {",source,target\n", "\"\",\"source\",\"target\"\n", "source target\n", "\tFrom Node\tTo Node\n",
-        "id,source,target\n", ",0,1\n", "index,u,v\n", "id,node1,node2\n"}) {
+        "id,source,target\n", ",0,1\n", "index,u,v\n", "id,node1,node2\n", "id,source node,target node\n",
+        "Edge ID,Source,Target\n", "index,Node 1,Node 2\n", "\"from node\" \"to node\"\n",
+        "id,source,target,label\n", "#,source,target\n", "No,Source Node,Target Node\n"}) {
     EXPECT_THAT(std::bind_front(normalize_graph, header + rows),
                 ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
         << header;
   }
-  for (const std::string header : {"source,target,weight\n", "From Node,To Node,Edge Weight\n"}) {
+  for (const std::string header :
+       {"source,target,weight\n", "From Node,To Node,Edge Weight\n", "from node to node weight\n",
+        "ID A;ID B;Weight\n", "\"from node\" \"to node\" \"weight\"\n", "u v weight\t\n",
+        "\"source,target,weight\"\n", "#,source,target,weight\n"}) {
     EXPECT_EQ(clique::parse_graph(header + rows), clique::parse_graph(rows)) << header;
   }
   EXPECT_EQ(clique::parse_graph("\tfrom\tto\tweight\n\t1\t2\t5\n"), clique::parse_graph("1 2\n"));
