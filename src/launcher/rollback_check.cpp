@@ -8,6 +8,7 @@
 #include "launcher/crash_printer.hpp"
 #include "os/files.hpp"
 #include "os/signals.hpp"
+#include "program/mapped_files.hpp"
 #include "workers/task_failure.hpp"
 
 namespace lifeline::detail {
@@ -19,6 +20,7 @@ constexpr std::size_t max_tested_family_count = 16;
 struct RollbackRequest {
   RollbackScope scope = RollbackScope::task;
   std::optional<std::string> kept_family;
+  std::vector<MappedFileInfo> mapped_files;
 };
 
 std::filesystem::path get_outcome_path(std::filesystem::path request_path) {
@@ -41,7 +43,7 @@ RollbackCheck::RollbackCheck(std::filesystem::path directory, const Bytes& probl
 
 std::filesystem::path RollbackCheck::start_pass(RollbackScope scope, std::optional<std::string> kept_family) {
   std::filesystem::path path = directory_ / fmt::format("rollback-{}.request", pass_count_);
-  replace_file(path, encode(RollbackRequest{scope, std::move(kept_family)}));
+  replace_file(path, encode(RollbackRequest{scope, std::move(kept_family), list_mapped_files()}));
   children_.start_child({.number = pass_count_++}, {rollback_pass_command, path}, {});
   return path;
 }
@@ -107,7 +109,8 @@ void run_rollback_pass(Program& program, const std::filesystem::path& request_pa
   const sigset_t signals = get_handled_signals();
   ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
   const CrashHandler crash_handler(print_crash);
-  auto [scope, kept_family] = decode<RollbackRequest>(read_file(request_path));
+  auto [scope, kept_family, mapped_files] = decode<RollbackRequest>(read_file(request_path));
+  map_job_files(mapped_files);
   program.load_problem(read_file(get_problem_path(request_path.parent_path())));
   const RepeatingProgram repeating_program(program, scope, std::move(kept_family));
   RollbackOutcome outcome;

@@ -56,6 +56,13 @@ def test_nodes_map_the_path_of_the_job_or_their_own(cluster, table):
     cluster.assert_finished(EXPECTED_RESULT)
 
 
+def test_check_maps_the_file_in_its_rollback_passes(cluster, table):
+    command = [BIN_DIRECTORY / cluster.program, "check", "--trials", 1, "--table", table, "--task-count", 500]
+    process = cluster.run_process("/usr/bin/env", f"TMPDIR={cluster.directory}", *command, "--task-us", 2000)
+    assert process.get_exit_code() in (0, 2), process.read_stdout()  # 2: the trial has ended before a crash.
+    assert "trial" in process.read_stdout().lower()
+
+
 def test_large_file_is_not_copied(cluster, table):
     os.truncate(table, 2**29)
     nodes = cluster.start_busy_nodes(
