@@ -1,8 +1,28 @@
 #include "objects/sequential_access.hpp"
 
+#include <chrono>
 #include <stdexcept>
 
 namespace lifeline::detail {
+namespace {
+
+/// Makes deferred updates visible within their round, as the checkpoints of a node do.
+class CommittingAccess final : public SequentialAccess {
+ public:
+  void start_call(const CallPointer& call, bool is_set_up) override {
+    constexpr auto commit_interval = std::chrono::seconds(1);
+    if (std::chrono::steady_clock::now() - commit_time_ >= commit_interval) {
+      commit_updates();
+      commit_time_ = std::chrono::steady_clock::now();
+    }
+    SequentialAccess::start_call(call, is_set_up);
+  }
+
+ private:
+  std::chrono::steady_clock::time_point commit_time_ = std::chrono::steady_clock::now();
+};
+
+}  // namespace
 
 void SequentialAccess::begin_phase(const Phase& phase) {
   commit_updates();
@@ -48,7 +68,7 @@ void SequentialAccess::merge_bound_updates() {
 }
 
 std::unique_ptr<WorkerService> make_sequential_access() {
-  return std::make_unique<SequentialAccess>();
+  return std::make_unique<CommittingAccess>();
 }
 
 }  // namespace lifeline::detail

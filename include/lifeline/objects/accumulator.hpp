@@ -64,7 +64,32 @@ class GlobalRef<Accumulator<T>> : public detail::ObjectRef<Accumulator<T>, T> {
               (sizeof...(Arguments) == 1 && (std::is_convertible_v<Arguments, T> && ...)),
           "lifeline: `add` of an Accumulator of a set or map takes a container of that type, not an "
           "element, as in `add(context, std::set{42})`");
-      lifeline::combine(value, T(std::forward<Arguments>(arguments)...));
+      lifeline::combine(value, [&]<std::size_t... Indices>(std::index_sequence<Indices...>) {
+        return T(convert_field<Indices>(std::forward<Arguments>(arguments))...);
+      }(std::index_sequence_for<Arguments...>()));
+    }
+  }
+
+  /// Checks the conversion to field `Index` of T, since an initialization with parentheses narrows silently.
+  template <std::size_t Index, typename Argument>
+  static decltype(auto) convert_field(Argument&& argument) {
+    if constexpr (detail::Number<std::remove_cvref_t<Argument>> && detail::TupleLike<T>) {
+      return convert_addend<std::tuple_element_t<Index, T>>(argument);
+    } else if constexpr (detail::Number<std::remove_cvref_t<Argument>> &&
+                         detail::get_encoding<T>() == detail::Encoding::aggregate) {
+      return convert_addend<std::remove_cvref_t<std::tuple_element_t<Index, detail::FieldReferences<T>>>>(
+          argument);
+    } else {
+      return std::forward<Argument>(argument);
+    }
+  }
+
+  template <typename Field, detail::Number Source>
+  static auto convert_addend(Source source) {
+    if constexpr (detail::Number<Field>) {
+      return static_cast<Field>(detail::Addend<Field>(source));
+    } else {
+      return source;
     }
   }
 };

@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <complex>
+#include <thread>
 
 #include "lifeline/cache.hpp"
 #include "sequential_objects.hpp"
@@ -189,6 +190,34 @@ TEST_F(GlobalRefs, InitialValueOfARecordIsExactOrRefused) {
   EXPECT_EQ(GlobalRef<Best>("braces").create(set_up, {std::int64_t{2}, "a"}).read(set_up).value, 2);
   EXPECT_EQ(GlobalRef<Best>("record").create(set_up, Best{3, "b"}).read(set_up).witness, "b");
   EXPECT_EQ(GlobalRef<Best>("empty").create(set_up, {}).read(set_up).value, std::nullopt);
+}
+
+struct WeightTotals {
+  std::int64_t count = 0;
+  std::int32_t weight = 0;
+  float mass = 0;
+
+  void combine(const WeightTotals& other) {
+    count += other.count;
+    weight += other.weight;
+    mass += other.mass;
+  }
+};
+
+TEST_F(GlobalRefs, FieldsOfAnAddendAreExactOrRefused) {
+  const GlobalRef<Accumulator<WeightTotals>> totals("totals");
+  EXPECT_THROW(totals.add(task, 1, 5'000'000'000), std::range_error);
+  totals.add(set_up, 1, std::int64_t{5}, 0.5);
+  totals.add(set_up, WeightTotals{1, 2, 1});
+  const WeightTotals result = totals.read(set_up);
+  EXPECT_EQ(std::tuple(result.count, result.weight, result.mass), std::tuple(2, 7, 1.5F));
+}
+
+TEST_F(GlobalRefs, SequentialReadIncludesTheAddOfAnEarlierTask) {
+  const GlobalRef<Accumulator<int>> total("total");
+  total.add(task, 3);
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  EXPECT_EQ(total.read(task), 3);
 }
 
 TEST_F(GlobalRefs, NumbersAreExactOrRefused) {
