@@ -35,8 +35,8 @@ std::optional<std::string> find_difference(const SearchFingerprint& own, const S
     return fmt::format(
         "the data that it derives from the problem, in `make_search` or in static initializers, has the "
         "fingerprint {:016x}, and that of the job has {:016x}. A file or an environment variable that "
-        "`make_search` reads may differ. Functions such as `sin` and `exp` round differently on other "
-        "processors and with other versions of libm",
+        "`make_search` reads may differ, or it may leave a field or an element uninitialized. Functions "
+        "such as `sin` and `exp` round differently on other processors and with other versions of libm",
         own.hash, job.hash);
   }
   return std::nullopt;

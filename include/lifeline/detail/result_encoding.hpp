@@ -10,14 +10,19 @@
 
 namespace lifeline::detail {
 
-/// The first byte of an encoded partial result. Only the first two kinds take effect from a snapshot.
+/// The first byte of an encoded partial result. A snapshot holds `search`, `set_up` or `list`.
 enum class ResultKind : std::uint8_t {
   search,      ///< A Result, whose maps and sets may repeat a key.
   set_up,      ///< A PhaseOutcome.
   containers,  ///< Only the maps and sets that a FlatResult keeps in tables.
   compressed,  ///< The size of another kind's encoding; then pairs of a count of zero bytes and a byte
                ///< string.
+  list,        ///< Encodings of other kinds, each as a byte string, which are not yet combined.
 };
+
+inline bool is_result_list(BytesView result) {
+  return result.starts_with(static_cast<char>(ResultKind::list));
+}
 
 /// From this size on, workers pass a result on without encoding it, and the network thread leaves it to
 /// another thread.

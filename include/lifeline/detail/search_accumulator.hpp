@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -14,6 +15,17 @@ namespace lifeline::detail {
 std::unique_ptr<ResultAccumulator> make_background_accumulator(
     std::unique_ptr<ResultAccumulator> accumulator);
 
+/// Both functions are thread-safe.
+struct SearchConstruction {
+  std::function<bool()> has_search;
+  std::function<void()> construct_search;  ///< Runs `make_search`, or waits for it.
+};
+
+/// Wraps `accumulator` so that it merges nothing before `make_search`, which may set variables that `combine`
+/// reads. Until then its encoding is a list of the partial results, so that copies and snapshots do not wait.
+std::unique_ptr<ResultAccumulator> make_deferring_accumulator(std::unique_ptr<ResultAccumulator> accumulator,
+                                                              SearchConstruction construction);
+
 template <typename Result>
 class SearchAccumulator final : public ResultAccumulator {
  public:
@@ -22,6 +34,10 @@ class SearchAccumulator final : public ResultAccumulator {
       merge_fragments({SharedBytes::retain_range(partial_result)});
     } else if (partial_result.starts_with(static_cast<char>(ResultKind::set_up))) {
       set_up_result_ = SharedBytes::retain_range(partial_result);
+    } else if (is_result_list(partial_result)) {
+      for (Decoder decoder(partial_result.substr(1)); !decoder.get_remainder().empty();) {
+        merge(decoder.read<BytesView>());
+      }
     } else if (!partial_result.empty()) {
       require_result().combine_other_leaves(require_result().merge_containers(partial_result));
     }

@@ -132,6 +132,11 @@ struct SearchPhases {
 
   /// Requires at least one of `parts`.
   static PhaseOutcome finish_phase(const Search& search, const Phase& phase, ResultParts parts) {
+    if (std::ranges::any_of(parts, is_result_list)) {
+      const Bytes result = combine_parts(parts);
+      const BytesView part = result;
+      return finish_phase(search, phase, {&part, 1});
+    }
     if (is_set_up(phase)) {
       const auto part = std::ranges::max_element(parts, {}, &BytesView::size);
       return decode<std::pair<ResultKind, PhaseOutcome>>(*part).second;
@@ -234,7 +239,14 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   [[nodiscard]] std::string get_solution_path() const override { return solution_path_; }
 
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override {
-    return make_background_accumulator(std::make_unique<SearchAccumulator<Result>>());
+    std::unique_ptr<ResultAccumulator> accumulator = std::make_unique<SearchAccumulator<Result>>();
+    if (HasMakeSearch<Problem> && !Number<Result> && !has_searches_) {
+      const auto self = this->shared_from_this();
+      accumulator = make_deferring_accumulator(std::move(accumulator),
+                                               {.has_search = [self] { return self->has_searches_.load(); },
+                                                .construct_search = [self] { self->get_searches(); }});
+    }
+    return make_background_accumulator(std::move(accumulator));
   }
 
   [[nodiscard]] bool is_input_shared(std::uint64_t phase_index) const override {
@@ -254,7 +266,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     }(static_cast<Searches*>(nullptr));
     // Acquire: pairs with the store in get_searches(), which then neither runs nor waits for `make_search`.
     if (has_searches_.load(std::memory_order_acquire) && !may_report &&
-        result.size() < min_large_result_size) {
+        result.size() < min_large_result_size && !is_result_list(result.get_view())) {
       return Program::start_finishing_phase(phase, result);
     }
     return start_finishing_parts(phase, {result});

@@ -54,6 +54,56 @@ TEST(Program, NetworkThreadDoesNotConstructTheSearchAtTheEndOfARound) {
   EXPECT_NE(ThreadRecordingProblem::constructing_thread, std::this_thread::get_id());
 }
 
+/// Its `combine` keeps as many characters as `make_search` has set.
+struct TruncatingProblem {
+  static inline std::atomic<std::size_t> max_length = 0;
+
+  struct Search {
+    using Task = int;
+    struct Result {
+      std::string text;
+      void combine(const Result& other) { text = (text + other.text).substr(0, max_length); }
+    };
+
+    static Task make_root() { return 0; }
+    static void execute(Task /*task*/, Context<Search>& /*context*/) {}
+  };
+
+  static Search make_search() {
+    max_length = 3;
+    return {};
+  }
+};
+
+Bytes encode_text_result(const std::string& text) {
+  return encode(ResultKind::search, text);
+}
+
+TEST(Program, PassesResultsOnWithoutCombiningThemBeforeMakeSearch) {
+  TruncatingProblem::max_length = 0;
+  const auto program = load_program(TruncatingProblem());
+  const auto original = program->make_accumulator();
+  original->merge(encode_text_result("a"));
+  original->merge_fragments({SharedBytes(encode_text_result("b"))});
+  const auto copy = program->make_accumulator();
+  copy->merge(original->encode_result());
+  copy->merge(encode_text_result("cd"));
+  const Bytes early_result = copy->encode_result();
+  EXPECT_EQ(TruncatingProblem::max_length, 0);
+  EXPECT_EQ(program->finish_phase({}, early_result).output.get_view(), R"({"text":"abc"})");
+  EXPECT_EQ(copy->encode_result(), encode_text_result("abc"));
+  original->merge(encode_text_result("e"));
+  EXPECT_EQ(original->encode_result(), encode_text_result("abe"));
+}
+
+TEST(Program, RunsMakeSearchBeforeItCombinesALargeResult) {
+  TruncatingProblem::max_length = 0;
+  const auto accumulator = load_program(TruncatingProblem())->make_accumulator();
+  accumulator->merge(encode_text_result("a"));
+  accumulator->merge(encode_text_result(std::string(std::size_t{2} << 20U, 'b')));
+  EXPECT_EQ(accumulator->encode_result(), encode_text_result("abb"));
+}
+
 TEST(Program, RunsChildrenInTheDeclaredOrder) {
   EXPECT_EQ(run_sequential(*load_program(Traversal<false>())).result_json,
             R"({"order":"r r1 r11 r10 r0 r01 r00 "})");

@@ -172,6 +172,15 @@ def test_node_whose_thread_reads_a_further_file_without_effect_is_admitted(clust
     assert_joiner_is_admitted(cluster)
 
 
+@mark_known_issue("the runtime cannot see which elements the tasks read", True)
+def test_node_with_another_unused_array_element_is_admitted(cluster):
+    select_typed_search(cluster, "partial_array")
+    if HAS_TRIGGER:
+        (cluster.directory / "indeterminate").touch()
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    assert_joiner_is_admitted(cluster)
+
+
 def test_node_whose_thread_prefetches_other_files_is_admitted(cluster):
     start_weighted_founder(cluster, {"prefetched_a": "1"})
     (cluster.directory / "prefetched_a").rename(cluster.directory / "prefetched_b")

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <cstdio>
@@ -228,6 +229,32 @@ struct PrivateWeightProblem {
   [[nodiscard]] static PrivateWeight make_search() { return {}; }
 };
 
+/// No task reads the second element. With the file `indeterminate`, it differs between processes, as an
+/// uninitialized one does.
+struct PartialArrayProblem {
+  struct Search {
+    using Task = int;
+    using Result = Integer;
+
+    std::array<Integer, 2> weights;
+
+    [[nodiscard]] static Task make_root() { return 16; }
+
+    void execute(Task height, lifeline::Context<Search>& context) const {
+      if (height > 0) {
+        context.spawn(height - 1);
+        return context.spawn(height - 1);
+      }
+      std::this_thread::sleep_for(10ms);
+      context.add(weights.front());
+    }
+  };
+
+  [[nodiscard]] static Search make_search() {
+    return {{1, static_cast<Integer>(std::filesystem::exists("indeterminate") ? ::getpid() : 0)}};
+  }
+};
+
 /// Counts the integers below `length`, with a bag of ranges.
 struct RangeCount {
   using Result = Integer;
@@ -428,7 +455,7 @@ int main(int argc, char** argv) {
       {"slow_combine", run_search<SlowCombine>},       {"private_weight", run_search<PrivateWeightProblem>},
       {"range_count", run_search<RangeCount>},         {"keyed_chain", run_search<KeyedChain>},
       {"deep_chain", run_search<DeepChain>},           {"wide_root", run_search<WideRoot>},
-      {"throwing_leaves", run_search<ThrowingLeaves>},
+      {"throwing_leaves", run_search<ThrowingLeaves>}, {"partial_array", run_search<PartialArrayProblem>},
   };
   const char* const name = std::getenv("SEARCH_NAME");
   return searches.at(name != nullptr ? name : "")(argc, argv);
