@@ -1,6 +1,7 @@
 #include "program/repeating_program.hpp"
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "program/spawn_comparison.hpp"
@@ -10,6 +11,9 @@ namespace {
 
 /// Copying the bag would otherwise dominate the time of short tasks.
 constexpr std::uint64_t max_batch_size = 4096;
+
+/// A rolled-back execution commits no deferred update, so tasks that wait to read one would never end it.
+constexpr auto max_uncommitted_duration = std::chrono::seconds(5);
 
 /// Before its tasks run, a copy of them runs and is rolled back.
 class RepeatingBag final : public WorkerBag {
@@ -64,10 +68,13 @@ class RepeatingBag final : public WorkerBag {
   /// Returns whether the tasks have updated an object.
   bool run_and_roll_back(const YieldCondition& batch) {
     access_->begin_speculation();
+    const auto is_overdue = [this, deadline = std::chrono::steady_clock::now() + max_uncommitted_duration] {
+      return access_->may_have_deferred_updates() && std::chrono::steady_clock::now() >= deadline;
+    };
     const EncodedBag next_tasks = bag_->spill_and_encode(spilled_bags_);
     std::vector<EncodedBag> chunks =
         scope_ == RollbackScope::round ? spilled_bags_ : std::vector<EncodedBag>();
-    for (chunks.push_back(next_tasks); !chunks.empty(); chunks.pop_back()) {
+    for (chunks.push_back(next_tasks); !chunks.empty() && !is_overdue(); chunks.pop_back()) {
       const std::unique_ptr<WorkerBag> copy = program_->make_bag(phase_, access_);
       copy->load_chunk(chunks.back().bytes);
       do {
@@ -75,7 +82,7 @@ class RepeatingBag final : public WorkerBag {
         copy->take_solutions();
         // A rollback does not take back key records.
         std::ranges::move(copy->take_key_records(), std::back_inserter(records_));
-      } while (scope_ == RollbackScope::round && !copy->is_empty());
+      } while (scope_ == RollbackScope::round && !copy->is_empty() && !is_overdue());
     }
     return access_->roll_back(phase_.index);
   }

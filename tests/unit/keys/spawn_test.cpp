@@ -119,6 +119,18 @@ TEST(RepeatedSpawns, MayOmitRecordsWhichThenStillRun) {
   EXPECT_EQ(run_sequential(RepeatingProgram(*program, RollbackScope::task)).result_json, "3");
 }
 
+TEST(RepeatedRound, EndsIfItsTasksWaitToReadTheirAdds) {
+  const auto program = load_script([](std::int64_t /*task*/, auto& context) {
+    const GlobalRef<Accumulator<std::uint64_t>> sample_count("sample_count");
+    if (sample_count.read(context) > 0) {
+      return context.add(1);
+    }
+    sample_count.add(context, 1);
+    context.spawn(0);
+  });
+  EXPECT_EQ(run_sequential(RepeatingProgram(*program, RollbackScope::round)).result_json, "1");
+}
+
 TEST(TreeSampler, GivesNoEstimateForAClosure) {
   const auto program = load_script([](std::int64_t /*task*/, auto& context) { context.spawn_unique(0, 0); });
   std::mt19937_64 random;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <cstdio>
@@ -255,6 +256,45 @@ struct PartialArrayProblem {
   }
 };
 
+/// Saturates at `max_value`, which `make_search` sets.
+struct SaturatingCount {
+  static inline std::atomic<Integer> max_value = 0;
+  Integer value = 0;
+
+  void combine(const SaturatingCount& other) { value = std::min(value + other.value, max_value.load()); }
+};
+
+/// Adds 1 to each of 64 accumulators, and reports their sum.
+struct SaturatingProblem {
+  struct Search {
+    using Task = int;
+    using Result = Integer;
+    using Count = lifeline::GlobalRef<lifeline::Accumulator<SaturatingCount>>;
+    static constexpr int accumulator_count = 64;
+
+    [[nodiscard]] static Task make_root() { return 0; }
+
+    static void execute(Task /*task*/, lifeline::Context<Search>& context) {
+      for (int index = 0; index < accumulator_count; ++index) {
+        Count("count", index).add(context, SaturatingCount{1});
+      }
+    }
+
+    static Integer report(Result /*result*/, lifeline::SetupContext& context) {
+      Integer sum = 0;
+      for (int index = 0; index < accumulator_count; ++index) {
+        sum += Count("count", index).read(context).value;
+      }
+      return sum;
+    }
+  };
+
+  [[nodiscard]] static Search make_search() {
+    SaturatingCount::max_value = 1;
+    return {};
+  }
+};
+
 /// Counts the integers below `length`, with a bag of ranges.
 struct RangeCount {
   using Result = Integer;
@@ -452,11 +492,17 @@ int run_search(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   const std::map<std::string, int (*)(int, char**)> searches{
-      {"slow_combine", run_search<SlowCombine>},       {"private_weight", run_search<PrivateWeightProblem>},
-      {"range_count", run_search<RangeCount>},         {"keyed_chain", run_search<KeyedChain>},
-      {"deep_chain", run_search<DeepChain>},           {"wide_root", run_search<WideRoot>},
-      {"throwing_leaves", run_search<ThrowingLeaves>}, {"partial_array", run_search<PartialArrayProblem>},
+      {"slow_combine", run_search<SlowCombine>},
+      {"private_weight", run_search<PrivateWeightProblem>},
+      {"range_count", run_search<RangeCount>},
+      {"keyed_chain", run_search<KeyedChain>},
+      {"deep_chain", run_search<DeepChain>},
+      {"wide_root", run_search<WideRoot>},
+      {"throwing_leaves", run_search<ThrowingLeaves>},
+      {"partial_array", run_search<PartialArrayProblem>},
+      {"saturating_count", run_search<SaturatingProblem>},
   };
+  SaturatingCount::max_value = std::filesystem::exists("initial_limit") ? 1 : 0;
   const char* const name = std::getenv("SEARCH_NAME");
   return searches.at(name != nullptr ? name : "")(argc, argv);
 }
