@@ -60,7 +60,7 @@ def test_check_maps_the_file_in_its_rollback_passes(cluster, table):
     command = [BIN_DIRECTORY / cluster.program, "check", "--trials", 1, "--table", table, "--task-count", 500]
     process = cluster.run_process("/usr/bin/env", f"TMPDIR={cluster.directory}", *command, "--task-us", 2000)
     assert process.get_exit_code() in (0, 2), process.read_stdout()  # 2: the trial has ended before a crash.
-    assert "trial" in process.read_stdout().lower()
+    assert "every task repeated: equal" in process.read_stdout()
 
 
 def test_large_file_is_not_copied(cluster, table):
