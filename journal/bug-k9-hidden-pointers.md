@@ -20,7 +20,7 @@ Found by a model that tested e13a3b1.
   under eleven sets of options, none was refused. Of 100 with an array of pointers and one of `char`, 90 were.
 - **Open.** A class with an array of `char`, and padding or a floating-point field, that is packed, has over 256 bytes, or has a bit-field or padding after its pointers.
   Padding separates fields for the analysis as a pointer does. The first two would take a probe for each byte or word, each of which copies the class.
-- **Cost.** Up to 33 small functions for each class that is copied as bytes. With Clang, a class of alignment 1 with a union or a
+- **Cost.** One function with up to 33 probes for each class that is copied as bytes. With Clang, a class of alignment 1 with a union or a
   bit-field needs `is_pointer_free`, and so does one of 8 bytes or more that the builtin refuses.
 - **Test.** `CompileError.POINTER_ARRAY_IN_TASK`, `PACKED_POINTER_IN_TASK` and `POINTER_UNDER_PRAGMA_PACK`; the tests of `test_value_limits.py` that
   compile a class. `test_private_array_of_pointers_before_a_bit_field_and_an_array_of_char_is_refused` is an expected failure.

@@ -66,25 +66,6 @@ enum class UnrelatedWord : std::uintptr_t {};
 
 [[gnu::error(LIFELINE_HIDDEN_POINTER_MESSAGE)]] void report_hidden_pointer();
 
-/// Never runs. For type-based alias analysis, a store of a T can change a `void*` but no UnrelatedWord only
-/// if T has a field of a pointer type. Without -O, nothing is inlined here, so the store must call no
-/// function, not even std::move or a placement `new`. It therefore initializes a variable, into which both
-/// pointers may point after the asm statement.
-template <typename T>
-[[gnu::used, gnu::noipa, gnu::optimize("O2", "strict-aliasing")]] void probe_aliasing(T* source,
-                                                                                      void** pointer,
-                                                                                      UnrelatedWord* word) {
-  T copy((__extension__({
-            asm volatile("" : "+r"(pointer), "+r"(word) : "r"(__builtin_addressof(copy)) : "memory");
-            *pointer = nullptr;
-            *word = UnrelatedWord{};
-          }),
-          static_cast<T&&>(*source)));
-  if (__builtin_constant_p(*word) && !__builtin_constant_p(*pointer == nullptr)) {
-    report_hidden_pointer();
-  }
-}
-
 /// `value` has no gap to the words before and after it. Offsets into this count from `origin`, which must be
 /// one word for the points-to analysis.
 template <typename T>
@@ -100,7 +81,8 @@ struct FramedValue {
 /// `Begin` from the one that starts at `End`, a pointer or padding is between them. Requires that the only
 /// padding there can be in the two bytes next to `Begin`.
 template <typename T, std::size_t Begin, std::size_t End>
-[[gnu::used, gnu::noipa, gnu::optimize("O2")]] void probe_field_boundary(FramedValue<T>* source) {
+[[gnu::always_inline, gnu::optimize("O2", "strict-aliasing")]] inline bool has_field_boundary(
+    FramedValue<T>* source) {
   using Word [[gnu::may_alias, gnu::aligned(1)]] = char* volatile;
   constexpr std::size_t offset = sizeof(source->origin) + sizeof(source->before);
   bool has_padding = false;
@@ -117,31 +99,49 @@ template <typename T, std::size_t Begin, std::size_t End>
   *reinterpret_cast<Word*>(reinterpret_cast<char*>(&frame) + (offset + End)) = &second_target;
   const bool is_merged = *reinterpret_cast<Word*>(reinterpret_cast<char*>(&frame) +
                                                   (offset + Begin - sizeof(Word))) == &second_target;
-  if (__builtin_constant_p(is_merged) && __builtin_constant_p(has_padding) && !is_merged && !has_padding) {
-    report_hidden_pointer();
-  }
+  return __builtin_constant_p(is_merged) && __builtin_constant_p(has_padding) && !is_merged && !has_padding;
 }
 
 /// A class that may have padding takes one probe for each word.
 inline constexpr std::size_t max_probed_word_count = 32;
 
 template <typename T, std::size_t... Indices>
-void probe_word_boundaries(std::index_sequence<Indices...> /*indices*/) {
-  (static_cast<void>(&probe_field_boundary<T, (Indices + 1) * sizeof(void*), (Indices + 1) * sizeof(void*)>),
-   ...);
+[[gnu::always_inline, gnu::optimize("O2", "strict-aliasing")]] inline bool has_word_boundary(
+    FramedValue<T>* source, std::index_sequence<Indices...> /*indices*/) {
+  return (has_field_boundary<T, (Indices + 1) * sizeof(void*), (Indices + 1) * sizeof(void*)>(source) | ...);
+}
+
+/// Never runs. For type-based alias analysis, a store of a T can change a `void*` but no UnrelatedWord only
+/// if T has a field of a pointer type. Without -O, nothing is inlined here, so the store must call no
+/// function, not even std::move or a placement `new`. It therefore initializes a variable, into which both
+/// pointers may point after the asm statement.
+template <typename T>
+[[gnu::used, gnu::noipa, gnu::optimize("O2", "strict-aliasing")]] void probe_aliasing(
+    T* source, void** pointer, UnrelatedWord* word, [[maybe_unused]] FramedValue<T>* frame) {
+  T copy((__extension__({
+            asm volatile("" : "+r"(pointer), "+r"(word) : "r"(__builtin_addressof(copy)) : "memory");
+            *pointer = nullptr;
+            *word = UnrelatedWord{};
+          }),
+          static_cast<T&&>(*source)));
+  const bool may_alias_pointer = __builtin_constant_p(*word) && !__builtin_constant_p(*pointer == nullptr);
+  bool has_boundary = false;
+#if __GNUC__ == 12  // That probe depends on details of the optimizer.
+  if constexpr (std::has_unique_object_representations_v<T>) {
+    has_boundary = has_field_boundary<T, 0, sizeof(T)>(frame);
+  } else if constexpr (alignof(T) >= alignof(void*) && sizeof(T) <= max_probed_word_count * sizeof(void*)) {
+    has_boundary = has_word_boundary(frame, std::make_index_sequence<sizeof(T) / sizeof(void*)>());
+  }
+#endif
+  if (may_alias_pointer || has_boundary) {
+    report_hidden_pointer();
+  }
 }
 
 template <typename T>
 void reject_hidden_pointers() {
   if constexpr (sizeof(T) >= sizeof(void*)) {
     static_cast<void>(&probe_aliasing<T>);
-#if __GNUC__ == 12  // The probe depends on details of the optimizer.
-    if constexpr (std::has_unique_object_representations_v<T>) {
-      static_cast<void>(&probe_field_boundary<T, 0, sizeof(T)>);
-    } else if constexpr (alignof(T) >= alignof(void*) && sizeof(T) <= max_probed_word_count * sizeof(void*)) {
-      probe_word_boundaries<T>(std::make_index_sequence<sizeof(T) / sizeof(void*)>());
-    }
-#endif
   }
 }
 
