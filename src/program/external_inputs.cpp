@@ -124,6 +124,11 @@ std::optional<std::uint64_t> hash_file(const std::string& path) {
   return hash;
 }
 
+/// Unlike `descriptor` itself, this may be used after another thread has reused the number.
+std::string get_descriptor_path(int descriptor) {
+  return "/proc/self/fd/" + std::to_string(descriptor);
+}
+
 bool has_file(const std::string& path) {
   return ::access(path.c_str(), F_OK) == 0;
 }
@@ -155,7 +160,8 @@ void add_appended_inputs(ExternalInputs& inputs) {
     struct stat status{};
     struct stat open_status{};
     if (::stat(path.c_str(), &status) != 0 || status.st_size != file.size ||
-        (::fstat(file.descriptor, &open_status) == 0 && open_status.st_ino == status.st_ino)) {
+        (::stat(get_descriptor_path(file.descriptor).c_str(), &open_status) == 0 &&
+         open_status.st_ino == status.st_ino)) {
       continue;
     }
     if (const std::optional<std::uint64_t> hash = hash_file(path)) {
@@ -309,10 +315,9 @@ void record_opened_file(const char* path, std::string_view mode, int descriptor)
     return;
   }
   // A duplicate of `descriptor` would keep the caller's flock() after its fclose().
-  const int held_descriptor =
-      is_large && inputs.held_files.size() < max_held_file_count
-          ? ::open(("/proc/self/fd/" + std::to_string(descriptor)).c_str(), O_RDONLY | O_CLOEXEC)
-          : -1;
+  const int held_descriptor = is_large && inputs.held_files.size() < max_held_file_count
+                                  ? ::open(get_descriptor_path(descriptor).c_str(), O_RDONLY | O_CLOEXEC)
+                                  : -1;
   if (held_descriptor >= 0) {
     inputs.held_files.push_back({.path = path, .descriptor = held_descriptor});
   } else {
