@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <cstdio>
@@ -86,15 +88,33 @@ class PrivateWeight {
     if (const char* const text = std::getenv("WEIGHT")) {
       weights_.front() = std::stoull(text);
     } else {
-      std::ifstream("weight") >> weights_.front();
+      load_weight();
     }
-    std::ifstream("weight.cache") >> weights_.front();
     if (std::ifstream("weight.temporary") >> weights_.front()) {
       std::filesystem::remove("weight.temporary");
     }
     // NOLINTEND(concurrency-mt-unsafe)
     subtract_costs();
     load_cache("weight.filled");
+    if (Integer cost = 0; std::ifstream("consumed_cost") >> cost) {
+      weights_.front() -= cost;
+      std::ofstream("consumed_cost") << "consumed";
+    }
+    read_appended_files();
+    for (std::string name = "part_"; std::filesystem::exists("part_") && name.size() < 200; name += 'x') {
+      subtract_cost(name.c_str());
+    }
+    for (int index = 1; index <= 3; ++index) {
+      subtract_cost(("cost_" + std::to_string(index)).c_str());
+    }
+    if (std::filesystem::exists("optional_cost")) {
+      subtract_cost("optional_cost");
+    }
+    if (::access("accessible_cost", R_OK) == 0) {
+      subtract_cost("accessible_cost");
+    }
+    read_listed_files();
+    std::fstream("empty_log", std::ios::in | std::ios::out | std::ios::ate) << ::getpid() << '\n';
     lock_twice("weight.lock");
     if (std::filesystem::exists("large")) {
       fork_during_read("large");
@@ -113,6 +133,43 @@ class PrivateWeight {
   }
 
  private:
+  /// With the variable CACHE_PATH, a node that finds no number there or below `shared` renames a new cache to
+  /// that path.
+  void load_weight() {
+    const char* const cache_path = std::getenv("CACHE_PATH");  // NOLINT(concurrency-mt-unsafe)
+    const bool is_cached =
+        cache_path != nullptr && (std::ifstream(std::string("shared/") + cache_path) >> weights_.front() ||
+                                  std::ifstream(cache_path) >> weights_.front());
+    if (!is_cached || std::filesystem::exists("read_input")) {
+      std::ifstream("weight") >> weights_.front();
+    }
+    if (cache_path != nullptr && !is_cached) {
+      std::ofstream("new_cache") << weights_.front() << " cached";
+      std::filesystem::rename("new_cache", cache_path);
+    }
+  }
+
+  /// Reads the files `listed_*`, and opens the files `prefetched_*` on another thread.
+  void read_listed_files() {
+    for (const auto& entry : std::filesystem::directory_iterator(".")) {
+      const std::string name = entry.path().filename();
+      if (name.starts_with("listed_")) {
+        subtract_cost(name.c_str());
+      } else if (name.starts_with("prefetched_")) {
+        std::async(std::launch::async, [&] { std::ifstream(name).close(); }).get();
+      }
+    }
+  }
+
+  /// Opens an input and a log with the mode `a+`.
+  void read_appended_files() {
+    constexpr auto mode = std::ios::in | std::ios::app;
+    if (Integer cost = 0; std::fstream("appended_cost", mode) >> cost) {
+      weights_.front() -= cost;
+    }
+    std::fstream("appended_log", mode) << ::getpid() << '\n';
+  }
+
   /// Reads `cost`, `threaded_cost` on another thread, and then the files `packed_cost_*` through one
   /// temporary file.
   void subtract_costs() {
@@ -171,6 +228,71 @@ class PrivateWeight {
 
 struct PrivateWeightProblem {
   [[nodiscard]] static PrivateWeight make_search() { return {}; }
+};
+
+/// No task reads the second element. With the file `indeterminate`, it differs between processes, as an
+/// uninitialized one does.
+struct PartialArrayProblem {
+  struct Search {
+    using Task = int;
+    using Result = Integer;
+
+    std::array<Integer, 2> weights;
+
+    [[nodiscard]] static Task make_root() { return 16; }
+
+    void execute(Task height, lifeline::Context<Search>& context) const {
+      if (height > 0) {
+        context.spawn(height - 1);
+        return context.spawn(height - 1);
+      }
+      std::this_thread::sleep_for(10ms);
+      context.add(weights.front());
+    }
+  };
+
+  [[nodiscard]] static Search make_search() {
+    return {{1, static_cast<Integer>(std::filesystem::exists("indeterminate") ? ::getpid() : 0)}};
+  }
+};
+
+/// Saturates at `max_value`, which `make_search` sets.
+struct SaturatingCount {
+  static inline std::atomic<Integer> max_value = 0;
+  Integer value = 0;
+
+  void combine(const SaturatingCount& other) { value = std::min(value + other.value, max_value.load()); }
+};
+
+/// Adds 1 to each of 64 accumulators, and reports their sum.
+struct SaturatingProblem {
+  struct Search {
+    using Task = int;
+    using Result = Integer;
+    using Count = lifeline::GlobalRef<lifeline::Accumulator<SaturatingCount>>;
+    static constexpr int accumulator_count = 64;
+
+    [[nodiscard]] static Task make_root() { return 0; }
+
+    static void execute(Task /*task*/, lifeline::Context<Search>& context) {
+      for (int index = 0; index < accumulator_count; ++index) {
+        Count("count", index).add(context, SaturatingCount{1});
+      }
+    }
+
+    static Integer report(Result /*result*/, lifeline::SetupContext& context) {
+      Integer sum = 0;
+      for (int index = 0; index < accumulator_count; ++index) {
+        sum += Count("count", index).read(context).value;
+      }
+      return sum;
+    }
+  };
+
+  [[nodiscard]] static Search make_search() {
+    SaturatingCount::max_value = 1;
+    return {};
+  }
 };
 
 /// Counts the integers below `length`, with a bag of ranges.
@@ -370,11 +492,17 @@ int run_search(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   const std::map<std::string, int (*)(int, char**)> searches{
-      {"slow_combine", run_search<SlowCombine>},       {"private_weight", run_search<PrivateWeightProblem>},
-      {"range_count", run_search<RangeCount>},         {"keyed_chain", run_search<KeyedChain>},
-      {"deep_chain", run_search<DeepChain>},           {"wide_root", run_search<WideRoot>},
+      {"slow_combine", run_search<SlowCombine>},
+      {"private_weight", run_search<PrivateWeightProblem>},
+      {"range_count", run_search<RangeCount>},
+      {"keyed_chain", run_search<KeyedChain>},
+      {"deep_chain", run_search<DeepChain>},
+      {"wide_root", run_search<WideRoot>},
       {"throwing_leaves", run_search<ThrowingLeaves>},
+      {"partial_array", run_search<PartialArrayProblem>},
+      {"saturating_count", run_search<SaturatingProblem>},
   };
+  SaturatingCount::max_value = std::filesystem::exists("initial_limit") ? 1 : 0;
   const char* const name = std::getenv("SEARCH_NAME");
   return searches.at(name != nullptr ? name : "")(argc, argv);
 }
