@@ -126,17 +126,17 @@ class Takeover {
  private:
   /// Returns false if no file has the saved lines.
   bool advance_takeover() {
-    for (const SideFile& rest : parts_.list_side_files(rest_prefix)) {
+    const std::vector<SideFile> rests = parts_.list_side_files(rest_prefix);
+    for (const SideFile& rest : rests) {
       if (rest.number < std::exchange(min_rest_size_, std::min(min_rest_size_, rest.number))) {
         attempt_count_ = 1;  // Another process may win every step of a move.
       }
-      if (const std::uint64_t size = fs::file_size(rest.path);
-          size >= std::min(rest.number, saved_.ranges.back().get_end()) ||
-          has_shared_file(parts_.get_part_path(rest.run_number))) {
+      // R131: after the extraction of a backup, these files may be of different states of the move.
+      if (const fs::path path = parts_.get_part_path(rest.run_number);
+          !has_shared_file(path) && check_move(rest)) {
         complete_move(rest);
-      } else {  // The file of a backup may have the lines.
-        require_file(rest.path);
-        damaged_file_ = {rest.path, SolutionDigest{.size = size}};
+      } else if (check_file(path)) {
+        ::unlink(rest.path.c_str());
       }
     }
     if (has_shared_file(part_path_)) {
@@ -154,6 +154,9 @@ class Takeover {
       if (check_owned_file(staged_path) && may_shorten_file(staged_path, run)) {
         return adopt_file(staged_path, run);
       }
+    }
+    for (const SideFile& rest : rests) {
+      record_damage(rest.path);
     }
     // The job directory from which this one was copied may have continued, or finished.
     return std::ranges::any_of(list_source_paths(run_number_),
@@ -206,14 +209,19 @@ class Takeover {
 
   /// Like check_file, for the two files of a move.
   bool check_move(const SideFile& rest) {
-    if (!saved_.digest || rejected_digests_.contains(rest.path)) {
-      return !saved_.digest;
+    if (rejected_digests_.contains(rest.path)) {
+      return false;
     }
     SolutionHasher hasher;
+    bool has_zero_byte = false;
     for (const SolutionRange& range : saved_.ranges) {
-      read_move_range(rest, range, [&](std::uint64_t /*offset*/, BytesView text) { hasher.add_text(text); });
+      read_move_range(rest, range, [&](std::uint64_t /*offset*/, BytesView text) {
+        hasher.add_text(text);
+        has_zero_byte |= text.find('\0') != BytesView::npos;
+      });
     }
-    if (hasher.get_digest() == *saved_.digest) {
+    if (saved_.digest ? hasher.get_digest() == *saved_.digest
+                      : !has_zero_byte && hasher.get_digest().size == saved_.assigned_size) {
       return true;
     }
     require_file(rest.path);  // Another process may have advanced the move meanwhile.
@@ -223,10 +231,15 @@ class Takeover {
 
   bool check_owned_file(const fs::path& path) {
     const bool is_intact = check_file(path);
+    record_damage(path);
+    return is_intact;
+  }
+
+  /// The error message names the first owned file that a check has rejected.
+  void record_damage(const fs::path& path) {
     if (!damaged_file_ && rejected_digests_.contains(path)) {
       damaged_file_ = *rejected_digests_.find(path);
     }
-    return is_intact;
   }
 
   /// R68: further lines in a transferred file may be the saved work of another job directory. One with the
@@ -320,10 +333,13 @@ class Takeover {
            });
   }
 
-  /// Joins the two files of a move that another job directory has begun, and may be continuing.
+  /// Joins the two files of a move that another job directory has begun, and may be continuing, or whose run
+  /// has a damaged partial file.
   bool copy_foreign_move(const SideFile& rest) {
-    // The next attempt completes a move of an owned run, which needs no space for a copy.
-    if (rest.run_number >= parts_.get_first_owned_run_number() || rejected_digests_.contains(rest.path)) {
+    // The next attempt completes any other move, which needs no space for a copy.
+    const bool can_complete = rest.run_number >= parts_.get_first_owned_run_number() &&
+                              !rejected_digests_.contains(parts_.get_part_path(rest.run_number));
+    if (can_complete || rejected_digests_.contains(rest.path)) {
       return false;
     }
     const bool is_installed = install_copy([&](const FileDescriptor& copy) {

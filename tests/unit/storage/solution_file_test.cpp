@@ -294,6 +294,43 @@ TEST(SolutionFile, InterruptedMoveWithOtherLinesIsRejected) {
   EXPECT_EQ(job.list_names().size(), files.size());
 }
 
+/// The order of a directory listing depends on the names, or on the order of their creation.
+TEST(SolutionFile, R131BackupOfAMoveResumesOverALaterStateOfThatMove) {
+  for (std::size_t later_size = 0; later_size < 16; ++later_size) {
+    const SavedJob job;
+    write_interrupted_move(job, later_size % 2 == 0 ? later_size : 5000, 0);
+    write_interrupted_move(job, later_size, later_size);
+    write_interrupted_move(job, 5000, 5000);
+    const Bytes expected = job.finish_run(job.make_job(3));
+    EXPECT_EQ(read_file(job.get_path()), expected);
+  }
+}
+
+TEST(SolutionFile, R131BackupOfAMoveResumesOverTheDamagedPartialFileOfThatMove) {
+  const SavedJob job;
+  write_interrupted_move(job, 5000, 5000);
+  replace_file(job.get_part_path(2), "damaged");
+  const Bytes expected = job.finish_run(job.make_job(3));
+  EXPECT_EQ(read_file(job.get_path()), expected);
+}
+
+TEST(SolutionFile, R131TakeoverChangesNoFileOfADamagedMove) {
+  const SavedJob job;
+  const std::map<fs::path, Bytes> files = write_interrupted_move(job, 1000, 1000);
+  const auto& [target_path, target_text] = *files.rbegin();
+  const std::size_t size = job.get_saved_lines().size();
+  const WrittenSolutions without_digest{
+      .assigned_size = size, .ranges = {{0, size}}, .digest = std::nullopt, .run_number = 1};
+  overwrite_bytes(target_path, 2000, Bytes(5, '\0'));
+  for (const WrittenSolutions& saved : {job.describe_file(), without_digest}) {
+    EXPECT_THAT([&] { job.get_file(3).open_file(saved); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("was changed")));
+    EXPECT_EQ(read_file(files.begin()->first), files.begin()->second);
+  }
+  replace_file(target_path, target_text);
+  EXPECT_EQ(job.get_file(3).open_file(without_digest), compute_solution_digest(job.get_saved_lines()));
+}
+
 TEST(SolutionFile, DirectoryWithoutHardLinksFailsTheOpening) {
   const SavedJob job;
   const auto open_file = [&] {
