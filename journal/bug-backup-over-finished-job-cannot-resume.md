@@ -5,12 +5,16 @@
 **Symptom.** A finished job lost its solution file, and a backup of the suspended job was extracted over it. Nodes exited 1 with "is missing",
 and `lifeline restart` refused, because `result.json` had survived the extraction.
 
-**Cause.** No command reopened a finished job.
+**Cause.** No command reopens a finished job, and no message said how to go on.
 
-**Fix.** `lifeline restart` does if the solution file is missing or changed, and the partial file of the listed snapshot exists. A job deletes
-its own partial files at its end, so one whose solution file was merely moved away stays finished. The old result is renamed, not deleted.
+**Fix.** `lifeline restart` still refuses and changes nothing. Its message and the documentation name the step that resumes the backup: moving
+`result.json` out of the job directory.
 
-**Cost.** The command reads a changed solution file twice.
+**Failed attempt.** The command reopened the job if the solution file was missing or changed and a partial file of the listed snapshot existed.
+A model as tester showed that such a file does not identify a backup. Upgrades and copies leave one, so a job whose solution file the user had
+edited was reopened and overwrote it. Backups of release 0.1, and those whose snapshot precedes the takeover, were still refused. It was removed.
+
+**Cost.** None.
 
 **Also checked.** A backup without a snapshot was run beside the job, elsewhere, after a transfer, and over the suspended and the finished job.
 Each gave the exact answer and left the original resumable, or exited 1 and deleted nothing where the extraction had replaced the only

@@ -13,12 +13,13 @@ same path. The position only ever removes ownership, so the limits of R68 on a t
 
 **Cost.** Such a copy needs space for the saved lines once more, as it does without a transfer.
 
-**Second fix.** If the original is renamed too, or is of release 0.1, nothing tells the two directories apart. A founder then looks in the
-parent directory for a job directory with the same start time and recorded fingerprint, and leaves the file to it. The last one to run owns the file.
-A first attempt looked only if the job directory's inode number had changed, and failed when the copy reused the number of the deleted source.
+**Open.** If the original is renamed too, or is of release 0.1, nothing tells the two directories apart. The first to run continues in the
+file, and the other finds its lines by their digest in that job's partial or finished file.
+`test_original_resumes_after_a_copy_of_its_transferred_job_directory` shows that, and is expected to fail.
 
-**Open.** A copy in another parent directory is not found. The first to run continues in the file, and the other finds its lines by their digest
-in that job's partial or finished file. `test_renamed_original_resumes_after_a_copy_in_another_parent_directory` is expected to fail.
+**Failed attempt.** A founder looked in the parent directory for a job directory with the same start time and fingerprint, and left the file
+to it. A model as tester found two regressions. The scan blocked on an unrelated entry on a stalled file system. And a job that had once seen a
+sibling never adopted the file, so it failed with `ENOSPC` even after that sibling was deleted. The scan also missed copies in other directories.
+It was removed, since the open bug deletes no saved line.
 
-**Tests.** `test_copy_of_a_transferred_job_directory_leaves_the_partial_file_of_the_original` and
-`test_original_resumes_after_a_copy_of_its_transferred_job_directory`.
+**Test.** `test_copy_of_a_transferred_job_directory_leaves_the_partial_file_of_the_original`.

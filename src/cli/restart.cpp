@@ -11,7 +11,6 @@
 #include "storage/recovery_files.hpp"
 #include "storage/run_liveness.hpp"
 #include "storage/snapshot_catalog.hpp"
-#include "storage/solution_location.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -75,13 +74,11 @@ SnapshotName find_accepted_point(const JobDirectory& directory, const DirectoryS
   return catalog.find_latest_snapshot().value_or(SnapshotName{});
 }
 
-bool is_finished(const DirectoryState& state) {
-  return state.result && state.result->state == RunState::finished;
-}
-
 void check_job_can_reopen(const JobDirectory& directory, const DirectoryState& state) {
-  if (is_finished(state) && !can_recompute_lost_solutions(directory, *state.result)) {
-    throw std::runtime_error(describe_job_end(*state.result));
+  if (state.result && state.result->state == RunState::finished) {
+    throw std::runtime_error(
+        fmt::format("{}; to resume a backup that was extracted over it, move {} out of the job directory",
+                    describe_job_end(*state.result), directory.get_result_path().string()));
   }
 }
 
@@ -124,7 +121,7 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   }
   directory.write_run_end(run_number,
                           {.kind = RunEndKind::vacated, .cause = "reopened by `lifeline restart`"});
-  if (claimed_state.has_damaged_result || is_finished(claimed_state)) {
+  if (claimed_state.has_damaged_result) {
     directory.rename_damaged_result(run_number);
   } else if (claimed_state.result) {
     directory.delete_result();

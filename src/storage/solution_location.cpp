@@ -161,49 +161,17 @@ fs::path find_current_path(const JobDirectory& directory, const PartialFiles& fi
 
 bool is_other_job_directory(const fs::path& path, const SolutionRecord& record) {
   std::error_code ignored;
-  return fs::is_regular_file(path / "job.json", ignored) &&
-         !fs::equivalent(path, record.job_directory, ignored);
+  return fs::exists(path / "job.json", ignored) && !fs::equivalent(path, record.job_directory, ignored);
 }
 
-/// Returns whether a sibling of the job directory of `record` is a copy of it in which no run has started
-/// since `description` was written. It then resumes from the same files, unless these are inside the
-/// directory.
-bool has_equal_sibling(const JobDescription& description, const SolutionRecord& record) {
-  if (*fs::path(record.location.path).lexically_relative(record.job_directory).begin() != "..") {
-    return false;
-  }
-  const auto is_equal_copy = [&](const fs::path& path) {
-    try {
-      const std::optional<JobDescription> other =
-          is_other_job_directory(path, record) ? JobDirectory(path).read_description() : std::nullopt;
-      return other && other->start_unix_time_ns == description.start_unix_time_ns &&
-             other->directory_fingerprint == description.directory_fingerprint;
-    } catch (const std::system_error&) {
-      return false;
-    }
-  };
-  std::error_code ignored;  // The parent need not be readable.
-  fs::directory_iterator entry(fs::path(record.job_directory).parent_path(), ignored);
-  while (entry != fs::directory_iterator() && !is_equal_copy(entry->path())) {
-    entry.increment(ignored);
-  }
-  return entry != fs::directory_iterator();
-}
-
-/// Returns whether another job directory resumes from the files at the path of `record`, and may be the
-/// original: the one at the recorded position relative to that path, or else any equal sibling. Unlike an
-/// inode number, that position survives a transfer.
-bool has_transferred_original(const JobDescription& description, const SolutionRecord& previous,
-                              const SolutionRecord& record) {
+/// Returns whether another job directory has the recorded position relative to the path of `record`, and so
+/// resumes from the files there. Unlike an inode number, that position survives a transfer.
+bool has_transferred_original(const SolutionRecord& previous, const SolutionRecord& record) {
   const fs::path previous_path = previous.location.path;
   const fs::path path = record.location.path;
   const fs::path original_directory =
       (path.parent_path() / fs::path(previous.job_directory).lexically_relative(previous_path.parent_path()))
           .lexically_normal();
-  if (std::error_code ignored; !fs::exists(original_directory / "job.json", ignored)) {
-    return record.output_directory_inode != previous.output_directory_inode &&
-           has_equal_sibling(description, record);
-  }
   return is_other_job_directory(original_directory, record) &&
          is_same_file_name((original_directory / previous_path.lexically_relative(previous.job_directory))
                                .lexically_normal(),
@@ -211,29 +179,17 @@ bool has_transferred_original(const JobDescription& description, const SolutionR
 }
 
 /// R68: sets the runs whose files `record`, of run `run_number`, may take over and may shorten.
-void assign_ownership(const JobDescription& description, const SolutionRecord& previous,
-                      SolutionRecord& record, std::uint32_t run_number) {
+void assign_ownership(const SolutionRecord& previous, SolutionRecord& record, std::uint32_t run_number) {
   const bool is_copy = record.job_directory_inode != previous.job_directory_inode ||
                        is_other_job_directory(previous.job_directory, record);
   const bool has_same_output = record.output_directory_inode == previous.output_directory_inode;
   record.location.first_owned_run_number =
-      (is_copy && has_same_output) || has_transferred_original(description, previous, record)
+      (is_copy && has_same_output) || has_transferred_original(previous, record)
           ? run_number
           : std::min(previous.location.first_owned_run_number, run_number);
   record.location.first_local_run_number =
       is_copy || !has_same_output ? run_number
                                   : std::min(previous.location.first_local_run_number, run_number);
-}
-
-/// A job deletes its partial files when it finishes, and a backup brings one back.
-bool has_partial_file_of_snapshot(const JobDirectory& directory,
-                                  const std::optional<JobDescription>& description) {
-  if (!description || !description->solutions || description->snapshots.empty()) {
-    return false;
-  }
-  const PartialFiles files(directory, description->start_unix_time_ns, description->run_number);
-  return files.has_files(find_current_path(directory, files, *description->solutions),
-                         description->snapshots.front().run_number);
 }
 
 void record_verification(const JobDirectory& directory, const ResultDocument& result) {
@@ -267,8 +223,8 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
   if (original_path.empty()) {
     return std::nullopt;
   }
-  const JobDescription description = directory.read_description().value_or(JobDescription{});
-  const PartialFiles files(directory, description.start_unix_time_ns, run_number - 1);
+  const PartialFiles files(
+      directory, directory.read_description().value_or(JobDescription{}).start_unix_time_ns, run_number - 1);
   const auto has_files = [&](const SolutionRecord& record) {
     return files.has_files(find_current_path(directory, files, record));
   };
@@ -290,13 +246,10 @@ std::optional<SolutionRecord> locate_solutions(const JobDirectory& directory,
   record.job_directory_inode = read_inode_number(directory.get_path());
   record.output_directory_inode = read_inode_number(path.parent_path());
   if (previous) {
-    assign_ownership(description, *previous, record, run_number);
+    assign_ownership(*previous, record, run_number);
   } else {
     // Nothing tells whether this directory is a copy, so a file at the original path stays as it is.
-    record.location.first_owned_run_number =
-        is_same_file_name(path, original_path) || (run_number > 1 && has_equal_sibling(description, record))
-            ? run_number
-            : 1;
+    record.location.first_owned_run_number = is_same_file_name(path, original_path) ? run_number : 1;
     record.location.first_local_run_number = run_number;
   }
   return record;
@@ -396,18 +349,13 @@ void verify_solution_file(const JobDirectory& directory, const ResultDocument& r
       path = relocated_path;
     }
   }
-  const auto format_advice = [&] {
-    return fmt::format(
-        "; the job has finished with the result in {}, and wrote to {}; {}give another path of that file as "
-        "--solutions{}",
-        directory.get_result_path().string(), result.solutions->path,
-        description && description->solutions ? "" : "without an intact job.json, ",
-        has_partial_file_of_snapshot(directory, description)
-            ? ", or run `lifeline restart` to compute it again from the saved work"
-            : "");
-  };
+  const std::string advice = fmt::format(
+      "; the job has finished with the result in {}, and wrote to {}; {}give another path of that file as "
+      "--solutions",
+      directory.get_result_path().string(), result.solutions->path,
+      description && description->solutions ? "" : "without an intact job.json, ");
   if (!has_shared_file(path)) {
-    throw_missing_solutions(path, format_advice());
+    throw_missing_solutions(path, advice);
   }
   const FileDescriptor file(path, O_RDONLY);
   const std::optional<SolutionDigest> digest = read_solution_digest(
@@ -420,21 +368,7 @@ void verify_solution_file(const JobDirectory& directory, const ResultDocument& r
     record_verification(directory, result);
   } else {
     throw_changed_solutions(path, describe_solution_digest(result.solutions->digest),
-                            describe_solution_digest(*digest), format_advice());
-  }
-}
-
-bool can_recompute_lost_solutions(const JobDirectory& directory, const ResultDocument& result) {
-  if (!has_partial_file_of_snapshot(directory, directory.read_description())) {
-    return false;
-  }
-  try {
-    verify_solution_file(directory, result, {});
-    return false;
-  } catch (const std::system_error&) {
-    throw;
-  } catch (const std::runtime_error&) {
-    return true;
+                            describe_solution_digest(*digest), advice);
   }
 }
 

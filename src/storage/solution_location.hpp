@@ -49,10 +49,6 @@ std::optional<std::uint64_t> read_partial_file_size(const JobDirectory& director
 void verify_solution_file(const JobDirectory& directory, const ResultDocument& result,
                           const std::string& requested_path);
 
-/// Returns whether the solution file of a finished job is missing or changed, and the job has the partial
-/// file of its latest listed snapshot, as after the extraction of a backup. Reads the solution file.
-bool can_recompute_lost_solutions(const JobDirectory& directory, const ResultDocument& result);
-
 /// For the process that has just reported `result`: verifies the file if there was no time for that before.
 void complete_solution_check(const JobDirectory& directory, const ResultDocument& result);
 

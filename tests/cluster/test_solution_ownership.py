@@ -58,20 +58,6 @@ def test_copy_of_a_transferred_job_directory_leaves_the_partial_file_of_the_orig
     project.assert_resumed()
 
 
-@pytest.mark.parametrize("original_kind", ["renamed", "version_1"])
-def test_original_resumes_after_a_copy_of_its_transferred_job_directory(cluster, original_kind):
-    if original_kind == "version_1":
-        original = unpack_version_1_project(cluster)
-    else:
-        original = transfer_project(make_saved_project(cluster))
-        original.job_directory = original.job_directory.rename(original.directory / "renamed-job")
-    copy = Project(cluster, original.directory)
-    copy.job_directory = shutil.copytree(original.job_directory, original.directory / "copy")
-    copy.assert_resumed()
-    copy.solution_path.rename(cluster.directory / "solutions-of-the-copy.jsonl")
-    original.assert_resumed()
-
-
 def test_complete_copy_resumes_without_an_access_to_the_original(cluster):
     cluster.command_prefix = ["env", f"LD_PRELOAD={BIN_DIRECTORY / 'libforbidden-stat.so'}"]
     original = make_saved_project(cluster, 1)
@@ -155,21 +141,20 @@ def test_backup_resumes_over_a_finished_job_that_has_lost_its_solution_file(clus
     project = make_saved_project(cluster)
     backup_directory = shutil.copytree(project.directory, cluster.directory / "backup")
     project.assert_resumed()
-    moved_path = project.solution_path.rename(cluster.directory / "moved.jsonl")
-    project.run_tool("restart").assert_exit_code(1)
-    moved_path.rename(project.solution_path)
     shutil.copytree(backup_directory, project.directory, dirs_exist_ok=True)
-    project.run_tool("restart").assert_exit_code(1)
     if damage == "deleted":
         project.solution_path.unlink()
     else:
         os.truncate(project.solution_path, 1000)
-    process = project.resume_job()
-    process.assert_exit_code(1)
-    project.run_tool("restart").assert_exit_code(0)
+    project.resume_job().assert_exit_code(1)
+    files = read_files(project.directory)
+    tool = project.run_tool("restart")
+    tool.assert_exit_code(1)
+    assert read_files(project.directory) == files
+    result_path = project.job_directory / "result.json"
+    assert f"move {result_path}" in tool.read_stderr()
+    result_path.rename(cluster.directory / "result.json")
     project.assert_resumed()
-    assert "lifeline restart" in process.read_stderr()
-    assert list(project.job_directory.glob("run-*/damaged-result.json"))
 
 
 @pytest.mark.parametrize("source_state", ["empty", "write intent", "deleted"])

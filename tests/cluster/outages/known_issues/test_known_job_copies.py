@@ -9,6 +9,7 @@ from processes import BIN_DIRECTORY
 from saved_job import Project, make_saved_project, transfer_project, unpack_version_1_project
 
 FORBIDDEN_STAT_EXIT_CODE = 99
+OWNERSHIP_REASON = "nothing tells the original from the copy, so the first to run owns the partial file"
 VERSION_1_ORIGINAL_DIRECTORY = "/tmp/lifeline-sample"  # The problem in the sample's archive has this path.
 
 
@@ -31,15 +32,24 @@ def assert_resume_promise(project, expected_error_text):
     assert "from snapshot" in process.read_stderr()
 
 
-# A copy leaves a partial file alone that has lines beyond the snapshot.
-@mark_known_issue("the first to run owns the partial file, unless the other is its sibling", False)
-def test_renamed_original_resumes_after_a_copy_in_another_parent_directory(cluster):
-    original = transfer_project(make_saved_project(cluster))
-    if HAS_TRIGGER:
-        original.job_directory = original.job_directory.rename(original.directory / "renamed-job")
+@pytest.mark.parametrize(
+    "original_kind",
+    [
+        # A copy leaves a partial file alone that has lines beyond the snapshot.
+        pytest.param("renamed", marks=mark_known_issue(OWNERSHIP_REASON, False)),
+        pytest.param("version_1", marks=mark_known_issue(OWNERSHIP_REASON, True)),
+    ],
+)
+def test_original_resumes_after_a_copy_of_its_transferred_job_directory(cluster, original_kind):
+    if original_kind == "version_1":
+        original = prepare_version_1_project(cluster)
+    else:
+        original = transfer_project(make_saved_project(cluster))
+        if HAS_TRIGGER:
+            original.job_directory = original.job_directory.rename(original.directory / "renamed-job")
     copy = Project(cluster, original.directory)
-    copy.job_directory = shutil.copytree(original.job_directory, cluster.directory / "copies" / "job")
-    copy.assert_resumed(*copy.get_arguments())
+    copy.job_directory = shutil.copytree(original.job_directory, original.directory / "copy")
+    copy.assert_resumed()
     copy.solution_path.rename(cluster.directory / "solutions-of-the-copy.jsonl")
     assert_resume_promise(original, "is missing")
 
