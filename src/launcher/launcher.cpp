@@ -54,7 +54,7 @@ std::string format_resume_command(const LauncherSettings& settings, const JobDir
 }
 
 struct LaunchOutcome {
-  bool have_nodes_succeeded = true;
+  bool have_nodes_succeeded = true;  ///< No node has failed since the latest exit with code 0 or 75.
   std::optional<ResultDocument> result;
   bool has_storage_error = false;  ///< `result` could not be stored, and the error has been printed.
 
@@ -63,7 +63,8 @@ struct LaunchOutcome {
     try {
       result = record_result(document);
     } catch (const SupersededError& error) {
-      print_diagnostic(fmt::format("the end of run {} is not stored: {}", document.run_number, error.what()));
+      print_diagnostic(fmt::format("the end of run {} is not stored, because {}: {}", document.run_number,
+                                   error.what(), document.error));
     } catch (const std::system_error& error) {
       print_diagnostic(error.what());
       result = document;
@@ -195,6 +196,7 @@ class Launcher {
       const auto exit_code = static_cast<ExitCode>(WEXITSTATUS(wait_status));
       has_suspended_node_ |= has_exited && exit_code == ExitCode::suspended;
       if (has_exited ? exit_code == ExitCode::success || exit_code == ExitCode::suspended : child.is_killed) {
+        outcome_.have_nodes_succeeded |= has_exited;
         continue;
       }
       const std::string failure =

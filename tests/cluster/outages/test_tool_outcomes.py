@@ -93,6 +93,27 @@ def test_launcher_that_leaves_a_running_job_exits_0(cluster, search):
     search.finish_job()
 
 
+@pytest.mark.parametrize("crash_count", [1, 3])
+def test_launcher_reports_a_suspension_that_follows_crashes(cluster, search, start_client, crash_count):
+    options = ["--nodes", 5, "--workers", 1, "--recovery-timeout-s", 5]
+    launcher = cluster.start_launcher(*options, *search.get_arguments())
+    status = cluster.wait_for_status(
+        lambda status: len(status["nodes"]) == 5 and status["tolerated_crash_count"] == 2, "five members"
+    )
+    client = start_client()
+    client.run_operation("create", "x", value=1)
+    client.close()
+    for member in status["nodes"][:crash_count]:
+        os.kill(member["pid"], signal.SIGSTOP)
+    for member in status["nodes"][:crash_count]:
+        os.kill(member["pid"], signal.SIGKILL)
+    if crash_count == 1:
+        cluster.wait_for_status(lambda status: len(status["nodes"]) == 4, "the eviction")
+        launcher.send_signal(signal.SIGTERM)
+    launcher.assert_exit_code(75, 90)
+    assert ("snapshot" if crash_count == 1 else "lifeline restart") in launcher.read_stderr()
+
+
 def test_resumed_job_keeps_its_options_unless_they_are_given_again(cluster, search):
     suspend_job(cluster, search.start_job(1, "--replicas", 1, "--snapshot-interval-s", 0.5))
     for options, expected_crash_count in (([], 0), (["--replicas", 3], 1), ([], 1)):
