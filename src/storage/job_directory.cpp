@@ -181,10 +181,27 @@ void keep_replaced_result(const std::filesystem::path& directory) {
   link_unless_present(directory / result_name, path);
 }
 
+/// R132: returns the latest run of `directory` that has not replaced the run of `document`.
+std::uint32_t find_writer_run_number(const JobDirectory& directory, const ResultDocument& document) {
+  const DirectoryState state = directory.read_unchecked_state();
+  // Members with seeds number their further runs without a claim, so only a nonce identifies a run.
+  std::uint32_t run = std::min<std::size_t>(state.run_number, document.run_nonces.size());
+  while (run > 0 && !has_shared_file(directory.get_nonce_path(run, document.run_nonces[run - 1]))) {
+    --run;
+  }
+  const std::uint32_t claimed_run_number = run > 0 ? run : document.run_number;
+  const bool is_successor_refused =
+      state.description && state.description->run_number <= claimed_run_number && state.run_end &&
+      (state.run_end->kind == RunEndKind::blocked || state.run_end->kind == RunEndKind::unreadable);
+  return is_successor_refused ? state.run_number : claimed_run_number;
+}
+
 /// R65: an answer is right whichever run finds it, but the failure or cancellation of a superseded run ends
 /// nothing.
 JobDirectory restrict_result_writer(const JobDirectory& directory, const ResultDocument& document) {
-  return document.state == RunState::finished ? directory : directory.restrict_to_run(document.run_number);
+  return document.state == RunState::finished
+             ? directory
+             : directory.restrict_to_run(find_writer_run_number(directory, document));
 }
 
 /// Runs are numbered in sequence, so an entry such as a backup named by its date is not the latest run.
@@ -579,17 +596,21 @@ ResultDocument JobDirectory::record_private_result(ResultDocument document,
   const JobId job_id = document.fingerprints.job_id;
   const DirectoryState state = read_unchecked_state();
   // A foreign result.json would keep an unfinished job of this directory from resuming.
-  if (state.run_number > 0 && !state.result && !state.has_damaged_result &&
-      state.get_fingerprints().job_id.lineage != job_id.lineage) {
-    replace_file(path_ / fmt::format("result-{}.json", format_job_id(job_id)), document.text,
-                 {.is_durable = true});
-    return document;
+  const bool has_other_unfinished_job = state.run_number > 0 && !state.result && !state.has_damaged_result &&
+                                        state.get_fingerprints().job_id.lineage != job_id.lineage;
+  if (!has_other_unfinished_job) {
+    const auto read_own_result = [&] { return read_private_result(job_id, earlier_fingerprint); };
+    if (document.state == RunState::finished || state.get_fingerprints().job_id != job_id) {
+      return write_result(std::move(document), read_own_result);
+    }
+    try {  // A node with seeds has been given the job's shared directory.
+      return restrict_result_writer(*this, document).write_result(document, read_own_result);
+    } catch (const SupersededError&) {  // NOLINT(bugprone-empty-catch): its run has become a separate job.
+    }
   }
-  // A node with seeds may have been given the job's shared directory.
-  const JobDirectory writer =
-      state.get_fingerprints().job_id == job_id ? restrict_result_writer(*this, document) : *this;
-  return writer.write_result(std::move(document),
-                             [&] { return read_private_result(job_id, earlier_fingerprint); });
+  replace_file(path_ / fmt::format("result-{}.json", format_job_id(job_id)), document.text,
+               {.is_durable = true});
+  return document;
 }
 
 ResultDocument JobDirectory::write_result(

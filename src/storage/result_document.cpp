@@ -44,6 +44,23 @@ std::string format_checksum(std::uint64_t checksum) {
   return fmt::format("{:016x}", checksum);
 }
 
+std::uint64_t parse_checksum(const std::string& text) {
+  std::uint64_t checksum = 0;
+  std::from_chars(text.data(), text.data() + text.size(), checksum, 16);
+  return checksum;
+}
+
+std::vector<std::uint64_t> get_run_nonces(const RunOutcome& outcome, const JobDefinition& job) {
+  return outcome.state == RunState::finished ? std::vector<std::uint64_t>() : job.run_nonces;
+}
+
+std::vector<std::uint64_t> parse_run_nonces(const nlohmann::ordered_json& document) {
+  std::vector<std::uint64_t> nonces;
+  std::ranges::transform(document.value("run_nonces", std::vector<std::string>()), std::back_inserter(nonces),
+                         parse_checksum);
+  return nonces;
+}
+
 std::optional<SolutionSummary> summarize_solutions(const RunOutcome& outcome, const JobDefinition& job) {
   if (outcome.state != RunState::finished || job.solutions.path.empty()) {
     return std::nullopt;
@@ -60,8 +77,7 @@ std::optional<SolutionSummary> parse_solutions(const nlohmann::ordered_json& doc
   SolutionSummary summary{.path = load_path(json, "path"),
                           .digest = {.size = json.at("size"), .line_count = json.at("line_count")},
                           .is_verified = json.value("is_verified", true)};
-  const std::string checksum = json.at("checksum");
-  std::from_chars(checksum.data(), checksum.data() + checksum.size(), summary.digest.checksum, 16);
+  summary.digest.checksum = parse_checksum(json.at("checksum"));
   return summary;
 }
 
@@ -82,6 +98,9 @@ nlohmann::ordered_json make_trailing_members(const View& view, const JobDefiniti
     store_path(json["solutions"], "path", solutions->path);
   }
   json.update(make_fingerprints_json(job.fingerprints));
+  for (const std::uint64_t nonce : get_run_nonces(view.outcome, job)) {
+    json["run_nonces"].push_back(format_checksum(nonce));
+  }
   if (view.outcome.state == RunState::finished) {
     json["result_checksum"] = format_checksum(hash_bytes(view.outcome.text.get_view()));
   }
@@ -115,6 +134,7 @@ ResultDocument make_result_document(const View& view, const JobDefinition& job, 
           .fingerprints = job.fingerprints,
           .task_count = outcome.statistics.task_count,
           .run_number = job.run_number,
+          .run_nonces = get_run_nonces(outcome, job),
           .epoch = view.epoch,
           .solutions = summarize_solutions(outcome, job)};
 }
@@ -177,6 +197,7 @@ std::optional<ResultDocument> parse_result_document(std::string text, bool verif
                               .fingerprints = parse_fingerprints(json),
                               .task_count = json.at("statistics").at("task_count"),
                               .run_number = json.at("statistics").value("run_count", 0U),
+                              .run_nonces = parse_run_nonces(json),
                               .epoch = json.at("statistics").at("epoch"),
                               .solutions = parse_solutions(json)};
       }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "membership/job_definition.hpp"
 #include "membership/view.hpp"
@@ -25,7 +26,8 @@ struct ResultDocument {
   std::string error;                    ///< The cause, unless `finished`.
   Fingerprints fingerprints;
   std::uint64_t task_count = 0;
-  std::uint32_t run_number = 0;  ///< Of the run that has ended the job.
+  std::uint32_t run_number = 0;           ///< Of the run that has ended the job.
+  std::vector<std::uint64_t> run_nonces;  ///< See JobDefinition. Empty if `finished`.
   Epoch epoch = 0;
   std::optional<SolutionSummary> solutions;  ///< Of a finished job with a solution file.
 

@@ -50,9 +50,34 @@ def test_seed_member_stores_no_cancellation_of_a_superseded_run_in_the_shared_di
     seed_options[1] = member.get_address()
     cluster.start_process("lifeline", "cancel", *seed_options)
     member.wait_for_event("storing_result")
-    member.wait_for_exit()
+    member.assert_exit_code(1)
     assert not cluster.has_ended()
-    cluster.kill_processes()
+    assert list(cluster.job_directory.glob("result-*.json"))
+
+
+def test_refused_node_start_does_not_fence_the_cancellation_of_the_live_run(cluster):
+    def get_seed_options(node):
+        return ["--seed", node.get_address(), "--token-file", cluster.job_directory / "token"]
+
+    def replace_member(member, job_directory):
+        options = ["--job-dir", job_directory, "--join-timeout-s", 20, *get_seed_options(member)]
+        node = cluster.start_node(*options, worker_count=0)
+        node.wait_for_event("joined")
+        cluster.remove_nodes([member])
+        return node
+
+    cluster.program = "lifeline-faulty-search"
+    member = cluster.start_node("throw", cluster.directory / "trigger", worker_count=0)
+    member.wait_for_event("joined")
+    for index in range(2):  # No address of the contact file remains a member.
+        member = replace_member(member, f"private-{index}")
+    cluster.start_node().assert_exit_code(75)
+    assert (cluster.job_directory / "run-2").exists()
+    member = replace_member(member, cluster.job_directory)
+    tool = cluster.start_process("lifeline", "cancel", *get_seed_options(member))
+    member.assert_exit_code(1)
+    tool.assert_exit_code(0)
+    assert cluster.read_result()["state"] == "cancelled"
 
 
 def has_view_of_two_members(nodes):
@@ -100,5 +125,4 @@ def test_wait_ignores_the_failure_of_seed_members_of_a_superseded_run(cluster, f
     (cluster.directory / "finish").touch()
     assert cluster.wait_for_result()["state"] == "finished"
     exit_code = waiter.wait_for_exit()
-    cluster.kill_processes()
     assert_promise(exit_code == 0, f"the job has finished, but `wait` says: {waiter.read_stderr()}")

@@ -48,5 +48,23 @@ TEST(WriteFence, CheckDetectsUnfencedWrites) {
   EXPECT_GT(count_late_writes(false), 0U);
 }
 
+TEST(WriteFence, R132UnclaimedRunNumberDoesNotPassTheFence) {
+  const TemporaryDirectory root("lifeline-test-");
+  const JobDirectory directory(root.get_path());
+  ASSERT_TRUE(directory.claim_run(1));
+  const JobDefinition job{.run_number = 3, .run_nonces = {directory.create_run_nonce(1).front(), 8, 9}};
+  const View view{.outcome = {.state = RunState::cancelled, .text = SharedBytes("cause")}};
+  const ResultDocument document = parse_result_document(make_result_document(view, job, 0).text).value();
+  directory.record_result(document);
+  ASSERT_TRUE(directory.read_result());
+  directory.delete_result();
+  for (const std::uint32_t run_number : {2, 3}) {
+    ASSERT_TRUE(directory.claim_run(run_number));
+    EXPECT_EQ(directory.create_run_nonce(run_number).size(), run_number);
+    EXPECT_THROW(directory.record_result(document), SupersededError);
+    EXPECT_FALSE(directory.read_result());
+  }
+}
+
 }  // namespace
 }  // namespace lifeline::detail
