@@ -134,6 +134,12 @@ void MembershipChecker::check_outcome(const View& view) const {
 }
 
 void MembershipChecker::on_branch(const Process& process, std::string_view branch) {
+  // A delayed join request makes a straggler repeat the verdict that began its backoff, which has been
+  // checked.
+  if (branch == "straggler_admitted_in_backoff") {
+    unannounced_stragglers_.insert(process.get_index());
+    return;
+  }
   // A verdict at an eviction is checked then, since it is announced only after the next join.
   if (branch == "saturation_explains_eviction" || branch == "eviction_makes_straggler") {
     unannounced_stragglers_.insert(process.get_index());

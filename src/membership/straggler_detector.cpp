@@ -164,7 +164,8 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
   comparison_->running_worker_sum =
       is_link_slow ? comparison_->running_worker_sum + count_running_workers_() : 0;
   // One late echo that ends just after the start of a sample is not a second observation.
-  if (comparison_->answered_sample_count > 1 && new_echo_time >= SpeedMeter::min_slow_echo_time) {
+  const bool has_waited_for_echo = new_echo_time >= SpeedMeter::min_slow_echo_time;
+  if (comparison_->answered_sample_count > 1 && has_waited_for_echo) {
     const auto slow_count =
         std::ranges::count(std::views::values(comparison_->replies), true, &SpeedReply::is_link_slow);
     const bool is_alone = comparison_->replies.size() > 1 ? slow_count * 2 < std::ssize(comparison_->replies)
@@ -172,7 +173,7 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
     saturation_end_time_ = is_alone ? context_.get_time() + get_period() : Time{};
     saturated_speed_ = sample.link->bytes_per_second;
   }
-  cause_ = find_cause(sample);
+  cause_ = find_cause(sample, has_waited_for_echo);
   if (cause_) {
     return;
   }
@@ -215,7 +216,8 @@ bool StragglerDetector::is_pair_limited_by_link(const LinkSpeed& link) const {
          2 * comparison_->running_worker_sum < worker_count * comparison_->link.sample_count;
 }
 
-std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& sample) const {
+std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& sample,
+                                                         bool has_waited_for_echo) const {
   std::vector<double> cpu_shares;
   std::vector<double> link_speeds;
   std::vector<Duration> echo_times;
@@ -239,14 +241,21 @@ std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& samp
   // A busy node's link has a long echo time, and an idle node's link among busy ones has little traffic.
   const double link_speed = find_median(link_speeds, replies.size(), std::greater()).value_or(0);
   const Duration echo_time = find_median(echo_times, replies.size(), std::less()).value_or(never);
-  if (!has_lasted(link, 1) || answered_sample_count < min_slow_sample_count || !sample.link) {
+  if (!has_lasted(link, 1) || answered_sample_count < min_slow_sample_count || !sample.link ||
+      !has_waited_for_echo) {
     return std::nullopt;
   }
   if (is_pair_limited_by_link(*sample.link)) {
     return fmt::format("its link to the only other node carried {:.1f} Mbit/s, and its workers mostly waited",
                        sample.link->bytes_per_second * megabits_per_byte);
   }
-  if (sample.link->bytes_per_second < max_slow_link_ratio * link_speed &&
+  // A test ends with its first echo. If all neighbors lack CPU time, their stalls explain up to a lease.
+  const bool is_explained_by_stalls =
+      sample.link->echo_time < get_period() &&
+      std::ranges::all_of(
+          std::views::values(replies),
+          [](const SpeedReply& reply) { return reply.cpu_share.value_or(1) < max_slow_cpu_ratio; });
+  if (!is_explained_by_stalls && sample.link->bytes_per_second < max_slow_link_ratio * link_speed &&
       max_slow_link_ratio * sample.link->echo_time > echo_time) {
     return fmt::format("its link carried {:.1f} Mbit/s, and those of its neighbors {:.0f} Mbit/s",
                        sample.link->bytes_per_second * megabits_per_byte, link_speed * megabits_per_byte);

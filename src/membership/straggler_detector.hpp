@@ -71,7 +71,8 @@ class StragglerDetector {
   void continue_comparison(const SpeedSample& sample);
   [[nodiscard]] bool is_pair_limited_by_link(const LinkSpeed& link) const;
   [[nodiscard]] bool has_lasted(const Streak& streak, int period_count) const;
-  [[nodiscard]] std::optional<std::string> find_cause(const SpeedSample& sample) const;
+  [[nodiscard]] std::optional<std::string> find_cause(const SpeedSample& sample,
+                                                      bool has_waited_for_echo) const;
   [[nodiscard]] Duration get_period() const;
 
   MemberContext& context_;

@@ -113,7 +113,11 @@ void Node::Lifecycle::start_member(ViewPointer view) {
   }
   environment_.log_event("joined", {});
   join_time_ = get_time();
-  if (std::exchange(must_report_straggler_, false) || get_time() < straggler_return_time_) {
+  const bool is_in_backoff = get_time() < straggler_return_time_;
+  if (is_in_backoff) {
+    environment_.trace_branch("straggler_admitted_in_backoff");
+  }
+  if (std::exchange(must_report_straggler_, false) || is_in_backoff) {
     member_->declare_straggler(straggler_cause_);
   }
   if (leave_start_time_ != never) {
@@ -387,8 +391,14 @@ void Node::Lifecycle::on_removed(MemberStack& member) {
 /// Returns why the eviction that has just ended `member` makes this node a straggler, if it does. A link can
 /// be so slow that each membership ends before any measurement.
 std::optional<std::string> Node::Lifecycle::find_eviction_cause(MemberStack& member) {
-  const bool is_short =
-      get_time() - join_time_ < member.get_context().get_settings().get_short_membership_duration();
+  const JobSettings& settings = member.get_context().get_settings();
+  // R124: an eviction takes a lease, so one that follows another sooner was delayed with its admission.
+  const Duration min_interval = std::min(settings.lease, JobSettings().lease) / 2;
+  if (std::exchange(last_removal_time_, get_time()) > get_time() - min_interval && !member.is_straggler()) {
+    environment_.trace_branch("delayed_eviction_not_counted");
+    return std::nullopt;
+  }
+  const bool is_short = get_time() - join_time_ < settings.get_short_membership_duration();
   short_membership_count_ = is_short && !member.is_straggler() ? short_membership_count_ + 1 : 0;
   if (short_membership_count_ >= max_short_membership_count &&
       member.get_membership().get_detector().was_isolated(last_id_)) {

@@ -61,6 +61,7 @@ class Node::Lifecycle {
   Time leave_start_time_ = never;
   Time linger_deadline_ = never;
   Time join_time_{};
+  Time last_removal_time_ = Time::min();
   std::uint32_t short_membership_count_ = 0;               ///< Consecutive.
   std::map<Address, std::uint32_t> link_eviction_counts_;  ///< Consecutive, by silent peer.
   Time last_fence_time_ = never;

@@ -421,6 +421,8 @@ void list_surplus_backups_first(ShardConfig& shard, const Selection& target, con
 /// Drops the surplus replicas once no learner remains, and picks the primary.
 void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureDomains& domains,
                      const std::set<NodeId>& retained_leavers) {
+  // R125: a leaver that inherited the role would delay the shard's retirement by its own retention period.
+  const bool keeps_primary = retained_leavers.contains(shard.get_primary());
   if (shard.learners.empty()) {
     // An owner that finishes its tasks before it leaves is a replica in addition to the target set.
     std::erase_if(shard.replicas, [&](NodeId id) {
@@ -428,7 +430,7 @@ void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureD
              !contains(target, domains.find_candidate(id));
     });
   }
-  if (retained_leavers.contains(shard.get_primary())) {
+  if (keeps_primary) {
     return;
   }
   auto primary = std::ranges::find(shard.replicas, shard.owner);

@@ -110,6 +110,61 @@ TEST_P(SlowNode, OneLateEchoThatEndsInASecondSampleExplainsNoEviction) {
   EXPECT_EQ(count_branch("saturation_explains_eviction"), 0);
 }
 
+TEST_P(SlowNode, LinkTestThatEndsWithAnOutageMakesNoStraggler) {
+  get_settings().job.checkpoint_interval = 200ms;  // Every sample then has traffic.
+  start_run_with_traffic(6, 8s);
+  const Process& node = *get_non_voters().front();
+  const EndpointIndex endpoint = node.get_endpoint();
+  // The node's test spans the outage, and those of its neighbors begin after it.
+  block_packets(
+      [endpoint](const Packet& packet) {
+        return packet.source == endpoint && (packet.get_type() == MessageType::echo_request ||
+                                             packet.get_type() == MessageType::speed_request);
+      },
+      4s);
+  get_cluster().run_for(4s);
+  wait_for_packet([endpoint](const Packet& packet) {
+    return packet.source == endpoint && packet.get_type() == MessageType::speed_request;
+  });
+  for (Process* neighbor : get_cluster().get_live_processes()) {
+    inject_message(*neighbor, node, SpeedReply{.link = LinkSpeed{.echo_time = 1ms, .bytes_per_second = 1e9}});
+  }
+  expect_fencing_count(0);
+}
+
+TEST_P(SlowNode, LateEchoesOfNeighborsThatLackCpuTimeMakeNoStraggler) {
+  for (const double neighbor_cpu_share : {1.0, 0.01}) {
+    start_run_with_traffic(6, 12s);
+    const Process& node = *get_non_voters().front();
+    get_cluster().get_network().add_interceptor([&](Packet& packet) {
+      if (packet.destination != node.get_endpoint()) {
+        return;
+      }
+      if (packet.get_type() == MessageType::echo_reply) {
+        packet.extra_delay = 500ms;
+      } else if (std::optional<SpeedReply> reply = read_message<SpeedReply>(packet)) {
+        reply->cpu_share = neighbor_cpu_share;
+        packet.message = encode(read_header(packet), *reply);
+      }
+    });
+    block_packets([](const Packet& /*packet*/) { return false; }, 6s);  // Permits a verdict.
+    EXPECT_EQ(get_cluster().run_until([&] { return node.get_history().straggler_count > 0; }, 6s),
+              neighbor_cpu_share == 1.0);
+  }
+}
+
+TEST_P(SlowNode, R124EvictionsThatArriveTogetherCountOnce) {
+  start_run(6, 40s);
+  const ProcessList members = get_cluster().get_live_processes();
+  const Process& joiner = get_cluster().start_process();
+  // The members admit and evict the joiner several times, and it learns of that only afterwards.
+  get_faults().isolate_processes(members, 22s, {.direction = Direction::outbound, .retains_packets = true});
+  get_cluster().run_for(22s);
+  wait_until([&] { return joiner.get_history().fencing_count >= 4; });
+  EXPECT_EQ(count_branch("eviction_makes_straggler"), 0);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(SlowNode, DelayedJoinRequestDoesNotEndTheBackoff) {
   start_run(5, 20s);
   Process& slow = get_cluster().start_process();

@@ -46,6 +46,27 @@ void expect_complete_placement(const View& view) {
   EXPECT_EQ(view.voters.size() % 2, 1U);
 }
 
+TEST(Planner, R125RetainedLeaverInheritsNoPrimary) {
+  PlannedCluster cluster;
+  cluster.join_nodes(7);
+  cluster.settle_view();
+  const ShardId shard = cluster.get_view().members.back().task_shard;
+  const auto get_config = [&] { return cluster.get_view().get_shard(shard); };
+  const std::vector<NodeId> replicas = get_config().replicas;
+  ViewRequests requests{.leaves = {replicas[0], replicas[1]}, .retained_leavers = {replicas[0], replicas[1]}};
+  cluster.apply_requests(requests);
+  const ShardConfig config = get_config();
+  for (const Learner& learner : config.learners) {
+    requests.promotions.insert({.shard = shard, .version = config.version, .learner = learner.node});
+  }
+  cluster.apply_requests(requests);
+  ASSERT_TRUE(get_config().learners.empty());
+  ASSERT_EQ(get_config().get_primary(), replicas[0]);
+  cluster.apply_requests({.retained_leavers = {replicas[1]}});
+  EXPECT_TRUE(get_config().has_replica(replicas[1]));
+  EXPECT_EQ(get_config().get_primary(), replicas[2]);
+}
+
 TEST(Planner, RandomChurnSettlesWithCompleteSetsAndOneShardPerNode) {
   std::mt19937 random(1);
   PlannedCluster cluster([](std::uint32_t number) { return "rack" + std::to_string(number / 7 % 5); });
