@@ -72,6 +72,8 @@ bool FailureDetector::confirm_node(NodeId node, Time since) {
     return node == context_.get_self();
   }
   Peer& peer = entry->second;
+  // R122: the peer may have failed unobserved while this node was stalled.
+  since = std::max(since, discounted_stall_end_time_);
   if (peer.answered_ping_time >= since) {
     return is_reachable(node);
   }
@@ -354,6 +356,7 @@ void FailureDetector::discount_own_stall() {
   context_.trace_branch("own_stall_discounted");
   context_.get_environment().log_event("stalled", fmt::format("for up to {:.3f} s", to_seconds(poll_gap)));
   quorum_tracker_.discount_stall(poll_gap);
+  discounted_stall_end_time_ = now;
   for (auto& [node, peer] : peers_) {
     peer.first_unanswered_time = never;
   }

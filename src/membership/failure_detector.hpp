@@ -33,7 +33,8 @@ class FailureDetector {
   void watch_node(NodeId node);
 
   /// Watches `node`, and returns whether it is this node, or is reachable and has answered a ping that was
-  /// sent at or after `since`. The caller repeats the call in every poll until then.
+  /// sent at or after `since` and after this node's latest discounted stall. The caller repeats the call in
+  /// every poll until then.
   bool confirm_node(NodeId node, Time since);
 
   /// R58: from now on, this node, its neighbors and the voters detect failures with at most `lease`.
@@ -150,10 +151,11 @@ class FailureDetector {
   std::set<NodeId> exited_voters_;
   Time majority_exit_time_ = Time::min();  ///< When the exits reached half of the voters.
   NodeId newest_voter_ = NodeId::none;
-  Time sentinel_ready_time_{};         ///< From then on, the crash of any voter sends a FIN.
-  Time stall_end_time_ = Time::min();  ///< Of this node's latest stall.
-  bool has_yielded_role_ = false;      ///< Since its latest lease without a stall.
-  Time first_voter_time_ = never;      ///< Since then, this node has been the first voter.
+  Time sentinel_ready_time_{};                    ///< From then on, the crash of any voter sends a FIN.
+  Time stall_end_time_ = Time::min();             ///< Of this node's latest stall.
+  bool has_yielded_role_ = false;                 ///< Since its latest lease without a stall.
+  Time first_voter_time_ = never;                 ///< Since then, this node has been the first voter.
+  Time discounted_stall_end_time_ = Time::min();  ///< Of the latest one that lasted for the takeover timeout.
   Time next_check_time_;
   Time last_poll_time_;
   Time last_answer_time_;  ///< Of any peer, or the latest check without peers.

@@ -1,5 +1,5 @@
-// The named scenarios of rules R54 to R58, R98 and R99: notices, joins and evictions that overlap a silence.
-// Most exceed the fault budget, so each asserts its outcome itself.
+// The named scenarios of rules R54 to R58, R98, R99 and R122: notices, joins and evictions that overlap a
+// silence. Most exceed the fault budget, so each asserts its outcome itself.
 #include <gmock/gmock.h>
 
 #include "core/check.hpp"
@@ -153,6 +153,25 @@ TEST_P(LastCopy, R2NodeThatHasJustFallenSilentGetsNoVote) {
     expect_exits(voters, ExitReason::left);
     EXPECT_EQ(finish_run(), RunStatus::finished);
   }
+}
+
+TEST_P(LastCopy, R122AnswersFromBeforeAPauseOfTheCoordinatorConfirmNoVoter) {
+  start_run_with_clients(5, 12s);
+  const ProcessList voters = get_processes(get_view().voters);
+  Process& coordinator = get_coordinator();
+  // The answers of the three staying voters arrive while the coordinator is paused.
+  block_packets(
+      [endpoint = coordinator.get_endpoint()](const Packet& packet) {
+        return packet.destination == endpoint && packet.get_type() == MessageType::pong;
+      },
+      100ms, true);
+  get_faults().announce_leaves({voters.at(0), voters.at(1)});
+  get_cluster().run_for(50ms);
+  ASSERT_EQ(get_view().voters.size(), 5);
+  get_faults().pause_processes({voters.at(0), voters.at(1), voters.at(2)}, 3s);
+  get_cluster().run_for(100ms);
+  get_faults().crash_processes({voters.at(3), voters.at(4)}, CloseMode::silent);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(LastCopy, R54LeaverKeepsItsReplicaWhileOnlySilentNodesStay) {
