@@ -32,6 +32,17 @@ bool is_outdated_evacuation(RunState state, bool may_continue, const View& view)
   return state == RunState::suspended && may_continue && !view.is_vacating;
 }
 
+/// Returns the recovery state of `view` with the changes in `requested` that `view` has not outdated.
+RecoveryState rebase_recovery(const RecoveryState& requested, const View& view) {
+  RecoveryState recovery = view.recovery;
+  recovery.merge(requested);
+  recovery.discard_late_save(view.recovery);
+  if (!view.is_vacating) {
+    recovery.withdraw_leaver_suspension();
+  }
+  return recovery;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(MemberContext& context, Messenger& messenger, FailureDetector& detector,
@@ -89,9 +100,7 @@ void Coordinator::on_view() {
   completes_phase_ = false;
   next_phase_.reset();
   has_undecided_value_ = false;
-  recovery_.merge(view.recovery);
-  recovery_.discard_late_save(view.recovery);
-  recovery_.suspension = view.recovery.suspension ? view.recovery.suspension : recovery_.suspension;
+  recovery_ = rebase_recovery(recovery_, view);
   if (outcome_ && (outcome_->state == RunState::finished || outcome_->state == RunState::lost ||
                    is_outdated_evacuation(outcome_->state, outcome_->may_continue, view))) {
     outcome_.reset();
@@ -174,7 +183,7 @@ void Coordinator::on_report(Report report) {
   }
   if (report.recovery) {
     recovery_.merge(*report.recovery);
-    recovery_.discard_late_save(context_.get_view().recovery);
+    recovery_ = rebase_recovery(recovery_, context_.get_view());
     needs_plan_ |= recovery_ != context_.get_view().recovery;
   }
   if (report.end && !outcome_ &&

@@ -28,7 +28,7 @@ struct SnapshotFailure {
 };
 
 /// The part of a view that decides how the job continues when this run ends. Every field only grows from view
-/// to view, so any member can report a change and the coordinator merges the reports.
+/// to view, except as in R123, so any member can report a change and the coordinator merges the reports.
 struct RecoveryState {
   SnapshotId started_snapshot = 0;
   SnapshotId settled_snapshot = 0;  ///< Saved or failed.
@@ -56,13 +56,21 @@ struct RecoveryState {
     overdue_snapshot = std::max(overdue_snapshot, other.overdue_snapshot);
     requested_marker = std::max(requested_marker, other.requested_marker);
     synced_marker = std::max(synced_marker, other.synced_marker);
-    if (!suspension) {
+    // R123: an interrupt replaces the request of the leavers, which can be withdrawn.
+    if (!suspension || (suspension->may_continue && other.suspension && !other.suspension->may_continue)) {
       suspension = other.suspension;
     }
     if (!search_fingerprint) {
       search_fingerprint = other.search_fingerprint;
     }
     crashed_processes.insert(other.crashed_processes.begin(), other.crashed_processes.end());
+  }
+
+  /// R123: drops a suspension that leavers have requested. It holds only while View::is_vacating.
+  void withdraw_leaver_suspension() {
+    if (suspension && suspension->may_continue) {
+      suspension.reset();
+    }
   }
 
   /// Forgets that a snapshot was saved or has failed if `decided` has started its successor without recording

@@ -245,6 +245,9 @@ View apply_delta(const View& view, const ViewDelta& delta) {
       "a view holds no round or result above max_inline_value_size");
   next.recovery = delta.recovery.value_or(view.recovery);
   next.is_vacating = next.are_all_leaving() || (view.is_vacating && depends_on_leavers(next));
+  if (!next.is_vacating) {
+    next.recovery.withdraw_leaver_suspension();
+  }
   update_snapshots(next, view);
   return next;
 }

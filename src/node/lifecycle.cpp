@@ -265,6 +265,9 @@ Time Node::Lifecycle::poll_member(MemberStack& member) {
   if (agree_on_search(view)) {
     return now;
   }
+  if (!view.is_vacating && requests_.recovery) {
+    requests_.recovery->withdraw_leaver_suspension();  // A straggler would repeat it after its next join.
+  }
   if (member.is_straggler() && view.are_all_leaving() &&
       !(requests_.recovery && requests_.recovery->suspension)) {
     // No member is left to take its shards. It resumes the job in a new run.

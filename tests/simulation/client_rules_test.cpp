@@ -1,4 +1,5 @@
-// The named scenarios of rules R78 to R80, R83 and R84: when clients are answered, and what homes decide.
+// The named scenarios of rules R78 to R80, R83, R84 and R123: when clients are answered, and what homes
+// decide.
 #include <gmock/gmock.h>
 
 #include "core/check.hpp"
@@ -111,6 +112,18 @@ class ClientRules : public Scenario {
     ASSERT_TRUE(get_view().has_final_snapshot());
     get_cluster().start_process();
   }
+
+  /// All nodes get their notice, and request a suspension while the final snapshot of 20 s is being written.
+  ProcessList reclaim_all_nodes_on_slow_storage() {
+    start_run(3, 30s);
+    create_counter();
+    create_large_objects();
+    get_directory().get_conditions().bytes_per_second = 2e5;
+    ProcessList leavers = get_cluster().get_live_processes();
+    get_faults().reclaim_processes(leavers);
+    wait_until([&] { return get_view().recovery.suspension.has_value(); });
+    return leavers;
+  }
 };
 
 TEST_P(ClientRules, R78ClientWaitsUntilEveryShardIsLoaded) {
@@ -160,6 +173,42 @@ TEST_P(ClientRules, R79LateRequestOfALeaverDoesNotEndARunThatHasResumed) {
   get_cluster().run_for(1s);
   ASSERT_FALSE(get_view().has_ended());
   EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_P(ClientRules, R123LateReplacementContinuesTheRunAndItsSnapshotIsNotFinal) {
+  const ProcessList leavers = reclaim_all_nodes_on_slow_storage();
+  const SnapshotId snapshot = get_view().recovery.started_snapshot;
+  const CallPointer call = start_increment();
+  Process& replacement = get_cluster().start_process();
+  EXPECT_EQ(wait_for_call(call, 2s)->result, encode(0L));
+  wait_until([&] { return std::ranges::none_of(leavers, &Process::is_alive); });
+  wait_until([&] { return get_view().recovery.saved_snapshot >= snapshot; }, 60s);
+  ASSERT_FALSE(get_view().has_ended() || get_view().has_final_snapshot());
+
+  get_directory().get_conditions() = {};
+  get_faults().reclaim_processes({&replacement});
+  EXPECT_EQ(finish_run(), RunStatus::suspended);
+  start_nodes(1);
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_P(ClientRules, R123DelayedSuspensionRequestOfALeaverPausesNoRunThatHasResumed) {
+  replace_all_nodes(1s);
+  EXPECT_EQ(wait_for_call(start_increment())->result, encode(0L));
+  const RecoveryState request{.suspension = Suspension{.cause = "every node has left", .may_continue = true}};
+  Process& sender = get_cluster().get_process(get_view().members.front().id);
+  inject_message(sender, get_coordinator(), Report{.recovery = request});
+  EXPECT_FALSE(get_cluster().run_until([&] { return get_view().is_stopping(); }, 1s));
+  EXPECT_EQ(read_counter(), 1);
+}
+
+TEST_P(ClientRules, R123InterruptOutlastsTheWithdrawnRequestOfTheLeavers) {
+  const ProcessList leavers = reclaim_all_nodes_on_slow_storage();
+  get_faults().suspend_run(*leavers.front());
+  get_cluster().start_process();
+  wait_until([&] { return get_view().has_ended(); }, 90s);
+  EXPECT_TRUE(get_view().has_final_snapshot());
+  EXPECT_FALSE(get_view().outcome.may_continue);
 }
 
 TEST_P(ClientRules, R80MinorityWithAllReplicasOfAShardAnswersNoClient) {
