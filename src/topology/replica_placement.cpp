@@ -458,6 +458,20 @@ void spread_primaries(View& view) {
   }
 }
 
+/// R57: whether the new `shard` could lose all replicas by fewer failures of members than the run tolerates.
+bool must_start_pending(const ShardConfig& shard, const View& view, std::uint32_t replica_count,
+                        NodeId last_established_id) {
+  // While most members leave, the few that seem to stay may all be silent.
+  if (shard.replicas.size() < std::min<std::size_t>(replica_count, view.members.size())) {
+    return true;
+  }
+  // A joiner may have exited before its admission. No view evicts half of the voters.
+  const auto is_voter = [&](NodeId id) { return view.is_voter(id); };
+  return std::ranges::any_of(shard.replicas,
+                             [&](NodeId id) { return id > last_established_id && !is_voter(id); }) &&
+         2 * std::ranges::count_if(shard.replicas, is_voter) < std::ssize(view.voters);
+}
+
 }  // namespace
 
 void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_shard,
@@ -500,12 +514,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
       for (const Candidate* candidate : target) {
         shard.replicas.push_back(candidate->id);
       }
-      // R57: while most members leave, the few that seem to stay may all be silent.
-      shard.is_pending =
-          shard.replicas.size() < std::min<std::size_t>(replica_count, view.members.size()) ||
-          std::ranges::none_of(
-              shard.replicas,
-              [&](NodeId id) { return id <= requests.last_established_id || view.is_voter(id); });
+      shard.is_pending = must_start_pending(shard, view, replica_count, requests.last_established_id);
     } else if (!shard.replicas.empty()) {
       selector.shed_load(shard, target);
       selector.complete_target(shard, target);

@@ -193,8 +193,10 @@ TEST_P(ClientJournals, R92LeaversWaitForFrozenHoldersUntilTheEndOfTheNotice) {
   start_run(7, 60s);
   create_counters();
   reclaim_others_during_pause(12200ms);
-  EXPECT_EQ(finish_run(), RunStatus::suspended);
-  EXPECT_TRUE(get_view().has_final_snapshot());
+  wait_until([&] { return get_view().recovery.suspension.has_value(); });
+  ASSERT_FALSE(get_view().list_frozen_holders().empty());
+  // R123: the holders return after the leavers' request, and take over.
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(ClientJournals, R88CrashOfAReplacementBeforeTheFinalSnapshotKeepsTheUpdates) {

@@ -456,7 +456,6 @@ TEST_P(LastCopy, R57JoinerThatExitsBesideASilentNodeKeepsTheFinalSnapshot) {
   expect_final_snapshot();
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_P(LastCopy, JoinerThatExitsBesideSilentBackupsLosesNoShard) {
   start_run_with_clients(5);
   get_cluster().run_for(7s);
@@ -471,11 +470,7 @@ TEST_P(LastCopy, JoinerThatExitsBesideSilentBackupsLosesNoShard) {
   // Only two members fail. The joiner has never learned of its admission.
   get_faults().crash_processes({&joiner}, CloseMode::reset);
   get_faults().crash_processes(get_processes({replicas.at(1), replicas.at(2)}), CloseMode::silent);
-  const RunStatus status = finish_run();
-  if (status == RunStatus::lost) {
-    GTEST_SKIP() << "Known issue: the joiner's empty shard is lost, and the job restarts";
-  }
-  EXPECT_EQ(status, RunStatus::finished);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(LastCopy, R58SilentReplicaIsEvictedWithinTheNoticeOfTheOthers) {

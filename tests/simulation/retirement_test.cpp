@@ -87,7 +87,7 @@ TEST_P(Retirement, ShardsAndChannelsFollowTheNodeCountAfterAShrink) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(Retirement, JoinIsOneViewAlsoWhileShardsRetire) {
+TEST_P(Retirement, JoinTakesAtMostTwoViewsAlsoWhileShardsRetire) {
   start_run(12);
   get_faults().reclaim_processes(get_non_voters());
   get_cluster().run_for(100ms);
@@ -95,7 +95,7 @@ TEST_P(Retirement, JoinIsOneViewAlsoWhileShardsRetire) {
   const Epoch epoch = get_view().epoch;
   const Process& joiner = get_cluster().start_process();
   wait_until([&] { return joiner.get_history().all_workers_busy_time != never; }, 100ms);
-  EXPECT_EQ(get_config(get_task_shard(joiner)).version, epoch + 1);
+  EXPECT_LE(get_config(get_task_shard(joiner)).version, epoch + 2);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
