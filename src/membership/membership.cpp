@@ -201,6 +201,12 @@ void Membership::on_install(const View& previous, NodeId source) {
     recipients.insert(neighborhood.tree_root);
     recipients.insert(previous.voters.begin(), previous.voters.end());
     recipients.insert(view.voters.begin(), view.voters.end());
+    // R53: each hop of the tree would wait behind the pieces that the kernel has queued.
+    if (view.members.size() <= context_.get_settings().max_direct_reporter_count && has_large_copy(view)) {
+      for (const Member& member : view.members) {
+        recipients.insert(member.id);
+      }
+    }
   }
   for (const NodeId recipient : recipients) {
     // A joiner asks for the whole view when its neighbors ping it.

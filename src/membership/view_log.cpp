@@ -19,9 +19,7 @@ struct UrgentViewUpdate {
 /// R53: behind the pieces of a large copy, a view would delay the next copy. At other times it takes the data
 /// lane, where it delays no heartbeat.
 void send_update(Messenger& messenger, const View& view, const Sender& recipient, ViewUpdate update) {
-  if (std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
-        return !shard.learners.empty() && shard.memory_bytes >= min_large_copy_bytes;
-      })) {
+  if (has_large_copy(view)) {
     messenger.reply(recipient, UrgentViewUpdate{std::move(update)});
   } else {
     messenger.reply(recipient, update);
@@ -29,6 +27,12 @@ void send_update(Messenger& messenger, const View& view, const Sender& recipient
 }
 
 }  // namespace
+
+bool has_large_copy(const View& view) {
+  return std::ranges::any_of(view.shards, [](const ShardConfig& shard) {
+    return !shard.learners.empty() && shard.memory_bytes >= min_large_copy_bytes;
+  });
+}
 
 ViewLog::ViewLog(MemberContext& context, Messenger& messenger, ViewFactory& factory,
                  InstallHandler on_install)

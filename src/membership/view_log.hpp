@@ -8,6 +8,9 @@
 
 namespace lifeline::detail {
 
+/// Whether a learner needs a copy whose pieces can delay the views.
+bool has_large_copy(const View& view);
+
 /// Installs decided views, keeps the recent deltas, and exchanges them with lagging or leading nodes.
 class ViewLog {
  public:

@@ -154,12 +154,12 @@ TEST_P(SlowNode, LateEchoesOfNeighborsThatLackCpuTimeMakeNoStraggler) {
 }
 
 TEST_P(SlowNode, R124EvictionsThatArriveTogetherCountOnce) {
-  start_run(6, 40s);
+  start_run(6, 70s);
   const ProcessList members = get_cluster().get_live_processes();
   const Process& joiner = get_cluster().start_process();
   // The members admit and evict the joiner several times, and it learns of that only afterwards.
-  get_faults().isolate_processes(members, 22s, {.direction = Direction::outbound, .retains_packets = true});
-  get_cluster().run_for(22s);
+  get_faults().isolate_processes(members, 50s, {.direction = Direction::outbound, .retains_packets = true});
+  get_cluster().run_for(50s);
   wait_until([&] { return joiner.get_history().fencing_count >= 4; });
   EXPECT_EQ(count_branch("eviction_makes_straggler"), 0);
   EXPECT_EQ(finish_run(), RunStatus::finished);

@@ -4,7 +4,6 @@ import signal
 import time
 
 import pytest
-from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue, poll_condition
 
 from state_search import StateSearch
 
@@ -12,21 +11,15 @@ NOTICE_S = 14
 PROGRESS_TIMEOUT_S = 6
 
 
-@mark_known_issue("nothing withdraws the suspension that a leaver requests at 3/4 of its notice", False)
 def test_job_continues_after_a_takeover_by_late_replacements(cluster):
     """The final snapshot of 2 MB takes over 60 s, and pauses the workers."""
     state = StateSearch(cluster, entry_count=200, value_size=10_000)
     state.set_limits(bytes_per_second=1e4)
     leavers = state.start_job(3, "--leave-timeout-ms", NOTICE_S * 1000)
     cluster.signal_nodes(leavers, signal.SIGTERM)
-    time.sleep(NOTICE_S * (0.8 if HAS_TRIGGER else 0.6))
+    time.sleep(NOTICE_S * 0.8)
     cluster.start_nodes(3, worker_count=1)
     exit_codes = [node.wait_for_exit() for node in leavers]
     if exit_codes != [0, 0, 0] or not all(node.read_events("left") for node in leavers):
         pytest.skip(f"the replacements missed the notice; the exit codes of the leavers are {exit_codes}")
-    working_path = state.control_directory / "working"
-    working_path.unlink(missing_ok=True)
-    assert_promise(
-        poll_condition(working_path.exists, PROGRESS_TIMEOUT_S),
-        f"no task has run within {PROGRESS_TIMEOUT_S} s after the exit of the leavers",
-    )
+    state.wait_until_working(PROGRESS_TIMEOUT_S)
