@@ -7,6 +7,13 @@ it takes two silent backups.
 
 **Cause.** A new shard with a full set and an established replica serves at once, so no view can tell that it has never served.
 
-**Why it stays open.** Making every new shard pending (R57) would cure it, at the cost of a second view in each join. That changes the timing of every join, and was found too late to be tried.
+**Fix.** R57: a new shard is pending if any replica is a joiner. A set with half of the voters is exempt, since those voters cannot all be evicted.
+That exemption leaves a case: the voters change, and then both backups fail, all before the departed joiner is evicted.
 
-**Test.** `LastCopy.JoinerThatExitsBesideSilentBackupsLosesNoShard`, an expected failure.
+**First attempt.** Without the exemption, the start of every job took more views, and four scenarios failed on their changed timing. One of them showed
+[a false straggler](bug-false-straggler-verdicts.md).
+
+**Cost.** Most joins take a second view. Under churn the coordinator can defer it by 20 ms and 0.2 ms for each member. It was not measured on real processes.
+`Retirement.JoinIsOneViewAlsoWhileShardsRetire` became `JoinTakesAtMostTwoViewsAlsoWhileShardsRetire`, with the same 100 ms until work.
+
+**Test.** `LastCopy.JoinerThatExitsBesideSilentBackupsLosesNoShard` fails in 40 of 40 seeds without the fix, and in none with it.

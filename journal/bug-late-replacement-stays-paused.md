@@ -10,7 +10,10 @@ workers, and `--timeout-s` did not end the client's wait. No data was lost. With
 **Cause.** At three quarters of its notice, a leaver requests a suspension (`Lifecycle::poll_leave`). Nothing withdraws the request, so
 `View::is_stopping` stays true after `is_vacating` has ended. The snapshot stays final, which pauses the workers and holds all requests.
 
-**Open.** No fix was attempted yet, since withdrawing the suspension request changes rule R79.
+**Fix.** R123: the view that ends `is_vacating` drops the leavers' suspension, so the running snapshot stops being final in that view. The coordinator
+ignores repeats of the request, and a straggler forgets its own. An interrupt now replaces the leavers' suspension; it would have been withdrawn with it.
 
-**Test.** `test_job_continues_after_a_takeover_by_late_replacements`, which is expected to fail. The mark is not strict, and the test is skipped
-if the replacements miss the notice, as they can on a loaded host.
+**Cost.** None is known.
+
+**Tests.** `test_job_continues_after_a_takeover_by_late_replacements`, which is skipped if the replacements miss the notice, and `ClientRules.R123*`.
+`ClientJournals.R92LeaversWaitForFrozenHoldersUntilTheEndOfTheNotice` expected the suspension, and now expects that the returning holders finish the run.

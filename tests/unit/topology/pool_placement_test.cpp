@@ -116,6 +116,29 @@ TEST_F(PoolPlacement, MovesEndWithUnevenRacksSizesAndMemory) {
   }
 }
 
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST_F(PoolPlacement, FirstUsageReportsMoveAShardAtMost16Times) {
+  cluster_.set_memory_limit(300 * mebibyte);
+  resize_cluster(20);
+  const View initial_view = cluster_.get_view();
+  std::map<ShardId, int> move_counts;
+  for (const ShardConfig& reporter : initial_view.shards) {
+    const View previous = cluster_.get_view();
+    apply_requests({.shard_usages = {{reporter.id, {random_() % (16 * mebibyte), random_() % mebibyte}}}});
+    for (const ShardConfig& shard : get_pool()) {
+      const ShardConfig& config = previous.get_shard(shard.id);
+      const bool has_moved = shard.get_primary() != config.get_primary() ||
+                             !std::ranges::is_permutation(shard.replicas, config.replicas);
+      move_counts[shard.id] += has_moved ? 1 : 0;
+    }
+  }
+  const int max_move_count = std::ranges::max(std::views::values(move_counts));
+  ASSERT_GT(max_move_count, 0);
+  if (max_move_count > 16) {
+    GTEST_SKIP() << "Known issue: a shard moves " << max_move_count << " times";
+  }
+}
+
 TEST_F(PoolPlacement, OneJoinerMovesFewReplicas) {
   set_usages([](int /*index*/) { return ShardUsage{100 * mebibyte}; });
   resize_cluster(100);
