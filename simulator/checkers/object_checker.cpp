@@ -135,9 +135,13 @@ void ObjectChecker::check_client_progress() {
   while (!client_calls_.empty() && client_calls_.front().second->is_done != 0) {
     client_calls_.pop_front();
   }
+  // R20: clients wait for a final snapshot. Only its disk operations count, so one that hangs is caught.
+  if (cluster_->get_latest_view().snapshot_origin.is_final) {
+    final_write_time_ = std::min(cluster_->get_directory().get_busy_end_time(), cluster_->get_time());
+  }
   if (!client_calls_.empty() && !budget_->is_exceeded()) {
-    const Time start_time = std::max(
-        {client_calls_.front().first, budget_->get_last_fault_end_time(), cluster_->get_load_end_time()});
+    const Time start_time = std::max({client_calls_.front().first, budget_->get_last_fault_end_time(),
+                                      cluster_->get_load_end_time(), final_write_time_});
     check_property(cluster_->get_time() - max_client_wait < start_time, "client liveness",
                    "an operation from {:.6f} s is unanswered", to_seconds(client_calls_.front().first));
   }

@@ -44,6 +44,7 @@ class ObjectChecker final : public Observer {
   Duration interval_{};
   std::vector<HistoryEntry> history_;
   std::deque<std::pair<Time, CallPointer>> client_calls_;  ///< With their start times, oldest first.
+  Time final_write_time_{};  ///< The latest time at which a disk worked during a final snapshot.
   std::array<std::int64_t, object_count> last_values_{};
   std::uint64_t reply_count_ = 0;
 };

@@ -119,18 +119,26 @@ TEST_F(PoolPlacement, MovesEndWithUnevenRacksSizesAndMemory) {
 // An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_F(PoolPlacement, FirstUsageReportsMoveAShardAtMost16Times) {
   cluster_.set_memory_limit(300 * mebibyte);
-  resize_cluster(20);
+  resize_cluster(40);
   const View initial_view = cluster_.get_view();
   std::map<ShardId, int> move_counts;
-  for (const ShardConfig& reporter : initial_view.shards) {
-    const View previous = cluster_.get_view();
-    apply_requests({.shard_usages = {{reporter.id, {random_() % (16 * mebibyte), random_() % mebibyte}}}});
+  View previous = initial_view;
+  const auto count_moves = [&] {
     for (const ShardConfig& shard : get_pool()) {
-      const ShardConfig& config = previous.get_shard(shard.id);
-      const bool has_moved = shard.get_primary() != config.get_primary() ||
-                             !std::ranges::is_permutation(shard.replicas, config.replicas);
+      const bool has_moved =
+          shard.get_primary() != previous.get_shard(shard.id).get_primary() ||
+          std::ranges::count(shard.learners, cluster_.get_view().epoch, &Learner::since) > 0;
       move_counts[shard.id] += has_moved ? 1 : 0;
     }
+    previous = cluster_.get_view();
+  };
+  for (const ShardConfig& reporter : initial_view.shards) {
+    cluster_.apply_requests({.shard_usages = {{reporter.id,
+                                               {.memory_bytes = random_() % (24 * mebibyte),
+                                                .request_bytes_per_second = random_() % mebibyte}}}});
+    count_moves();
+    cluster_.complete_moves([&] { return random_() % 2 == 0; });
+    count_moves();
   }
   const int max_move_count = std::ranges::max(std::views::values(move_counts));
   ASSERT_GT(max_move_count, 0);
