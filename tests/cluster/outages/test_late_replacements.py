@@ -23,3 +23,4 @@ def test_job_continues_after_a_takeover_by_late_replacements(cluster):
     if exit_codes != [0, 0, 0] or not all(node.read_events("left") for node in leavers):
         pytest.skip(f"the replacements missed the notice; the exit codes of the leavers are {exit_codes}")
     state.wait_until_working(PROGRESS_TIMEOUT_S)
+    cluster.kill_processes()
