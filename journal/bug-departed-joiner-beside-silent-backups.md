@@ -15,5 +15,6 @@ That exemption leaves a case: the voters change, and then both backups fail, all
 
 **Cost.** Most joins take a second view. Under churn the coordinator can defer it by 20 ms and 0.2 ms for each member. It was not measured on real processes.
 `Retirement.JoinIsOneViewAlsoWhileShardsRetire` became `JoinTakesAtMostTwoViewsAlsoWhileShardsRetire`, with the same 100 ms until work.
+The set-up of `SpeculationRules` now takes any victim with enough tasks, since its fixed one had too few in one seed.
 
 **Test.** `LastCopy.JoinerThatExitsBesideSilentBackupsLosesNoShard` fails in 40 of 40 seeds without the fix, and in none with it.

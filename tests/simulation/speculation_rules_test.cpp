@@ -22,7 +22,8 @@ class SpeculationRules : public Scenario {
   void SetUp() override {
     get_settings().workload.uses_objects = true;
     start_run(6);
-    victim = get_non_voters().back();
+    ProcessList candidates = get_cluster().get_live_processes();
+    std::erase(candidates, &get_coordinator());
     thief = &get_cluster().start_process();
     second_thief = &get_cluster().start_process();
     const EndpointIndex first_endpoint = thief->get_endpoint();
@@ -32,7 +33,11 @@ class SpeculationRules : public Scenario {
     });
     get_cluster().run_for(200ms);
     // From a victim that is running out of tasks, a thief gets too few to pass any on.
-    wait_until([this] { return victim->get_workers().get_pending_size() >= 22; }, 1s);
+    const auto has_surplus = [](const Process* process) {
+      return process->get_workers().get_pending_size() >= 22;
+    };
+    wait_until([&] { return std::ranges::any_of(candidates, has_surplus); }, 1s);
+    victim = *std::ranges::find_if(candidates, has_surplus);
     ASSERT_FALSE(is_busy(*thief));
   }
 
