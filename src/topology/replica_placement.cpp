@@ -421,6 +421,8 @@ void list_surplus_backups_first(ShardConfig& shard, const Selection& target, con
 /// Drops the surplus replicas once no learner remains, and picks the primary.
 void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureDomains& domains,
                      const std::set<NodeId>& retained_leavers) {
+  // R125: a leaver that inherited the role would delay the shard's retirement by its own retention period.
+  const bool keeps_primary = retained_leavers.contains(shard.get_primary());
   if (shard.learners.empty()) {
     // An owner that finishes its tasks before it leaves is a replica in addition to the target set.
     std::erase_if(shard.replicas, [&](NodeId id) {
@@ -428,7 +430,7 @@ void hand_over_shard(ShardConfig& shard, const Selection& target, const FailureD
              !contains(target, domains.find_candidate(id));
     });
   }
-  if (retained_leavers.contains(shard.get_primary())) {
+  if (keeps_primary) {
     return;
   }
   auto primary = std::ranges::find(shard.replicas, shard.owner);
@@ -454,6 +456,20 @@ void spread_primaries(View& view) {
     }
     ++counts[shard.get_primary()];
   }
+}
+
+/// R57: whether the new `shard` could lose all replicas by fewer failures of members than the run tolerates.
+bool must_start_pending(const ShardConfig& shard, const View& view, std::uint32_t replica_count,
+                        NodeId last_established_id) {
+  // While most members leave, the few that seem to stay may all be silent.
+  if (shard.replicas.size() < std::min<std::size_t>(replica_count, view.members.size())) {
+    return true;
+  }
+  // A joiner may have exited before its admission. No view evicts half of the voters.
+  const auto is_voter = [&](NodeId id) { return view.is_voter(id); };
+  return std::ranges::any_of(shard.replicas,
+                             [&](NodeId id) { return id > last_established_id && !is_voter(id); }) &&
+         2 * std::ranges::count_if(shard.replicas, is_voter) < std::ssize(view.voters);
 }
 
 }  // namespace
@@ -498,12 +514,7 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
       for (const Candidate* candidate : target) {
         shard.replicas.push_back(candidate->id);
       }
-      // R57: while most members leave, the few that seem to stay may all be silent.
-      shard.is_pending =
-          shard.replicas.size() < std::min<std::size_t>(replica_count, view.members.size()) ||
-          std::ranges::none_of(
-              shard.replicas,
-              [&](NodeId id) { return id <= requests.last_established_id || view.is_voter(id); });
+      shard.is_pending = must_start_pending(shard, view, replica_count, requests.last_established_id);
     } else if (!shard.replicas.empty()) {
       selector.shed_load(shard, target);
       selector.complete_target(shard, target);
