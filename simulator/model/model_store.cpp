@@ -27,7 +27,7 @@ std::uint32_t JobDirectory::begin_run() {
 
 bool JobDirectory::adopt_client_journals() {
   return append_journals(latest_snapshot_.replay, list_client_records(), latest_snapshot_id_,
-                         latest_snapshot_.state) == JournalCoverage::complete;
+                         latest_snapshot_.state);
 }
 
 RestoredState JobDirectory::make_start_state() const {

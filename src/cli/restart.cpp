@@ -60,6 +60,21 @@ void wait_for_directory_leases(const JobDirectory& directory, std::uint32_t run_
   }
 }
 
+/// R139: one member records the end of a run while the others may still be writing their journals. Returns
+/// whether the journals since `restart_point` are complete.
+bool wait_for_client_journals(const JobDirectory& directory, const DirectoryState& state,
+                              SnapshotName restart_point) {
+  const Time deadline = get_monotonic_time() + client_journal_timeout;
+  while (const std::optional<std::uint32_t> run = RecoveryFiles(directory).find_run_with_incomplete_journals(
+             state.description.value_or(JobDescription{.run_number = 0}), state.run_number, restart_point)) {
+    if (!directory.has_run_end(*run) || get_monotonic_time() >= deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(client_journal_timeout / 20);
+  }
+  return true;
+}
+
 /// Returns the earliest start whose loss the user accepts. That precedes the latest snapshot only after a
 /// founder has reported it.
 SnapshotName find_accepted_point(const JobDirectory& directory, const DirectoryState& state) {
@@ -93,6 +108,8 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   }
   const SnapshotName restart_point =
       options.starts_from_root ? SnapshotName{} : find_accepted_point(directory, state);
+  const bool are_journals_complete =
+      options.starts_from_root || wait_for_client_journals(directory, state, restart_point);
   const std::uint32_t run_number = claim_ended_run(job, state, options);
   wait_for_directory_leases(directory, run_number);
   RecoveryFiles(directory).write_waiver(run_number, restart_point);
@@ -117,6 +134,9 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
     directory.delete_result();
   } else if (state.has_damaged_result) {
     directory.rename_damaged_result(run_number);
+  }
+  if (!are_journals_complete) {
+    print_diagnostic(fmt::format("warning: {}", incomplete_journals_text));
   }
   print_output(fmt::format("the next node that starts on the job directory {}\n",
                            options.starts_from_root ? "starts from the root tasks" : "resumes the job"));

@@ -245,6 +245,10 @@ View apply_delta(const View& view, const ViewDelta& delta) {
       "a view holds no round or result above max_inline_value_size");
   next.recovery = delta.recovery.value_or(view.recovery);
   next.is_vacating = next.are_all_leaving() || (view.is_vacating && depends_on_leavers(next));
+  next.is_restoring = next.has_unloaded_shard() ||
+                      (view.is_restoring && std::ranges::any_of(next.shards, [](const ShardConfig& shard) {
+                         return !shard.learners.empty();
+                       }));
   update_snapshots(next, view);
   return next;
 }

@@ -174,6 +174,7 @@ struct RestoredSnapshot {
   SnapshotId id = 0;  ///< 0 if the run starts from the root tasks.
   std::uint32_t shard_count = 0;
   MemoryLimits member_memory;  ///< Of the members that held its shards.
+  std::uint64_t phase_index = 0;
   /// R88: set if the run replays client journals. The snapshot lacks the shards from this id on.
   std::optional<ShardId> first_empty_shard;
 };
@@ -219,6 +220,8 @@ struct View {
   SnapshotId evacuation_snapshot = 0;
   /// R79: all members are leaving, or were, and the run still needs leavers for a shard or for its quorum.
   bool is_vacating = false;
+  /// R135: a shard is unloaded, or some shard has had a learner in every view since then.
+  bool is_restoring = false;
   std::vector<Straggler> stragglers;  ///< The latest ones that have not joined again.
   std::uint32_t crash_count = 0;      ///< Members that were removed without having announced a leave.
 

@@ -213,6 +213,9 @@ void MemberStack::poll_layers(Report report) {
   const RecoveryState& decided_recovery = context_.get_view().recovery;
   RecoveryState recovery = decided_recovery;
   recovery.merge(report.recovery.value_or(RecoveryState{}));
+  if (objects_.get_home().needs_snapshot()) {
+    snapshots_.request_early_snapshot();
+  }
   snapshots_.poll(recovery);
   report.recovery = recovery == decided_recovery ? std::nullopt : std::optional(std::move(recovery));
   poll_speed(report);

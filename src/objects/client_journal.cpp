@@ -5,6 +5,7 @@
 #include <deque>
 #include <utility>
 
+#include "lifeline/detail/state_traits.hpp"
 #include "objects/provisional_update.hpp"
 #include "objects/type_registry.hpp"
 #include "wire/hash.hpp"
@@ -12,18 +13,17 @@
 namespace lifeline::detail {
 namespace {
 
-/// Beyond this size a journal drops its reads, or else everything until the next snapshot.
+/// Of a journal that no snapshot can empty.
 constexpr std::uint64_t max_memory_bytes = std::uint64_t{512} << 10U;
 
-/// The objects of one bucket count as updated together.
+/// The objects of one bucket count as created together.
 constexpr std::uint32_t bucket_count = 256;
 constexpr std::size_t max_creation_count = 128;
 constexpr std::size_t max_creation_size = 128;
 
-/// From this size on, the operands of a step are combined each time that their size doubles.
-/// A user's `combine` may be slow, so one operation must not run it for many operands.
-constexpr std::size_t min_combined_number_size = 4096;
-constexpr std::size_t min_combined_size = 128;
+/// From this size on, the operands of an integer are combined each time that their size doubles. For another
+/// type that could change the result, as it does the rounding of a sum.
+constexpr std::size_t min_combined_size = 4096;
 
 class JournalCapture final : public CopyableCapture<JournalCapture> {
  public:
@@ -69,94 +69,102 @@ ObjectKey get_bucket_key(const ObjectKey& key) {
   return {.address = {.id_low = static_cast<std::uint32_t>(hash % bucket_count)}};
 }
 
-/// Whether a task's repetition of `opcode` could undo a later update of a client, or be suppressed by it.
-/// `combine` commutes with all that a client can do to its object, and a client that inserts an entry reads
-/// it.
-bool is_ordered_update(Opcode opcode) {
-  return opcode == Opcode::create || opcode == Opcode::update_min || opcode == Opcode::update_max ||
-         opcode >= Opcode::first_user_opcode;
+bool is_read(Opcode opcode) {
+  return opcode == Opcode::read || opcode == Opcode::read_constant || opcode == Opcode::describe ||
+         opcode == Opcode::get_bound;
 }
 
-bool apply_operands(ObjectStore& store, const ObjectKey& key, TypeId type, BytesView operands) {
+bool is_commutative(Opcode opcode) {
+  return opcode == Opcode::combine || opcode == Opcode::update_min || opcode == Opcode::update_max;
+}
+
+bool apply_operands(ObjectStore& store, const ObjectKey& key, TypeId type, Opcode opcode,
+                    BytesView operands) {
   bool has_succeeded = true;
   for (Decoder decoder(operands); !decoder.get_remainder().empty();) {
-    const Operation operation{{.key = key, .type = type, .opcode = Opcode::combine},
-                              decoder.read<BytesView>()};
+    const Operation operation{{.key = key, .type = type, .opcode = opcode}, decoder.read<BytesView>()};
     has_succeeded &= is_success(store.execute_unreplicated(operation).status);
   }
   return has_succeeded;
 }
 
+/// R138: a record keeps the first of equal values, and the client's update has confirmed that witness.
+Operation adopt_stored_witness(ObjectStore& store, Operation operation) {
+  if (is_record_type(operation.type)) {
+    if (const BytesView record = read_state(store, operation.key).bytes;
+        get_value_key(operation.type, record) == get_value_key(operation.type, operation.argument)) {
+      operation.argument = record;
+    }
+  }
+  return operation;
+}
+
 }  // namespace
 
-void ClientJournal::record_operation(ObjectStore& store, const Operation& operation, SnapshotId snapshot,
+void ClientJournal::record_operation(ObjectStore& store, const Operation& operation, JournalPosition position,
                                      const std::function<CallStatus()>& execute) {
-  if (snapshot < first_snapshot_) {
+  if (position.snapshot < first_snapshot_) {
     execute();
     return;
   }
-  const ObjectKey key = get_journal_key(operation);
-  adopt_set_up_creation(key, store);
+  adopt_set_up_creation(get_journal_key(operation), store);
   // `combine` returns nothing and commutes with the tasks' updates, so its operand is all that matters.
   const bool is_combination = operation.opcode == Opcode::combine;
-  const std::uint64_t previous_hash = is_combination ? 0 : hash_state(read_state(store, operation.key));
-  const CallStatus status = execute();
-  if (!is_combination) {
-    record_access(store, operation, snapshot, previous_hash, status);
-  } else if (status == CallStatus::has_home) {
-    record_access(store, operation, snapshot, hash_state(read_state(store, operation.key)), status);
-  } else if (is_success(status)) {
-    record_operand(operation, snapshot);
+  const std::uint64_t previous_hash =
+      is_combination || is_read(operation.opcode) ? 0 : hash_state(read_state(store, operation.key));
+  if (!is_success(execute()) || is_read(operation.opcode)) {
+    return;
   }
-  mark_conflict(key, snapshot);
-  limit_memory(snapshot);
+  const bool is_in_set_up = store.find_set_up_phase(1) == position.phase_index;
+  Step step{.snapshot = position.snapshot,
+            .min_phase_index = position.phase_index + (is_in_set_up ? 1 : 0),
+            .type = operation.type};
+  if (is_combination) {
+    record_operand(adopt_stored_witness(store, operation), std::move(step));
+  } else if (operation.opcode == Opcode::destroy_group) {
+    record_group_destruction(operation.key.group, std::move(step));
+  } else {
+    record_access(store, operation, std::move(step), previous_hash);
+  }
 }
 
 void ClientJournal::limit_memory(SnapshotId snapshot) {
-  if (get_memory_bytes() <= max_memory_bytes) {
-    return;
-  }
-  // Without the reads no replay is proven, but `lifeline restart` still restores the updates.
-  erase_steps([](const ObjectKey& /*key*/, const Step& step) { return step.opcode == Opcode::read; });
-  add_step({}, {.snapshot = snapshot, .conflict_snapshot = snapshot});
-  for (SnapshotId first = snapshot; get_memory_bytes() > max_memory_bytes * 7 / 8; ++first) {
+  for (SnapshotId first = snapshot; get_memory_bytes() > max_memory_bytes; ++first) {
     discard_steps_before(first);
   }
 }
 
-void ClientJournal::record_job_operation(const Operation& operation, CallStatus status, SnapshotId snapshot,
-                                         std::uint64_t phase_index) {
-  const Opcode opcode = operation.opcode == Opcode::provisional_update && is_success(status)
+void ClientJournal::record_job_operation(const Operation& operation, CallStatus status,
+                                         JournalPosition position) {
+  if (!is_success(status)) {
+    return;
+  }
+  const Opcode opcode = operation.opcode == Opcode::provisional_update
                             ? decode<ProvisionalUpdate>(operation.argument).opcode
                             : operation.opcode;
-  const bool may_record_creation = phase_index == 0 && status == CallStatus::ok && operation.key.group == 0 &&
-                                   operation.argument.size() <= max_creation_size;
+  const bool may_record_creation = position.phase_index == 0 && status == CallStatus::ok &&
+                                   operation.key.group == 0 && operation.argument.size() <= max_creation_size;
   // The `bind` that precedes a `create` with a chosen home is no step of the set-up code.
   if (opcode == Opcode::bind && may_record_creation && job_updates_.size() <= max_creation_count) {
     job_updates_.try_emplace(get_journal_key(operation),
-                             Step{.snapshot = snapshot,
+                             Step{.snapshot = position.snapshot,
                                   .opcode = Opcode::bind,
                                   .expected_hash = hash_state({CallStatus::not_found}),
                                   .is_job_update = true,
                                   .bytes = Bytes(operation.argument)});
   }
-  // Set-up code may decide on the result of any step.
-  if (operation.set_up_step != 0 ? opcode == Opcode::combine
-                                 : !(is_success(status) && is_ordered_update(opcode))) {
+  if (opcode != Opcode::create) {
     return;
   }
-  // A snapshot may hold the update of a task without the task's completion, so that update never expires.
-  const bool expires = operation.set_up_step != 0 || opcode == Opcode::create;
-  Step step{.snapshot = snapshot, .opcode = Opcode::write, .is_job_update = true};
-  Step& bucket = job_updates_.try_emplace(get_bucket_key(operation.key), step).first->second;
-  bucket.snapshot = std::max(bucket.snapshot, expires ? snapshot : UINT64_MAX);
+  Step step{.snapshot = position.snapshot, .opcode = Opcode::write, .is_job_update = true};
+  job_updates_[get_bucket_key(operation.key)] = step;
   // Binds have their own limit. The first comparison spares most calls the count.
   const auto has_space = [this] {
     const auto is_counted = [](const auto& entry) { return entry.second.opcode != Opcode::bind; };
     return job_updates_.size() <= (2 * max_creation_count) + 1 &&
            std::cmp_less_equal(std::ranges::count_if(job_updates_, is_counted), max_creation_count);
   };
-  if (opcode == Opcode::create && may_record_creation && operation.set_up_step != 0 && has_space()) {
+  if (may_record_creation && operation.set_up_step != 0 && has_space()) {
     step.opcode = Opcode::create;
     step.type = operation.type;
     step.bytes = operation.argument;
@@ -173,24 +181,15 @@ void ClientJournal::adopt_set_up_creation(const ObjectKey& key, ObjectStore& sto
   }
   // A `bind` also succeeds, without an effect, if the name is in use.
   if (entry->second.opcode == Opcode::create || has_home(store, key, entry->second.bytes)) {
-    Step& step = add_step(key, std::move(entry->second));
-    step.is_job_update = false;
-    step.conflict_snapshot = step.snapshot;
+    add_step(key, std::move(entry->second)).is_job_update = false;
   }
   job_updates_.erase(entry);
-}
-
-void ClientJournal::mark_conflict(const ObjectKey& key, SnapshotId snapshot) {
-  if (const auto update = job_updates_.find(get_bucket_key(key)); update != job_updates_.end()) {
-    if (Step* step = find_last_step(key, snapshot); step != nullptr && step->opcode != Opcode::read) {
-      step->conflict_snapshot = update->second.snapshot;
-    }
-  }
 }
 
 ClientJournal::Step& ClientJournal::add_step(const ObjectKey& key, Step step) {
   ++step_count_;
   byte_count_ += step.bytes.size();
+  max_state_bytes_ = std::max<std::uint64_t>(max_state_bytes_, step.bytes.size());
   return steps_[key].emplace_back(std::move(step));
 }
 
@@ -199,40 +198,48 @@ ClientJournal::Step* ClientJournal::find_last_step(const ObjectKey& key, Snapsho
   return entry != steps_.end() && entry->second.back().snapshot == snapshot ? &entry->second.back() : nullptr;
 }
 
-void ClientJournal::record_operand(const Operation& operation, SnapshotId snapshot) {
+void ClientJournal::record_operand(const Operation& operation, Step new_step) {
   const ObjectKey key = get_journal_key(operation);
-  Step* step = find_last_step(key, snapshot);
-  if (step == nullptr || step->opcode != Opcode::combine || step->type != operation.type) {
-    step = &add_step(key, {.snapshot = snapshot, .opcode = Opcode::combine, .type = operation.type});
+  Step* step = find_last_step(key, new_step.snapshot);
+  if (step == nullptr || step->opcode != operation.opcode || step->type != operation.type ||
+      step->min_phase_index != new_step.min_phase_index || step->bytes.size() >= piece_bytes) {
+    new_step.opcode = operation.opcode;
+    step = &add_step(key, std::move(new_step));
+  }
+  if (const auto creation = job_updates_.find(get_bucket_key(key)); creation != job_updates_.end()) {
+    step->creation_snapshot = creation->second.snapshot;
   }
   const std::size_t previous_size = step->bytes.size();
   Encoder(step->bytes).write(operation.argument);
-  if (previous_size >= (is_number_type(step->type) ? min_combined_number_size : min_combined_size) &&
+  if (previous_size >= min_combined_size && step->opcode == Opcode::combine && is_integer_type(step->type) &&
       std::bit_width(step->bytes.size()) > std::bit_width(previous_size)) {
-    if (ObjectStore sum; apply_operands(sum, key, step->type, step->bytes)) {
+    if (ObjectStore sum; apply_operands(sum, key, step->type, step->opcode, step->bytes)) {
       step->bytes = encode(read_state(sum, key).bytes);
     }
   }
   byte_count_ += step->bytes.size() - previous_size;
 }
 
-void ClientJournal::record_access(ObjectStore& store, const Operation& operation, SnapshotId snapshot,
-                                  std::uint64_t previous_hash, CallStatus status) {
+void ClientJournal::record_access(ObjectStore& store, const Operation& operation, Step new_step,
+                                  std::uint64_t previous_hash) {
   const ObjectKey key = get_journal_key(operation);
-  const bool is_overwritten = operation.opcode == Opcode::write && status == CallStatus::ok;
-  Step* step = find_last_step(key, snapshot);
-  if (step == nullptr || step->opcode == Opcode::combine || step->opcode == Opcode::create ||
-      step->result_hash != previous_hash) {
-    step = &add_step(key, {.snapshot = snapshot,
-                           .expected_hash = is_overwritten ? std::nullopt : std::optional(previous_hash),
-                           .result_hash = previous_hash});
-  }
-  if (operation.opcode == Opcode::read) {
-    return;
-  }
   const OperationResult state = read_state(store, key);
-  step->result_hash = hash_state(state);
-  if (step->result_hash == previous_hash && !is_overwritten) {
+  const std::uint64_t result_hash = hash_state(state);
+  const bool is_overwritten = operation.opcode == Opcode::write;
+  const bool has_effect = result_hash != previous_hash || is_overwritten;
+  Step* step = find_last_step(key, new_step.snapshot);
+  const bool extends_step = step != nullptr && step->result_hash == previous_hash;
+  // The state may be a provisional one of a task, which this update has not confirmed.
+  if (!has_effect && is_commutative(operation.opcode) && !(extends_step && step->opcode == Opcode::write)) {
+    return record_operand(operation, std::move(new_step));
+  }
+  const std::uint64_t min_phase_index = new_step.min_phase_index;
+  if (!extends_step) {
+    new_step.expected_hash = is_overwritten ? std::nullopt : std::optional(previous_hash);
+    step = &add_step(key, std::move(new_step));
+  }
+  step->result_hash = result_hash;
+  if (!has_effect) {
     return;
   }
   if (state.status == CallStatus::has_home) {
@@ -240,18 +247,31 @@ void ClientJournal::record_access(ObjectStore& store, const Operation& operation
   } else {
     step->opcode = state.status == CallStatus::not_found ? Opcode::destroy : Opcode::write;
   }
+  step->min_phase_index = min_phase_index;
   step->type = operation.type;
   step->is_overwritten |= is_overwritten;
   byte_count_ += state.bytes.size() - step->bytes.size();
+  max_state_bytes_ = std::max<std::uint64_t>(max_state_bytes_, state.bytes.size());
   step->bytes = Bytes(state.bytes);
+}
+
+// Its key precedes those of the entries, and so does its replay.
+void ClientJournal::record_group_destruction(std::uint64_t group, Step new_step) {
+  if (group != 0) {
+    erase_steps([group](const ObjectKey& key, const Step& /*step*/) { return key.group == group; });
+    new_step.opcode = Opcode::destroy_group;
+    add_step({.group = group}, std::move(new_step));
+  }
 }
 
 template <typename Predicate>
 void ClientJournal::erase_steps(const Predicate& is_erased) {
+  max_state_bytes_ = 0;
   for (auto& entry : steps_) {
     step_count_ -= std::erase_if(entry.second, [&](const Step& step) {
       const bool must_erase = is_erased(entry.first, step);
       byte_count_ -= must_erase ? step.bytes.size() : 0;
+      max_state_bytes_ = std::max<std::uint64_t>(max_state_bytes_, must_erase ? 0 : step.bytes.size());
       return must_erase;
     });
   }
@@ -320,28 +340,35 @@ bool ClientJournal::restore_piece(BytesView piece, ObjectStore& store) {
   return true;
 }
 
-bool ClientJournal::replay_steps(const SavedJournal& journal, ObjectStore& store) {
-  bool is_complete = true;
+void ClientJournal::replay_steps(const SavedJournal& journal, std::uint64_t phase_index, ObjectStore& store,
+                                 ReplayCounts& counts) {
   for (const Bytes& piece : journal.pieces) {
     Decoder decoder(piece);
     decoder.read<JournalPieceHeader>();
     while (!decoder.get_remainder().empty()) {
-      if (const auto [key, step] = decoder.read<Entry>();
-          step.snapshot >= journal.first_snapshot && is_in_range(key, journal.range)) {
-        const bool has_conflict = step.conflict_snapshot >= journal.first_snapshot;
-        // Operands must not create an object whose initial state the job has yet to store.
-        const bool is_skipped = has_conflict && step.opcode == Opcode::combine &&
-                                read_state(store, key).status == CallStatus::not_found;
-        is_complete &= !is_skipped && replay_step(key, step, store) && !has_conflict;
+      const auto [key, step] = decoder.read<Entry>();
+      if (step.snapshot < journal.first_snapshot || !is_in_range(key, journal.range)) {
+        continue;
       }
+      const bool is_same_round = step.min_phase_index <= phase_index;
+      // Operands must not create an object whose initial state the job has yet to store.
+      const bool precedes_creation = step.creation_snapshot >= journal.first_snapshot &&
+                                     read_state(store, key).status == CallStatus::not_found;
+      if (step.opcode == Opcode::destroy_group) {
+        store.destroy_entries(key.group, journal.range);
+      } else if (precedes_creation || !replay_step(key, step, is_same_round, store)) {
+        ++counts.skipped_count;
+        continue;
+      }
+      counts.early_count += is_same_round || step.opcode == Opcode::read ? 0 : 1;
     }
   }
-  return is_complete;
 }
 
-bool ClientJournal::replay_step(const ObjectKey& key, const Step& step, ObjectStore& store) {
-  if (step.opcode == Opcode::combine) {
-    return apply_operands(store, key, step.type, step.bytes);
+bool ClientJournal::replay_step(const ObjectKey& key, const Step& step, bool is_same_round,
+                                ObjectStore& store) {
+  if (is_commutative(step.opcode)) {
+    return apply_operands(store, key, step.type, step.opcode, step.bytes);
   }
   if (step.opcode == Opcode::create) {
     const CallStatus status =
@@ -352,14 +379,20 @@ bool ClientJournal::replay_step(const ObjectKey& key, const Step& step, ObjectSt
   const OperationResult state = read_state(store, key);
   // A `write` has shown its client that the object exists.
   const bool is_expected =
-      step.expected_hash ? *step.expected_hash == hash_state(state) : is_success(state.status);
-  if (step.opcode == Opcode::read || !(is_expected || (step.is_overwritten && is_success(state.status)))) {
+      step.expected_hash == hash_state(state) || (step.is_overwritten && is_success(state.status));
+  // R137: the state holds updates of tasks that run again, as after a crash. Only their `add` would count
+  // twice.
+  const bool is_forced =
+      is_same_round &&
+      (step.opcode == Opcode::destroy ||
+       (step.opcode == Opcode::write && find_operation(step.type, Opcode::combine) == nullptr));
+  if (step.opcode == Opcode::read || !(is_expected || is_forced)) {
     return is_expected;
   }
   const bool is_creation = step.opcode == Opcode::write && state.status == CallStatus::not_found;
   const Operation update{
       {.key = key, .type = step.type, .opcode = is_creation ? Opcode::create : step.opcode}, step.bytes};
-  return is_success(store.execute_operation(update).status) && is_expected;
+  return is_success(store.execute_operation(update).status);
 }
 
 }  // namespace lifeline::detail

@@ -47,12 +47,38 @@ Bytes encode_opening(ObjectRequest request, NodeId owner, const ObjectMachine& m
   return encode(request);
 }
 
+bool lacks_backups(const View& view, std::size_t replica_count) {
+  const auto staying_count =
+      static_cast<std::size_t>(std::ranges::count(view.members, false, &Member::is_leaving));
+  return std::ranges::any_of(view.shards, [&](const ShardConfig& shard) {
+    return shard.replicas.size() < std::min(replica_count, staying_count);
+  });
+}
+
+/// R136: a node must write its part within a notice, and each loader of the next run reads those of all
+/// nodes.
+std::uint64_t get_max_journal_bytes(const View& view, NodeId self, std::size_t shard_count) {
+  constexpr std::uint64_t max_total_bytes = std::uint64_t{128} << 20U;
+  constexpr std::size_t min_part_count = 4;
+  const std::uint64_t total_bytes =
+      std::min(max_total_bytes, view.find_member(self)->process.memory_limit_bytes / 8);
+  return std::max<std::uint64_t>(
+      piece_bytes, total_bytes / std::max(min_part_count, std::min(view.members.size(), shard_count)));
+}
+
 }  // namespace
 
 // R78, R79: no snapshot could save the effect of a client's request, or none before its holders exit.
+// R135: one crash could lose it.
 void HomeService::on_view() {
   const View& view = context_.get_view();
-  are_clients_held_ = view.has_unloaded_shard() || view.is_vacating;
+  const JobSettings& settings = context_.get_settings();
+  are_clients_held_ = view.has_unloaded_shard() || view.is_vacating ||
+                      (view.is_restoring && lacks_backups(view, settings.replica_count));
+  has_shared_directory_ = view.has_shared_directory();
+  max_journal_bytes_ = has_shared_directory_
+                           ? get_max_journal_bytes(view, context_.get_self(), settings.object_shard_count)
+                           : UINT64_MAX;
   pacer_.on_view(view, context_.get_self(), context_.get_time());
 }
 
@@ -79,7 +105,7 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   if (requester.epoch > view.epoch || (view.snapshot_origin.is_final && !requester.is_monitor)) {
     return false;
   }
-  if (is_client && !requester.is_monitor && are_clients_held_) {
+  if (is_client && !requester.is_monitor && (are_clients_held_ || are_journals_full())) {
     context_.trace_branch("client_request_held");
     // The wait has no bound, and the client sends further probes.
     return request.kind == ObjectRequest::Kind::probe;
@@ -106,6 +132,8 @@ bool HomeService::try_request(const QueuedRequest& queued) {
     tried_request.failed_indices = std::move(*failed_indices);
     tried_request.started_snapshot = view.recovery.started_snapshot;
     tried_request.is_journaled = is_client && !requester.is_monitor;
+    tried_request.phase_index = view.phase.index;
+    tried_request.may_drop_journal = !has_shared_directory_;
     execute_request(*primary, requester, tried_request);
   } else if (is_client) {
     messenger_.count_rejection();
@@ -202,8 +230,21 @@ void HomeService::release_client_replies() {
   }
 }
 
+// The largest state does not count, or each update of one large object would need a snapshot.
+void HomeService::measure_journals() {
+  std::uint64_t max_state_bytes = 0;
+  journal_bytes_ = 0;
+  for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
+    const ObjectMachine& machine = get_object_machine(*primary);
+    journal_bytes_ += machine.get_journal_bytes();
+    max_state_bytes = std::max(max_state_bytes, machine.get_max_journal_state_bytes());
+  }
+  journal_bytes_ -= std::min(journal_bytes_, max_state_bytes);
+}
+
 std::optional<std::string> HomeService::poll() {
   release_client_replies();
+  measure_journals();
   tried_shard_indices_.clear();
   std::erase_if(requests_, [this](const QueuedRequest& queued) {
     if (budget_.is_exhausted(context_) || !try_request(queued)) {
@@ -256,8 +297,9 @@ void HomeService::expire_sessions() {
   for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     // A shard that has just arrived may have had an expiry on its previous primary.
     const bool is_settled = primary->get_config().term <= expiry_epoch_;
-    if (!is_first && is_settled && !context_.get_view().snapshot_origin.is_final && primary->is_serving() &&
-        get_object_machine(*primary).get_session_count() > 0) {
+    // A client that waits for a snapshot cannot renew its session.
+    if (!is_first && is_settled && !are_journals_full() && !context_.get_view().snapshot_origin.is_final &&
+        primary->is_serving() && get_object_machine(*primary).get_session_count() > 0) {
       primary->submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::expire_sessions}),
                               Urgency::deferred);
     }

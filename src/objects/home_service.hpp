@@ -53,6 +53,9 @@ class HomeService {
   /// acknowledged. One of them may fail (R47).
   [[nodiscard]] bool is_applying_earlier_terms() const { return is_applying_earlier_terms_; }
 
+  /// R136: whether, at the last poll, the client journals of the primaries had half of their limit.
+  [[nodiscard]] bool needs_snapshot() const { return journal_bytes_ >= max_journal_bytes_ / 2; }
+
   [[nodiscard]] std::uint64_t get_object_count() const;
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
 
@@ -87,6 +90,8 @@ class HomeService {
   void execute_request(Primary& primary, const Requester& requester, const ObjectRequest& request);
   void send_reply(const Requester& requester, ObjectReply reply);
   void release_client_replies();
+  void measure_journals();
+  [[nodiscard]] bool are_journals_full() const { return journal_bytes_ >= max_journal_bytes_; }
   void release_set_up_steps(Primary& primary);
   void expire_sessions();
   /// Called once per expiry interval. Throws std::bad_alloc.
@@ -99,6 +104,9 @@ class HomeService {
   Hooks hooks_;
   MajorityGuard majority_guard_;
   bool are_clients_held_ = false;
+  bool has_shared_directory_ = false;
+  std::uint64_t journal_bytes_ = 0;
+  std::uint64_t max_journal_bytes_ = UINT64_MAX;
   std::vector<QueuedRequest> requests_;
   std::size_t request_byte_count_ = 0;
   std::map<std::uint32_t, ShardTrial> trials_;  ///< By shard index.

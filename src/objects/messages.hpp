@@ -40,16 +40,17 @@ struct ObjectRequest {
   SessionId session = 0;
   std::uint64_t sequence = 0;            ///< From 1. A session's batches apply once, in this order.
   std::uint64_t lowest_outstanding = 0;  ///< The sender needs no reply to an earlier batch.
-  std::uint64_t phase_index = 0;         ///< Of the tasks or set-up code; unused for a client.
+  std::uint64_t phase_index = 0;         ///< Of the tasks or set-up code; for a client, the primary's.
   /// Not 0 if the sender of a `read_only` batch sends a TermQuery to each backup of this version of the
   /// shard.
   Epoch queried_version = 0;
   SharedBytes operations;
   /// R83: set by the primary. The indices, in order, of the operations that could not allocate their memory.
   std::vector<std::uint32_t> failed_indices;
-  /// R88: both are set by the primary.
+  /// R88: these are set by the primary.
   SnapshotId started_snapshot = 0;
-  bool is_journaled = false;  ///< The sender is a client, and no monitor.
+  bool is_journaled = false;      ///< The sender is a client, and no monitor.
+  bool may_drop_journal = false;  ///< R136: no snapshot can empty the journal.
 };
 
 /// The primary puts this into the `operations` of an `open_session` command.

@@ -61,6 +61,8 @@ void ObjectMachine::Shared::publish_status() {
                            state.get_journal().get_memory_bytes(),
                        relaxed);
   object_count.store(store.get_object_count(), relaxed);
+  journal_bytes.store(state.get_journal().get_step_bytes(), relaxed);
+  max_journal_state_bytes.store(state.get_journal().get_max_state_bytes(), relaxed);
   large_set_up_phase_index.store(store.find_set_up_phase(min_large_set_up_bytes).value_or(UINT64_MAX),
                                  relaxed);
   session_count.store(state.get_session_count(), relaxed);
@@ -164,15 +166,15 @@ std::unique_ptr<StateCapture> ObjectMachine::capture_client_journal(bool follows
   return std::make_unique<PendingCapture>(source);
 }
 
-std::shared_ptr<const bool> ObjectMachine::replay_client_journals(const std::vector<SavedJournal>& journals) {
-  auto is_complete = std::make_shared<bool>(true);
-  run_operation(is_never_brief, 0, [is_complete, journals](Shared& shared) {
+ObjectMachine::Result<ReplayCounts> ObjectMachine::replay_client_journals(
+    const std::vector<SavedJournal>& journals, std::uint64_t phase_index) {
+  auto counts = std::make_shared<ReplayCounts>();
+  run_operation(is_never_brief, 0, [counts, journals, phase_index](Shared& shared) {
     for (const SavedJournal& journal : journals) {
-      *is_complete &=
-          ClientJournal::replay_steps(journal, shared.state.get_store()) || journal.is_loss_accepted;
+      ClientJournal::replay_steps(journal, phase_index, shared.state.get_store(), *counts);
     }
   });
-  return is_complete;
+  return counts;
 }
 
 void ObjectMachine::discard_client_steps_before(SnapshotId snapshot) {

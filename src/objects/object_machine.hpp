@@ -32,7 +32,8 @@ class ObjectMachine final : public ShardMachine {
   [[nodiscard]] std::unique_ptr<ShardMachine> clone_range(HashRange range) override;
   void narrow_range(HashRange range) override;
   [[nodiscard]] std::unique_ptr<StateCapture> capture_client_journal(bool follows_state) const override;
-  std::shared_ptr<const bool> replay_client_journals(const std::vector<SavedJournal>& journals) override;
+  Result<ReplayCounts> replay_client_journals(const std::vector<SavedJournal>& journals,
+                                              std::uint64_t phase_index) override;
 
   /// Requires that `snapshot` is saved.
   void discard_client_steps_before(SnapshotId snapshot);
@@ -70,6 +71,8 @@ class ObjectMachine final : public ShardMachine {
 
   [[nodiscard]] std::uint64_t get_object_count() const { return shared_->object_count; }
   [[nodiscard]] std::size_t get_session_count() const { return shared_->session_count; }
+  [[nodiscard]] std::uint64_t get_journal_bytes() const { return shared_->journal_bytes; }
+  [[nodiscard]] std::uint64_t get_max_journal_state_bytes() const { return shared_->max_journal_state_bytes; }
   [[nodiscard]] bool has_held_updates() const { return shared_->has_held_updates; }
   /// False once a `release_set_up_steps` command for `phase_index` is pending.
   [[nodiscard]] bool has_large_set_up_before(std::uint64_t phase_index) const {
@@ -93,6 +96,8 @@ class ObjectMachine final : public ShardMachine {
     std::atomic<std::uint64_t> content_bytes = 0;
     std::atomic<std::uint64_t> overhead_bytes = 0;
     std::atomic<std::uint64_t> object_count = 0;
+    std::atomic<std::uint64_t> journal_bytes = 0;
+    std::atomic<std::uint64_t> max_journal_state_bytes = 0;
     std::atomic<std::uint64_t> large_set_up_phase_index = UINT64_MAX;
     std::atomic<std::size_t> session_count = 0;
     std::atomic<bool> has_bound_updates = false;

@@ -229,6 +229,7 @@ ObjectState::BatchResults ObjectState::execute_batch(const ObjectRequest& reques
     }
     return result.status;
   };
+  const JournalPosition position{.snapshot = request.started_snapshot, .phase_index = request.phase_index};
   visit_operations(request.operations.get_view(), [&](const Operation& operation) {
     is_partial |=
         kept_results.has_value() || results.size() >= (is_over_budget ? large_reply_size : max_reply_size);
@@ -236,13 +237,15 @@ ObjectState::BatchResults ObjectState::execute_batch(const ObjectRequest& reques
       return;
     }
     if (request.is_journaled) {
-      journal_.record_operation(store_, operation, request.started_snapshot,
-                                [&] { return execute_operation(operation); });
+      journal_.record_operation(store_, operation, position, [&] { return execute_operation(operation); });
+      if (request.may_drop_journal) {
+        journal_.limit_memory(position.snapshot);
+      }
     } else {
       const bool is_new =
           operation.set_up_step == 0 || store_.is_new_set_up_step(operation, request.phase_index);
       if (const CallStatus status = execute_operation(operation); is_new && !is_read_only) {
-        journal_.record_job_operation(operation, status, request.started_snapshot, request.phase_index);
+        journal_.record_job_operation(operation, status, position);
       }
     }
   });

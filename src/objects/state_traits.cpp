@@ -11,6 +11,7 @@ namespace {
 struct StateTraits {
   std::unordered_map<TypeId, RecordOrder> record_orders;
   std::unordered_set<TypeId> number_types;
+  std::unordered_set<TypeId> integer_types;
 };
 
 /// Changes only during static initialization, and is never destroyed.
@@ -25,8 +26,11 @@ void register_record_order(const ObjectType& type, RecordOrder order) noexcept {
   get_traits().record_orders.emplace(type.id, order);
 }
 
-void register_number_type(const ObjectType& type) noexcept {
+void register_number_type(const ObjectType& type, bool is_floating_point) noexcept {
   get_traits().number_types.insert(type.id);
+  if (!is_floating_point) {
+    get_traits().integer_types.insert(type.id);
+  }
 }
 
 const RecordOrder* find_record_order(TypeId type) {
@@ -36,6 +40,10 @@ const RecordOrder* find_record_order(TypeId type) {
 
 bool is_number_type(TypeId type) {
   return get_traits().number_types.contains(resolve_layout_id(type));
+}
+
+bool is_integer_type(TypeId type) {
+  return get_traits().integer_types.contains(resolve_layout_id(type));
 }
 
 }  // namespace lifeline::detail

@@ -19,8 +19,14 @@ struct SavedJournal {
   ShardId shard = ShardId::none;  ///< The restored one.
   HashRange range;
   SnapshotId first_snapshot = 0;
-  bool is_loss_accepted = false;  ///< `lifeline restart` has accepted the loss of what cannot be replayed.
   std::vector<Bytes> pieces;
+};
+
+/// Counts the steps of a replay that their clients may not find again. A step is a sequence of updates of one
+/// object.
+struct ReplayCounts {
+  std::uint64_t skipped_count = 0;
+  std::uint64_t early_count = 0;  ///< Restored, but set-up code or an earlier round is repeated after them.
 };
 
 }  // namespace lifeline::detail

@@ -100,9 +100,10 @@ class ShardMachine {
     return nullptr;
   }
 
-  /// Called after the last piece of a snapshot. Once the strand has finished, the result is whether no
-  /// operation is lost, other than by a journal with `is_loss_accepted`.
-  virtual std::shared_ptr<const bool> replay_client_journals(const std::vector<SavedJournal>& /*journals*/) {
+  /// Called after the last piece of a snapshot of phase `phase_index`. The result is valid once the strand
+  /// has finished.
+  virtual std::shared_ptr<const ReplayCounts> replay_client_journals(
+      const std::vector<SavedJournal>& /*journals*/, std::uint64_t /*phase_index*/) {
     return nullptr;
   }
 

@@ -31,7 +31,6 @@ namespace {
 using namespace std::chrono_literals;
 
 /// How long a process waits for the write of its client journals.
-constexpr Duration client_journal_timeout = 5s;
 
 /// Empty means: go through start-up again.
 using NextStep = std::optional<ExitCode>;
@@ -317,6 +316,9 @@ class NodeProcess {
                                                    ? make_detached_run_end(point.description)
                                                    : make_blocked_run_end(point.description));
       return;
+    }
+    if (point.may_lack_client_updates) {
+      report_event("replay_warning", fmt::format("warning: {}", incomplete_journals_text));
     }
     RecoveryFiles(directory_).record_start(std::move(description), job.run_number, point);
     session.emplace(context_, SessionOptions{.run_number = job.run_number,

@@ -233,6 +233,8 @@ void RunSession::log_event(std::string_view event, std::string_view detail) {
   if (event == "slow") {
     context_->get_log().write_diagnostic(
         fmt::format("this node leaves the job for a while, because {}", detail));
+  } else if (event == "replay_warning") {
+    context_->get_log().write_diagnostic(fmt::format("warning: {}", detail));
   }
   context_->log_event(
       event, detail,

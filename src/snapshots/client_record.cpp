@@ -39,10 +39,10 @@ void read_journals(const JournalCaptures& captures, ClientRecord& record) {
   }
 }
 
-JournalCoverage append_journals(JournalReplay& replay, std::vector<ClientRecord> records,
-                                SnapshotId first_snapshot, const RestoredState& state) {
+bool append_journals(JournalReplay& replay, std::vector<ClientRecord> records, SnapshotId first_snapshot,
+                     const RestoredState& state) {
   if (records.empty()) {
-    return JournalCoverage::partial;
+    return false;
   }
   std::ranges::sort(records, std::greater(), &ClientRecord::epoch);
   const std::map<ShardId, ShardExtent>& extents = records.front().extents;
@@ -87,10 +87,7 @@ JournalCoverage append_journals(JournalReplay& replay, std::vector<ClientRecord>
                                  .pieces = std::move(pieces)});
     }
   }
-  if (is_partial) {
-    return JournalCoverage::partial;
-  }
-  return unproven_shards.empty() ? JournalCoverage::complete : JournalCoverage::pending;
+  return !is_partial && unproven_shards.empty();
 }
 
 void enable_replay(RestoredState& state, std::uint32_t base_shard_count) {

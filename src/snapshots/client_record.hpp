@@ -34,12 +34,6 @@ struct ClientRecord {
   std::map<ShardId, std::vector<Bytes>> journals;
 };
 
-/// Why a run ends whose replay has failed.
-inline constexpr std::string_view failed_replay_cause =
-    "not all operations that external clients made after the latest snapshot can be repeated on it with the "
-    "same effect, as when tasks or set-up code have changed the same objects; `lifeline restart` repeats the "
-    "others, and accepts the loss";
-
 using JournalCaptures = std::map<ShardId, std::shared_ptr<StateCapture>>;
 
 /// Adds those of `captures` that are ready to `record`, and consumes them.
@@ -51,16 +45,10 @@ struct JournalReplay {
   std::vector<SavedJournal> journals;  ///< Those of earlier runs first.
 };
 
-enum class JournalCoverage : std::uint8_t {
-  complete,  ///< The journals hold every operation that was answered.
-  pending,   ///< The run has ended, and further records may complete them.
-  partial,
-};
-
 /// Appends the best journal of each shard in `records`, which are those of one run since the start of its
-/// `first_snapshot`.
-JournalCoverage append_journals(JournalReplay& replay, std::vector<ClientRecord> records,
-                                SnapshotId first_snapshot, const RestoredState& state);
+/// `first_snapshot`. Returns whether they are proven to hold every update that was acknowledged.
+bool append_journals(JournalReplay& replay, std::vector<ClientRecord> records, SnapshotId first_snapshot,
+                     const RestoredState& state);
 
 /// Makes a run that starts from `state` replay journals. Adds the shards that `state` lacks for them.
 void enable_replay(RestoredState& state, std::uint32_t base_shard_count);

@@ -29,10 +29,13 @@ void ShardLoader::poll(Report& report) {
   }
   if (partial_replica_) {
     try {
-      is_replay_complete_ ? poll_replay() : continue_load();
+      replay_counts_ ? poll_replay() : continue_load();
     } catch (const DecodeError& error) {
       fail_load(RunState::suspended, fmt::format("cannot be decoded by this build ({})", error.what()));
     }
+  }
+  if (std::ranges::all_of(assigned_shards_, [this](ShardId id) { return replicas_.contains(id); })) {
+    report_replays();
   }
   for (const ShardId id : assigned_shards_) {
     if (replicas_.contains(id)) {
@@ -51,7 +54,7 @@ void ShardLoader::begin_next_load() {
     check_invariant(store_ != nullptr, "a loader shares the job directory");
     const View& view = context_.get_view();
     loading_shard_ = *next;
-    is_replay_complete_.reset();
+    replay_counts_.reset();
     partial_replica_ = std::make_unique<Replica>(make_machine_(view.get_shard(loading_shard_).kind));
     store_->begin_load(view.restored_snapshot, loading_shard_);
   }
@@ -59,7 +62,7 @@ void ShardLoader::begin_next_load() {
 
 // One poll decodes a bounded amount, so that the node keeps answering.
 void ShardLoader::continue_load() {
-  while (partial_replica_ && !is_replay_complete_) {
+  while (partial_replica_ && !replay_counts_) {
     const std::optional<LoadEvent> event =
         budget_.is_exhausted(context_) ? std::nullopt : store_->take_load_event();
     if (!event) {
@@ -74,7 +77,8 @@ void ShardLoader::continue_load() {
         if (event->journals.empty()) {
           replicas_[loading_shard_] = std::move(partial_replica_);
         } else {
-          is_replay_complete_ = partial_replica_->get_machine().replay_client_journals(event->journals);
+          replay_counts_ = partial_replica_->get_machine().replay_client_journals(
+              event->journals, context_.get_view().restored_snapshot.phase_index);
         }
         break;
       case LoadEvent::Kind::damage:
@@ -93,14 +97,29 @@ void ShardLoader::poll_replay() {
       !strand.has_finished(strand.get_last_ticket())) {
     return;
   }
-  if (*is_replay_complete_) {
-    context_.trace_branch("client_journal_replayed");
-    replicas_[loading_shard_] = std::move(partial_replica_);
-  } else {
-    partial_replica_.reset();
-    end_request_ = {.state = RunState::suspended, .cause = std::string(failed_replay_cause)};
-  }
+  context_.trace_branch("client_journal_replayed");
+  unreported_counts_.skipped_count += replay_counts_->skipped_count;
+  unreported_counts_.early_count += replay_counts_->early_count;
+  replicas_[loading_shard_] = std::move(partial_replica_);
   context_.wake_at(context_.get_time());
+}
+
+// R139
+void ShardLoader::report_replays() {
+  const auto [skipped_count, early_count] = std::exchange(unreported_counts_, {});
+  if (skipped_count > 0) {
+    context_.trace_branch("client_updates_skipped");
+    context_.get_environment().log_event(
+        "replay_warning", fmt::format("{} or more updates of external clients could not be restored, because "
+                                      "they depend on work that the snapshot lacks",
+                                      skipped_count));
+  }
+  if (early_count > 0) {
+    context_.get_environment().log_event(
+        "replay_warning", fmt::format("{} or more restored updates of external clients followed set-up code "
+                                      "or a round that now runs again, and may read or overwrite them",
+                                      early_count));
+  }
 }
 
 /// The next run avoids a damaged snapshot, but would meet any other failure again.

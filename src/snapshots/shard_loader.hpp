@@ -35,6 +35,7 @@ class ShardLoader {
   void begin_next_load();
   void continue_load();
   void poll_replay();
+  void report_replays();
   void fail_load(RunState state, std::string_view cause);
 
   MemberContext& context_;
@@ -43,8 +44,10 @@ class ShardLoader {
   SnapshotStore* store_;
   std::vector<ShardId> assigned_shards_;  ///< Task shards first.
   ShardId loading_shard_ = ShardId::none;
-  std::unique_ptr<Replica> partial_replica_;        ///< Of `loading_shard_`. Null between loads.
-  std::shared_ptr<const bool> is_replay_complete_;  ///< Set while `partial_replica_` replays client journals.
+  std::unique_ptr<Replica> partial_replica_;  ///< Of `loading_shard_`. Null between loads.
+  std::shared_ptr<const ReplayCounts>
+      replay_counts_;  ///< Set while `partial_replica_` replays client journals.
+  ReplayCounts unreported_counts_;
   PollBudget budget_;
   std::optional<EndRequest> end_request_;
 };

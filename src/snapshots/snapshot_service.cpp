@@ -75,11 +75,22 @@ void SnapshotService::schedule_next_snapshot() {
     }
   }
   next_start_time_ = std::max(next_start_time_, earliest_time);
+  early_start_time_ = earliest_time;
 }
 
 SnapshotId SnapshotService::request_snapshot() {
   own_report_.started_snapshot = context_.get_view().recovery.started_snapshot + 1;
   return own_report_.started_snapshot;
+}
+
+// The coordinator repeats a failed snapshot by itself.
+void SnapshotService::request_early_snapshot() {
+  const RecoveryState& recovery = context_.get_view().recovery;
+  if (can_save_ && !is_stopping_ && !recovery.has_running_snapshot() && !recovery.is_snapshot_failing() &&
+      context_.is_due(early_start_time_)) {
+    context_.trace_branch("early_snapshot_requested");
+    request_snapshot();
+  }
 }
 
 void SnapshotService::poll(RecoveryState& report) {

@@ -34,6 +34,9 @@ class SnapshotService {
   /// id.
   SnapshotId request_snapshot();
 
+  /// R136: call it in each poll while a snapshot is needed before the end of the interval.
+  void request_early_snapshot();
+
   /// The time since the latest saved snapshot started, or since this node joined if that is shorter.
   [[nodiscard]] Duration get_snapshot_age() const { return context_.get_time() - saved_start_time_; }
 
@@ -72,6 +75,7 @@ class SnapshotService {
   Time start_time_;
   Time saved_start_time_;
   Time next_start_time_;
+  Time early_start_time_{};
   Time final_retry_time_{};
 };
 

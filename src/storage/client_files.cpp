@@ -13,6 +13,10 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view directory_prefix = "clients-";
 constexpr std::string_view record_prefix = "process-";
+constexpr std::string_view large_record_prefix = "large-";
+
+/// On slow storage, the write of a larger journal must not delay the others beyond the notice.
+constexpr std::size_t max_small_journal_bytes = std::size_t{512} << 10U;
 
 fs::path get_records_path(const JobDirectory& directory, SnapshotName snapshot) {
   return directory.get_run_path(snapshot.run_number) / fmt::format("{}{}", directory_prefix, snapshot.id);
@@ -36,12 +40,26 @@ std::optional<Value> read_value_file(const fs::path& path) {
 
 }  // namespace
 
-void write_client_record_file(const JobDirectory& directory, SnapshotName snapshot,
-                              const ClientRecord& record) {
+void write_client_record_file(const JobDirectory& directory, SnapshotName snapshot, ClientRecord record) {
   const fs::path path = get_records_path(directory, snapshot);
+  const auto write_record = [&](std::string_view prefix) {
+    write_value_file(path / fmt::format("{}{}", prefix, to_number(record.writer)), encode(record));
+  };
+  std::map<ShardId, std::vector<Bytes>> large_journals;
+  for (auto& [shard, pieces] : std::exchange(record.journals, {})) {
+    std::size_t size = 0;
+    for (const Bytes& piece : pieces) {
+      size += piece.size();
+    }
+    (size > max_small_journal_bytes ? large_journals : record.journals)[shard] = std::move(pieces);
+  }
   create_directory_exclusively(path);
-  write_value_file(path / fmt::format("{}{}", record_prefix, to_number(record.writer)), encode(record));
+  write_record(record_prefix);
   sync_path(path.parent_path());
+  if (!large_journals.empty()) {
+    record.journals = std::move(large_journals);
+    write_record(large_record_prefix);
+  }
 }
 
 std::vector<ClientRecord> read_client_records(const JobDirectory& directory, SnapshotName snapshot) {
@@ -52,9 +70,11 @@ std::vector<ClientRecord> read_client_records(const JobDirectory& directory, Sna
       continue;
     }
     const fs::path path = get_records_path(directory, {snapshot.run_number, id});
-    for (const std::uint64_t nonce : list_numbered_entries(path, record_prefix)) {
-      if (auto record = read_value_file<ClientRecord>(path / fmt::format("{}{}", record_prefix, nonce))) {
-        records.push_back(std::move(*record));
+    for (const std::string_view prefix : {record_prefix, large_record_prefix}) {
+      for (const std::uint64_t nonce : list_numbered_entries(path, prefix)) {
+        if (auto record = read_value_file<ClientRecord>(path / fmt::format("{}{}", prefix, nonce))) {
+          records.push_back(std::move(*record));
+        }
       }
     }
   }

@@ -1,6 +1,7 @@
 // The files with which a run restores what external clients did after the snapshot from which it starts.
 //
 //   run-N/clients-K/process-NONCE   a ClientRecord from the time when K was the latest started snapshot
+//   run-N/clients-K/large-NONCE     a second one with its large journals, which is written afterwards
 //   run-N/replay                    the JournalReplay with which run N started
 //
 // Every function may block, and throws std::system_error if it fails.
@@ -11,8 +12,10 @@
 
 namespace lifeline::detail {
 
-void write_client_record_file(const JobDirectory& directory, SnapshotName snapshot,
-                              const ClientRecord& record);
+/// For how long a process that leaves a run waits for the write of its record.
+inline constexpr Duration client_journal_timeout = std::chrono::seconds(5);
+
+void write_client_record_file(const JobDirectory& directory, SnapshotName snapshot, ClientRecord record);
 
 /// Returns the intact ones of the run of `snapshot` since its start.
 std::vector<ClientRecord> read_client_records(const JobDirectory& directory, SnapshotName snapshot);

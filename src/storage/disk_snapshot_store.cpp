@@ -133,7 +133,7 @@ class DiskSnapshotStore::Writer {
     capture_error([&] {
       read_journals(captures, record);
       check_run_is_own();
-      write_client_record_file(*directory_, {run_number_, snapshot}, record);
+      write_client_record_file(*directory_, {run_number_, snapshot}, std::move(record));
     });
   }
 

@@ -280,8 +280,9 @@ std::uint32_t RecoveryFiles::find_last_started_run(const JobDescription& descrip
   return description.run_number;
 }
 
-JournalReplay RecoveryFiles::find_last_replay(SnapshotName origin, std::uint32_t last_run_number,
-                                              std::uint32_t waiver_run_number) const {
+void RecoveryFiles::add_last_replay(RestartPoint& point, std::uint32_t last_run_number,
+                                    std::uint32_t waiver_run_number) const {
+  const SnapshotName origin = point.client_operations.origin;
   // The runs in between may have started from a snapshot that is now damaged. No run falls back to the root
   // tasks, and an earlier replay over them may precede `lifeline restart --from-root`.
   const std::uint32_t first_run_number =
@@ -290,10 +291,14 @@ JournalReplay RecoveryFiles::find_last_replay(SnapshotName origin, std::uint32_t
     const fs::path path = get_replay_path(*directory_, run);
     std::optional<StoredReplay> stored = read_replay_file(path);
     if (stored && stored->origin == origin) {
-      return std::move(stored->replay);
+      point.client_operations = std::move(*stored);
+      return;
     }
-    if (!stored && run > waiver_run_number &&
-        read_shared_file(directory_->get_run_path(run) / no_marker_name) == replay_notice) {
+    if (stored || read_shared_file(directory_->get_run_path(run) / no_marker_name) != replay_notice) {
+      continue;
+    }
+    point.may_lack_client_updates = true;
+    if (run > waiver_run_number) {
       throw UnreadableJobError(fmt::format(
           "{} is missing or damaged, so a restart would take back values that external clients wrote. "
           "Complete the copy or restore the file, and start the job again. `lifeline restart` accepts the "
@@ -301,21 +306,32 @@ JournalReplay RecoveryFiles::find_last_replay(SnapshotName origin, std::uint32_t
           path.string()));
     }
   }
-  return {};
+}
+
+bool RecoveryFiles::add_journals(RestartPoint& point, std::uint32_t run) const {
+  auto& [origin, replay] = point.client_operations;
+  if (run == 0 || run < origin.run_number) {
+    return true;
+  }
+  const SnapshotId first_snapshot = run == origin.run_number ? origin.id : 0;
+  return append_journals(replay, read_client_records(*directory_, {run, first_snapshot}), first_snapshot,
+                         point.state) ||
+         read_marker(run, false) < first_snapshot;
+}
+
+std::optional<std::uint32_t> RecoveryFiles::find_run_with_incomplete_journals(
+    const JobDescription& description, std::uint32_t last_run_number, SnapshotName origin) const {
+  RestartPoint point;
+  point.client_operations.origin = origin;
+  const std::uint32_t run = find_last_started_run(description, last_run_number);
+  return add_journals(point, run) ? std::nullopt : std::optional(run);
 }
 
 void RecoveryFiles::add_client_operations(RestartPoint& point, std::uint32_t run,
                                           std::uint32_t waiver_run_number) const {
-  auto& [origin, replay] = point.client_operations;
-  replay = find_last_replay(origin, run, waiver_run_number);
-  if (run > 0 && run >= origin.run_number && run <= waiver_run_number) {
-    const SnapshotId first_snapshot = run == origin.run_number ? origin.id : 0;
-    append_journals(replay, read_client_records(*directory_, {run, first_snapshot}), first_snapshot,
-                    point.state);
-  }
-  for (SavedJournal& journal : replay.journals) {
-    journal.is_loss_accepted = true;
-  }
+  add_last_replay(point, run, waiver_run_number);
+  point.may_lack_client_updates |= run <= waiver_run_number && !add_journals(point, run);
+  const JournalReplay& replay = point.client_operations.replay;
   if (replay.base_shard_count > 0) {
     enable_replay(point.state, replay.base_shard_count);
   }

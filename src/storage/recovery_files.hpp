@@ -24,11 +24,16 @@ namespace lifeline::detail {
 
 enum class MemoryConsumer : std::uint8_t { tasks, replicas };
 
+inline constexpr std::string_view incomplete_journals_text =
+    "some client journals are missing or may be incomplete, so updates that external clients made after the "
+    "snapshot may be lost";
+
 struct RestartPoint : SnapshotChoice {
   std::string description = "the root tasks";
   /// A start from this point would take back what an external client wrote or read.
   bool loses_client_operations = false;
   StoredReplay client_operations;
+  bool may_lack_client_updates = false;  ///< R139: `client_operations` is not proven to be complete.
   /// The previous run may still be running, on members that were started with --seed.
   bool has_detached_predecessor = false;
   bool has_memory_crash = false;  ///< One of `state.crashed_processes` ran out of memory.
@@ -66,6 +71,10 @@ class RecoveryFiles {
   [[nodiscard]] bool has_unsaved_client_operations(std::uint32_t run_number) const;
   /// Returns whether one of runs 1 to `last_run_number` may be alive with a marker that permits replies.
   [[nodiscard]] bool may_answer_clients(std::uint32_t last_run_number) const;
+  /// Returns the last started run if it has answered clients since `origin`, and its journals are not proven
+  /// to be complete.
+  [[nodiscard]] std::optional<std::uint32_t> find_run_with_incomplete_journals(
+      const JobDescription& description, std::uint32_t last_run_number, SnapshotName origin) const;
   /// Returns whether one of runs 1 to `last_run_number` has a snapshot with a manifest.
   [[nodiscard]] bool has_snapshot(std::uint32_t last_run_number) const;
 
@@ -86,10 +95,12 @@ class RecoveryFiles {
   /// Returns the run that `description` names, or a later one if job.json was lost or is from a backup.
   [[nodiscard]] std::uint32_t find_last_started_run(const JobDescription& description,
                                                     std::uint32_t last_run_number) const;
-  /// Returns the journals of the latest run that replayed any over `origin`. Throws UnreadableJobError if a
+  /// Gives `point` the journals of the latest run that replayed any over it. Throws UnreadableJobError if a
   /// run after `waiver_run_number` has lost its replay file, and has no marker to block the start.
-  [[nodiscard]] JournalReplay find_last_replay(SnapshotName origin, std::uint32_t last_run_number,
-                                               std::uint32_t waiver_run_number) const;
+  void add_last_replay(RestartPoint& point, std::uint32_t last_run_number,
+                       std::uint32_t waiver_run_number) const;
+  /// Adds the journals of `run` to `point`. Returns false if they may lack an acknowledged update.
+  bool add_journals(RestartPoint& point, std::uint32_t run) const;
   /// R88: adds the last replay up to `run` to `point`, and the journals of `run` if `lifeline restart` has
   /// ended it. `waiver_run_number` is 0 if no waiver covers `point`.
   void add_client_operations(RestartPoint& point, std::uint32_t run, std::uint32_t waiver_run_number) const;

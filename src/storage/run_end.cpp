@@ -6,8 +6,6 @@
 #include <iterator>
 #include <tuple>
 
-#include "snapshots/client_record.hpp"
-
 namespace lifeline::detail {
 namespace {
 
@@ -35,9 +33,7 @@ std::vector<Address> sample_members(const View& view, std::mt19937_64& random_ge
 RunEnd make_run_end(const View& view) {
   std::string cause(view.outcome.text.get_view());
   if (!view.outcome.may_continue) {
-    // Each further run would fail in the same replay.
-    const RunEndKind kind = cause == failed_replay_cause ? RunEndKind::blocked : RunEndKind::suspended;
-    return {.kind = kind, .cause = std::move(cause)};
+    return {.kind = RunEndKind::suspended, .cause = std::move(cause)};
   }
   // With a shared directory, the founder of the next run compares the markers with the snapshots.
   if (!view.has_shared_directory() && view.recovery.requested_marker) {

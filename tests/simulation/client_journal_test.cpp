@@ -1,9 +1,10 @@
-// The named scenarios of rules R88 to R90 and R92: a run that ends without a final snapshot keeps the
-// clients' updates.
+// The named scenarios of rules R88 to R90, R92 and R135 to R139: a run that ends without a final snapshot
+// keeps the clients' updates.
 #include "faults/random_faults.hpp"
 #include "random_simulation.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
+#include "topology/topology.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -73,7 +74,7 @@ class ClientJournals : public Scenario {
     get_faults().reclaim_processes(leavers);
   }
 
-  /// As after `lifeline restart`.
+  /// As after a `lifeline restart` that warns of incomplete journals.
   void restart_without_proof() {
     get_directory().adopt_client_journals();
     start_nodes(3);
@@ -84,6 +85,7 @@ class ClientJournals : public Scenario {
     ASSERT_TRUE(get_directory().adopt_client_journals());
     start_nodes(3);
     increment_counters();
+    EXPECT_EQ(count_branch("client_updates_skipped"), 0);
   }
 
  private:
@@ -138,11 +140,48 @@ TEST_P(ClientJournals, R88UpdatesOfBothHalvesOfASplitShardCountOnce) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(ClientJournals, R88JournalThatHasOverflowedIsIncomplete) {
+TEST_P(ClientJournals, R136LargeUpdateIsRestored) {
+  const Bytes value(std::size_t{1} << 20U, 'x');
   start_run(3, 30s);
-  run_call(0, Opcode::create, Bytes(std::size_t{1} << 20U, 'x'));
+  run_call(0, Opcode::create, value);
   reclaim_all_on_slow_storage();
-  EXPECT_FALSE(get_directory().adopt_client_journals());
+  ASSERT_TRUE(get_directory().adopt_client_journals());
+  start_nodes(3);
+  EXPECT_TRUE(run_call(0, Opcode::read) == value);
+}
+
+TEST_P(ClientJournals, R136FullJournalsHoldClientsUntilAnEarlySnapshotIsSaved) {
+  const Bytes value(std::size_t{4} << 20U, 'x');
+  get_settings().job.snapshot_interval = 3600s;
+  start_run(1, 600s);
+  get_directory().get_conditions().fails_shard_writes = true;
+  for (std::size_t index = 0; index < 9; ++index) {
+    run_call(index, Opcode::create, value);
+  }
+  const CallPointer call = make_call({.address = make_address("last")}, get_type_id<Register<std::int64_t>>(),
+                                     Opcode::create, encode(std::int64_t{1}));
+  get_objects().get_client().submit_call(call);
+  get_cluster().run_for(5s);
+  EXPECT_EQ(call->is_done, 0U);
+  get_directory().get_conditions() = {};
+  wait_until([&] { return call->is_done != 0; }, 30s);
+  EXPECT_EQ(call->status, CallStatus::ok);
+  EXPECT_GT(get_view().recovery.saved_snapshot, 0U);
+}
+
+TEST_P(ClientJournals, R135ClientWaitsForTheBackupsOfRestoredShards) {
+  start_run(5, 60s);
+  create_counters();
+  get_faults().suspend_run(get_coordinator());
+  ASSERT_EQ(finish_run(), RunStatus::suspended);
+  get_directory().get_conditions().bytes_per_second =
+      static_cast<double>(get_directory().get_latest_snapshot_size()) / 6;
+  block_packets([](const Packet& packet) { return packet.get_type() == CopyReply::type; }, 8s);
+  start_nodes(5);
+  run_call(0, Opcode::write, encode(std::int64_t{7}));
+  get_faults().crash_processes({get_first_replica_set().front()}, CloseMode::silent);
+  ASSERT_EQ(get_tolerated_crash_count(get_view()), 2U);
+  EXPECT_EQ(run_call(0, Opcode::read), encode(std::int64_t{7}));
 }
 
 TEST_P(ClientJournals, R90LeaversThatCannotCopyTheirShardKeepItsUpdates) {
@@ -275,6 +314,7 @@ TEST_P(RandomClientJournals, R89CompleteJournalsHoldEveryAcknowledgedUpdateOnce)
       ++replay_count;
       start_nodes(3);
       expect_increments();
+      EXPECT_EQ(count_branch("client_updates_skipped"), 0);
     }
   }
   EXPECT_GT(replay_count, 0);

@@ -49,12 +49,22 @@ class HandoverOrder : public Scenario {
     return leavers;
   }
 
-  /// Offers 6.5 MB/s of writes for 11 s.
-  void write_during_notice() {
+  /// Offers 6.5 MB/s of writes for 11 s. Returns the keys of all acknowledged writes of the run.
+  std::vector<int> write_during_notice() {
+    std::vector<CallPointer> calls;
     for (int count = 0; count < 1100; ++count) {
-      insert_value();
+      calls.push_back(insert_value());
       get_cluster().run_for(10ms);
     }
+    std::vector<int> keys;
+    for (int key = 0; key < next_key_; ++key) {
+      const Call* call =
+          key < value_count ? nullptr : calls.at(static_cast<std::size_t>(key - value_count)).get();
+      if (call == nullptr || (call->is_done != 0 && call->status == CallStatus::ok)) {
+        keys.push_back(key);
+      }
+    }
+    return keys;
   }
 
   static void expect_leaves(const ProcessList& leavers) {
@@ -90,6 +100,22 @@ TEST_P(HandoverOrder, R53WritesDoNotStarveTheFirstCopies) {
   expect_complete_handover(leavers);
 }
 
+TEST_P(HandoverOrder, R136WritesOnLinksOf4MegabytesPerSecondAreRestored) {
+  start_large_run();
+  reclaim_half();
+  const std::vector<int> keys = write_during_notice();
+  ASSERT_EQ(finish_run(), RunStatus::lost);
+  get_directory().adopt_client_journals();
+  start_nodes(3);
+  for (const int key : keys) {
+    const CallPointer call = make_call(make_entry_key(make_address("table"), encode(key)),
+                                       get_type_id<Register<std::int64_t>>(), Opcode::read, {});
+    get_objects().get_client().submit_call(call);
+    wait_until([&] { return call->is_done != 0; });
+    ASSERT_EQ(call->status, CallStatus::ok) << "key " << key;
+  }
+}
+
 // An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_P(HandoverOrder, WritesOnLinksOf4MegabytesPerSecondLoseNoShard) {
   start_large_run();
@@ -97,8 +123,7 @@ TEST_P(HandoverOrder, WritesOnLinksOf4MegabytesPerSecondLoseNoShard) {
   write_during_notice();
   const RunStatus status = finish_run();
   if (status == RunStatus::lost) {
-    GTEST_SKIP()
-        << "Known issue: the first copies miss the notice, and the writes exceed the client journals";
+    GTEST_SKIP() << "Known issue: the first copies miss the notice";
   }
   EXPECT_EQ(status, RunStatus::finished);
   expect_leaves(leavers);

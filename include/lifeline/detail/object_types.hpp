@@ -166,7 +166,7 @@ bool register_typed_operation() noexcept {
     register_record_order(get_object_type<Kind>(), make_record_order<State>());
   }
   if constexpr (Number<State>) {
-    register_number_type(get_object_type<Kind>());
+    register_number_type(get_object_type<Kind>(), std::is_floating_point_v<State>);
   }
   return register_operation(get_object_type<Kind>(), get_opcode<Operation>(), get_type_info<Operation>(),
                             &run_operation<State, Operation>);

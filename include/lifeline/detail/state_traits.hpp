@@ -42,12 +42,13 @@ RecordOrder make_record_order() {
 }
 
 void register_record_order(const ObjectType& type, RecordOrder order) noexcept;
-void register_number_type(const ObjectType& type) noexcept;
+void register_number_type(const ObjectType& type, bool is_floating_point) noexcept;
 
 /// Returns null unless `type` is that of a record.
 const RecordOrder* find_record_order(TypeId type);
 
 /// Whether the state is a number, so that its built-in operations run no user code.
 bool is_number_type(TypeId type);
+bool is_integer_type(TypeId type);
 
 }  // namespace lifeline::detail

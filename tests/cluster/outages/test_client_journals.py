@@ -2,21 +2,27 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 
 from cluster import NOTICE_S
 from processes import wait_until
 from state_search import StateSearch
+from two_round_search import replace_only_node, start_second_round
 
 NAMES = [f"x/{index}" for index in range(200)]
+INCOMPLETE_JOURNALS_TEXT = "some client journals are missing or may be incomplete"
 
 
-def run_on_all_registers(client, operation, **fields):
+def run_on_all_registers(client, operation, names=NAMES, **fields):
     """Return the set of the replies' values. The names cover the object shards."""
-    for name in NAMES:
-        client.send_request(operation, name, **fields)
-    replies = [client.read_reply() for _ in NAMES]
+    replies = []
+    for first_index in range(0, len(names), len(NAMES)):
+        batch = names[first_index:][: len(NAMES)]
+        for name in batch:
+            client.send_request(operation, name, **fields)
+        replies += [client.read_reply() for _ in batch]
     assert all(reply and reply["ok"] for reply in replies), replies
     client.close()
     return {reply.get("value") for reply in replies}
@@ -175,7 +181,7 @@ def test_update_after_unsaved_set_up_code_is_restored_only_by_a_restart(cluster,
     cluster.kill_processes()
 
 
-def test_replay_over_an_older_snapshot_restores_the_independent_updates(cluster, start_client):
+def test_replay_over_an_older_snapshot_restores_the_updates_of_the_last_run(cluster, start_client):
     state, nodes = start_job_without_periodic_snapshots(cluster)
     cluster.take_snapshot()
     start_client().run_operation("create", "y", value=1)
@@ -189,7 +195,7 @@ def test_replay_over_an_older_snapshot_restores_the_independent_updates(cluster,
     next(latest_snapshot.glob("node-*")).write_bytes(b"")
     restart_job(cluster)
     assert run_on_all_registers(start_client(), "read") == {1}
-    assert_objects_are_missing(start_client(), ["y"])
+    assert start_client().run_operation("read", "y") == 2
     cluster.kill_processes()
 
 
@@ -264,7 +270,8 @@ def test_restart_without_the_replay_file_restores_only_the_last_run(cluster, sta
     reclaim_nodes(cluster, nodes)
     (replay_path,) = cluster.job_directory.glob("run-*/replay")
     replay_path.unlink()
-    restart_job(cluster)
+    (node,) = restart_job(cluster)
+    assert INCOMPLETE_JOURNALS_TEXT in node.read_stderr()
     assert start_client().run_operation("read", "y") == 1
     assert_objects_are_missing(start_client(), NAMES)
     cluster.kill_processes()
@@ -283,7 +290,10 @@ def test_copy_of_the_directory_replays_its_journals(cluster, start_client):
 def test_restart_ignores_damaged_client_records(cluster, start_client):
     for path in cluster.job_directory.glob("run-1/clients-*/process-*"):
         path.write_bytes(path.read_bytes()[:-1])
-    restart_job(cluster)
+    assert_restart_is_blocked(cluster)
+    assert INCOMPLETE_JOURNALS_TEXT in cluster.run_tool("restart").read_stderr()
+    (node,) = resume_job(cluster)
+    assert INCOMPLETE_JOURNALS_TEXT in node.read_stderr()
     assert_objects_are_missing(start_client(), NAMES)
     cluster.kill_processes()
 
@@ -293,4 +303,93 @@ def test_restart_from_the_root_discards_the_journals(cluster, start_client):
     cluster.run_tool("restart", "--from-root")
     resume_job(cluster)
     run_on_all_registers(start_client(), "create", value=5)
+    cluster.kill_processes()
+
+
+def test_restart_restores_thousands_of_updates_of_one_shard(cluster, start_client):
+    names = [f"y/{index}" for index in range(12_000)]
+    state = StateSearch(cluster, entry_count=100, value_size=10_000)
+    nodes = state.start_job(1, "--snapshot-interval-s", 3600, "--object-shards", 1)
+    state.full_disk_path.touch()
+    run_on_all_registers(start_client(), "create", names, value=1)
+    reclaim_nodes(cluster, nodes)
+    state.full_disk_path.unlink()
+    restart_job(cluster)
+    assert run_on_all_registers(start_client(), "read", names) == {1}
+    cluster.kill_processes()
+
+
+def test_restart_restores_an_update_of_a_value_that_tasks_of_the_saved_round_have_stored(
+    cluster, start_client
+):
+    """Tasks raise `clock` to the current time, which is below the increment."""
+    state = StateSearch(cluster, entry_count=100, value_size=10_000)
+    nodes = state.start_job(1, "--snapshot-interval-s", 3600, "--update-clock")
+    cluster.take_snapshot()
+    state.full_disk_path.touch()
+    state.wait_until_working()
+    state.wait_until_working()
+    expected_value = start_client().run_operation("fetch_add", "clock", value=2**62) + 2**62
+    reclaim_nodes(cluster, nodes)
+    state.full_disk_path.unlink()
+    (node,) = restart_job(cluster)
+    assert start_client().run_operation("read", "clock") == expected_value
+    assert "warning" not in node.read_stderr()
+    state.finish_job([node])
+
+
+def read_witness(client):
+    client.send_request("read", "best")
+    reply = client.read_reply()
+    client.close()
+    return reply["witness"]
+
+
+def test_replayed_update_of_an_equal_value_keeps_the_witness_of_a_record(cluster, start_client):
+    node = start_second_round(cluster, bytes_per_second=1)
+    cluster.run_process("two-round-search", "update-record", cluster.job_directory).assert_exit_code(0)
+    assert read_witness(start_client()) == "task"
+    replace_only_node(cluster, node)
+    assert read_witness(start_client()) == "task"
+    cluster.kill_processes()
+
+
+@pytest.mark.usefixtures("vacated_job")
+def test_restart_waits_for_records_that_are_written_after_the_end_of_the_run(cluster, start_client):
+    """The records appear 2 s after the start of the command."""
+    (path,) = cluster.job_directory.glob("run-1/clients-*")
+    late_path = path.rename(cluster.directory / "late")
+    command = cluster.start_process("lifeline", "restart", "--job-dir", cluster.job_directory)
+    time.sleep(2)
+    is_waiting = command.is_running()
+    late_path.rename(path)
+    assert is_waiting
+    command.assert_exit_code(0)
+    resume_job(cluster)
+    assert run_on_all_registers(start_client(), "read") == {1}
+    cluster.kill_processes()
+
+
+def test_crash_after_the_first_reply_of_a_resumed_job_loses_no_update(cluster, network, start_client):
+    """Five nodes read 5 MB in about 3 s, and their links need longer for the backups."""
+    state = StateSearch(cluster, entry_count=500, value_size=10_000)
+    network.search.get_arguments = state.get_arguments
+    nodes = [network.start_node("--snapshot-interval-s", 3600)]
+    state.wait_until_working()
+    run_on_all_registers(start_client(), "create", value=1)
+    suspend_job(cluster, nodes)
+    state.set_limits(bytes_per_second=3e5)
+    storage_prefix = cluster.command_prefix
+    get_host_prefix = network.namespaces.get_command_prefix
+    network.namespaces.get_command_prefix = lambda host: get_host_prefix(host) + storage_prefix
+    for host in range(2, 7):
+        network.namespaces.set_link_rate(host, megabits_per_second=2)
+    nodes = [network.start_node() for _ in range(5)]
+    cluster.wait_for_members(nodes)
+    client = start_client()
+    client.run_operation("write", NAMES[0], value=2)
+    cluster.kill_nodes(nodes[:1])
+    assert client.run_operation("read", NAMES[0]) == 2
+    cluster.wait_for_members(nodes[1:])
+    assert not (cluster.job_directory / "run-3").exists()
     cluster.kill_processes()

@@ -21,10 +21,10 @@ class StoreCaller final : public CallExecutor {
       return result.status;
     };
     if (journal_ != nullptr) {
-      journal_->record_operation(*store_, operation, snapshot_, execute);
+      journal_->record_operation(*store_, operation, position_, execute);
     } else {
       if (const CallStatus status = execute(); job_journal_ != nullptr) {
-        job_journal_->record_job_operation(operation, status, snapshot_, 1);
+        job_journal_->record_job_operation(operation, status, position_);
       }
     }
   }
@@ -33,13 +33,14 @@ class StoreCaller final : public CallExecutor {
   CallExecutor& get_executor() { return *this; }
   /// Makes this caller stand for a task.
   void set_job_journal(ClientJournal& journal) { job_journal_ = &journal; }
-  void start_snapshot() { ++snapshot_; }
+  void start_snapshot() { ++position_.snapshot; }
+  void set_phase_index(std::uint64_t phase_index) { position_.phase_index = phase_index; }
 
  private:
   ObjectStore* store_;
   ClientJournal* journal_;
   ClientJournal* job_journal_ = nullptr;
-  SnapshotId snapshot_ = 0;
+  JournalPosition position_;
 };
 
 struct CountedSum {
@@ -65,6 +66,13 @@ class ClientJournalTest : public testing::Test {
     client_.start_snapshot();
     task_.start_snapshot();
     ++snapshot_;
+    saved_phase_index_ = phase_index_;
+  }
+
+  void begin_phase(std::uint64_t phase_index) {
+    phase_index_ = phase_index;
+    client_.set_phase_index(phase_index);
+    task_.set_phase_index(phase_index);
   }
 
   static std::vector<Bytes> read_pieces(const ClientJournal& journal, ObjectStore* store = nullptr) {
@@ -76,7 +84,7 @@ class ClientJournalTest : public testing::Test {
     return pieces;
   }
 
-  /// Runs a step of the set-up code of `phase_index` on the object `name`.
+  /// Runs a step of the set-up code of `phase_index` on the object `name`, and begins the next phase.
   template <typename Kind>
   void run_set_up_step(std::string_view name, Opcode opcode, std::int64_t value,
                        std::uint64_t phase_index = 0) {
@@ -86,26 +94,33 @@ class ClientJournalTest : public testing::Test {
                                .set_up_step = 1,
                                .opcode = opcode},
                               argument};
-    journal_.record_job_operation(operation, store_.execute_operation(operation).status, snapshot_,
-                                  phase_index);
+    journal_.record_job_operation(operation, store_.execute_operation(operation).status,
+                                  {snapshot_, phase_index});
+    begin_phase(phase_index + 1);
   }
 
   /// Runs the `bind` with which the first set-up code chooses the home of `name`.
   void bind_in_set_up(std::string_view name, std::uint32_t home_index) {
     const Bytes argument = encode(home_index);
     const Operation operation{{.key = {.address = make_address(name)}, .opcode = Opcode::bind}, argument};
-    journal_.record_job_operation(operation, store_.execute_operation(operation).status, snapshot_, 0);
+    journal_.record_job_operation(operation, store_.execute_operation(operation).status, {snapshot_, 0});
   }
 
-  bool replay_journal() {
-    return ClientJournal::replay_steps({.first_snapshot = snapshot_, .pieces = read_pieces(journal_)},
-                                       restored_.value());
+  /// Returns false if the loader would print a warning.
+  bool replay_journal(HashRange range = {}) {
+    ReplayCounts counts;
+    ClientJournal::replay_steps(
+        {.range = range, .first_snapshot = snapshot_, .pieces = read_pieces(journal_)}, saved_phase_index_,
+        restored_.value(), counts);
+    return counts.skipped_count == 0 && counts.early_count == 0;
   }
 
   ObjectStore store_;
   std::optional<ObjectStore> restored_{std::in_place};
   ClientJournal journal_;
   SnapshotId snapshot_ = 0;
+  std::uint64_t phase_index_ = 0;
+  std::uint64_t saved_phase_index_ = 0;
   StoreCaller client_{store_, &journal_};
   StoreCaller task_{store_};
   StoreCaller reader_{restored_.value()};
@@ -137,12 +152,12 @@ TEST_F(ClientJournalTest, OneAddCombinesFewEarlierOperands) {
   EXPECT_EQ(total.read(reader_).value, 2000);
 }
 
-TEST_F(ClientJournalTest, ReportsAReadOfAnUnsavedUpdateOfATask) {
+TEST_F(ClientJournalTest, RestoresTheAddsAroundAReadOfAnUnsavedUpdateOfATask) {
   sum_.add(client_, 1);
   sum_.add(task_, 10);
   EXPECT_EQ(sum_.read(client_), 11);
   sum_.add(client_, 1);
-  EXPECT_FALSE(replay_journal());
+  EXPECT_TRUE(replay_journal());
   EXPECT_EQ(sum_.read(reader_), 2);
 }
 
@@ -156,27 +171,75 @@ TEST_F(ClientJournalTest, RestoresTheValueOfAClientThatATaskHasReplaced) {
   EXPECT_EQ(integer_.read(reader_), 3);
 }
 
-TEST_F(ClientJournalTest, RestoresNoValueThatDependsOnATask) {
+TEST_F(ClientJournalTest, RestoresAValueThatDependsOnATaskOfTheSnapshotsRound) {
   integer_.create(client_, 1);
+  integer_.update_max(task_, 50);
+  integer_.fetch_add(client_, 2);
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(integer_.read(reader_), 52);
+}
+
+TEST_F(ClientJournalTest, RestoresNoValueThatDependsOnUnfinishedSetUpCode) {
+  integer_.create(client_, 1);
+  begin_phase(2);
+  save_snapshot();
+  const Bytes argument = encode(std::int64_t{10});
+  store_.execute_set_up_step({{.key = {.address = make_address("integer")},
+                               .type = get_type_id<Register<std::int64_t>>(),
+                               .set_up_step = 1,
+                               .opcode = Opcode::fetch_add},
+                              argument},
+                             2);
+  EXPECT_EQ(integer_.fetch_add(client_, 2), 11);
+  EXPECT_FALSE(replay_journal());
+  EXPECT_EQ(integer_.read(reader_), 1);
+}
+
+TEST_F(ClientJournalTest, RestoresAMaximumThatAnUnsavedUpdateOfATaskHasExceeded) {
+  integer_.create(client_, 1);
+  integer_.update_max(task_, 50);
+  integer_.update_max(client_, 20);
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(integer_.read(reader_), 20);
+}
+
+TEST_F(ClientJournalTest, RestoresTheDestructionOfATable) {
+  const GlobalRef<Table<int, int>> table("table");
+  static_cast<void>(table.get_or_insert(task_, 1, 1));
+  save_snapshot();
+  static_cast<void>(table.get_or_insert(client_, 2, 1));
+  table.destroy(client_);
+  static_cast<void>(table.get_or_insert(client_, 3, 1));
+  EXPECT_TRUE(replay_journal(HashRange().get_lower_half()));
+  EXPECT_TRUE(replay_journal(HashRange().get_upper_half()));
+  EXPECT_EQ(restored_->get_object_count(), 1);
+  EXPECT_EQ(table.get_or_insert(reader_, 3, 2), 1);
+}
+
+TEST_F(ClientJournalTest, RestoresNoValueThatDependsOnATaskOfALaterRound) {
+  integer_.create(client_, 1);
+  begin_phase(2);
   integer_.update_max(task_, 50);
   integer_.fetch_add(client_, 2);
   EXPECT_FALSE(replay_journal());
   EXPECT_EQ(integer_.read(reader_), 1);
 }
 
-TEST_F(ClientJournalTest, ReportsAWriteThatARepeatedTaskWouldReplace) {
+TEST_F(ClientJournalTest, ReportsAWriteThatARepeatedTaskOfAnEarlierRoundWouldReplace) {
   integer_.create(client_, 1);
   integer_.update_max(task_, 50);
+  begin_phase(2);
   integer_.write(client_, 5);
   integer_.fetch_add(client_, 2);
   EXPECT_FALSE(replay_journal());
   EXPECT_EQ(integer_.read(reader_), 7);
 }
 
-TEST_F(ClientJournalTest, ReportsAnUpdateAfterATaskThatChangedNothing) {
+TEST_F(ClientJournalTest, ReportsAnUpdateAfterATaskOfAnEarlierRoundThatChangedNothing) {
   integer_.create(client_, 10);
   integer_.update_max(task_, 8);
   save_snapshot();
+  begin_phase(2);
   integer_.fetch_add(client_, -10);
   EXPECT_FALSE(replay_journal());
 }
@@ -195,7 +258,7 @@ TEST_F(ClientJournalTest, RestoresTheHomeThatTheFirstSetUpCodeHasChosen) {
   bind_in_set_up("integer", 70);
   bind_in_set_up("integer", 71);
   const Operation read{{.key = {.address = make_address("integer")}, .opcode = Opcode::read}, {}};
-  journal_.record_operation(store_, read, snapshot_, [&] { return store_.execute_operation(read).status; });
+  journal_.record_operation(store_, read, {snapshot_}, [&] { return store_.execute_operation(read).status; });
   replay_journal();
   const OperationResult state = restored_->execute_operation(read);
   ASSERT_EQ(state.status, CallStatus::has_home);
@@ -263,14 +326,8 @@ TEST_F(ClientJournalTest, ReportsACreationThatSetUpCodeHasNotFound) {
   EXPECT_FALSE(replay_journal());
 }
 
-TEST_F(ClientJournalTest, ReportsAnEntryThatRepeatedSetUpCodeWouldDestroy) {
-  journal_.record_job_operation(
-      {{.key = make_entry_key(make_address("table"), {}), .set_up_step = 1, .opcode = Opcode::destroy_group},
-       {}},
-      CallStatus::ok, snapshot_, 2);
-  static_cast<void>(GlobalRef<Table<int, int>>("other table").get_or_insert(client_, 1, 1));
-  EXPECT_TRUE(replay_journal());
-  restored_.emplace();
+TEST_F(ClientJournalTest, ReportsAnEntryThatRepeatedSetUpCodeMayDestroy) {
+  begin_phase(3);
   static_cast<void>(GlobalRef<Table<int, int>>("table").get_or_insert(client_, 1, 1));
   EXPECT_FALSE(replay_journal());
 }
@@ -282,11 +339,10 @@ TEST_F(ClientJournalTest, KeepsTheUpdatesAndItsSizeAmidManyOtherOperations) {
     EXPECT_EQ(GlobalRef<Accumulator<std::int64_t>>("absent", index).read(client_), 0);
     ASSERT_LE(journal_.get_memory_bytes(), 600'000);
   }
-  EXPECT_FALSE(replay_journal());
+  EXPECT_TRUE(replay_journal());
   EXPECT_EQ(integer_.read(reader_), 1);
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_F(ClientJournalTest, RepeatsTheReadOfALongFloatingPointSum) {
   const GlobalRef<Accumulator<double>> total("total");
   total.add(client_, 12345.678);
@@ -295,11 +351,8 @@ TEST_F(ClientJournalTest, RepeatsTheReadOfALongFloatingPointSum) {
     total.add(client_, 0.1);
   }
   const double value = total.read(client_);
-  const bool is_complete = replay_journal();
-  ASSERT_NEAR(total.read(reader_), value, 1e-6);
-  if (!is_complete) {
-    GTEST_SKIP() << "Known issue: the journal sums the operands in another order";
-  }
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(total.read(reader_), value);
 }
 
 TEST_F(ClientJournalTest, CopyForALearnerDoesNotRepeatTheStates) {
@@ -315,6 +368,7 @@ TEST_F(ClientJournalTest, CopyForALearnerDoesNotRepeatTheStates) {
 TEST_F(ClientJournalTest, BeginsAgainWithTheNextSnapshotAfterAnOverflow) {
   for (int index = 0; index < 40'000; ++index) {
     GlobalRef<Register<std::int64_t>>("integer", index).create(client_, 1);
+    journal_.limit_memory(snapshot_);
   }
   EXPECT_EQ(journal_.get_memory_bytes(), 0);
   EXPECT_EQ(decode<JournalPieceHeader>(read_pieces(journal_).at(0)).first_snapshot, 1);
