@@ -25,6 +25,20 @@ constexpr std::size_t max_creation_size = 128;
 /// type that could change the result, as it does the rounding of a sum.
 constexpr std::size_t min_combined_size = 4096;
 
+/// The layout of a step in a piece with the tag 2^64 - 2.
+struct StepWithoutPhase {
+  SnapshotId snapshot = 0;
+  Opcode opcode = Opcode::read;
+  TypeId type = 0;
+  std::optional<std::uint64_t> expected_hash;
+  std::uint64_t result_hash = 0;
+  bool is_overwritten = false;
+  bool is_state_omitted = false;
+  bool is_job_update = false;
+  std::optional<SnapshotId> conflict_snapshot;
+  Bytes bytes;
+};
+
 class JournalCapture final : public CopyableCapture<JournalCapture> {
  public:
   explicit JournalCapture(std::deque<SharedBytes> pieces) : pieces_(std::move(pieces)) {}
@@ -121,8 +135,6 @@ void ClientJournal::record_operation(ObjectStore& store, const Operation& operat
             .type = operation.type};
   if (is_combination) {
     record_operand(adopt_stored_witness(store, operation), std::move(step));
-  } else if (operation.opcode == Opcode::destroy_group) {
-    record_group_destruction(operation.key.group, std::move(step));
   } else {
     record_access(store, operation, std::move(step), previous_hash);
   }
@@ -255,15 +267,6 @@ void ClientJournal::record_access(ObjectStore& store, const Operation& operation
   step->bytes = Bytes(state.bytes);
 }
 
-// Its key precedes those of the entries, and so does its replay.
-void ClientJournal::record_group_destruction(std::uint64_t group, Step new_step) {
-  if (group != 0) {
-    erase_steps([group](const ObjectKey& key, const Step& /*step*/) { return key.group == group; });
-    new_step.opcode = Opcode::destroy_group;
-    add_step({.group = group}, std::move(new_step));
-  }
-}
-
 template <typename Predicate>
 void ClientJournal::erase_steps(const Predicate& is_erased) {
   max_state_bytes_ = 0;
@@ -340,13 +343,26 @@ bool ClientJournal::restore_piece(BytesView piece, ObjectStore& store) {
   return true;
 }
 
+ClientJournal::Entry ClientJournal::read_entry_without_phase(Decoder& decoder) {
+  auto [key, step] = decoder.read<std::pair<ObjectKey, StepWithoutPhase>>();
+  return {key,
+          Step{.snapshot = step.snapshot,
+               .min_phase_index = UINT64_MAX,
+               .opcode = step.opcode,
+               .type = step.type,
+               .expected_hash = step.expected_hash,
+               .is_overwritten = step.is_overwritten,
+               .creation_snapshot = step.opcode == Opcode::combine ? step.conflict_snapshot : std::nullopt,
+               .bytes = std::move(step.bytes)}};
+}
+
 void ClientJournal::replay_steps(const SavedJournal& journal, std::uint64_t phase_index, ObjectStore& store,
                                  ReplayCounts& counts) {
   for (const Bytes& piece : journal.pieces) {
     Decoder decoder(piece);
-    decoder.read<JournalPieceHeader>();
+    const bool has_phases = decoder.read<JournalPieceHeader>().tag == JournalPieceHeader().tag;
     while (!decoder.get_remainder().empty()) {
-      const auto [key, step] = decoder.read<Entry>();
+      const auto [key, step] = has_phases ? decoder.read<Entry>() : read_entry_without_phase(decoder);
       if (step.snapshot < journal.first_snapshot || !is_in_range(key, journal.range)) {
         continue;
       }
@@ -354,9 +370,7 @@ void ClientJournal::replay_steps(const SavedJournal& journal, std::uint64_t phas
       // Operands must not create an object whose initial state the job has yet to store.
       const bool precedes_creation = step.creation_snapshot >= journal.first_snapshot &&
                                      read_state(store, key).status == CallStatus::not_found;
-      if (step.opcode == Opcode::destroy_group) {
-        store.destroy_entries(key.group, journal.range);
-      } else if (precedes_creation || !replay_step(key, step, is_same_round, store)) {
+      if (precedes_creation || !replay_step(key, step, is_same_round, store)) {
         ++counts.skipped_count;
         continue;
       }
@@ -383,9 +397,7 @@ bool ClientJournal::replay_step(const ObjectKey& key, const Step& step, bool is_
   // R137: the state holds updates of tasks that run again, as after a crash. Only their `add` would count
   // twice.
   const bool is_forced =
-      is_same_round &&
-      (step.opcode == Opcode::destroy ||
-       (step.opcode == Opcode::write && find_operation(step.type, Opcode::combine) == nullptr));
+      is_same_round && step.opcode == Opcode::write && find_operation(step.type, Opcode::combine) == nullptr;
   if (step.opcode == Opcode::read || !(is_expected || is_forced)) {
     return is_expected;
   }

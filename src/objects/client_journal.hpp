@@ -61,7 +61,7 @@ class ClientJournal {
     /// R137: between a snapshot of this phase or a later one and this step, only tasks of one round have run.
     std::uint64_t min_phase_index = 0;
     /// `write`, `bind` or `destroy` with the new state; `read` for updates that changed nothing; `combine`,
-    /// `update_min` or `update_max` with a sequence of operands; `destroy_group`; or `create` with the
+    /// `update_min` or `update_max` with a sequence of operands; or `create` with the
     /// initial state that set-up code has given the object.
     Opcode opcode = Opcode::read;
     TypeId type = 0;
@@ -81,13 +81,13 @@ class ClientJournal {
   Step& add_step(const ObjectKey& key, Step step);
   Step* find_last_step(const ObjectKey& key, SnapshotId snapshot);
   void adopt_set_up_creation(const ObjectKey& key, ObjectStore& store);
-  // In these three, `new_step` has the fields that tell when the operation was executed.
+  // In these two, `new_step` has the fields that tell when the operation was executed.
   void record_operand(const Operation& operation, Step new_step);
   void record_access(ObjectStore& store, const Operation& operation, Step new_step,
                      std::uint64_t previous_hash);
-  void record_group_destruction(std::uint64_t group, Step new_step);
   template <typename Predicate>
   void erase_steps(const Predicate& is_erased);
+  static Entry read_entry_without_phase(Decoder& decoder);
   static bool replay_step(const ObjectKey& key, const Step& step, bool is_same_round, ObjectStore& store);
 
   std::map<ObjectKey, std::vector<Step>> steps_;

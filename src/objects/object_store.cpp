@@ -440,21 +440,6 @@ void ObjectStore::destroy_group(std::uint64_t group) {
   }
 }
 
-void ObjectStore::destroy_entries(std::uint64_t group, HashRange range) {
-  std::vector<ObjectAddress> addresses;
-  if (const auto entry = groups_.find(group);
-      entry != groups_.end() && group != 0 && !is_hidden_group(group)) {
-    entry->second.visit_objects([&](const StoredObject& object) {
-      if (range.contains(object.id_high)) {
-        addresses.push_back({.id_high = object.id_high, .id_low = object.id_low});
-      }
-    });
-  }
-  for (const ObjectAddress& address : addresses) {
-    remove_object({.address = address, .group = group});
-  }
-}
-
 // R104: an operand that needs too much memory would end every replica, so it fails the job instead.
 OperationResult ObjectStore::execute_deferred_update(const Operation& operation) {
   try {

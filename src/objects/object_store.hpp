@@ -103,8 +103,6 @@ class ObjectStore {
   [[nodiscard]] const HashRange& get_range() const { return range_; }
   /// Removes the objects outside `range`, and the recorded set-up steps on them.
   void narrow_range(HashRange range);
-  /// Removes the entries of the table `group` whose ids lie in `range`.
-  void destroy_entries(std::uint64_t group, HashRange range);
   /// Makes this new store share the objects of `source`.
   void clone_objects(ObjectStore& source);
 

@@ -10,7 +10,7 @@ namespace lifeline::detail {
 
 /// Starts each piece of a journal. A journal without a piece is empty, and complete since its run began.
 struct JournalPieceHeader {
-  std::uint64_t tag = UINT64_MAX - 1;  ///< No other piece of an object shard starts with it.
+  std::uint64_t tag = UINT64_MAX - 2;  ///< No other piece of an object shard starts with it.
   SnapshotId first_snapshot = 0;       ///< The journal has every operation since the capture of this one.
 };
 
@@ -19,6 +19,7 @@ struct SavedJournal {
   ShardId shard = ShardId::none;  ///< The restored one.
   HashRange range;
   SnapshotId first_snapshot = 0;
+  bool reserved = false;  ///< Keeps the layout of existing replay files.
   std::vector<Bytes> pieces;
 };
 

@@ -30,8 +30,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// How long a process waits for the write of its client journals.
-
 /// Empty means: go through start-up again.
 using NextStep = std::optional<ExitCode>;
 

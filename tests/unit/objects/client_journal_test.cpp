@@ -203,17 +203,18 @@ TEST_F(ClientJournalTest, RestoresAMaximumThatAnUnsavedUpdateOfATaskHasExceeded)
   EXPECT_EQ(integer_.read(reader_), 20);
 }
 
-TEST_F(ClientJournalTest, RestoresTheDestructionOfATable) {
-  const GlobalRef<Table<int, int>> table("table");
-  static_cast<void>(table.get_or_insert(task_, 1, 1));
+TEST_F(ClientJournalTest, RepeatsNoWriteThatHasFailed) {
+  integer_.create(task_, 1);
   save_snapshot();
-  static_cast<void>(table.get_or_insert(client_, 2, 1));
-  table.destroy(client_);
-  static_cast<void>(table.get_or_insert(client_, 3, 1));
-  EXPECT_TRUE(replay_journal(HashRange().get_lower_half()));
-  EXPECT_TRUE(replay_journal(HashRange().get_upper_half()));
-  EXPECT_EQ(restored_->get_object_count(), 1);
-  EXPECT_EQ(table.get_or_insert(reader_, 3, 2), 1);
+  integer_.update_max(task_, 50);
+  const Bytes argument = encode(std::int64_t{7});
+  const Operation write{{.key = {.address = make_address("integer")},
+                         .type = get_type_id<Register<std::int64_t>>(),
+                         .opcode = Opcode::write},
+                        argument};
+  journal_.record_operation(store_, write, {snapshot_}, [] { return CallStatus::operation_failed; });
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(integer_.read(reader_), 1);
 }
 
 TEST_F(ClientJournalTest, RestoresNoValueThatDependsOnATaskOfALaterRound) {
@@ -353,6 +354,21 @@ TEST_F(ClientJournalTest, RepeatsTheReadOfALongFloatingPointSum) {
   const double value = total.read(client_);
   EXPECT_TRUE(replay_journal());
   EXPECT_EQ(total.read(reader_), value);
+}
+
+TEST_F(ClientJournalTest, ReplaysAPieceWithoutPhases) {
+  integer_.create(task_, 1);
+  save_snapshot();
+  const std::optional<std::uint64_t> absent;
+  const Bytes piece = encode(JournalPieceHeader{.tag = UINT64_MAX - 1}) +
+                      encode(ObjectKey{.address = make_address("integer")}) + encode(snapshot_) +
+                      encode(Opcode::write) + encode(get_type_id<Register<std::int64_t>>()) + encode(absent) +
+                      encode(std::uint64_t{0}) + encode(true) + encode(false) + encode(false) +
+                      encode(absent) + encode(encode(std::int64_t{7}));
+  ReplayCounts counts;
+  ClientJournal::replay_steps({.first_snapshot = snapshot_, .pieces = {piece}}, 0, restored_.value(), counts);
+  EXPECT_EQ(counts.skipped_count, 0);
+  EXPECT_EQ(integer_.read(reader_), 7);
 }
 
 TEST_F(ClientJournalTest, CopyForALearnerDoesNotRepeatTheStates) {
