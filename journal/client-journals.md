@@ -57,15 +57,14 @@ Not tried: an automatic replay if no task or set-up code has used any object of 
 
 ## What remains
 
-- An update whose result depends on an unsaved effect of a task cannot be restored without that effect, and the task would then count twice. It is an expected failure, and so are updates beyond the journal's size.
-- Operands are summed from 4 KiB on, and those of a user's type from 128 bytes on. A floating-point sum then rounds differently. `lifeline restart` restores every operand. Without the summing, 58,000 calls of `add` would overflow the journal.
+- An update whose result depends on unsaved set-up code or a later round [is skipped](bug-replay-skips-update-after-task.md).
 - With `ulimit -d` at 256 MiB, the 1.9 million reads still ended one of three nodes with `std::bad_alloc` in one of two runs, and no update was lost. They now take a node from 17 MB to 57 MB, but the
   stacks of the executor's threads count toward that limit: without it, the data segment reaches 370 MB even for a monitor.
 - A repeated task may read a value that a client stored after the task's first execution, even in a later round. Reads of tasks are not log entries, and tracking them would block every job that a client steers.
 
 ## Cost
 
-Up to 512 KiB for each replica, which is 32 MiB on a node with all 64 shards. A client's read is a log entry with its operations instead of a barrier, and each replica executes it.
+[Up to 32 MiB](bug-large-journal-is-dropped.md) for a node's primaries. A client's read is a log entry with its operations instead of a barrier, and each replica executes it.
 
 ## Tests
 

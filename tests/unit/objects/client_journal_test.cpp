@@ -203,6 +203,13 @@ TEST_F(ClientJournalTest, RestoresAMaximumThatAnUnsavedUpdateOfATaskHasExceeded)
   EXPECT_EQ(integer_.read(reader_), 20);
 }
 
+TEST_F(ClientJournalTest, RestoresAnAddAfterAReadOfSetUpCode) {
+  run_set_up_step<Accumulator<std::int64_t>>("sum", Opcode::read, 0);
+  sum_.add(client_, 5);
+  replay_journal();
+  EXPECT_EQ(sum_.read(reader_), 5);
+}
+
 TEST_F(ClientJournalTest, RepeatsNoWriteThatHasFailed) {
   integer_.create(task_, 1);
   save_snapshot();

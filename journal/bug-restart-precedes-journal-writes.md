@@ -1,0 +1,8 @@
+# A restart preceded the writes of the journals
+
+- **Found by.** A model that read the code. Another showed it with paused nodes.
+- **Symptom.** 165 of 200 acknowledged increments were lost silently, although all nodes wrote their journals.
+- **Cause.** The founder read the records that existed by then, and ignored whether they were complete.
+- **Fix.** R139.
+- **Cost.** A restart takes up to 5 s longer.
+- **Test.** `test_restart_waits_for_records_that_are_written_after_the_end_of_the_run`.
