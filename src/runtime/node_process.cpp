@@ -131,6 +131,11 @@ class NodeProcess {
           {.token = *settings_.token, .job_id = context_.get_fingerprints().job_id, .contacts = seeds_});
     }
     if (state.run_number == 0 || state.run_end || state.run_number == dead_run_number_) {
+      if (const Time now = get_monotonic_time(); now < earliest_claim_time_) {
+        wait_for_notification(std::min(now + directory_backoff_.take_delay(), earliest_claim_time_));
+        join_deadline_ += get_monotonic_time() - now;
+        return std::nullopt;
+      }
       return claim_next_run(state);
     }
     if (state.contacts && !state.contacts->addresses.empty()) {
@@ -357,6 +362,10 @@ class NodeProcess {
     const SessionEnd end = session.run_node();
     const bool is_saving_journals =
         end.reason != SessionEnd::Reason::signal && session.save_client_journals();
+    // R139: the next run replays only the journals that the other members have written by its start.
+    if (is_saving_journals && end.reason == SessionEnd::Reason::superseded) {
+      earliest_claim_time_ = get_monotonic_time() + client_journal_timeout;
+    }
     join_deadline_ = std::max(join_deadline_, end.join_deadline);
     if (end.last_node_id != NodeId::none) {
       context_.get_workers().stop();
@@ -607,6 +616,7 @@ class NodeProcess {
   std::mt19937_64 random_generator_{generate_random_number()};
   std::vector<Address> seeds_;
   Time join_deadline_;
+  Time earliest_claim_time_{};
   DirectoryBackoff directory_backoff_ = make_directory_backoff();
   std::uint32_t dead_run_number_ = 0;
   std::uint32_t awaited_run_number_ = 0;

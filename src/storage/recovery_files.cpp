@@ -306,6 +306,11 @@ void RecoveryFiles::add_last_replay(RestartPoint& point, std::uint32_t last_run_
           path.string()));
     }
   }
+  // Only a replay file could hold the updates of the runs before the last one.
+  for (std::uint32_t run = std::max(origin.run_number, 1U); run < last_run_number; ++run) {
+    point.may_lack_client_updates |= last_run_number <= waiver_run_number &&
+                                     read_marker(run, false) >= (run == origin.run_number ? origin.id : 0);
+  }
 }
 
 bool RecoveryFiles::add_journals(RestartPoint& point, std::uint32_t run) const {

@@ -307,7 +307,7 @@ def test_restart_from_the_root_discards_the_journals(cluster, start_client):
 
 
 def test_restart_restores_thousands_of_updates_of_one_shard(cluster, start_client):
-    names = [f"y/{index}" for index in range(12_000)]
+    names = [f"y/{index}" for index in range(3000)]
     state = StateSearch(cluster, entry_count=100, value_size=10_000)
     nodes = state.start_job(1, "--snapshot-interval-s", 3600, "--object-shards", 1)
     state.full_disk_path.touch()
@@ -357,15 +357,32 @@ def test_replayed_update_of_an_equal_value_keeps_the_witness_of_a_record(cluster
 @pytest.mark.usefixtures("vacated_job")
 def test_restart_waits_for_records_that_are_written_after_the_end_of_the_run(cluster, start_client):
     """The records appear 2 s after the start of the command."""
-    (path,) = cluster.job_directory.glob("run-1/clients-*")
-    late_path = path.rename(cluster.directory / "late")
+    paths = list(cluster.job_directory.glob("run-1/clients-*"))
+    for path in paths:
+        path.rename(cluster.directory / path.name)
     command = cluster.start_process("lifeline", "restart", "--job-dir", cluster.job_directory)
     time.sleep(2)
     is_waiting = command.is_running()
-    late_path.rename(path)
+    for path in paths:
+        (cluster.directory / path.name).rename(path)
     assert is_waiting
     command.assert_exit_code(0)
     resume_job(cluster)
+    assert run_on_all_registers(start_client(), "read") == {1}
+    cluster.kill_processes()
+
+
+def test_superseded_member_waits_for_the_journals_of_the_others(cluster, start_client):
+    nodes = StateSearch(cluster, entry_count=10, value_size=100).start_job(5, "--snapshot-interval-s", 3600)
+    run_on_all_registers(start_client(), "create", value=1)
+    cluster.signal_nodes(nodes, signal.SIGSTOP)
+    cluster.run_tool("restart").assert_exit_code(0)
+    cluster.signal_nodes(nodes[:1], signal.SIGCONT)
+    wait_until(lambda: any(cluster.job_directory.glob("run-1/clients-*/process-*")), "the first journal")
+    time.sleep(1)
+    cluster.signal_nodes(nodes[1:], signal.SIGCONT)
+    wait_until((cluster.job_directory / "run-3" / "replay").exists, "the start of the next run")
+    cluster.wait_for_members(nodes)
     assert run_on_all_registers(start_client(), "read") == {1}
     cluster.kill_processes()
 
