@@ -309,9 +309,9 @@ def test_restart_from_the_root_discards_the_journals(cluster, start_client):
 def test_restart_restores_thousands_of_updates_of_one_shard(cluster, start_client):
     names = [f"y/{index}" for index in range(3000)]
     state = StateSearch(cluster, entry_count=100, value_size=10_000)
-    nodes = state.start_job(1, "--snapshot-interval-s", 3600, "--object-shards", 1)
+    nodes = state.start_job(1, "--snapshot-interval-s", 3600)
     state.full_disk_path.touch()
-    run_on_all_registers(start_client(), "create", names, value=1)
+    run_on_all_registers(start_client(), "create", names, value=1, home=1)
     reclaim_nodes(cluster, nodes)
     state.full_disk_path.unlink()
     restart_job(cluster)
