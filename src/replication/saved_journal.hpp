@@ -10,7 +10,7 @@ namespace lifeline::detail {
 
 /// Starts each piece of a journal. A journal without a piece is empty, and complete since its run began.
 struct JournalPieceHeader {
-  std::uint64_t tag = UINT64_MAX - 1;  ///< No other piece of an object shard starts with it.
+  std::uint64_t tag = UINT64_MAX - 2;  ///< No other piece of an object shard starts with it.
   SnapshotId first_snapshot = 0;       ///< The journal has every operation since the capture of this one.
 };
 
@@ -19,8 +19,15 @@ struct SavedJournal {
   ShardId shard = ShardId::none;  ///< The restored one.
   HashRange range;
   SnapshotId first_snapshot = 0;
-  bool is_loss_accepted = false;  ///< `lifeline restart` has accepted the loss of what cannot be replayed.
+  bool reserved = false;  ///< Keeps the layout of existing replay files.
   std::vector<Bytes> pieces;
+};
+
+/// Counts the steps of a replay that their clients may not find again. A step is a sequence of updates of one
+/// object.
+struct ReplayCounts {
+  std::uint64_t skipped_count = 0;
+  std::uint64_t early_count = 0;  ///< Restored, but set-up code or an earlier round is repeated after them.
 };
 
 }  // namespace lifeline::detail
