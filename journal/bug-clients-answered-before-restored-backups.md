@@ -5,4 +5,4 @@
 - **Cause.** R78 held clients only until each shard was loaded, on one node.
 - **Fix.** R135.
 - **Cost.** Clients also wait for the first copies.
-- **Test.** `R135ClientWaitsForTheBackupsOfRestoredShards`, `test_crash_after_the_first_reply_of_a_resumed_job_loses_no_update`.
+- **Test.** `R135ClientWaitsForTheBackupsOfRestoredShards`. It was not reproduced with real processes.

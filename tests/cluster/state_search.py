@@ -18,7 +18,7 @@ class StateSearch:
         self.value_size = value_size
         self.task_count = 10_000_000
         self.control_directory = cluster.directory / "control"
-        self.control_directory.mkdir(exist_ok=True)
+        self.control_directory.mkdir()
         self.full_disk_path = self.control_directory / "full"
         cluster.program = PROGRAM
         self.set_limits()

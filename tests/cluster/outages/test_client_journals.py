@@ -385,28 +385,3 @@ def test_superseded_member_waits_for_the_journals_of_the_others(cluster, start_c
     cluster.wait_for_members(nodes)
     assert run_on_all_registers(start_client(), "read") == {1}
     cluster.kill_processes()
-
-
-def test_crash_after_the_first_reply_of_a_resumed_job_loses_no_update(cluster, network, start_client):
-    """Five nodes read 5 MB in about 3 s, and their links need longer for the backups."""
-    state = StateSearch(cluster, entry_count=500, value_size=10_000)
-    network.search.get_arguments = state.get_arguments
-    nodes = [network.start_node("--snapshot-interval-s", 3600)]
-    state.wait_until_working()
-    run_on_all_registers(start_client(), "create", value=1)
-    suspend_job(cluster, nodes)
-    state.set_limits(bytes_per_second=3e5)
-    storage_prefix = cluster.command_prefix
-    get_host_prefix = network.namespaces.get_command_prefix
-    network.namespaces.get_command_prefix = lambda host: get_host_prefix(host) + storage_prefix
-    for host in range(2, 7):
-        network.namespaces.set_link_rate(host, megabits_per_second=2)
-    nodes = [network.start_node() for _ in range(5)]
-    cluster.wait_for_members(nodes)
-    client = start_client()
-    client.run_operation("write", NAMES[0], value=2)
-    cluster.kill_nodes(nodes[:1])
-    assert client.run_operation("read", NAMES[0]) == 2
-    cluster.wait_for_members(nodes[1:])
-    assert not (cluster.job_directory / "run-3").exists()
-    cluster.kill_processes()
