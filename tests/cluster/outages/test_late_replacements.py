@@ -18,9 +18,9 @@ def test_job_continues_after_a_takeover_by_late_replacements(cluster):
     leavers = state.start_job(3, "--leave-timeout-ms", NOTICE_S * 1000)
     cluster.signal_nodes(leavers, signal.SIGTERM)
     time.sleep(NOTICE_S * 0.8)
-    cluster.start_nodes(3, worker_count=1)
+    replacements = cluster.start_nodes(3, worker_count=1)
     exit_codes = [node.wait_for_exit() for node in leavers]
     if exit_codes != [0, 0, 0] or not all(node.read_events("left") for node in leavers):
         pytest.skip(f"the replacements missed the notice; the exit codes of the leavers are {exit_codes}")
     state.wait_until_working(PROGRESS_TIMEOUT_S)
-    cluster.kill_processes()
+    state.finish_job(replacements)
