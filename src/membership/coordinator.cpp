@@ -268,6 +268,8 @@ void Coordinator::poll() {
     return;
   }
   requests_.evictions = eviction_policy_.find_evictions();
+  const std::set<NodeId> link_endpoints = eviction_policy_.find_link_endpoints();
+  needs_plan_ |= std::exchange(requests_.link_endpoints, link_endpoints) != link_endpoints;
   update_silent_nodes();
   needs_plan_ = needs_plan_ || has_new_confirmation();
   needs_plan_ |= context_.is_due(std::min(retention_end_time_, vote_end_time_));

@@ -142,6 +142,7 @@ std::vector<Eviction> EvictionPolicy::find_evictions() {
     context_.trace_branch("link_endpoint_evicted");
     evictions.push_back(*endpoint);
   }
+  defer_last_replicas(evictions);
   if (const auto straggler = std::ranges::find_if(
           stragglers_, [&](const auto& entry) { return evictions.empty() && is_dispensable(entry.first); });
       straggler != stragglers_.end()) {
@@ -192,6 +193,47 @@ bool EvictionPolicy::must_await_other_replicas(const std::vector<Eviction>& evic
   return !context_.is_due(deferral_end_time_);
 }
 
+/// R149: removes from `evictions` the nodes that answer and hold the last replicas of a shard, until that has
+/// a relay. As frozen holders they would return behind the same broken links.
+void EvictionPolicy::defer_last_replicas(std::vector<Eviction>& evictions) {
+  if (evictions.empty()) {
+    return;
+  }
+  std::set<NodeId> evicted_nodes;
+  for (const Eviction& eviction : evictions) {
+    evicted_nodes.insert(eviction.node);
+  }
+  const Time deadline = context_.get_time() + 2 * context_.get_detection_settings().lease;
+  for (const ShardConfig& shard : context_.get_view().shards) {
+    if (shard.is_pending ||
+        !std::ranges::all_of(shard.replicas, [&](NodeId id) { return evicted_nodes.contains(id); })) {
+      continue;
+    }
+    for (const NodeId id : shard.replicas) {
+      if (is_known_alive(id) && !has_exited(id) &&
+          !context_.is_due(relay_deadlines_.try_emplace(id, deadline).first->second)) {
+        context_.trace_branch("eviction_awaits_relay");
+        std::erase_if(evictions, [id](const Eviction& eviction) { return eviction.node == id; });
+      }
+    }
+  }
+}
+
+std::set<NodeId> EvictionPolicy::find_link_endpoints() const {
+  std::set<NodeId> endpoints;
+  for (const auto& [link, accusation] : accusations_) {
+    if (accusation.confirmation_count > 0) {
+      endpoints.insert({link.first, link.second});
+    }
+  }
+  for (const Link& link : std::views::keys(suspected_link_times_)) {
+    if (relay_deadlines_.contains(link.first) || relay_deadlines_.contains(link.second)) {
+      endpoints.insert({link.first, link.second});
+    }
+  }
+  return endpoints;
+}
+
 /// An evicted voter loses its acceptor state, so the others must be able to finish the instance without it.
 /// A proposal made without a majority would also linger, and evict healthy nodes once the majority returns.
 bool EvictionPolicy::keeps_voter_majority(const std::vector<Eviction>& evictions) const {
@@ -215,6 +257,9 @@ void EvictionPolicy::remove_obsolete_entries() {
     return entry.second < oldest_time || view.find_member(entry.first) == nullptr;
   });
   std::erase_if(observer_times_, [&](const auto& entry) { return entry.second < oldest_time; });
+  std::erase_if(relay_deadlines_, [&](const auto& entry) {
+    return !suspicion_times_.contains(entry.first) && !observer_times_.contains(entry.first);
+  });
   std::erase_if(stragglers_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
   std::erase_if(suspected_link_times_, [&](const auto& entry) {
     return context_.get_time() - entry.second >

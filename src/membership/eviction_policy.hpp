@@ -37,6 +37,10 @@ class EvictionPolicy {
   /// of this node can put a healthy one among them.
   [[nodiscard]] std::set<NodeId> find_silent_suspects() const;
 
+  /// Returns both endpoints of each link that is confirmed as broken, or whose silence would have caused an
+  /// eviction that awaits a relay (R149).
+  [[nodiscard]] std::set<NodeId> find_link_endpoints() const;
+
  private:
   using Link = std::pair<NodeId, NodeId>;  ///< Observer and suspect.
 
@@ -54,6 +58,7 @@ class EvictionPolicy {
   [[nodiscard]] bool has_exited(NodeId suspect) const;
   [[nodiscard]] bool is_known_alive(NodeId node) const;
   bool must_await_other_replicas(const std::vector<Eviction>& evictions);
+  void defer_last_replicas(std::vector<Eviction>& evictions);
   void request_probes();
   void on_probe_reply(NodeId observer, const ProbeReply& reply);
   void remove_obsolete_entries();
@@ -71,7 +76,8 @@ class EvictionPolicy {
   std::map<Link, Time> suspected_link_times_;  ///< The lower id comes first.
   std::map<NodeId, Straggler> stragglers_;     ///< Those that are members.
   Time next_probe_time_{};
-  Time deferral_end_time_ = never;  ///< Of the evictions that wait for other replicas (R55).
+  Time deferral_end_time_ = never;          ///< Of the evictions that wait for other replicas (R55).
+  std::map<NodeId, Time> relay_deadlines_;  ///< Of the evictions that wait for a relay (R149).
   /// When each link last led to an eviction, in both directions. A process keeps its nonce when it joins
   /// again.
   std::map<std::pair<ProcessNonce, ProcessNonce>, Time> broken_link_times_;

@@ -9,6 +9,7 @@
 
 #include "topology/failure_domains.hpp"
 #include "topology/object_placement.hpp"
+#include "topology/relay_placement.hpp"
 #include "topology/replica_placement.hpp"
 #include "topology/shard_loading.hpp"
 #include "topology/view_invariants.hpp"
@@ -316,7 +317,12 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   assign_task_shards(next);
   assign_object_shards(next, requests, object_shard_count_);
   assign_key_partitions(next, requests);
+  const bool has_broken_link = !requests.link_endpoints.empty();
+  const std::vector<ShardConfig> previous_shards = has_broken_link ? next.shards : std::vector<ShardConfig>();
   place_replicas(next, replica_count_, view.next_shard_id, requests);
+  if (has_broken_link) {
+    place_relays(next, previous_shards, requests.link_endpoints);
+  }
   assign_loaders(next, replica_count_);
   remove_finished_leavers(next, view);
   check_planned_view(view, next);
