@@ -9,6 +9,9 @@ namespace {
 /// Fewer confirmations could come from an endpoint that is connected for a moment between two outages.
 constexpr std::uint32_t required_confirmation_count = 3;
 
+/// Each witness connects to each suspect that it is asked about.
+constexpr std::size_t max_non_voter_witness_count = 32;
+
 }  // namespace
 
 EvictionPolicy::EvictionPolicy(MemberContext& context, Messenger& messenger, FailureDetector& detector)
@@ -74,6 +77,24 @@ std::set<NodeId> EvictionPolicy::find_silent_suspects() const {
   return silent_suspects;
 }
 
+/// R150: if all replicas of a shard are silent, the only member that reaches them may be no voter.
+void EvictionPolicy::add_non_voter_probes(std::map<NodeId, std::vector<NodeId>>& suspects_by_witness) const {
+  const View& view = context_.get_view();
+  const auto is_silent = [this](NodeId id) { return suspicion_times_.contains(id) && has_missed_probe(id); };
+  std::set<NodeId> suspects;
+  for (const ShardConfig& shard : view.shards) {
+    if (!shard.is_pending && std::ranges::all_of(shard.replicas, is_silent)) {
+      suspects.insert(shard.replicas.begin(), shard.replicas.end());
+    }
+  }
+  const std::size_t stride = (view.members.size() - 1) / max_non_voter_witness_count + 1;
+  for (std::size_t index = 0; !suspects.empty() && index < view.members.size(); index += stride) {
+    if (const NodeId id = view.members[index].id; !view.is_voter(id) && !is_silent(id)) {
+      suspects_by_witness[id].assign(suspects.begin(), suspects.end());
+    }
+  }
+}
+
 /// Asks the voters about the suspects that do not answer this node, and each accuser about those of its
 /// suspects that answer anyone.
 void EvictionPolicy::request_probes() {
@@ -87,6 +108,7 @@ void EvictionPolicy::request_probes() {
       }
     }
   }
+  add_non_voter_probes(suspects_by_witness);
   for (auto& [link, accusation] : accusations_) {
     const auto [observer, suspect] = link;
     const bool is_answering = prober_.find_answer_time(suspect).has_value();
@@ -151,11 +173,15 @@ std::vector<Eviction> EvictionPolicy::find_evictions() {
   return evictions.empty() || keeps_voter_majority(evictions) ? evictions : std::vector<Eviction>();
 }
 
+bool EvictionPolicy::has_recent_answer(NodeId node) const {
+  return prober_.find_answer_time(node) >=
+         context_.get_time() - context_.get_detection_settings().get_probe_duration();
+}
+
 bool EvictionPolicy::is_known_alive(NodeId node) const {
   const Time oldest_time = context_.get_time() - context_.get_detection_settings().get_probe_duration();
   const auto report = observer_times_.find(node);
-  return (report != observer_times_.end() && report->second >= oldest_time) ||
-         prober_.find_answer_time(node) >= oldest_time;
+  return (report != observer_times_.end() && report->second >= oldest_time) || has_recent_answer(node);
 }
 
 /// R55: once a view has removed a replica, the others can commit without it, so its copy is void. If they are
@@ -210,7 +236,7 @@ void EvictionPolicy::defer_last_replicas(std::vector<Eviction>& evictions) {
       continue;
     }
     for (const NodeId id : shard.replicas) {
-      if (is_known_alive(id) && !has_exited(id) &&
+      if (has_recent_answer(id) && !has_exited(id) &&
           !context_.is_due(relay_deadlines_.try_emplace(id, deadline).first->second)) {
         context_.trace_branch("eviction_awaits_relay");
         std::erase_if(evictions, [id](const Eviction& eviction) { return eviction.node == id; });

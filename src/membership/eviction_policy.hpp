@@ -56,9 +56,11 @@ class EvictionPolicy {
 
   [[nodiscard]] bool has_missed_probe(NodeId suspect) const;
   [[nodiscard]] bool has_exited(NodeId suspect) const;
+  [[nodiscard]] bool has_recent_answer(NodeId node) const;
   [[nodiscard]] bool is_known_alive(NodeId node) const;
   bool must_await_other_replicas(const std::vector<Eviction>& evictions);
   void defer_last_replicas(std::vector<Eviction>& evictions);
+  void add_non_voter_probes(std::map<NodeId, std::vector<NodeId>>& suspects_by_witness) const;
   void request_probes();
   void on_probe_reply(NodeId observer, const ProbeReply& reply);
   void remove_obsolete_entries();
