@@ -11,6 +11,17 @@ void append_elements(std::vector<Element>& target, std::vector<Element>& source)
   std::ranges::move(source, std::back_inserter(target));
 }
 
+/// R151: a primary that reaches no voter still reaches the learners that it asks to promote.
+void send_promotions_to_learners(Messenger& messenger, const std::vector<Promotion>& promotions) {
+  std::map<NodeId, Report> reports;
+  for (const Promotion& promotion : promotions) {
+    reports[promotion.learner].promotions.push_back(promotion);
+  }
+  for (const auto& [learner, report] : reports) {
+    messenger.send(learner, report);
+  }
+}
+
 }  // namespace
 
 void Reporter::poll(Report report) {
@@ -37,6 +48,11 @@ void Reporter::submit_own_report(Report report) {
   }
   last_recipient_ = choose_recipient();
   relay_report(report);
+  if (std::ranges::any_of(report.suspicions, [this](const Suspicion& suspicion) {
+        return context_.get_view().is_voter(suspicion.suspect);
+      })) {
+    send_promotions_to_learners(messenger_, report.promotions);
+  }
   last_report_ = std::move(report);
   // Retries slow down, so that hundreds of reporters do not add to the load of a slow coordinator. They stay
   // frequent enough to keep an accusation current.
