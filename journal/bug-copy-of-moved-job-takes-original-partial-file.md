@@ -17,4 +17,9 @@ same path. The position only ever removes ownership, so the limits of R68 on a t
 file, and the other finds its lines by their digest in that job's partial or finished file.
 `test_original_resumes_after_a_copy_of_its_transferred_job_directory` shows that, and is expected to fail.
 
+**Failed attempt.** A founder looked in the parent directory for a job directory with the same start time and fingerprint, and left the file
+to it. A model as tester found two regressions. The scan blocked on an unrelated entry on a stalled file system. And a job that had once seen a
+sibling never adopted the file, so it failed with `ENOSPC` even after that sibling was deleted. The scan also missed copies in other directories.
+It was removed, since the open bug deletes no saved line.
+
 **Test.** `test_copy_of_a_transferred_job_directory_leaves_the_partial_file_of_the_original`.

@@ -15,12 +15,11 @@
 namespace lifeline::detail {
 namespace {
 
-/// Returns true if a member answers or the contact file changes.
+/// Returns true if a member answers or the contact file changes, and false once the run's end is stored.
 bool is_run_alive(const JobOptions& job, const DirectoryState& state) {
   try {
     JobClient client(job.location);
-    client.fetch_description(job.timeout);
-    return true;
+    return client.fetch_description(job.timeout).has_value();
   } catch (const JobUnreachableError&) {
     return job.location.directory->read_state().contacts != state.contacts;
   }
@@ -60,6 +59,21 @@ void wait_for_directory_leases(const JobDirectory& directory, std::uint32_t run_
   }
 }
 
+/// R139: one member records the end of a run while the others may still be writing their journals. Returns
+/// whether the journals since `restart_point` are complete.
+bool wait_for_client_journals(const JobDirectory& directory, const DirectoryState& state,
+                              SnapshotName restart_point) {
+  const Time deadline = get_monotonic_time() + client_journal_timeout;
+  while (const std::optional<std::uint32_t> run = RecoveryFiles(directory).find_run_with_incomplete_journals(
+             state.description.value_or(JobDescription{.run_number = 0}), state.run_number, restart_point)) {
+    if (!directory.has_run_end(*run) || get_monotonic_time() >= deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(client_journal_timeout / 20);
+  }
+  return true;
+}
+
 /// Returns the earliest start whose loss the user accepts. That precedes the latest snapshot only after a
 /// founder has reported it.
 SnapshotName find_accepted_point(const JobDirectory& directory, const DirectoryState& state) {
@@ -75,6 +89,14 @@ SnapshotName find_accepted_point(const JobDirectory& directory, const DirectoryS
   return catalog.find_latest_snapshot().value_or(SnapshotName{});
 }
 
+void check_job_can_reopen(const JobDirectory& directory, const DirectoryState& state) {
+  if (state.result && state.result->state == RunState::finished) {
+    throw std::runtime_error(
+        fmt::format("{}; to resume a backup that was extracted over it, move {} out of the job directory",
+                    describe_job_end(*state.result), directory.get_result_path().string()));
+  }
+}
+
 ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   if (!job.get_existing_location().directory) {
     throw ArgumentError("--job-dir is required, because a job restarts from its directory");
@@ -85,16 +107,19 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   if (state.run_number == 0 && !(options.starts_from_root && state.description)) {
     throw std::runtime_error(fmt::format("no job has started in {}", directory.get_path().string()));
   }
-  if (state.result && state.result->state == RunState::finished) {
-    throw std::runtime_error(describe_job_end(*state.result));
-  }
+  check_job_can_reopen(directory, state);
   if (!options.starts_from_root && (state.description || !options.accepts_build)) {
     RecoveryFiles(directory).check_directory(state);
   }
   const SnapshotName restart_point =
       options.starts_from_root ? SnapshotName{} : find_accepted_point(directory, state);
+  const bool are_journals_complete =
+      options.starts_from_root || wait_for_client_journals(directory, state, restart_point);
   const std::uint32_t run_number = claim_ended_run(job, state, options);
   wait_for_directory_leases(directory, run_number);
+  // R65: an earlier run may have stored its result until the claim.
+  const DirectoryState claimed_state = directory.read_unchecked_state();
+  check_job_can_reopen(directory, claimed_state);
   RecoveryFiles(directory).write_waiver(run_number, restart_point);
   if (options.accepts_build || options.starts_from_root) {
     JobDescription description = directory.read_description().value_or(
@@ -113,10 +138,13 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   }
   directory.write_run_end(run_number,
                           {.kind = RunEndKind::vacated, .cause = "reopened by `lifeline restart`"});
-  if (state.result) {
-    directory.delete_result();
-  } else if (state.has_damaged_result) {
+  if (claimed_state.has_damaged_result) {
     directory.rename_damaged_result(run_number);
+  } else if (claimed_state.result) {
+    directory.delete_result();
+  }
+  if (!are_journals_complete) {
+    print_diagnostic(fmt::format("warning: {}", incomplete_journals_text));
   }
   print_output(fmt::format("the next node that starts on the job directory {}\n",
                            options.starts_from_root ? "starts from the root tasks" : "resumes the job"));

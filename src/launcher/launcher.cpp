@@ -54,7 +54,7 @@ std::string format_resume_command(const LauncherSettings& settings, const JobDir
 }
 
 struct LaunchOutcome {
-  bool have_nodes_succeeded = true;
+  bool have_nodes_succeeded = true;  ///< No node has failed since the latest exit with code 0 or 75.
   std::optional<ResultDocument> result;
   bool has_storage_error = false;  ///< `result` could not be stored, and the error has been printed.
 
@@ -62,6 +62,9 @@ struct LaunchOutcome {
   void store_result(const ResultDocument& document, const auto& record_result) {
     try {
       result = record_result(document);
+    } catch (const SupersededError& error) {
+      print_diagnostic(fmt::format("the end of run {} is not stored, because {}: {}", document.run_number,
+                                   error.what(), document.error));
     } catch (const std::system_error& error) {
       print_diagnostic(error.what());
       result = document;
@@ -188,11 +191,15 @@ class Launcher {
       stop_schedule(exit_timeout);
       return;
     }
+    if (!exits.empty()) {
+      has_node_error_ = false;
+    }
     for (const auto& [child, wait_status] : exits) {
       const bool has_exited = WIFEXITED(wait_status);
       const auto exit_code = static_cast<ExitCode>(WEXITSTATUS(wait_status));
       has_suspended_node_ |= has_exited && exit_code == ExitCode::suspended;
       if (has_exited ? exit_code == ExitCode::success || exit_code == ExitCode::suspended : child.is_killed) {
+        outcome_.have_nodes_succeeded |= has_exited;
         continue;
       }
       const std::string failure =
@@ -204,12 +211,12 @@ class Launcher {
         throw ArgumentError(failure);
       }
       print_diagnostic(failure);
-      has_node_error_ |= has_exited;
+      has_node_error_ |= has_exited && !child.is_leaving;
       outcome_.have_nodes_succeeded = false;
     }
     // Further nodes would most probably fail in the same way, or would undo the suspension.
     if (children_.get_children().empty() && !settings_.machine &&
-        (!outcome_.have_nodes_succeeded || (has_suspended_node_ && is_job_suspended()))) {
+        (has_node_error_ || (has_suspended_node_ && is_job_suspended()))) {
       stop_schedule(Duration{});
     }
   }
@@ -413,7 +420,8 @@ class Launcher {
   LaunchOutcome outcome_;
   bool is_schedule_active_ = true;
   bool has_started_ = false;
-  bool has_node_error_ = false;  ///< A node has exited with an error. After a mere death, the job may go on.
+  /// One of the latest exits was an error. After a mere death or a failed leave, the job may go on.
+  bool has_node_error_ = false;
   bool has_read_error_ = false;
   bool has_suspended_node_ = false;
   bool has_forwarded_interrupt_ = false;

@@ -248,6 +248,10 @@ View apply_delta(const View& view, const ViewDelta& delta) {
   if (!next.is_vacating) {
     next.recovery.withdraw_leaver_suspension();
   }
+  next.is_restoring = next.has_unloaded_shard() ||
+                      (view.is_restoring && std::ranges::any_of(next.shards, [](const ShardConfig& shard) {
+                         return !shard.learners.empty();
+                       }));
   update_snapshots(next, view);
   return next;
 }

@@ -13,6 +13,7 @@
 #include <string>
 
 #include "os/kernel_file.hpp"
+#include "wire/thread_reserve.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -98,6 +99,13 @@ std::int64_t read_available_bytes(const fs::path& root) {
     }
   }
   return std::max<std::int64_t>(available_bytes, 0);
+}
+
+// The mapped size would be no measure of the heap in use, because the allocator keeps freed memory mapped.
+std::int64_t read_allocatable_bytes() {
+  const auto heap_limit_bytes =
+      static_cast<std::int64_t>(std::min<std::uint64_t>(estimate_heap_limit(), max_limit_bytes));
+  return std::clamp<std::int64_t>(heap_limit_bytes - get_resident_bytes(), 0, read_available_bytes());
 }
 
 void set_min_mapped_block_size(std::size_t size) {

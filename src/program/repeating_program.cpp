@@ -1,6 +1,7 @@
 #include "program/repeating_program.hpp"
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include "program/spawn_comparison.hpp"
@@ -10,6 +11,9 @@ namespace {
 
 /// Copying the bag would otherwise dominate the time of short tasks.
 constexpr std::uint64_t max_batch_size = 4096;
+
+/// A rolled-back execution commits no deferred update, so tasks that wait to read one would never end it.
+constexpr auto max_uncommitted_duration = std::chrono::seconds(5);
 
 /// Before its tasks run, a copy of them runs and is rolled back.
 class RepeatingBag final : public WorkerBag {
@@ -29,16 +33,26 @@ class RepeatingBag final : public WorkerBag {
     const std::size_t first_block_index = records_.size();
     YieldCondition batch = condition;
     batch.task_limit = scope_ == RollbackScope::task ? batch_size_ : max_batch_size;
+    bool may_run_other_tasks = false;
     if (scope_ == RollbackScope::task || !std::exchange(has_rolled_back_round_, true)) {
       const bool has_update = run_and_roll_back(batch);
-      batch_size_ = has_update ? 1 : std::min(2 * batch_size_, max_batch_size);
+      batch_size_ = has_update ? 1 : std::min(2 * batch_size_, batch_size_limit_);
+      // A repetition that prunes by an entry of a cache or an object reaches later tasks of the bag.
+      may_run_other_tasks = batch.task_limit > 1 && (has_update || access_->has_used_cache());
     }
     const std::uint64_t task_count = bag_->process_tasks(batch);
     access_->commit_updates();
     RecordBlocks records = bag_->take_key_records();
     // With a better bound, the batch prunes more, and reaches states that its first execution has not.
     if (scope_ == RollbackScope::task && !access_->has_improved_bound()) {
-      check_repeated_spawns(std::span(records_).subspan(first_block_index), records);
+      try {
+        check_repeated_spawns(std::span(records_).subspan(first_block_index), records);
+      } catch (const std::runtime_error&) {
+        if (!may_run_other_tasks) {
+          throw;
+        }
+        batch_size_ = batch_size_limit_ = 1;
+      }
     }
     std::ranges::move(records, std::back_inserter(records_));
     return task_count;
@@ -64,10 +78,13 @@ class RepeatingBag final : public WorkerBag {
   /// Returns whether the tasks have updated an object.
   bool run_and_roll_back(const YieldCondition& batch) {
     access_->begin_speculation();
+    const auto is_overdue = [this, deadline = std::chrono::steady_clock::now() + max_uncommitted_duration] {
+      return access_->may_have_deferred_updates() && std::chrono::steady_clock::now() >= deadline;
+    };
     const EncodedBag next_tasks = bag_->spill_and_encode(spilled_bags_);
     std::vector<EncodedBag> chunks =
         scope_ == RollbackScope::round ? spilled_bags_ : std::vector<EncodedBag>();
-    for (chunks.push_back(next_tasks); !chunks.empty(); chunks.pop_back()) {
+    for (chunks.push_back(next_tasks); !chunks.empty() && !is_overdue(); chunks.pop_back()) {
       const std::unique_ptr<WorkerBag> copy = program_->make_bag(phase_, access_);
       copy->load_chunk(chunks.back().bytes);
       do {
@@ -75,7 +92,7 @@ class RepeatingBag final : public WorkerBag {
         copy->take_solutions();
         // A rollback does not take back key records.
         std::ranges::move(copy->take_key_records(), std::back_inserter(records_));
-      } while (scope_ == RollbackScope::round && !copy->is_empty());
+      } while (scope_ == RollbackScope::round && !copy->is_empty() && !is_overdue());
     }
     return access_->roll_back(phase_.index);
   }
@@ -88,6 +105,8 @@ class RepeatingBag final : public WorkerBag {
   std::vector<EncodedBag> spilled_bags_;  ///< The last one runs first.
   RecordBlocks records_;
   std::uint64_t batch_size_ = 1;
+  /// 1 once the spawns of a batch have differed, since only those of single tasks are then comparable.
+  std::uint64_t batch_size_limit_ = max_batch_size;
   bool has_rolled_back_round_ = false;
 };
 

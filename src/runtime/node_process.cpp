@@ -30,9 +30,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// How long a process waits for the write of its client journals.
-constexpr Duration client_journal_timeout = 5s;
-
 /// Empty means: go through start-up again.
 using NextStep = std::optional<ExitCode>;
 
@@ -134,6 +131,11 @@ class NodeProcess {
           {.token = *settings_.token, .job_id = context_.get_fingerprints().job_id, .contacts = seeds_});
     }
     if (state.run_number == 0 || state.run_end || state.run_number == dead_run_number_) {
+      if (const Time now = get_monotonic_time(); now < earliest_claim_time_) {
+        wait_for_notification(std::min(now + directory_backoff_.take_delay(), earliest_claim_time_));
+        join_deadline_ += get_monotonic_time() - now;
+        return std::nullopt;
+      }
       return claim_next_run(state);
     }
     if (state.contacts && !state.contacts->addresses.empty()) {
@@ -318,13 +320,17 @@ class NodeProcess {
                                                    : make_blocked_run_end(point.description));
       return;
     }
+    if (point.may_lack_client_updates) {
+      report_event("replay_warning", fmt::format("warning: {}", incomplete_journals_text));
+    }
     RecoveryFiles(directory_).record_start(std::move(description), job.run_number, point);
     session.emplace(context_, SessionOptions{.run_number = job.run_number,
                                              .token = directory.establish_token(settings_.token),
                                              .job_id = job.fingerprints.job_id,
                                              .previous_address = address_,
                                              .failed_start_count = failed_start_count_,
-                                             .lease = job.settings.lease});
+                                             .lease = job.settings.lease,
+                                             .superseded_voters = list_superseded_voters(job.run_number)});
     if (job.run_number > 1) {
       report_restart(job.run_number, previous_run_end, point.description);
     }
@@ -349,19 +355,38 @@ class NodeProcess {
     options.join_deadline = join_deadline_;
     options.previous_address = address_;
     options.failed_start_count = failed_start_count_;
+    options.superseded_voters = list_superseded_voters(run_number);
     RunSession session(context_, std::move(options));
     return serve_run(session, run_number);
+  }
+
+  /// R130: they cannot see run `run_number` in the directory, and may still have a majority in theirs.
+  [[nodiscard]] std::vector<Address> list_superseded_voters(std::uint32_t run_number) const {
+    std::vector<Address> addresses;
+    if (served_view_ && !served_view_->has_ended() && served_job_ && served_job_->run_number < run_number) {
+      for (const Member& member : served_view_->members) {
+        if (served_view_->is_voter(member.id) && !member.process.has_shared_directory) {
+          addresses.push_back(member.process.address);
+        }
+      }
+    }
+    return addresses;
   }
 
   NextStep serve_run(RunSession& session, std::uint32_t run_number) {
     const SessionEnd end = session.run_node();
     const bool is_saving_journals =
         end.reason != SessionEnd::Reason::signal && session.save_client_journals();
+    // R139: the next run replays only the journals that the other members have written by its start.
+    if (is_saving_journals && end.reason == SessionEnd::Reason::superseded) {
+      earliest_claim_time_ = get_monotonic_time() + client_journal_timeout;
+    }
     join_deadline_ = std::max(join_deadline_, end.join_deadline);
     if (end.last_node_id != NodeId::none) {
       context_.get_workers().stop();
       statistics_ = end.statistics;
       served_job_ = end.job;
+      served_view_ = end.view;
       address_ = session.get_address();
       join_deadline_ = get_monotonic_time() + settings_.join_timeout;
     }
@@ -394,10 +419,7 @@ class NodeProcess {
         return is_final_state(end.view->outcome.state) ? conclude_job(end, run_number, exchange)
                                                        : conclude_run(end, run_number);
       case SessionEnd::Reason::end_reported:
-        return end.summary.run_end
-                   ? report_suspension(end.summary.run_end->cause)
-                   : report_result(context_.record_result(
-                         parse_result_document(concatenate_bytes(end.summary.result_parts)).value()));
+        return adopt_reported_end(end.summary);
       case SessionEnd::Reason::left:
         return ExitCode::success;
       case SessionEnd::Reason::leave_timeout:
@@ -440,13 +462,26 @@ class NodeProcess {
         break;
       case SessionEnd::Reason::lacks_input_files:
         map_input_files(end.summary.mapped_files);
+        [[fallthrough]];
+      case SessionEnd::Reason::superseded:
         seeds_.insert(seeds_.end(), end.summary.contacts.begin(), end.summary.contacts.end());
         break;
-      case SessionEnd::Reason::superseded:
       case SessionEnd::Reason::signal:
         break;
     }
     return std::nullopt;
+  }
+
+  NextStep adopt_reported_end(const RunSummary& summary) {
+    if (summary.run_end) {
+      return report_suspension(summary.run_end->cause);
+    }
+    try {
+      return report_result(
+          context_.record_result(parse_result_document(concatenate_bytes(summary.result_parts)).value()));
+    } catch (const SupersededError&) {
+      return std::nullopt;
+    }
   }
 
   NextStep conclude_job(const SessionEnd& end, std::uint32_t run_number, ResultExchange& exchange) {
@@ -489,10 +524,7 @@ class NodeProcess {
     context_.log_event("storing_result");
     ResultDocument stored_result;
     try {
-      // R65: the write may outlast `lifeline restart`.
-      stored_result = result.state != RunState::finished && settings_.has_shared_directory()
-                          ? directory_.restrict_to_run(job.run_number).record_result(result)
-                          : context_.record_result(result);
+      stored_result = context_.record_result(result);
     } catch (const SupersededError&) {
       if (exchange != nullptr) {
         exchange->complete_duty(false);
@@ -607,6 +639,7 @@ class NodeProcess {
   std::mt19937_64 random_generator_{generate_random_number()};
   std::vector<Address> seeds_;
   Time join_deadline_;
+  Time earliest_claim_time_{};
   DirectoryBackoff directory_backoff_ = make_directory_backoff();
   std::uint32_t dead_run_number_ = 0;
   std::uint32_t awaited_run_number_ = 0;
@@ -620,6 +653,7 @@ class NodeProcess {
 
   // From the latest run of which this process was a member.
   std::optional<JobDefinition> served_job_;
+  ViewPointer served_view_;
   std::optional<Address> address_;
   NodeStatistics statistics_;
   bool is_private_founder_ = false;

@@ -131,8 +131,8 @@ TransportCallbacks RunSession::make_transport_callbacks() {
               },
           .on_connection_refused = [this](const Address& address) { on_connection_refused(address); },
           .on_authentication_failure =
-              [this](const Address& address) {
-                prober_.on_authentication_failure(address);
+              [this](const Address& address, const std::string& cause) {
+                prober_.on_authentication_failure(address, cause);
                 loop_.schedule_poll();
               },
           .on_other_job =
@@ -157,7 +157,7 @@ NodeOptions RunSession::make_node_options() const {
                       .failure_domain = settings.failure_domain,
                       .has_shared_directory = settings.has_shared_directory(),
                       .memory_limit_bytes = std::min<std::uint64_t>(
-                          get_resident_bytes() + read_available_bytes(), unlimited_memory_bytes)},
+                          get_resident_bytes() + read_allocatable_bytes(), unlimited_memory_bytes)},
           .fingerprints = context_->get_fingerprints(),
           .random_seed = generate_random_number(),
           .leave_timeout = settings.leave_timeout,
@@ -233,6 +233,8 @@ void RunSession::log_event(std::string_view event, std::string_view detail) {
   if (event == "slow") {
     context_->get_log().write_diagnostic(
         fmt::format("this node leaves the job for a while, because {}", detail));
+  } else if (event == "replay_warning") {
+    context_->get_log().write_diagnostic(fmt::format("warning: {}", detail));
   }
   context_->log_event(
       event, detail,
@@ -302,8 +304,9 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
     start_watch_.on_writer_answer();
   }
   prober_.on_reply(source, is_other_run ? std::nullopt : summary);
-  if (is_other_run && !directory_agent_ && summary->run_number > run_number) {
+  if (!end_ && is_other_run && !directory_agent_ && summary->run_number > run_number) {
     end_session(SessionEnd::Reason::superseded);
+    end_->summary = *summary;
   } else if (!end_ && !directory_agent_ && job != nullptr && summary &&
              summary->run_nonce == job->get_run_nonce(run_number) &&
              (!summary->result_parts.empty() || summary->run_end)) {
@@ -475,6 +478,10 @@ void RunSession::on_view_change(const View& view) {
   has_contacts_of_last_view_ = false;
   start_watch_.on_view(view, node_.get_job()->settings, get_monotonic_time());
   tool_server_.on_view_change();
+  // R130: a claimed run may never start, so only its member tells them.
+  for (const Address& address : std::exchange(options_.superseded_voters, {})) {
+    tool_server_.send_summary(address);
+  }
   if (memory_alerts_.on_view_change(view)) {
     loop_.schedule_poll();
   }

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 
 #include "os/files.hpp"
@@ -149,6 +150,12 @@ bool is_private_file(const std::filesystem::path& path) {
          (status.st_mode & (S_IRWXG | S_IRWXO)) == 0;
 }
 
+/// Whether `code` says that a path is unsuitable, and not that its file system has failed or is full.
+bool is_path_error(const std::error_code& code) {
+  constexpr std::array codes{EACCES, EEXIST, EINVAL, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, EPERM, EROFS};
+  return std::ranges::count(codes, code.value()) > 0;
+}
+
 bool contains_name(const std::vector<std::string>& names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
 }
@@ -172,6 +179,29 @@ void keep_replaced_result(const std::filesystem::path& directory) {
     path = directory / fmt::format("{}.{}", replaced_result_name, number);
   }
   link_unless_present(directory / result_name, path);
+}
+
+/// R132: returns the latest run of `directory` that has not replaced the run of `document`.
+std::uint32_t find_writer_run_number(const JobDirectory& directory, const ResultDocument& document) {
+  const DirectoryState state = directory.read_unchecked_state();
+  // Members with seeds number their further runs without a claim, so only a nonce identifies a run.
+  std::uint32_t run = std::min<std::size_t>(state.run_number, document.run_nonces.size());
+  while (run > 0 && !has_shared_file(directory.get_nonce_path(run, document.run_nonces[run - 1]))) {
+    --run;
+  }
+  const std::uint32_t claimed_run_number = run > 0 ? run : document.run_number;
+  const bool is_successor_refused =
+      state.description && state.description->run_number <= claimed_run_number && state.run_end &&
+      (state.run_end->kind == RunEndKind::blocked || state.run_end->kind == RunEndKind::unreadable);
+  return is_successor_refused ? state.run_number : claimed_run_number;
+}
+
+/// R65: an answer is right whichever run finds it, but the failure or cancellation of a superseded run ends
+/// nothing.
+JobDirectory restrict_result_writer(const JobDirectory& directory, const ResultDocument& document) {
+  return document.state == RunState::finished
+             ? directory
+             : directory.restrict_to_run(find_writer_run_number(directory, document));
 }
 
 /// Runs are numbered in sequence, so an entry such as a backup named by its date is not the latest run.
@@ -278,8 +308,11 @@ void JobDirectory::create_directory() const {
       throw std::system_error(ENOTDIR, std::generic_category());
     }
   } catch (const std::system_error& error) {
-    throw ArgumentError(
-        fmt::format("--job-dir: cannot create {}: {}", path_.string(), error.code().message()));
+    const std::string action = fmt::format("--job-dir: cannot create {}", path_.string());
+    if (is_path_error(error.code())) {
+      throw ArgumentError(fmt::format("{}: {}", action, error.code().message()));
+    }
+    throw std::system_error(error.code(), action);
   }
   check_directory_owner(path_);
 }
@@ -539,7 +572,8 @@ ResultDocument JobDirectory::record_result(ResultDocument document) const {
                             fmt::format("the result is not stored, because {} describes another job: {}",
                                         get_description_path().string(), *mismatch));
   }
-  return write_result(std::move(document), [this] { return read_result(); });
+  const JobDirectory writer = restrict_result_writer(*this, document);
+  return writer.write_result(std::move(document), [this] { return read_result(); });
 }
 
 std::string JobDirectory::read_result_fingerprint() const {
@@ -560,15 +594,23 @@ ResultDocument JobDirectory::record_private_result(ResultDocument document,
                                                    const std::string& earlier_fingerprint) const {
   restrict_write_access(path_);
   const JobId job_id = document.fingerprints.job_id;
+  const DirectoryState state = read_unchecked_state();
   // A foreign result.json would keep an unfinished job of this directory from resuming.
-  if (const DirectoryState state = read_unchecked_state();
-      state.run_number > 0 && !state.result && !state.has_damaged_result &&
-      state.get_fingerprints().job_id.lineage != job_id.lineage) {
-    replace_file(path_ / fmt::format("result-{}.json", format_job_id(job_id)), document.text,
-                 {.is_durable = true});
-    return document;
+  const bool has_other_unfinished_job = state.run_number > 0 && !state.result && !state.has_damaged_result &&
+                                        state.get_fingerprints().job_id.lineage != job_id.lineage;
+  if (!has_other_unfinished_job) {
+    const auto read_own_result = [&] { return read_private_result(job_id, earlier_fingerprint); };
+    if (document.state == RunState::finished || state.get_fingerprints().job_id != job_id) {
+      return write_result(std::move(document), read_own_result);
+    }
+    try {  // A node with seeds has been given the job's shared directory.
+      return restrict_result_writer(*this, document).write_result(document, read_own_result);
+    } catch (const SupersededError&) {  // NOLINT(bugprone-empty-catch): its run has become a separate job.
+    }
   }
-  return write_result(std::move(document), [&] { return read_private_result(job_id, earlier_fingerprint); });
+  replace_file(path_ / fmt::format("result-{}.json", format_job_id(job_id)), document.text,
+               {.is_durable = true});
+  return document;
 }
 
 ResultDocument JobDirectory::write_result(

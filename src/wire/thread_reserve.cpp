@@ -1,7 +1,10 @@
 #include "wire/thread_reserve.hpp"
 
 #include <pthread.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <cstdint>
@@ -50,10 +53,52 @@ void release_reserve() {
   }
 }
 
+/// Returns the lower of `ulimit -d` and `ulimit -v`, in bytes.
+std::size_t get_mapping_limit() {
+  rlimit data_limit{};
+  rlimit address_limit{};
+  ::getrlimit(RLIMIT_DATA, &data_limit);
+  ::getrlimit(RLIMIT_AS, &address_limit);
+  return std::min(data_limit.rlim_cur, address_limit.rlim_cur);
+}
+
+/// Excludes that of the main thread, which grows on demand.
+std::size_t count_stacks() {
+  constexpr std::size_t initial_link_count = 3;  // The directory has two links, and one for each thread.
+  struct stat threads{};
+  ::stat("/proc/self/task", &threads);
+  return std::max<std::size_t>(threads.st_nlink, initial_link_count) - initial_link_count;
+}
+
 }  // namespace
 
+std::size_t get_default_stack_size() {
+  pthread_attr_t attributes;
+  std::size_t size = 0;
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_getstacksize(&attributes, &size);
+  ::pthread_attr_destroy(&attributes);
+  return size;
+}
+
+bool has_space_for_stacks(int new_thread_count) {
+  const std::size_t limit_bytes = get_mapping_limit();
+  return limit_bytes == RLIM_INFINITY ||
+         (count_stacks() + static_cast<std::size_t>(new_thread_count)) * get_default_stack_size() <=
+             limit_bytes / 2;
+}
+
+std::size_t estimate_heap_limit() {
+  // The pool, the reserve and the background threads need at most this with stacks of 8 MiB.
+  constexpr std::size_t max_runtime_stack_bytes = std::size_t{512} << 20U;
+  const std::size_t limit_bytes = get_mapping_limit();
+  return limit_bytes - std::clamp(count_stacks() * get_default_stack_size(),
+                                  std::min(limit_bytes / 2, max_runtime_stack_bytes), limit_bytes);
+}
+
 bool start_optional_thread(const std::function<void()>& start_thread) {
-  if (Clock::now() < release_time.load() + refill_delay) {
+  if (Clock::now() < release_time.load() + refill_delay ||
+      !has_space_for_stacks(std::max(reserve_size - reserved_count, 0) + 1)) {
     return false;
   }
   bool has_started = false;

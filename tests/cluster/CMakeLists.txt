@@ -10,6 +10,8 @@ lifeline_add_program(lifeline-ambiguous-search NO_INSTALL SOURCES ambiguous_type
 lifeline_add_program(lifeline-upgrade-search NO_INSTALL SOURCES upgrade_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-character-key-search NO_INSTALL SOURCES character_array_key.cpp DEPENDS sample_search)
 lifeline_add_program(lifeline-key-upgrade-search NO_INSTALL SOURCES key_upgrade_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(lifeline-unsigned-key-search NO_INSTALL SOURCES key_upgrade_search.cpp DEPENDS lifeline::lifeline)
+target_compile_definitions(lifeline-unsigned-key-search PRIVATE LIFELINE_SAMPLE_HAS_UNSIGNED_KEY)
 lifeline_add_program(lifeline-value-search NO_INSTALL SOURCES value_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-cache-search NO_INSTALL SOURCES cache_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-repeated-search NO_INSTALL SOURCES repeated_search.cpp DEPENDS lifeline::lifeline)
@@ -47,6 +49,7 @@ lifeline_add_program(child-output-search NO_INSTALL SOURCES child_output_search.
 find_package(OpenMP QUIET)
 lifeline_add_program(lifeline-user-code-search NO_INSTALL SOURCES user_code_search.cpp
                      DEPENDS lifeline::lifeline $<TARGET_NAME_IF_EXISTS:OpenMP::OpenMP_CXX>)
+lifeline_add_program(thread-probe-search NO_INSTALL SOURCES thread_probe_search.cpp DEPENDS lifeline::lifeline)
 
 lifeline_add_program(shared-state-search NO_INSTALL SOURCES shared_state_search.cpp DEPENDS lifeline::lifeline)
 add_library(slow-result-sync MODULE slow_result_sync.cpp)

@@ -56,6 +56,13 @@ def test_nodes_map_the_path_of_the_job_or_their_own(cluster, table):
     cluster.assert_finished(EXPECTED_RESULT)
 
 
+def test_check_maps_the_file_in_its_rollback_passes(cluster, table):
+    command = [BIN_DIRECTORY / cluster.program, "check", "--trials", 1, "--table", table, "--task-count", 500]
+    process = cluster.run_process("/usr/bin/env", f"TMPDIR={cluster.directory}", *command, "--task-us", 2000)
+    assert process.get_exit_code() in (0, 2), process.read_stdout()  # 2: the trial has ended before a crash.
+    assert "every task repeated: equal" in process.read_stdout()
+
+
 def test_large_file_is_not_copied(cluster, table):
     os.truncate(table, 2**29)
     nodes = cluster.start_busy_nodes(
@@ -125,6 +132,18 @@ def test_write_to_the_mapped_file_fails_the_job(cluster, table, task_count):
     document = cluster.wait_for_result()
     assert document["state"] == "failed"
     assert f"input_file_changed: {table}" in document["error"]
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_truncation_of_the_mapped_file_fails_the_job_and_crashes_no_node(cluster, table, node_count):
+    """The next task reads beyond the end of the file, which raises SIGBUS."""
+    arguments = ["--table", table, "--task-count", ENTRY_COUNT, "--task-us", 20_000]
+    nodes = cluster.start_busy_nodes(node_count, *arguments, worker_count=1)
+    os.truncate(table, 0)
+    assert cluster.wait_for_result()["error"].startswith(f"input_file_changed: {table}")
+    for node in nodes:
+        node.assert_exit_code(1)
+        assert not node.read_events("task_crashed")
 
 
 def test_write_to_the_copy_of_a_node_fails_the_job_before_the_periodic_check(cluster, table):

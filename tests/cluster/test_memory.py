@@ -150,21 +150,36 @@ def test_proposals_wait_in_bounded_memory_while_a_replica_is_paused(cluster, tri
     assert trigger_path.with_suffix(".proposed").exists()
 
 
-@pytest.mark.parametrize("large_node_count", [1, 3])
-def test_small_joiners_get_only_the_replicas_that_fit(cluster, large_node_count):
+@pytest.mark.parametrize(
+    "large_node_count, limit_option",
+    [(1, f"--rss={100 << 20}"), (3, f"--rss={100 << 20}"), (1, f"--data={192 << 20}")],
+)
+def test_small_joiners_get_only_the_replicas_that_fit(cluster, large_node_count, limit_option):
     cluster.program = "shared-state-search"
     arguments = ["--value-size", 100_000, "--key-count", 3000, "--sleep-us", 5000]
     large_nodes = cluster.start_busy_nodes(large_node_count, *arguments)
     cluster.wait_for_status(
         lambda status: sum(node["object_count"] for node in status["nodes"]) == 3000, "a table of 300 MB"
     )
-    cluster.command_prefix = ["prlimit", f"--rss={100 << 20}"]
+    cluster.command_prefix = ["prlimit", limit_option, f"--stack={8 << 20}"]
     small_nodes = cluster.start_busy_nodes(3)
     time.sleep(3)
     status = cluster.wait_for_members(large_nodes + small_nodes)
     assert status["tolerated_crash_count"] == large_node_count - 1
     assert max(node.read_peak_memory_mib() for node in small_nodes) < 100
     cluster.kill_processes()
+
+
+def test_nodes_with_a_data_limit_tolerate_crashes_and_resume(cluster):
+    cluster.program = "shared-state-search"
+    cluster.command_prefix = ["prlimit", f"--data={160 << 20}", f"--stack={8 << 20}"]
+    for _ in range(2):
+        arguments = ["--value-size", 1000, "--key-count", 1000, "--sleep-us", 5000]
+        nodes = cluster.start_busy_nodes(3, *arguments, worker_count=1)
+        cluster.wait_for_stable_members(nodes)
+        cluster.signal_nodes(nodes[:1], signal.SIGINT)
+        for node in nodes:
+            node.assert_exit_code(75)
 
 
 def test_small_nodes_that_die_of_their_replicas_do_not_fail_the_job(cluster):

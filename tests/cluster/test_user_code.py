@@ -24,6 +24,8 @@ CAUSES = {
     "kill": "SIGKILL",
     "alarm": "SIGALRM",
     "errx": "a call of exit()",
+    "exec": "a call of exec()",
+    "execlp": "a call of exec()",
     **{name: f"a call of {name}()" for name in ["exit", "_exit", "_Exit", "quick_exit"]},
     **({"syscall": "a call of syscall()"} if os.uname().machine == "x86_64" else {}),
 }
@@ -103,6 +105,13 @@ def test_crashes_of_lone_nodes_end_the_job_with_their_cause(cluster):
     replay = cluster.run_process(PROGRAM, "replay", "--job-dir", cluster.job_directory)
     replay.assert_exit_code(2)
     assert "outside" in replay.read_stderr() and "cause_fault" in replay.read_stderr()
+
+
+def test_task_that_calls_exec_without_fork_fails_the_job(cluster):
+    for _ in range(4):
+        cluster.start_node("--fault", "exec").wait_for_exit()
+    assert cluster.has_ended()
+    assert cluster.read_result()["error"].startswith("task_crashed")
 
 
 def test_signals_from_other_processes_do_not_count(cluster):
@@ -245,3 +254,17 @@ def test_closed_input_and_error_change_nothing(cluster):
     process = cluster.run_process("/bin/sh", "-c", 'exec "$@" <&- 2>&-', "sh", *command)
     process.assert_exit_code(0)
     assert process.read_stdout() == f"{LEAF_COUNT}\n"
+
+
+def test_network_thread_calls_no_function_of_a_user_type(cluster):
+    cluster.program = "thread-probe-search"
+    nodes = cluster.start_busy_nodes(5)
+    cluster.wait_for_stable_members(nodes)
+    cluster.take_snapshot()
+    cluster.kill_nodes(nodes[:1])
+    cluster.remove_nodes(nodes[1:2])
+    nodes = nodes[2:] + cluster.start_busy_nodes(1)
+    (cluster.directory / "release").touch()
+    for node in nodes:
+        node.assert_exit_code(0)
+    assert cluster.read_result()["result"] == 20 * 2**6

@@ -132,6 +132,11 @@ struct SearchPhases {
 
   /// Requires at least one of `parts`.
   static PhaseOutcome finish_phase(const Search& search, const Phase& phase, ResultParts parts) {
+    if (std::ranges::any_of(parts, is_result_list)) {
+      const Bytes result = combine_parts(parts);
+      const BytesView part = result;
+      return finish_phase(search, phase, {&part, 1});
+    }
     if (is_set_up(phase)) {
       const auto part = std::ranges::max_element(parts, {}, &BytesView::size);
       return decode<std::pair<ResultKind, PhaseOutcome>>(*part).second;
@@ -234,7 +239,14 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   [[nodiscard]] std::string get_solution_path() const override { return solution_path_; }
 
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override {
-    return make_background_accumulator(std::make_unique<SearchAccumulator<Result>>());
+    std::unique_ptr<ResultAccumulator> accumulator = std::make_unique<SearchAccumulator<Result>>();
+    if (HasMakeSearch<Problem> && !Number<Result> && !has_searches_) {
+      const auto self = this->shared_from_this();
+      accumulator = make_deferring_accumulator(std::move(accumulator),
+                                               {.has_search = [self] { return self->has_searches_.load(); },
+                                                .construct_search = [self] { self->get_searches(); }});
+    }
+    return make_background_accumulator(std::move(accumulator));
   }
 
   [[nodiscard]] bool is_input_shared(std::uint64_t phase_index) const override {
@@ -254,7 +266,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     }(static_cast<Searches*>(nullptr));
     // Acquire: pairs with the store in get_searches(), which then neither runs nor waits for `make_search`.
     if (has_searches_.load(std::memory_order_acquire) && !may_report &&
-        result.size() < min_large_result_size) {
+        result.size() < min_large_result_size && !is_result_list(result.get_view())) {
       return Program::start_finishing_phase(phase, result);
     }
     return start_finishing_parts(phase, {result});
@@ -338,11 +350,25 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     return result_identity_;
   }
 
+  static Problem decode_problem(BytesView encoded_problem) {
+    if (has_equal_mapped_files()) {
+      auto problem = decode<Problem>(encoded_problem);
+      const Bytes expected_encoding = encode(problem);
+      std::string solution_path;
+      declare_arguments(problem, solution_path).bind_input_files();
+      // `declare_arguments` may assign defaults, and `validate` may have replaced a file.
+      if (encode(problem) == expected_encoding) {
+        return problem;
+      }
+    }
+    return decode<Problem>(encoded_problem);
+  }
+
   /// The first caller, normally a worker, constructs the search.
   const Searches& get_searches() const {
     const std::scoped_lock lock(search_mutex_);
     if (!searches_) {
-      auto problem = decode<Problem>(encoded_problem_.value().get_view());
+      Problem problem = decode_problem(encoded_problem_.value().get_view());
       DerivedDataHasher hasher({reinterpret_cast<const char*>(&problem_), sizeof(problem_)},
                                sizeof(Searches));
       construct_searches(std::move(problem));

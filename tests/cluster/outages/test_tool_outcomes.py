@@ -5,7 +5,9 @@ import os
 import resource
 import shutil
 import signal
+import socketserver
 import subprocess
+import threading
 import time
 
 import pytest
@@ -89,6 +91,27 @@ def test_launcher_that_leaves_a_running_job_exits_0(cluster, search):
     assert "suspended" not in launcher.read_stderr()
     cluster.wait_for_progress(nodes)
     search.finish_job()
+
+
+@pytest.mark.parametrize("crash_count", [1, 3])
+def test_launcher_reports_a_suspension_that_follows_crashes(cluster, search, start_client, crash_count):
+    options = ["--nodes", 5, "--workers", 1, "--recovery-timeout-s", 5]
+    launcher = cluster.start_launcher(*options, *search.get_arguments())
+    status = cluster.wait_for_status(
+        lambda status: len(status["nodes"]) == 5 and status["tolerated_crash_count"] == 2, "five members"
+    )
+    client = start_client()
+    client.run_operation("create", "x", value=1)
+    client.close()
+    for member in status["nodes"][:crash_count]:
+        os.kill(member["pid"], signal.SIGSTOP)
+    for member in status["nodes"][:crash_count]:
+        os.kill(member["pid"], signal.SIGKILL)
+    if crash_count == 1:
+        cluster.wait_for_status(lambda status: len(status["nodes"]) == 4, "the eviction")
+        launcher.send_signal(signal.SIGTERM)
+    launcher.assert_exit_code(75, 90)
+    assert ("snapshot" if crash_count == 1 else "lifeline restart") in launcher.read_stderr()
 
 
 def test_resumed_job_keeps_its_options_unless_they_are_given_again(cluster, search):
@@ -209,3 +232,23 @@ def test_elapsed_time_is_not_negative_on_a_clock_behind_the_founders(cluster, se
     path.write_text(json.dumps(description))
     assert cluster.wait_for_tasks([cluster.start_node()])["elapsed_seconds"] == 0
     cluster.kill_processes()
+
+
+def test_tool_names_another_version_and_not_the_token(cluster):
+    """The server answers the first TLS record as a node of release 0.2 does."""
+    handshake_failure_alert = bytes.fromhex("15 0303 0002 02 28")
+
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            record_header = self.rfile.read(5)
+            self.rfile.read(int.from_bytes(record_header[3:], "big"))
+            self.wfile.write(handshake_failure_alert)
+
+    (cluster.directory / "token").write_text("secret")
+    with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        address = f"127.0.0.1:{server.server_address[1]}"
+        tool = cluster.run_process("lifeline", "status", "--seed", address, "--token-file", "token")
+        server.shutdown()
+    tool.assert_exit_code(1)
+    assert "another version" in tool.read_stderr() and "token" not in tool.read_stderr()

@@ -31,6 +31,18 @@ def test_work_behind_a_long_task_is_released(cluster, script):
     assert_promise(has_started, "no task behind the long task has started after 3 s")
 
 
+def test_rolled_back_task_that_waits_for_a_better_bound_returns(cluster):
+    nodes = start_script(cluster, 3, "bound_wait")
+    blocked_node = wait_for_blocked_task(cluster)
+    cluster.signal_nodes([blocked_node], signal.SIGSTOP)
+    cluster.wait_for_members([node for node in nodes if node != blocked_node])
+    cluster.signal_nodes([blocked_node], signal.SIGCONT)
+    cluster.wait_for_members(nodes)
+    (cluster.directory / "release").touch()
+    assert poll_condition((cluster.directory / "returned").exists, 20), "the task keeps its worker"
+    assert cluster.wait_for_result()["result"] == 1
+
+
 def assert_add_is_visible(cluster, start_client, script):
     start_script(cluster, 3, script, "--count", CHAIN_LENGTH)
     blocked_node = wait_for_blocked_task(cluster)
@@ -150,7 +162,6 @@ def test_node_with_a_slow_combine_leaves_within_its_notice(cluster):
     cluster.remove_nodes(nodes[1:2])
 
 
-@mark_known_issue("one checkpoint can hold more merges than fit into the notice", False)
 def test_node_with_32_workers_and_a_slow_combine_leaves_within_its_notice(cluster):
     leaver = start_job_with_slow_combine(cluster, combine_ms=60, worker_count=32)[1]
     cluster.signal_nodes([leaver], signal.SIGTERM)
