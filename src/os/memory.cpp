@@ -105,7 +105,7 @@ std::int64_t read_available_bytes(const fs::path& root) {
 std::int64_t read_allocatable_bytes() {
   const auto heap_limit_bytes =
       static_cast<std::int64_t>(std::min<std::uint64_t>(estimate_heap_limit(), max_limit_bytes));
-  return std::clamp<std::int64_t>(heap_limit_bytes - get_resident_bytes(), 0, read_available_bytes());
+  return std::clamp<std::int64_t>((heap_limit_bytes - get_resident_bytes()) / 2, 0, read_available_bytes());
 }
 
 void set_min_mapped_block_size(std::size_t size) {

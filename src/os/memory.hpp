@@ -11,7 +11,8 @@ std::int64_t get_resident_bytes();
 /// machine, its control groups and RLIMIT_RSS allow. Tests pass a `root` with their own proc and sys.
 std::int64_t read_available_bytes(const std::filesystem::path& root = "/");
 
-/// Like read_available_bytes(), but at most what `ulimit -d` and `ulimit -v` leave to the heap.
+/// Like read_available_bytes(), but at most half of what `ulimit -d` and `ulimit -v` leave to the heap. The
+/// other half is for the stacks of later threads, and for mappings that are not resident.
 std::int64_t read_allocatable_bytes();
 
 /// Makes the pages of a writable range resident without changing them. Does nothing before Linux 5.14.

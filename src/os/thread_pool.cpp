@@ -57,9 +57,6 @@ class ThreadPool final : public Executor {
       start_optional_thread(start_thread);
       return;
     }
-    if (thread_count_ > 0 && !has_space_for_stacks(1)) {
-      return;
-    }
     try {
       start_thread();
     } catch (const std::system_error&) {

@@ -157,7 +157,7 @@ NodeOptions RunSession::make_node_options() const {
                       .failure_domain = settings.failure_domain,
                       .has_shared_directory = settings.has_shared_directory(),
                       .memory_limit_bytes = std::min<std::uint64_t>(
-                          get_resident_bytes() + read_allocatable_bytes(), unlimited_memory_bytes)},
+                          get_resident_bytes() + read_available_bytes(), unlimited_memory_bytes)},
           .fingerprints = context_->get_fingerprints(),
           .random_seed = generate_random_number(),
           .leave_timeout = settings.leave_timeout,

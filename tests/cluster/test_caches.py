@@ -48,10 +48,13 @@ def test_only_worker_of_a_rejoined_node_runs_tasks_beside_its_abandoned_one(clus
         cluster.kill_processes()
 
 
-def test_caches_fit_into_the_data_limit(cluster):
+@pytest.mark.parametrize(
+    "resource, limit_mib, worker_count", [("data", 192, 1), ("data", 512, 32), ("as", 1024, 8)]
+)
+def test_caches_fit_into_the_data_limit(cluster, resource, limit_mib, worker_count):
     cluster.program = PROGRAM
-    cluster.command_prefix = ["prlimit", f"--data={192 << 20}", f"--stack={8 << 20}", "--core=0"]
-    cluster.start_node("--task-count", 4_000_000, "--round-count", 1, worker_count=1)
+    cluster.command_prefix = ["prlimit", f"--{resource}={limit_mib << 20}", f"--stack={8 << 20}", "--core=0"]
+    cluster.start_node("--task-count", 4_000_000, "--round-count", 1, worker_count=worker_count)
     cluster.assert_finished(make_result(4_000_000, round_count=1))
 
 

@@ -150,18 +150,15 @@ def test_proposals_wait_in_bounded_memory_while_a_replica_is_paused(cluster, tri
     assert trigger_path.with_suffix(".proposed").exists()
 
 
-@pytest.mark.parametrize(
-    "large_node_count, limit_option",
-    [(1, f"--rss={100 << 20}"), (3, f"--rss={100 << 20}"), (1, f"--data={192 << 20}")],
-)
-def test_small_joiners_get_only_the_replicas_that_fit(cluster, large_node_count, limit_option):
+@pytest.mark.parametrize("large_node_count", [1, 3])
+def test_small_joiners_get_only_the_replicas_that_fit(cluster, large_node_count):
     cluster.program = "shared-state-search"
     arguments = ["--value-size", 100_000, "--key-count", 3000, "--sleep-us", 5000]
     large_nodes = cluster.start_busy_nodes(large_node_count, *arguments)
     cluster.wait_for_status(
         lambda status: sum(node["object_count"] for node in status["nodes"]) == 3000, "a table of 300 MB"
     )
-    cluster.command_prefix = ["prlimit", limit_option, f"--stack={8 << 20}"]
+    cluster.command_prefix = ["prlimit", f"--rss={100 << 20}"]
     small_nodes = cluster.start_busy_nodes(3)
     time.sleep(3)
     status = cluster.wait_for_members(large_nodes + small_nodes)
@@ -180,6 +177,30 @@ def test_nodes_with_a_data_limit_tolerate_crashes_and_resume(cluster):
         cluster.signal_nodes(nodes[:1], signal.SIGINT)
         for node in nodes:
             node.assert_exit_code(75)
+
+
+def test_snapshot_of_half_of_the_data_limit_resumes(cluster):
+    """The first node has no data limit, so that the snapshot records the memory of the machine."""
+    cluster.program = "shared-state-search"
+    for limit_options in [], [f"--data={384 << 20}"]:
+        cluster.command_prefix = ["prlimit", f"--stack={1 << 20}", *limit_options]
+        arguments = ["--value-size", 100_000, "--key-count", 1800, "--sleep-us", 2000]
+        (node,) = cluster.start_busy_nodes(1, *arguments, worker_count=1)
+        cluster.wait_for_status(lambda status: status["nodes"][0]["object_count"] == 1800, "the table")
+        cluster.signal_nodes([node], signal.SIGINT)
+        node.assert_exit_code(75)
+
+
+def test_long_report_under_a_data_limit_prevents_no_final_snapshot(cluster):
+    """The stacks of the workers take half of the limit."""
+    cluster.program = "typed-searches"
+    limit_options = [f"--data={512 << 20}", f"--stack={8 << 20}"]
+    cluster.command_prefix = ["env", "SEARCH_NAME=blocked_report", "prlimit", *limit_options]
+    node = cluster.start_node("--default-problem", worker_count=32)
+    wait_until((cluster.directory / "reporting").exists, "the call of `report`")
+    cluster.signal_nodes([node], signal.SIGTERM)
+    node.assert_exit_code(75)
+    assert "before a final snapshot was saved" not in node.read_stderr()
 
 
 def test_small_nodes_that_die_of_their_replicas_do_not_fail_the_job(cluster):

@@ -242,6 +242,23 @@ TEST_F(LargeReplies, KilledWritersDelayUpdatesForAtMostTenLeases) {
   EXPECT_EQ(get_count(idle_client.run_call(make_log_call(Increment{value_size}))), writer_count);
 }
 
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST_F(LargeReplies, BusyWritersStarveNoUpdate) {
+  std::vector<Sender*> busy_writers;
+  for (int count = 0; count < 32; ++count) {
+    busy_writers.emplace_back(&add_sender())->run_call(make_log_call(Increment{mebibyte}));
+  }
+  Sender& late_writer = add_sender();
+  const CallPointer call = late_writer.start_call(make_log_call(Increment{mebibyte}));
+  constexpr std::size_t update_count = 320;
+  for (std::size_t index = 0; index < update_count; ++index) {
+    busy_writers[index % busy_writers.size()]->run_call(make_log_call(Increment{mebibyte}));
+    late_writer.exchange_messages();
+    ASSERT_EQ(call->is_done, 0U) << "The known issue no longer shows; require the opposite";
+  }
+  GTEST_SKIP() << "Known issue: " << update_count << " later updates precede a waiting update";
+}
+
 TEST_F(LargeReplies, RestoredSessionsExpireAndTheirUpdatesAreNotRepeated) {
   constexpr std::uint64_t writer_count = 32;
   std::vector<std::pair<Sender*, CallPointer>> writers;

@@ -146,10 +146,10 @@ def test_children_of_a_wide_keyed_state_commit_before_the_last_is_made(cluster):
     assert_promise(has_progress, "no child has committed after 5 s")
 
 
-def start_job_with_slow_combine(cluster, combine_ms, worker_count):
+def start_job_with_slow_combine(cluster, combine_ms, worker_count, options=()):
     """Return its nodes after 8 s of work."""
     select_typed_search(cluster, "slow_combine")
-    arguments = [40, 0, "--combine-ms", combine_ms if HAS_TRIGGER else 0]
+    arguments = [40, 0, "--combine-ms", combine_ms if HAS_TRIGGER else 0, *options]
     nodes = cluster.start_nodes(5, *arguments, worker_count=worker_count)
     cluster.wait_for_stable_members(nodes)
     (cluster.directory / "start").touch()
@@ -167,3 +167,18 @@ def test_node_with_32_workers_and_a_slow_combine_leaves_within_its_notice(cluste
     cluster.signal_nodes([leaver], signal.SIGTERM)
     poll_condition(lambda: leaver.get_exit_code() is not None, 15)
     assert_promise(leaver.get_exit_code() == 0, leaver.read_stderr())
+
+
+@mark_known_issue("an `add` waits for a publication, whose interval grows with the merge time", False)
+def test_add_is_visible_within_10_s_with_a_slow_combine(cluster, start_client):
+    start_job_with_slow_combine(cluster, combine_ms=200, worker_count=32, options=["--timed-adds"])
+    client = start_client()
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        read_unix_time_s = time.time()
+        client.send_request("read", "add_times_s")
+        start_unix_time_s = (cluster.directory / "start").stat().st_mtime
+        latest_add_time_s = max(map(int, client.read_reply().get("value", {})), default=start_unix_time_s)
+        lag_s = read_unix_time_s - (latest_add_time_s + 1)
+        assert_promise(lag_s <= MAX_ADD_LAG_S, f"a read lacks the adds of the last {lag_s:.1f} s")
+        time.sleep(0.5)

@@ -50,11 +50,13 @@ struct SlowCombine {
   Integer height = 0;
   Integer result_size = 0;
   Integer combine_ms = 300;
+  bool has_timed_adds = false;
 
   void declare_arguments(lifeline::Arguments& arguments) {
     arguments.add("height", "The height of the tree", height);
     arguments.add("result_size", "The bytes of a result that is not empty", result_size);
     arguments.add("--combine-ms", "The time to combine two results that are not empty", combine_ms);
+    arguments.add_flag("--timed-adds", "Each leaf adds its Unix time to `add_times_s`", has_timed_adds);
   }
 
   [[nodiscard]] Task make_root() const { return height; }
@@ -71,6 +73,28 @@ struct SlowCombine {
     ++context.get_result().leaf_count;
     context.get_result().combine_ms = combine_ms;
     context.get_result().padding.resize(result_size);
+    if (has_timed_adds) {
+      lifeline::GlobalRef<lifeline::Accumulator<lifeline::Histogram<Integer>>>("add_times_s")
+          .add(context, static_cast<Integer>(std::chrono::system_clock::now().time_since_epoch() / 1s));
+    }
+  }
+};
+
+/// Counts one task. `report` creates the file `reporting`, and then waits for the file `release`.
+struct BlockedReport {
+  using Task = Integer;
+  using Result = Integer;
+
+  [[nodiscard]] static Task make_root() { return 1; }
+
+  static void execute(Task task, lifeline::Context<BlockedReport>& context) { context.add(task); }
+
+  static Integer report(const Result& result) {
+    std::ofstream("reporting") << '\n';
+    while (!std::filesystem::exists("release")) {
+      std::this_thread::sleep_for(5ms);
+    }
+    return result;
   }
 };
 
@@ -493,6 +517,7 @@ int run_search(int argc, char** argv) {
 int main(int argc, char** argv) {
   const std::map<std::string, int (*)(int, char**)> searches{
       {"slow_combine", run_search<SlowCombine>},
+      {"blocked_report", run_search<BlockedReport>},
       {"private_weight", run_search<PrivateWeightProblem>},
       {"range_count", run_search<RangeCount>},
       {"keyed_chain", run_search<KeyedChain>},
