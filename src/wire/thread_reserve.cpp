@@ -53,15 +53,6 @@ void release_reserve() {
   }
 }
 
-/// Returns the lower of `ulimit -d` and `ulimit -v`, in bytes.
-std::size_t get_mapping_limit() {
-  rlimit data_limit{};
-  rlimit address_limit{};
-  ::getrlimit(RLIMIT_DATA, &data_limit);
-  ::getrlimit(RLIMIT_AS, &address_limit);
-  return std::min(data_limit.rlim_cur, address_limit.rlim_cur);
-}
-
 /// Excludes that of the main thread, which grows on demand.
 std::size_t count_stacks() {
   constexpr std::size_t initial_link_count = 3;  // The directory has two links, and one for each thread.
@@ -71,6 +62,14 @@ std::size_t count_stacks() {
 }
 
 }  // namespace
+
+std::size_t get_mapping_limit() {
+  rlimit data_limit{};
+  rlimit address_limit{};
+  ::getrlimit(RLIMIT_DATA, &data_limit);
+  ::getrlimit(RLIMIT_AS, &address_limit);
+  return std::min(data_limit.rlim_cur, address_limit.rlim_cur);
+}
 
 std::size_t get_default_stack_size() {
   pthread_attr_t attributes;

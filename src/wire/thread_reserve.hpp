@@ -7,6 +7,9 @@
 
 namespace lifeline::detail {
 
+/// Returns the lower of `ulimit -d` and `ulimit -v`, in bytes.
+std::size_t get_mapping_limit();
+
 std::size_t get_default_stack_size();
 
 /// Stacks count toward `ulimit -d` and `ulimit -v`. Returns whether those of the process and of

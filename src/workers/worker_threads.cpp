@@ -3,7 +3,6 @@
 #include <linux/membarrier.h>
 #include <malloc.h>
 #include <pthread.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -25,14 +24,13 @@ constexpr std::int64_t min_memory_limit_bytes = std::int64_t{48} << 20U;
 constexpr std::int64_t max_trimmed_process_bytes = std::int64_t{128} << 20U;
 
 /// glibc would create an arena for each spare thread, and keeps about 100 KiB of an arena after its thread.
-/// Each arena also reserves 64 MiB of address space, so the arenas get at most an eighth of `ulimit -v`.
-void limit_malloc_arenas(std::uint32_t worker_count) {
-  constexpr rlim_t other_thread_count = 8;
-  constexpr rlim_t arena_bytes = rlim_t{64} << 20U;
-  rlimit address_limit{};
-  ::getrlimit(RLIMIT_AS, &address_limit);
-  const rlim_t arena_count = std::clamp<rlim_t>(address_limit.rlim_cur / 8 / arena_bytes, 1,
-                                                (2 * rlim_t{worker_count}) + other_thread_count);
+/// Each arena also takes 64 MiB of `ulimit -v`, and its peak size of `ulimit -d`, so the arenas get at most
+/// an eighth of those limits.
+void limit_malloc_arenas(std::size_t worker_count) {
+  constexpr std::size_t other_thread_count = 8;
+  constexpr std::size_t arena_bytes = std::size_t{64} << 20U;
+  const std::size_t arena_count = std::clamp<std::size_t>(get_mapping_limit() / 8 / arena_bytes, 1,
+                                                          (2 * worker_count) + other_thread_count);
   if (std::getenv("MALLOC_ARENA_MAX") == nullptr) {       // NOLINT(concurrency-mt-unsafe)
     mallopt(M_ARENA_MAX, static_cast<int>(arena_count));  // NOLINT(concurrency-mt-unsafe)
   }

@@ -3,6 +3,7 @@
 import json
 import subprocess
 
+import pytest
 from known_issue import (
     HAS_TRIGGER,
     TRIGGER_OPTIONS,
