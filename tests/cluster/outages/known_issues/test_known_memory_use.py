@@ -143,7 +143,6 @@ def test_joiners_with_a_mapping_limit_get_only_the_replicas_that_fit(cluster, re
     assert_promise(not errors, f"a joiner has exited: {errors}")
 
 
-@mark_known_issue("thread stacks take the part of `ulimit -d` that the client journals need later", False)
 def test_reads_of_many_names_end_no_node_with_a_data_limit(cluster):
     """The reads raise the resident memory to 50 MiB. Without the trigger, the stacks are small."""
     stack_mib = 8 if HAS_TRIGGER else 1
