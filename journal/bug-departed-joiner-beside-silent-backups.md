@@ -9,6 +9,7 @@ it takes two silent backups.
 
 **Fix.** R57: a new shard is pending if any replica is a joiner. A set with half of the voters is exempt, since those voters cannot all be evicted.
 That exemption leaves a case: the voters change, and then both backups fail, all before the departed joiner is evicted.
+`KnownDelays.BackupsThatCrashBeforeTheEvictionOfADepartedJoinerLoseNoShard` is its expected failure.
 
 **First attempt.** Without the exemption, the start of every job took more views, and four scenarios failed on their changed timing. One of them showed
 [a false straggler](bug-false-straggler-verdicts.md).

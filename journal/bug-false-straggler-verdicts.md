@@ -14,5 +14,12 @@ The checker also took the repeat of a verdict, by a node that is admitted during
 
 **Cost.** A slow link among stalled neighbors is detected later.
 
-**Lead.** With an experimental timing of joins, one seed of `NodeWithAThirdOfTheSpeedStays` removed a node 0.2 s after the end of a slowdown of all links. It did not
-recur in 40 seeds with the final timing. Requiring the comparison to hold in two consecutive samples was not tried.
+**A further cause.** These fixes left a false verdict [at the end of a slowdown of all links](bug-end-of-slowdown-makes-straggler.md), in seed 37 of `NodeWithAThirdOfTheSpeedStays`.
+
+**Failures that are no bugs.** Outside the suite's seeds, three scenarios of `SlowNode` can miss their own precondition. The first two fail in the same seeds at e21c171.
+
+| Scenario | Seeds | Trace |
+|---|---|---|
+| `SecondNodeThatWorksBehindASlowLinkStays` | 17 of 60, such as 4, 21 and 26 | In the 16 with a verdict, the workers ran for 0 to 49% of the preceding 2 s, sampled every 10 ms. The verdict follows the rule for two nodes. |
+| `NeighborsThatAreCutOffTogetherAreNoStragglers` | 7 of 60, such as 4 and 21 | The outage of 3 s ends before the second eviction. In a longer one, that takes 3.3 to 3.5 s, within the bound of two leases. |
+| `R124EvictionsThatArriveTogetherCountOnce` | 6 | The joiner learns of three delayed evictions, and the scenario waits for four. It becomes no straggler. |

@@ -36,6 +36,19 @@ std::optional<Value> find_median(std::vector<Value> values, std::size_t neighbor
   return values[neighbor_count / 2];
 }
 
+LinkSpeed find_median_link(const std::map<NodeId, SpeedReply>& replies) {
+  std::vector<double> link_speeds;
+  std::vector<Duration> echo_times;
+  for (const SpeedReply& reply : std::views::values(replies)) {
+    if (reply.link) {
+      link_speeds.push_back(reply.link->bytes_per_second);
+      echo_times.push_back(reply.link->echo_time);
+    }
+  }
+  return {.echo_time = find_median(echo_times, replies.size(), std::less()).value_or(never),
+          .bytes_per_second = find_median(link_speeds, replies.size(), std::greater()).value_or(0)};
+}
+
 }  // namespace
 
 StragglerDetector::StragglerDetector(MemberContext& context, Messenger& messenger,
@@ -177,6 +190,9 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
   if (cause_) {
     return;
   }
+  // A slowdown of all links may have ended between this node's test and those of its neighbors. Their results
+  // therefore count only if this link is still slow in the next sample.
+  comparison_->neighbor_link = find_median_link(comparison_->replies);
   if (has_lasted(comparison_->cpu, max_comparison_period_count) ||
       has_lasted(comparison_->link, max_comparison_period_count)) {
     context_.trace_branch("slow_node_has_slow_neighbors");
@@ -219,18 +235,13 @@ bool StragglerDetector::is_pair_limited_by_link(const LinkSpeed& link) const {
 std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& sample,
                                                          bool has_waited_for_echo) const {
   std::vector<double> cpu_shares;
-  std::vector<double> link_speeds;
-  std::vector<Duration> echo_times;
   for (const SpeedReply& reply : std::views::values(comparison_->replies)) {
     if (reply.cpu_share) {
       cpu_shares.push_back(*reply.cpu_share);
     }
-    if (reply.link) {
-      link_speeds.push_back(reply.link->bytes_per_second);
-      echo_times.push_back(reply.link->echo_time);
-    }
   }
-  const auto& [replies, cpu, link, answered_sample_count, running_worker_sum, cpu_time] = *comparison_;
+  const auto& [replies, cpu, link, answered_sample_count, running_worker_sum, cpu_time, neighbor_link] =
+      *comparison_;
   const double cpu_share = find_median(cpu_shares, replies.size(), std::greater()).value_or(0);
   // The samples of an overloaded cluster vary too much for a short comparison.
   const int cpu_period_count = cpu_share < max_streak_cpu_share ? max_comparison_period_count : 1;
@@ -239,8 +250,7 @@ std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& samp
                        100 * to_seconds(cpu_time) / to_seconds(cpu.duration), 100 * cpu_share);
   }
   // A busy node's link has a long echo time, and an idle node's link among busy ones has little traffic.
-  const double link_speed = find_median(link_speeds, replies.size(), std::greater()).value_or(0);
-  const Duration echo_time = find_median(echo_times, replies.size(), std::less()).value_or(never);
+  const auto [echo_time, link_speed] = neighbor_link;
   if (!has_lasted(link, 1) || answered_sample_count < min_slow_sample_count || !sample.link ||
       !has_waited_for_echo) {
     return std::nullopt;

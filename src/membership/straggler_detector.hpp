@@ -63,6 +63,8 @@ class StragglerDetector {
     std::uint32_t answered_sample_count = 0;
     std::uint32_t running_worker_sum = 0;  ///< Over the samples of `link`.
     Duration cpu_time{};                   ///< The CPU shares of `cpu`, each times its sample's duration.
+    /// The median of the neighbors' tests that had ended before the current sample began.
+    LinkSpeed neighbor_link{.echo_time = never};
   };
 
   void on_request(const Sender& sender, const SpeedRequest& request);

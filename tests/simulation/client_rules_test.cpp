@@ -180,7 +180,10 @@ TEST_P(ClientRules, R123LateReplacementContinuesTheRunAndItsSnapshotIsNotFinal) 
   const SnapshotId snapshot = get_view().recovery.started_snapshot;
   const CallPointer call = start_increment();
   Process& replacement = get_cluster().start_process();
-  EXPECT_EQ(wait_for_call(call, 2s)->result, encode(0L));
+  const Time deadline = get_cluster().get_time() + 2s;
+  wait_until([&] { return !get_view().is_vacating; }, 2s);
+  EXPECT_FALSE(get_view().recovery.suspension.has_value());
+  EXPECT_EQ(wait_for_call(call, deadline - get_cluster().get_time())->result, encode(0L));
   wait_until([&] { return std::ranges::none_of(leavers, &Process::is_alive); });
   wait_until([&] { return get_view().recovery.saved_snapshot >= snapshot; }, 60s);
   ASSERT_FALSE(get_view().has_ended() || get_view().has_final_snapshot());
@@ -195,10 +198,14 @@ TEST_P(ClientRules, R123LateReplacementContinuesTheRunAndItsSnapshotIsNotFinal) 
 TEST_P(ClientRules, R123DelayedSuspensionRequestOfALeaverPausesNoRunThatHasResumed) {
   replace_all_nodes(1s);
   EXPECT_EQ(wait_for_call(start_increment())->result, encode(0L));
-  const RecoveryState request{.suspension = Suspension{.cause = "every node has left", .may_continue = true}};
+  RecoveryState request;
+  request.suspension = Suspension{.cause = "every node has left", .may_continue = true};
   Process& sender = get_cluster().get_process(get_view().members.front().id);
   inject_message(sender, get_coordinator(), Report{.recovery = request});
-  EXPECT_FALSE(get_cluster().run_until([&] { return get_view().is_stopping(); }, 1s));
+  // A coordinator that kept the request would propose views in a loop.
+  const Epoch max_epoch = get_view().epoch + 20;
+  ASSERT_FALSE(
+      get_cluster().run_until([&] { return get_view().is_stopping() || get_view().epoch > max_epoch; }, 1s));
   EXPECT_EQ(read_counter(), 1);
 }
 

@@ -65,6 +65,25 @@ class KnownDelays : public Scenario {
     get_cluster().run_until([&] { return get_view().has_final_snapshot() || get_view().has_ended(); }, 10s);
     return get_cluster().get_time() - start_time;
   }
+
+  /// A joiner exits before it learns of its admission, and further joiners become voters. Both backups of its
+  /// shard crash `crash_delay` after that.
+  RunStatus crash_backups_of_departed_joiner(Duration crash_delay) {
+    start_run(3, 40s);
+    Process& joiner = get_cluster().start_process();
+    get_faults().isolate_processes({&joiner}, 1s, {.direction = Direction::inbound});
+    wait_until([&] { return get_view().find_process(joiner.get_nonce()) != nullptr; });
+    const std::vector<NodeId> replicas =
+        get_config(get_view().find_process(joiner.get_nonce())->task_shard).replicas;
+    get_faults().crash_processes({&joiner}, CloseMode::reset);
+    for (int count = 0; count < 5; ++count) {
+      get_cluster().start_process();
+    }
+    wait_until([&] { return get_view().voters.size() == 7; });
+    get_cluster().run_for(crash_delay);
+    get_faults().crash_processes(get_processes({replicas.at(1), replicas.at(2)}), CloseMode::silent);
+    return finish_run();
+  }
 };
 
 TEST_P(KnownDelays, ReturnAfterTheRepairOfALinkStallsNoOperation) {
@@ -102,6 +121,18 @@ TEST_P(KnownDelays, QueuedCopiesDelayNoFinalSnapshot) {
     GTEST_SKIP() << "Known issue: the final snapshot waits behind the queued copies for "
                  << to_seconds(snapshot_time) << " s";
   }
+}
+
+TEST_P(KnownDelays, BackupsThatCrashAfterTheEvictionOfADepartedJoinerLoseNoShard) {
+  EXPECT_EQ(crash_backups_of_departed_joiner(4s), RunStatus::finished);
+}
+
+TEST_P(KnownDelays, BackupsThatCrashBeforeTheEvictionOfADepartedJoinerLoseNoShard) {
+  const RunStatus status = crash_backups_of_departed_joiner(100ms);
+  if (status == RunStatus::lost) {
+    GTEST_SKIP() << "Known issue: the joiner's empty shard is lost, and the job restarts";
+  }
+  EXPECT_EQ(status, RunStatus::finished);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownDelays, get_scenario_seeds());

@@ -33,6 +33,13 @@ class SlowNode : public Scenario {
     return packet;
   }
 
+  void report_fast_links(const Process& recipient) {
+    const SpeedReply reply{.link = LinkSpeed{.echo_time = 1ms, .bytes_per_second = 1e9}};
+    for (Process* neighbor : get_cluster().get_live_processes()) {
+      inject_message(*neighbor, recipient, reply);
+    }
+  }
+
   void expect_fencing_count(std::uint32_t count) {
     EXPECT_EQ(finish_run(), RunStatus::finished);
     EXPECT_EQ(count_fencings(), count);
@@ -123,12 +130,28 @@ TEST_P(SlowNode, LinkTestThatEndsWithAnOutageMakesNoStraggler) {
       },
       4s);
   get_cluster().run_for(4s);
-  wait_for_packet([endpoint](const Packet& packet) {
+  report_fast_links(node);
+  expect_fencing_count(0);
+}
+
+TEST_P(SlowNode, R126EndOfASlowdownOfAllLinksMakesNoStraggler) {
+  get_settings().job.checkpoint_interval = 200ms;  // Every sample then has traffic.
+  start_run_with_traffic(6, 8s);
+  const Process& node = *get_non_voters().front();
+  bool is_slow = true;
+  get_cluster().get_network().add_interceptor([&](Packet& packet) {
+    if (is_slow && packet.get_type() == MessageType::echo_reply) {
+      packet.extra_delay = 200ms;
+    }
+  });
+  get_cluster().run_for(4s);
+  wait_for_packet([endpoint = node.get_endpoint()](const Packet& packet) {
     return packet.source == endpoint && packet.get_type() == MessageType::speed_request;
   });
-  for (Process* neighbor : get_cluster().get_live_processes()) {
-    inject_message(*neighbor, node, SpeedReply{.link = LinkSpeed{.echo_time = 1ms, .bytes_per_second = 1e9}});
-  }
+  // The node's test is the last slow one, and the first fast results arrive within the same sample.
+  get_cluster().run_for(100ms);
+  is_slow = false;
+  report_fast_links(node);
   expect_fencing_count(0);
 }
 
