@@ -16,10 +16,10 @@ The checker also took the repeat of a verdict, by a node that is admitted during
 
 **A further cause.** These fixes left a false verdict [at the end of a slowdown of all links](bug-end-of-slowdown-makes-straggler.md), in seed 37 of `NodeWithAThirdOfTheSpeedStays`.
 
-**Failures that are no bugs.** Outside the suite's seeds, three scenarios of `SlowNode` can miss their own precondition. The first two fail in the same seeds at e21c171.
+**Failures that are no bugs.** Outside the suite's seeds, three scenarios of `SlowNode` can miss their own precondition. The first two fail in these seeds at e21c171 too.
 
 | Scenario | Seeds | Trace |
 |---|---|---|
-| `SecondNodeThatWorksBehindASlowLinkStays` | 17 of 60, such as 4, 21 and 26 | In the 16 with a verdict, the workers ran for 0 to 49% of the preceding 2 s, sampled every 10 ms. The verdict follows the rule for two nodes. |
+| `SecondNodeThatWorksBehindASlowLinkStays` | 16 of 60, such as 4, 21 and 26 | The workers ran for 0 to 49% of the 2 s before the verdict, sampled every 10 ms. The verdict follows the rule for two nodes. |
 | `NeighborsThatAreCutOffTogetherAreNoStragglers` | 7 of 60, such as 4 and 21 | The outage of 3 s ends before the second eviction. In a longer one, that takes 3.3 to 3.5 s, within the bound of two leases. |
 | `R124EvictionsThatArriveTogetherCountOnce` | 6 | The joiner learns of three delayed evictions, and the scenario waits for four. It becomes no straggler. |
