@@ -1,4 +1,6 @@
 // A node that stays far behind its neighbors leaves the run, and no other node does.
+#include <set>
+
 #include "membership/messages.hpp"
 #include "membership/straggler_detector.hpp"
 #include "scenario.hpp"
@@ -133,9 +135,14 @@ TEST_P(SlowNode, LinkTestThatEndsWithAnOutageMakesNoStraggler) {
 }
 
 TEST_P(SlowNode, LateEchoesOfNeighborsThatLackCpuTimeMakeNoStraggler) {
-  for (const double neighbor_cpu_share : {1.0, 0.01}) {
+  struct Case {
+    double neighbor_cpu_share;
+    std::size_t replying_neighbor_count;
+  };
+  for (const Case& test_case : {Case{1.0, 3}, Case{1.0, 2}, Case{0.01, 3}, Case{0.01, 2}}) {
     start_run_with_traffic(6, 12s);
     const Process& node = *get_non_voters().front();
+    std::set<EndpointIndex> replying_neighbors;
     get_cluster().get_network().add_interceptor([&](Packet& packet) {
       if (packet.destination != node.get_endpoint()) {
         return;
@@ -143,13 +150,20 @@ TEST_P(SlowNode, LateEchoesOfNeighborsThatLackCpuTimeMakeNoStraggler) {
       if (packet.get_type() == MessageType::echo_reply) {
         packet.extra_delay = 500ms;
       } else if (std::optional<SpeedReply> reply = read_message<SpeedReply>(packet)) {
-        reply->cpu_share = neighbor_cpu_share;
+        if (replying_neighbors.size() < test_case.replying_neighbor_count) {
+          replying_neighbors.insert(packet.source);
+        }
+        if (replying_neighbors.contains(packet.source)) {
+          reply->cpu_share = test_case.neighbor_cpu_share;
+        } else {
+          reply = SpeedReply{};  // Equivalent to no reply.
+        }
         packet.message = encode(read_header(packet), *reply);
       }
     });
     block_packets([](const Packet& /*packet*/) { return false; }, 6s);  // Permits a verdict.
     EXPECT_EQ(get_cluster().run_until([&] { return node.get_history().straggler_count > 0; }, 6s),
-              neighbor_cpu_share == 1.0);
+              test_case.neighbor_cpu_share == 1.0);
   }
 }
 
