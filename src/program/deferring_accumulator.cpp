@@ -1,12 +1,16 @@
+#include <atomic>
+#include <future>
 #include <utility>
 
 #include "lifeline/detail/search_accumulator.hpp"
+#include "os/thread_pool.hpp"
+#include "program/pending_future.hpp"
 
 namespace lifeline::detail {
 namespace {
 
-/// Beyond this many bytes, a merge waits for `make_search`.
-constexpr std::size_t max_deferred_size = std::size_t{1} << 20U;
+/// Beyond this many bytes, a merge starts `make_search`, since the node may have no worker that does.
+constexpr std::size_t construction_threshold_size = std::size_t{1} << 20U;
 
 class DeferringAccumulator final : public ResultAccumulator {
  public:
@@ -16,12 +20,10 @@ class DeferringAccumulator final : public ResultAccumulator {
   void merge(BytesView partial_result) override {
     if (partial_result.empty() || partial_result.starts_with(static_cast<char>(ResultKind::set_up))) {
       accumulator_->merge(partial_result);  // Runs no user code.
-    } else if (!can_defer(partial_result.size())) {
+    } else if (construction_.has_search()) {
       get_complete_accumulator().merge(partial_result);
-    } else if (is_result_list(partial_result)) {
-      deferred_results_ += partial_result.substr(1);
     } else {
-      Encoder(deferred_results_).write(partial_result);
+      defer_result(partial_result);
     }
   }
 
@@ -54,15 +56,38 @@ class DeferringAccumulator final : public ResultAccumulator {
   }
 
  private:
-  [[nodiscard]] bool can_defer(std::size_t size) const {
-    return !construction_.has_search() && deferred_results_.size() + size <= max_deferred_size;
+  /// Never waits for `make_search`, because the encoding for a snapshot would queue behind that wait.
+  void defer_result(BytesView partial_result) {
+    if (is_result_list(partial_result)) {
+      deferred_results_ += partial_result.substr(1);
+    } else {
+      Encoder(deferred_results_).write(partial_result);
+    }
+    if (!construction_future_.valid()) {
+      if (deferred_results_.size() > construction_threshold_size) {
+        start_construction();
+      }
+    } else if (construction_future_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+      construction_future_.get();  // Rethrows an exception of `make_search`.
+    }
   }
 
-  /// Waits for the search, and merges the deferred results.
-  [[nodiscard]] ResultAccumulator& get_complete_accumulator() const {
-    if (!construction_.has_search()) {
-      construction_.construct_search();
+  /// Does nothing during the job of another accumulator, so that `make_search` blocks only one pool thread.
+  void start_construction() {
+    static std::atomic<bool> has_running_job = false;
+    if (has_running_job.exchange(true)) {
+      return;
     }
+    auto [job, future] = package_job(construction_.construct_search);
+    construction_future_ = future.share();
+    get_thread_pool().post_job([job = std::move(job)] {
+      job();
+      has_running_job = false;
+    });
+  }
+
+  /// Merges the deferred results. Requires the search.
+  [[nodiscard]] ResultAccumulator& get_complete_accumulator() const {
     if (!deferred_results_.empty()) {
       accumulator_->merge(encode(ResultKind::list) + deferred_results_);
       Bytes().swap(deferred_results_);  // After an exception, the next encoding fails too.
@@ -72,6 +97,7 @@ class DeferringAccumulator final : public ResultAccumulator {
 
   std::unique_ptr<ResultAccumulator> accumulator_;
   SearchConstruction construction_;
+  std::shared_future<void> construction_future_;
   mutable Bytes deferred_results_;  ///< A ResultKind::list without its first byte.
 };
 

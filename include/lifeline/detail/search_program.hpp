@@ -14,6 +14,7 @@
 #include <span>
 #include <string>
 
+#include "lifeline/detail/builtin_result.hpp"
 #include "lifeline/detail/derived_data.hpp"
 #include "lifeline/detail/json.hpp"
 #include "lifeline/detail/search_accumulator.hpp"
@@ -240,7 +241,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
 
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override {
     std::unique_ptr<ResultAccumulator> accumulator = std::make_unique<SearchAccumulator<Result>>();
-    if (HasMakeSearch<Problem> && !Number<Result> && !has_searches_) {
+    if (HasMakeSearch<Problem> && !BuiltinResult<Result> && !has_searches_) {
       const auto self = this->shared_from_this();
       accumulator = make_deferring_accumulator(std::move(accumulator),
                                                {.has_search = [self] { return self->has_searches_.load(); },

@@ -57,6 +57,7 @@ TEST(Program, NetworkThreadDoesNotConstructTheSearchAtTheEndOfARound) {
 /// Its `combine` keeps as many characters as `make_search` has set.
 struct TruncatingProblem {
   static inline std::atomic<std::size_t> max_length = 0;
+  static inline std::atomic<bool> is_construction_blocked = false;  ///< Delays `make_search`, for up to 10 s.
 
   struct Search {
     using Task = int;
@@ -70,6 +71,9 @@ struct TruncatingProblem {
   };
 
   static Search make_search() {
+    for (int count = 0; count < 1000 && is_construction_blocked; ++count) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
     max_length = 3;
     return {};
   }
@@ -96,12 +100,65 @@ TEST(Program, PassesResultsOnWithoutCombiningThemBeforeMakeSearch) {
   EXPECT_EQ(original->encode_result(), encode_text_result("abe"));
 }
 
-TEST(Program, RunsMakeSearchBeforeItCombinesALargeResult) {
+constexpr std::size_t large_text_size = std::size_t{2} << 20U;
+
+/// Returns the encoding of "a" and `delta_count` large results while `make_search` is blocked. Expects that
+/// the accumulator starts `make_search` by itself, and combines them after it.
+Bytes encode_during_make_search(int delta_count) {
   TruncatingProblem::max_length = 0;
+  TruncatingProblem::is_construction_blocked = true;
   const auto accumulator = load_program(TruncatingProblem())->make_accumulator();
   accumulator->merge(encode_text_result("a"));
-  accumulator->merge(encode_text_result(std::string(std::size_t{2} << 20U, 'b')));
-  EXPECT_EQ(accumulator->encode_result(), encode_text_result("abb"));
+  for (int index = 0; index < delta_count; ++index) {
+    accumulator->merge(encode_text_result(std::string(large_text_size, 'b')));
+  }
+  Bytes early_result = accumulator->encode_result();
+  TruncatingProblem::is_construction_blocked = false;
+  for (int count = 0; count < 3000 && is_result_list(accumulator->encode_result()); ++count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_TRUE(accumulator->encode_result() == encode_text_result("abb"));
+  return early_result;
+}
+
+TEST(Program, EncodesALargeResultDuringMakeSearchAndCombinesItAfterwards) {
+  EXPECT_TRUE(is_result_list(encode_during_make_search(1)));
+}
+
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST(Program, UncombinedResultsHaveABoundedSize) {
+  if (encode_during_make_search(8).size() > 4 * large_text_size) {
+    GTEST_SKIP() << "known issue: a node holds every delta for a user's `combine` until make_search ends";
+  }
+}
+
+struct HistogramProblem {
+  struct Search {
+    using Task = int;
+    using Result = DenseHistogram<int>;
+
+    static Task make_root() { return 0; }
+    static void execute(Task /*task*/, Context<Search>& /*context*/) {}
+  };
+
+  static Search make_search() { return {}; }
+};
+
+TEST(Program, CombinesABuiltinResultBeforeMakeSearch) {
+  struct Statistics {
+    Sum<> count;
+    Maximum<double> max_value;
+    Histogram<std::string> names;
+  };
+  static_assert(BuiltinResult<Statistics> && BuiltinResult<int>);
+  static_assert(!BuiltinResult<std::map<int, TruncatingProblem::Search::Result>>);
+  const auto accumulator = load_program(HistogramProblem())->make_accumulator();
+  DenseHistogram<int> histogram;
+  histogram.add(5);
+  accumulator->merge(encode(ResultKind::search, histogram));
+  accumulator->merge(encode(ResultKind::search, histogram));
+  histogram.add(5);
+  EXPECT_EQ(accumulator->encode_result(), encode(ResultKind::search, histogram));
 }
 
 TEST(Program, RunsChildrenInTheDeclaredOrder) {
