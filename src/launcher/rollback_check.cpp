@@ -31,6 +31,10 @@ std::filesystem::path get_problem_path(const std::filesystem::path& directory) {
   return directory / "problem";
 }
 
+std::filesystem::path get_task_count_path(const std::filesystem::path& directory) {
+  return directory / "reference-task-count";
+}
+
 }  // namespace
 
 RollbackCheck::RollbackCheck(std::filesystem::path directory, const Bytes& problem)
@@ -39,6 +43,10 @@ RollbackCheck::RollbackCheck(std::filesystem::path directory, const Bytes& probl
   for (const RollbackScope scope : {RollbackScope::task, RollbackScope::round}) {
     first_passes_[scope] = start_pass(scope, std::nullopt);
   }
+}
+
+void RollbackCheck::set_reference_task_count(std::uint64_t task_count) const {
+  replace_file(get_task_count_path(directory_), encode(task_count));
 }
 
 std::filesystem::path RollbackCheck::start_pass(RollbackScope scope, std::optional<std::string> kept_family) {
@@ -112,7 +120,11 @@ void run_rollback_pass(Program& program, const std::filesystem::path& request_pa
   auto [scope, kept_family, mapped_files] = decode<RollbackRequest>(read_file(request_path));
   map_job_files(mapped_files);
   program.load_problem(read_file(get_problem_path(request_path.parent_path())));
-  const RepeatingProgram repeating_program(program, scope, std::move(kept_family));
+  const RollbackBudget budget([path = get_task_count_path(request_path.parent_path())] {
+    return std::filesystem::exists(path) ? std::optional(decode<std::uint64_t>(read_file(path)))
+                                         : std::nullopt;
+  });
+  const RepeatingProgram repeating_program(program, scope, std::move(kept_family), budget);
   RollbackOutcome outcome;
   try {
     const auto add_solutions = [&](const Bytes& lines) {

@@ -33,6 +33,9 @@ class RollbackCheck {
   /// Starts one pass for each RollbackScope, with its files in `directory`.
   RollbackCheck(std::filesystem::path directory, const Bytes& problem);
 
+  /// Tells the passes how many tasks the sequential search has run. Precedes find_failure().
+  void set_reference_task_count(std::uint64_t task_count) const;
+
   /// Waits for the passes. Describes the first that differs, and names the objects that cause it.
   std::optional<std::string> find_failure(const Comparer& find_difference);
 

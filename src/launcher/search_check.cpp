@@ -224,6 +224,7 @@ class SearchCheck {
   }
 
   bool pass_rollback_check(RollbackCheck& check) const {
+    check.set_reference_task_count(reference_.task_count);
     const std::optional<std::string> failure = check.find_failure([this](const RollbackOutcome& outcome) {
       return outcome.error ? fmt::format("the search failed: {}", *outcome.error)
                            : find_difference(outcome.document, outcome.solutions);

@@ -13,14 +13,20 @@ namespace {
 constexpr std::uint64_t max_batch_size = 4096;
 
 /// A rolled-back execution commits no deferred update, so tasks that wait to read one would never end it.
+/// It is truncated after this duration, but only once its RollbackBudget is exhausted too.
 constexpr auto max_uncommitted_duration = std::chrono::seconds(5);
 
 /// Before its tasks run, a copy of them runs and is rolled back.
 class RepeatingBag final : public WorkerBag {
  public:
-  RepeatingBag(const Program& program, Phase phase, RollbackAccess& access, RollbackScope scope,
-               std::unique_ptr<WorkerBag> bag)
-      : program_(&program), phase_(std::move(phase)), access_(&access), scope_(scope), bag_(std::move(bag)) {}
+  RepeatingBag(const Program& program, Phase phase, RollbackAccess& access, RollbackBudget& budget,
+               RollbackScope scope, std::unique_ptr<WorkerBag> bag)
+      : program_(&program),
+        phase_(std::move(phase)),
+        access_(&access),
+        budget_(&budget),
+        scope_(scope),
+        bag_(std::move(bag)) {}
 
   void load_chunk(BytesView chunk) override { bag_->load_chunk(chunk); }
   [[nodiscard]] bool is_empty() const override { return bag_->is_empty() && spilled_bags_.empty(); }
@@ -79,7 +85,8 @@ class RepeatingBag final : public WorkerBag {
   bool run_and_roll_back(const YieldCondition& batch) {
     access_->begin_speculation();
     const auto is_overdue = [this, deadline = std::chrono::steady_clock::now() + max_uncommitted_duration] {
-      return access_->may_have_deferred_updates() && std::chrono::steady_clock::now() >= deadline;
+      return access_->may_have_deferred_updates() && std::chrono::steady_clock::now() >= deadline &&
+             budget_->is_exhausted();
     };
     const EncodedBag next_tasks = bag_->spill_and_encode(spilled_bags_);
     std::vector<EncodedBag> chunks =
@@ -88,7 +95,7 @@ class RepeatingBag final : public WorkerBag {
       const std::unique_ptr<WorkerBag> copy = program_->make_bag(phase_, access_);
       copy->load_chunk(chunks.back().bytes);
       do {
-        copy->process_tasks(batch);
+        budget_->add_tasks(copy->process_tasks(batch));
         copy->take_solutions();
         // A rollback does not take back key records.
         std::ranges::move(copy->take_key_records(), std::back_inserter(records_));
@@ -100,6 +107,7 @@ class RepeatingBag final : public WorkerBag {
   const Program* program_;
   Phase phase_;
   RollbackAccess* access_;
+  RollbackBudget* budget_;
   RollbackScope scope_;
   std::unique_ptr<WorkerBag> bag_;
   std::vector<EncodedBag> spilled_bags_;  ///< The last one runs first.
@@ -111,6 +119,14 @@ class RepeatingBag final : public WorkerBag {
 };
 
 }  // namespace
+
+bool RollbackBudget::is_exhausted() {
+  if (!reference_count_) {
+    reference_count_ = find_reference_count_();
+  }
+  // A rolled-back execution starts with empty caches, and so may need more tasks.
+  return reference_count_ && task_count_ / 2 >= *reference_count_;
+}
 
 RollbackScope parse_rollback_scope(std::string_view text) {
   if (text != "task" && text != "round") {
@@ -126,7 +142,7 @@ std::unique_ptr<WorkerBag> RepeatingProgram::make_bag(const Phase& phase, Worker
   if (bag->is_set_up()) {
     return bag;
   }
-  return std::make_unique<RepeatingBag>(*program_, phase, *access_, scope_, std::move(bag));
+  return std::make_unique<RepeatingBag>(*program_, phase, *access_, *budget_, scope_, std::move(bag));
 }
 
 }  // namespace lifeline::detail

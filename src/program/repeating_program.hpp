@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 
 #include "lifeline/detail/program.hpp"
 #include "objects/rollback_access.hpp"
@@ -16,14 +18,34 @@ enum class RollbackScope : std::uint8_t {
 /// Throws InputError unless `text` is the name of a scope.
 RollbackScope parse_rollback_scope(std::string_view text);
 
+/// Compares the number of rolled-back tasks, over all rounds, with that of the search without rollbacks.
+class RollbackBudget {
+ public:
+  /// Returns the task count of the search without rollbacks, or nothing until that has finished.
+  using TaskCountFinder = std::function<std::optional<std::uint64_t>()>;
+
+  explicit RollbackBudget(TaskCountFinder find_reference_count = [] { return 0; })
+      : find_reference_count_(std::move(find_reference_count)) {}
+
+  void add_tasks(std::uint64_t task_count) { task_count_ += task_count; }
+  bool is_exhausted();
+
+ private:
+  TaskCountFinder find_reference_count_;
+  std::optional<std::uint64_t> reference_count_;
+  std::uint64_t task_count_ = 0;
+};
+
 /// A program for run_sequential() that runs all tasks, rolls them back, and runs them again.
 class RepeatingProgram final : public Program {
  public:
   /// `program` must outlive this object. See RollbackAccess for `kept_family`.
   RepeatingProgram(Program& program, RollbackScope scope,
-                   std::optional<std::string> kept_family = std::nullopt)
+                   std::optional<std::string> kept_family = std::nullopt,
+                   RollbackBudget budget = RollbackBudget())
       : program_(&program),
         access_(std::make_unique<RollbackAccess>(std::move(kept_family))),
+        budget_(std::make_unique<RollbackBudget>(std::move(budget))),
         scope_(scope) {}
 
   [[nodiscard]] const RollbackAccess& get_access() const { return *access_; }
@@ -50,6 +72,7 @@ class RepeatingProgram final : public Program {
  private:
   Program* program_;
   std::unique_ptr<RollbackAccess> access_;
+  std::unique_ptr<RollbackBudget> budget_;
   RollbackScope scope_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <lifeline/lifeline.hpp>
 #include <random>
+#include <thread>
 
 #include "program/repeating_program.hpp"
 #include "program/tree_sampler.hpp"
@@ -185,6 +186,29 @@ TEST(RepeatedRound, EndsIfItsTasksWaitToReadTheirAdds) {
     context.spawn(0);
   });
   EXPECT_EQ(run_sequential(RepeatingProgram(*program, RollbackScope::round)).result_json, "1");
+}
+
+TEST(RepeatedRound, IsCompleteIfItsAddingTasksAreSlow) {
+  constexpr std::int64_t chain_length = 10'000;
+  const auto program = load_script([](std::int64_t task, auto& context) {
+    const GlobalRef<Table<int, bool>> solved_marks("solved");
+    if (task < 0) {
+      if (solved_marks.find(context, 0)) {
+        return context.add(1);
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(5100));
+    }
+    GlobalRef<Accumulator<std::uint64_t>>("task_count").add(context, 1);
+    if (task < chain_length) {
+      context.spawn(task + 1);
+    } else {
+      solved_marks.get_or_insert(context, 0, true);
+    }
+  });
+  const RollbackBudget budget([] { return chain_length + 2; });
+  EXPECT_EQ(
+      run_sequential(RepeatingProgram(*program, RollbackScope::round, std::nullopt, budget)).result_json,
+      "1");
 }
 
 TEST(TreeSampler, GivesNoEstimateForAClosure) {
