@@ -73,6 +73,8 @@ ExecFunction* const library_execve = find_library_function<ExecFunction>("execve
 ExecFunction* const library_execvpe = find_library_function<ExecFunction>("execvpe");
 const auto library_access = find_library_function<int(const char*, int)>("access");
 [[maybe_unused]] const auto library_stat = find_library_function<int(const char*, struct stat*)>("stat");
+[[maybe_unused]] const auto library_stat64 =
+    find_library_function<int(const char*, struct stat64*)>("stat64");
 
 /// Returns `result`, which is that of a lookup of `path`.
 int record_lookup(const char* path, int result) {
@@ -298,10 +300,17 @@ extern "C" {
 }
 
 #if __GLIBC_PREREQ(2, 33)  // Earlier versions define stat() in their header.
+[[gnu::weak]] int stat64(const char* path, struct stat64* status) noexcept {
+  return record_lookup(path, library_stat64 != nullptr ? library_stat64(path, status)
+                                                       : ::fstatat64(AT_FDCWD, path, status, 0));
+}
+
+#ifndef __USE_FILE_OFFSET64  // That makes it another name of stat64().
 [[gnu::weak]] int stat(const char* path, struct stat* status) noexcept {
   return record_lookup(
       path, library_stat != nullptr ? library_stat(path, status) : ::fstatat(AT_FDCWD, path, status, 0));
 }
+#endif
 #endif
 
 /// Shows which variables `make_search` reads. An allocator calls this during its initialization, so it cannot

@@ -144,14 +144,18 @@ void add_file_version(ExternalInputs& inputs, const std::string& path, int descr
   inputs.hashes_by_path[path].insert(hash_file_contents(descriptor));
 }
 
-/// Returns the hash of what `make_search` has written to `path` without reading it, if anything.
+/// Returns the hash of the final contents of `path`, if `make_search` has replaced a version that it had
+/// read.
 std::optional<std::uint64_t> find_output_hash(const ExternalInputs& inputs, const std::string& path) {
+  const std::set<std::uint64_t>& read_hashes = inputs.hashes_by_path.at(path);
   struct stat status{};
-  if (::stat(path.c_str(), &status) != 0 || !inputs.written_files.contains({status.st_dev, status.st_ino})) {
+  // A second version shows a write too, such as that of a child process.
+  if (::stat(path.c_str(), &status) != 0 ||
+      (read_hashes.size() == 1 && !inputs.written_files.contains({status.st_dev, status.st_ino}))) {
     return std::nullopt;
   }
   const std::optional<std::uint64_t> hash = hash_file(path);
-  return hash && !inputs.hashes_by_path.at(path).contains(*hash) ? hash : std::nullopt;
+  return hash && read_hashes != std::set{*hash} ? hash : std::nullopt;
 }
 
 /// The mode `a+` also serves logs, so such a file is an input only if it was closed without growing.

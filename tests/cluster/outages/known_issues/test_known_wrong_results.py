@@ -198,6 +198,12 @@ def test_node_whose_thread_prefetches_other_files_is_admitted(cluster):
     assert_joiner_is_admitted(cluster)
 
 
+@pytest.mark.parametrize("old_text", ["", "outdated"])
+def test_node_that_loads_a_cache_which_the_founder_has_reloaded_is_admitted(cluster, old_text):
+    start_weighted_founder(cluster, {"weight.reloaded": old_text})
+    assert_joiner_is_admitted(cluster)
+
+
 def test_node_that_writes_a_log_into_an_empty_file_is_admitted(cluster):
     start_weighted_founder(cluster, {"empty_log": ""})
     (cluster.directory / "empty_log").write_text("")
@@ -254,7 +260,7 @@ def test_node_that_loads_a_cache_and_another_input_changes_no_result(cluster, mo
 @pytest.mark.parametrize(
     "name",
     ["weight", "cost_2", "part_" + "x" * 190]
-    + [f"{prefix}_cost" for prefix in ["optional", "accessible", "threaded", "appended"]],
+    + [f"{prefix}_cost" for prefix in ["optional", "accessible", "stat", "threaded", "appended"]],
     ids=lambda name: name[:15],
 )
 def test_node_without_the_file_of_its_private_fields_changes_no_result(cluster, name):

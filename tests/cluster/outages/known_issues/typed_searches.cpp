@@ -1,6 +1,7 @@
 // The searches of the known issues that depend on a type: of the result, the search, the bag or the skeleton.
 // The environment variable SEARCH_NAME selects one. All control files are in the working directory.
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -96,6 +97,8 @@ class PrivateWeight {
     // NOLINTEND(concurrency-mt-unsafe)
     subtract_costs();
     load_cache("weight.filled");
+    load_cache("weight.reloaded");
+    load_cache("weight.reloaded");
     if (Integer cost = 0; std::ifstream("consumed_cost") >> cost) {
       weights_.front() -= cost;
       std::ofstream("consumed_cost") << "consumed";
@@ -112,6 +115,10 @@ class PrivateWeight {
     }
     if (::access("accessible_cost", R_OK) == 0) {
       subtract_cost("accessible_cost");
+    }
+    // With _FILE_OFFSET_BITS=64, stat() is this function.
+    if (struct stat64 status{}; ::stat64("stat_cost", &status) == 0) {
+      subtract_cost("stat_cost");
     }
     read_listed_files();
     std::fstream("empty_log", std::ios::in | std::ios::out | std::ios::ate) << ::getpid() << '\n';
