@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/algorithm/string/find.hpp>
 #include <cctype>
+#include <optional>
 
 #include "clique/dimacs.hpp"
 #include "common/line_reader.hpp"
@@ -108,12 +109,8 @@ bool has_count_header(const std::vector<Edge>& pairs, std::size_t line_number) {
 }
 
 /// Returns the names in `header` that are not empty, in lower case and without blanks, quotes and
-/// underscores. Spaces separate names only outside quotes, and only in a line without a comma, a semicolon or
-/// a tab between names.
-std::vector<std::string> list_column_names(std::string_view header) {
-  header.remove_prefix(std::min(header.size(), header.find_first_not_of(" \t")));
-  header = header.substr(0, header.find_last_not_of(" \t,;") + 1);
-  const std::string_view separators = header.find_first_of(",;\t") != std::string_view::npos ? ",;\t" : " ";
+/// underscores. A space inside quotes is no separator.
+std::vector<std::string> split_column_names(std::string_view header, std::string_view separators) {
   std::vector<std::string> names(1);
   bool is_quoted = false;
   for (const char character : header) {
@@ -129,9 +126,21 @@ std::vector<std::string> list_column_names(std::string_view header) {
   return names;
 }
 
+/// Spaces separate names in a line of exactly 3 words, and in one without other separators between names.
+std::vector<std::string> list_column_names(std::string_view header) {
+  const std::vector<std::string> words = split_column_names(header, ",;\t ");
+  const std::vector<std::string> cells = split_column_names(header, ",;\t");
+  return words.size() == 3 || cells.size() <= 1 ? words : cells;
+}
+
 bool is_index_name(std::string_view name) {
   constexpr std::array names{"id", "idx", "index", "row", "edge", "edgeid", "rowid", "unnamed:0"};
   return std::ranges::find(names, name) != names.end();
+}
+
+bool is_weight_name(std::string_view name) {
+  return std::ranges::any_of(std::array{"weight", "value", "distance", "cost"},
+                             [name](std::string_view suffix) { return name.ends_with(suffix); });
 }
 
 bool is_second_vertex_name(std::string_view name) {
@@ -142,26 +151,50 @@ bool is_second_vertex_name(std::string_view name) {
   return std::ranges::find(names, name) != names.end();
 }
 
-/// Whether `header`, which names the columns, can stand for `vertex vertex weight`.
-bool names_weighted_edge(std::string_view header) {
-  const std::vector<std::string> names = list_column_names(header);
-  // Without quotes or other separators, over 3 words do not show where a name ends.
-  return (names.size() > 3 && header.find_first_of(",;\t\"") == std::string_view::npos) ||
-         (names.size() >= 3 && !is_index_name(names[0]) && !is_second_vertex_name(names[2]));
+/// Whether the names differ at most in their last character, such as `nodea` and `nodeb`.
+bool have_equal_stems(std::string_view left, std::string_view right) {
+  return left.substr(0, left.size() - 1) == right.substr(0, right.size() - 1);
 }
 
-/// Whether the first line, which reads as a comment, names a column `#` before the two vertices.
-bool starts_with_number_sign_column(std::string_view contents) {
-  if (!contents.starts_with("#,") && !contents.starts_with("#;")) {
-    return false;
+/// Whether the first of 3 or more `names` may be that of an index column. Throws if the others show that it
+/// is.
+bool may_have_index_column(const std::vector<std::string>& names, std::size_t line_number) {
+  // Unless it follows `u`, the name `v` can stand for a value.
+  if (is_second_vertex_name(names[2]) && (names[2] != "v" || names[1] == "u")) {
+    throw_index_column_error(line_number);
   }
-  const std::vector<std::string> names =
-      list_column_names(contents.substr(0, contents.find_first_of("\r\n")));
-  return names.size() == 3 && is_second_vertex_name(names[2]);
+  return is_index_name(names[0]) ||
+         (have_equal_stems(names[1], names[2]) && !have_equal_stems(names[0], names[1]));
 }
 
-/// Starts at the first line with an edge. Fields after the two vertices are ignored.
-Graph read_edge_list(LineReader& reader) {
+/// Like may_have_index_column(), for a line of names above rows of 3 fields.
+bool check_column_names(std::string_view header, std::size_t line_number) {
+  const std::vector<std::string> names = list_column_names(header);
+  if (names.size() < 3) {
+    throw_index_column_error(line_number);
+  }
+  // Without quotes or other separators, over 3 words do not show where a name ends.
+  return (names.size() == 3 || header.find_first_of(",;\t\"") != std::string_view::npos) &&
+         !is_weight_name(names[2]) && may_have_index_column(names, line_number);
+}
+
+/// Like may_have_index_column(), for a first line that names a column `#`, and so reads as a comment.
+bool check_number_sign_column(std::string_view contents) {
+  const std::vector<std::string> names =
+      split_column_names(contents.substr(0, contents.find_first_of("\r\n")), ",;\t");
+  // A byte order mark may precede the name.
+  return names.size() == 3 && names[0].ends_with('#') && may_have_index_column(names, 1);
+}
+
+/// An index column repeats no value, also after its table was filtered or sorted.
+bool has_distinct_first_column(std::vector<Edge> edges) {
+  std::ranges::sort(edges);
+  return std::ranges::adjacent_find(edges, {}, &Edge::first) == edges.end();
+}
+
+/// Starts at the first line with an edge. Fields after the two vertices are ignored. `index_line_number` is
+/// that of a header that may name an index column.
+Graph read_edge_list(LineReader& reader, std::optional<std::size_t> index_line_number) {
   const std::size_t first_line_number = reader.get_line_number();
   const std::size_t first_field_count = reader.get_field_count();
   std::vector<Edge> edges;
@@ -177,6 +210,9 @@ Graph read_edge_list(LineReader& reader) {
     edges.emplace_back(reader.parse_integer(0, "vertex", 0, max_label),
                        reader.parse_integer(1, "vertex", 0, max_label));
   } while (reader.read_line());
+  if (index_line_number && has_distinct_first_column(edges)) {
+    throw_index_column_error(*index_line_number);
+  }
   if (has_count_header(edges, first_line_number)) {
     edges.erase(edges.begin());
   } else if (first_field_count < field_count) {
@@ -201,21 +237,24 @@ Graph parse_graph(std::string_view contents) {
   if (!reader.read_line() || starts_dimacs(reader)) {
     return parse_dimacs(contents);
   }
+  std::optional<std::size_t> index_line_number;
   if (reader.get_field_count() >= 2 && !reader.is_number(0) && !reader.is_number(1)) {
     const std::size_t line_number = reader.get_line_number();
-    const bool allows_weights = names_weighted_edge(reader.get_line());
+    const std::string_view header = reader.get_line();
     const bool has_unnamed_column = reader.has_empty_first_cell();
     if (!reader.read_line()) {
       reader.throw_error("the file ends after the column names of an edge list");
     }
-    if (reader.get_field_count() == 3 &&
-        (!allows_weights || (has_unnamed_column && !reader.has_empty_first_cell()))) {
+    if (reader.get_field_count() == 3 && has_unnamed_column && !reader.has_empty_first_cell()) {
       throw_index_column_error(line_number);
     }
-  } else if (reader.get_field_count() == 3 && starts_with_number_sign_column(contents)) {
-    throw_index_column_error(1);
+    if (reader.get_field_count() == 3 && check_column_names(header, line_number)) {
+      index_line_number = line_number;
+    }
+  } else if (reader.get_field_count() == 3 && check_number_sign_column(contents)) {
+    index_line_number = 1;
   }
-  return read_edge_list(reader);
+  return read_edge_list(reader, index_line_number);
 }
 
 }  // namespace solvers::clique

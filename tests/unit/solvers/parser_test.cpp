@@ -152,13 +152,22 @@ TEST(Parsers, ReadEdgeListsAndKeepTheirVertexNumbers) {
               ::testing::UnorderedElementsAre(0xFFFFFFFFU, 3'999'999'999U));
 }
 
+TEST(Parsers, AcceptAnIndexNameAboveAColumnThatRepeatsAValue) {
+  const std::string rows = "1,2,7\n2,3,7\n1,3,7\n";
+  for (const std::string header : {"row,col,data\n", "ID,Neighbor ID,Similarity\n"}) {
+    EXPECT_EQ(clique::parse_graph(header + rows), clique::parse_graph(rows)) << header;
+  }
+  EXPECT_THROW(clique::parse_graph("id,source,target\n" + rows), InputError);
+}
+
 TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {
   const std::string rows = "0,101,102\n1,101,103\n2,102,103\n";
   for (const std::string header :
        {",source,target\n", "\"\",\"source\",\"target\"\n", "source target\n", "\tFrom Node\tTo Node\n",
         "id,source,target\n", ",0,1\n", "index,u,v\n", "id,node1,node2\n", "id,source node,target node\n",
         "Edge ID,Source,Target\n", "index,Node 1,Node 2\n", "\"from node\" \"to node\"\n",
-        "id,source,target,label\n", "#,source,target\n", "No,Source Node,Target Node\n"}) {
+        "id,source,target,label\n", "#,source,target\n", "No,Source Node,Target Node\n",
+        "\xEF\xBB\xBF#,source,target\n", "#\tsource\ttarget\n", "Edge No,Node A,Node B\n", "No,w,v\n"}) {
     EXPECT_THAT(std::bind_front(normalize_graph, header + rows),
                 ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
         << header;
@@ -166,7 +175,8 @@ TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {
   for (const std::string header :
        {"source,target,weight\n", "From Node,To Node,Edge Weight\n", "from node to node weight\n",
         "ID A;ID B;Weight\n", "\"from node\" \"to node\" \"weight\"\n", "u v weight\t\n",
-        "\"source,target,weight\"\n", "#,source,target,weight\n"}) {
+        "\"source,target,weight\"\n", "#,source,target,weight\n", "ID,Neighbor ID,Distance\n",
+        "row,col,edge weight\n", "row,col,value\n", "i,j,v\n", "source target\tweight\n", "V1,V2,V3\n"}) {
     EXPECT_EQ(clique::parse_graph(header + rows), clique::parse_graph(rows)) << header;
   }
   EXPECT_EQ(clique::parse_graph("\tfrom\tto\tweight\n\t1\t2\t5\n"), clique::parse_graph("1 2\n"));
