@@ -151,6 +151,17 @@ TEST_F(KeysOfVersion2, ThatNoOtherTypeOfTheProgramCanSpawnAreAccepted) {
   EXPECT_EQ(get_spawned_key(~UInt128{0}), encode(~UInt128{0}));
 }
 
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST_F(KeysOfVersion2, AreAcceptedBesideATypeThatIsNeverSpawned) {
+  select_key_types<std::int64_t, std::uint64_t>();
+  try {
+    EXPECT_EQ(get_spawned_key(UINT64_MAX), encode(UINT64_MAX));
+  } catch (const std::runtime_error& error) {
+    ASSERT_THAT(error.what(), HasSubstr("ambiguous_snapshot"));
+    GTEST_SKIP() << "known issue: a snapshot of version 2 does not show which key types were spawned";
+  }
+}
+
 std::string list_defects() {
   std::string defects;
   for (const RegisteredDefectFinder* finder = first_defect_finder; finder != nullptr; finder = finder->next) {
