@@ -105,13 +105,9 @@ class Arguments {
   /// Calls the parser of each argument that has a value. Throws InputError.
   void parse_values(const detail::ArgumentValues& values) const;
 
-  /// Gives each decoded InputFile target the file that this process has mapped for its argument.
-  void bind_input_files() const;
-
  private:
   std::vector<detail::ArgumentDescription> descriptions_;
   std::vector<Parser> parsers_;
-  std::vector<std::pair<std::string, InputFile*>> input_files_;  ///< With the names of their arguments.
 };
 
 }  // namespace lifeline

@@ -18,10 +18,6 @@ void check_mapped_files();
 
 /// Also reads the files whose modification time can miss a write.
 void verify_mapped_files();
-
-/// Whether two mapped files have one fingerprint, so that the encoding of an InputFile does not identify its
-/// path.
-bool has_equal_mapped_files();
 }  // namespace detail
 
 /// A read-only file that each node maps into its memory, for inputs that are too large to send. It is a field

@@ -11,16 +11,7 @@ void Arguments::add(std::string name, std::string help, InputFile& target) {
   Parser parse_path = [name, &target](std::string_view path) {
     target.set_file(&detail::map_input_file(name, std::string(path)));
   };
-  input_files_.emplace_back(name, &target);
   add_parser(std::move(name), std::move(help), std::move(parse_path));
-}
-
-void Arguments::bind_input_files() const {
-  for (const auto& [name, target] : input_files_) {
-    if (const detail::MappedFile* file = detail::find_file_of_argument(name)) {
-      target->set_file(file);
-    }
-  }
 }
 
 std::string InputFile::get_path() const {

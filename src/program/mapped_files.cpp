@@ -281,16 +281,6 @@ const MappedFile* find_mapped_file(std::string_view fingerprint) {
   return find_file(&MappedFileInfo::fingerprint, fingerprint);
 }
 
-const MappedFile* find_file_of_argument(std::string_view argument) {
-  return find_file(&MappedFileInfo::argument, argument);
-}
-
-bool has_equal_mapped_files() {
-  return std::ranges::any_of(FileRegistry::get_instance().list_files(), [](const OpenFile* file) {
-    return find_mapped_file(file->get_file().info.fingerprint) != &file->get_file();
-  });
-}
-
 std::vector<MappedFileInfo> list_mapped_files() {
   std::vector<MappedFileInfo> files;
   for (const OpenFile* file : FileRegistry::get_instance().list_files()) {
@@ -306,7 +296,7 @@ bool are_job_files_mapped(const std::vector<MappedFileInfo>& files) {
 
 void map_job_files(const std::vector<MappedFileInfo>& files) {
   for (const MappedFileInfo& expected : files) {
-    const MappedFile* file = find_file_of_argument(expected.argument);
+    const MappedFile* file = find_file(&MappedFileInfo::argument, expected.argument);
     try {
       file = file != nullptr ? file : &map_input_file(expected.argument, expected.path);
     } catch (const InputError& error) {

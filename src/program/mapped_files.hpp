@@ -24,9 +24,6 @@ const MappedFile& map_input_file(const std::string& argument, const std::string&
 /// Returns null unless a file with `fingerprint` is mapped.
 const MappedFile* find_mapped_file(std::string_view fingerprint);
 
-/// Returns null unless a file is mapped for the problem's argument `argument`.
-const MappedFile* find_file_of_argument(std::string_view argument);
-
 std::vector<MappedFileInfo> list_mapped_files();
 
 /// Whether map_job_files() has nothing to do.

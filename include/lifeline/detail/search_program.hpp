@@ -350,25 +350,11 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     return result_identity_;
   }
 
-  static Problem decode_problem(BytesView encoded_problem) {
-    if (has_equal_mapped_files()) {
-      auto problem = decode<Problem>(encoded_problem);
-      const Bytes expected_encoding = encode(problem);
-      std::string solution_path;
-      declare_arguments(problem, solution_path).bind_input_files();
-      // `declare_arguments` may assign defaults, and `validate` may have replaced a file.
-      if (encode(problem) == expected_encoding) {
-        return problem;
-      }
-    }
-    return decode<Problem>(encoded_problem);
-  }
-
   /// The first caller, normally a worker, constructs the search.
   const Searches& get_searches() const {
     const std::scoped_lock lock(search_mutex_);
     if (!searches_) {
-      Problem problem = decode_problem(encoded_problem_.value().get_view());
+      auto problem = decode<Problem>(encoded_problem_.value().get_view());
       DerivedDataHasher hasher({reinterpret_cast<const char*>(&problem_), sizeof(problem_)},
                                sizeof(Searches));
       construct_searches(std::move(problem));
