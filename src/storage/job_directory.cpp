@@ -186,7 +186,9 @@ std::uint32_t find_writer_run_number(const JobDirectory& directory, const Result
   const DirectoryState state = directory.read_unchecked_state();
   // Members with seeds number their further runs without a claim, so only a nonce identifies a run.
   std::uint32_t run = std::min<std::size_t>(state.run_number, document.run_nonces.size());
-  while (run > 0 && !has_shared_file(directory.get_nonce_path(run, document.run_nonces[run - 1]))) {
+  // A deleted run may have had the nonce.
+  while (run > 0 && has_shared_file(directory.get_run_path(run)) &&
+         !has_shared_file(directory.get_nonce_path(run, document.run_nonces[run - 1]))) {
     --run;
   }
   const std::uint32_t claimed_run_number = run > 0 ? run : document.run_number;

@@ -64,6 +64,12 @@ TEST(WriteFence, R132UnclaimedRunNumberDoesNotPassTheFence) {
     EXPECT_THROW(directory.record_result(document), SupersededError);
     EXPECT_FALSE(directory.read_result());
   }
+  directory.record_job({.run_number = 3}, "problem");
+  for (const std::uint32_t run_number : {1, 2}) {
+    std::filesystem::remove_all(directory.get_run_path(run_number));
+    EXPECT_THROW(directory.record_result(document), SupersededError);
+    EXPECT_FALSE(directory.read_result());
+  }
 }
 
 }  // namespace
