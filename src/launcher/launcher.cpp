@@ -486,6 +486,13 @@ LaunchOutcome launch_nodes_beside_job(LauncherSettings settings, const JobDirect
   return outcome;
 }
 
+/// True if a run has been suspended between the two states. An earlier end says nothing about later nodes.
+bool has_new_suspension(const DirectoryState& initial_state, const DirectoryState& state) {
+  const bool is_end_new = !initial_state.run_end || state.run_number > initial_state.run_number;
+  return is_end_new && state.run_end && state.run_end->kind != RunEndKind::restarting &&
+         state.run_end->kind != RunEndKind::unreadable;
+}
+
 ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory) {
   directory.create_directory();
   const Bytes& problem = *settings.node.problem;
@@ -493,7 +500,8 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
                                   .problem = compute_fingerprint(problem),
                                   .mapped_files = list_mapped_files(),
                                   .invocation = settings.node.invocation};
-  DirectoryState state = directory.read_state();
+  const DirectoryState initial_state = directory.read_state();
+  DirectoryState state = initial_state;
   directory.check_fingerprints(state, fingerprints);
   const bool joins_by_seeds = settings.machine && settings.machine->machine_index > 0;
   // `lifeline restart` takes back such an end only in the founder's directory, so that launcher decides.
@@ -541,7 +549,8 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
     print_diagnostic(fmt::format("the job is suspended: {}", state.run_end->cause));
     return ExitCode::suspended;
   }
-  if (!outcome.have_nodes_succeeded && get_interrupt_count() == 0) {
+  const bool is_suspended = !joins_by_seeds && has_new_suspension(initial_state, state);
+  if (!is_suspended && !outcome.have_nodes_succeeded && get_interrupt_count() == 0) {
     print_diagnostic("no node remains, and the job has no result");
     return ExitCode::failure;
   }

@@ -114,6 +114,22 @@ def test_launcher_reports_a_suspension_that_follows_crashes(cluster, search, sta
     assert ("snapshot" if crash_count == 1 else "lifeline restart") in launcher.read_stderr()
 
 
+def test_launcher_reports_a_suspension_that_precedes_the_crash_of_an_evicted_node(cluster, search):
+    launcher = cluster.start_launcher("--nodes", 5, "--workers", 1, *search.get_arguments())
+    status = cluster.wait_for_status(
+        lambda status: len(status["nodes"]) == 5 and status["tolerated_crash_count"] == 2, "five members"
+    )
+    evicted_pid = status["nodes"][-1]["pid"]
+    os.kill(evicted_pid, signal.SIGSTOP)
+    cluster.wait_for_status(lambda status: len(status["nodes"]) == 4, "the eviction")
+    launcher.send_signal(signal.SIGTERM)
+    process_log_path = cluster.job_directory / "processes.jsonl"
+    wait_until(lambda: process_log_path.read_text().count('"exit_code"') == 4, "the exits of the members")
+    os.kill(evicted_pid, signal.SIGKILL)
+    launcher.assert_exit_code(75)
+    assert "to resume it" in launcher.read_stderr()
+
+
 def test_resumed_job_keeps_its_options_unless_they_are_given_again(cluster, search):
     suspend_job(cluster, search.start_job(1, "--replicas", 1, "--snapshot-interval-s", 0.5))
     for options, expected_crash_count in (([], 0), (["--replicas", 3], 1), ([], 1)):
