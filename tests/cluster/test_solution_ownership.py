@@ -141,7 +141,11 @@ def test_backup_resumes_over_a_finished_job_that_has_lost_its_solution_file(clus
     project = make_saved_project(cluster)
     backup_directory = shutil.copytree(project.directory, cluster.directory / "backup")
     project.assert_resumed()
+    moved_path = project.solution_path.rename(cluster.directory / "moved.jsonl")
+    project.run_tool("restart").assert_exit_code(1)
+    moved_path.rename(project.solution_path)
     shutil.copytree(backup_directory, project.directory, dirs_exist_ok=True)
+    project.run_tool("restart").assert_exit_code(1)
     if damage == "deleted":
         project.solution_path.unlink()
     else:
