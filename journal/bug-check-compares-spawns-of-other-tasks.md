@@ -17,8 +17,7 @@ whose records are comparable. Skipping the comparison for every search with a ca
 
 ## Cost
 
-Only searches that were refused before pay for the single tasks. If that one batch holds a round's only nondeterministic spawn, only the comparison of the
-results can expose it.
+Only searches that were refused before pay for the single tasks. [A further pass](bug-check-discards-spawn-mismatch.md) compares the tasks of that batch.
 
 ## Tests
 

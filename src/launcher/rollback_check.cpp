@@ -61,8 +61,14 @@ RollbackOutcome RollbackCheck::wait_for_pass(const std::filesystem::path& reques
 }
 
 std::optional<std::string> RollbackCheck::find_failure(const Comparer& find_difference) {
-  for (const auto& [scope, path] : first_passes_) {
-    const RollbackOutcome outcome = wait_for_pass(path);
+  for (const auto& [first_scope, path] : first_passes_) {
+    RollbackScope scope = first_scope;
+    RollbackOutcome outcome = wait_for_pass(path);
+    // The batch has changed objects and caches, so only a new pass can compare its tasks one by one.
+    if (outcome.has_batch_mismatch && !find_difference(outcome)) {
+      scope = RollbackScope::single_task;
+      outcome = wait_for_pass(start_pass(scope, std::nullopt));
+    }
     if (const std::optional<std::string> difference = find_difference(outcome)) {
       return fmt::format("{}\nThis happens when {} rolled back and repeated, as after a crash. {}",
                          *difference,
@@ -124,6 +130,7 @@ void run_rollback_pass(Program& program, const std::filesystem::path& request_pa
     outcome.error = describe_current_exception();
   }
   outcome.updated_objects = repeating_program.get_access().get_updated_objects();
+  outcome.has_batch_mismatch = repeating_program.get_access().has_batch_mismatch();
   replace_file(get_outcome_path(request_path), encode(outcome));
 }
 

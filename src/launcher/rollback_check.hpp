@@ -22,6 +22,7 @@ struct RollbackOutcome {
   std::string document;  ///< A result document with only the member `result`.
   SolutionDigest solutions;
   std::map<std::string, std::string> updated_objects;  ///< As in RollbackAccess.
+  bool has_batch_mismatch = false;                     ///< As in RollbackAccess.
 };
 
 /// Each pass has its own process, so that it starts with fresh static variables.
@@ -30,7 +31,7 @@ class RollbackCheck {
   /// Returns the first difference from the sequential search.
   using Comparer = std::function<std::optional<std::string>(const RollbackOutcome&)>;
 
-  /// Starts one pass for each RollbackScope, with its files in `directory`.
+  /// Starts the passes of the scopes `task` and `round`, with its files in `directory`.
   RollbackCheck(std::filesystem::path directory, const Bytes& problem);
 
   /// Waits for the passes. Describes the first that differs, and names the objects that cause it.

@@ -29,6 +29,11 @@ class RollbackAccess final : public SequentialAccess {
   /// ones.
   [[nodiscard]] bool has_used_cache() const { return has_used_cache_; }
 
+  /// Whether the keyed spawns of any batch have differed from those of its repetition, which may have run
+  /// other tasks.
+  [[nodiscard]] bool has_batch_mismatch() const { return has_batch_mismatch_; }
+  void record_batch_mismatch() { has_batch_mismatch_ = true; }
+
   const CacheHandle* load_cache(ObjectAddress address, const void* type, const CacheLayout& layout) override;
 
   /// Throws std::runtime_error if a job would fail at the end of this phase (R28).
@@ -56,6 +61,7 @@ class RollbackAccess final : public SequentialAccess {
   bool has_update_ = false;
   bool has_improved_bound_ = false;
   bool has_used_cache_ = false;
+  bool has_batch_mismatch_ = false;
   std::vector<PreviousState> undo_log_;
   std::map<std::string, std::string> updated_objects_;
 };

@@ -32,9 +32,9 @@ class RepeatingBag final : public WorkerBag {
     }
     const std::size_t first_block_index = records_.size();
     YieldCondition batch = condition;
-    batch.task_limit = scope_ == RollbackScope::task ? batch_size_ : max_batch_size;
+    batch.task_limit = scope_ == RollbackScope::round ? max_batch_size : batch_size_;
     bool may_run_other_tasks = false;
-    if (scope_ == RollbackScope::task || !std::exchange(has_rolled_back_round_, true)) {
+    if (scope_ != RollbackScope::round || !std::exchange(has_rolled_back_round_, true)) {
       const bool has_update = run_and_roll_back(batch);
       batch_size_ = has_update ? 1 : std::min(2 * batch_size_, batch_size_limit_);
       // A repetition that prunes by an entry of a cache or an object reaches later tasks of the bag.
@@ -44,13 +44,14 @@ class RepeatingBag final : public WorkerBag {
     access_->commit_updates();
     RecordBlocks records = bag_->take_key_records();
     // With a better bound, the batch prunes more, and reaches states that its first execution has not.
-    if (scope_ == RollbackScope::task && !access_->has_improved_bound()) {
+    if (scope_ != RollbackScope::round && !access_->has_improved_bound()) {
       try {
         check_repeated_spawns(std::span(records_).subspan(first_block_index), records);
       } catch (const std::runtime_error&) {
         if (!may_run_other_tasks) {
           throw;
         }
+        access_->record_batch_mismatch();
         batch_size_ = batch_size_limit_ = 1;
       }
     }
@@ -106,7 +107,7 @@ class RepeatingBag final : public WorkerBag {
   RecordBlocks records_;
   std::uint64_t batch_size_ = 1;
   /// 1 once the spawns of a batch have differed, since only those of single tasks are then comparable.
-  std::uint64_t batch_size_limit_ = max_batch_size;
+  std::uint64_t batch_size_limit_ = scope_ == RollbackScope::single_task ? 1 : max_batch_size;
   bool has_rolled_back_round_ = false;
 };
 

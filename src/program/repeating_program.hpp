@@ -11,6 +11,8 @@ namespace lifeline::detail {
 enum class RollbackScope : std::uint8_t {
   task,   ///< One task, or a batch of tasks while none of them updates an object.
   round,  ///< All tasks of a round, so that the ancestors of a task see its updates too.
+  /// Always one task. `check` uses it after a mismatch of spawns that `task` could not attribute.
+  single_task,
 };
 
 /// Throws InputError unless `text` is the name of a scope.

@@ -74,6 +74,9 @@ struct RepeatedSearch {
     if (pattern.starts_with("gap") && task > 1) {
       return search_with_gap(task, context);
     }
+    if (pattern.starts_with("keyed")) {
+      return spawn_keyed_tasks(task, context);
+    }
     if (task == heuristic_task) {
       // Unlike a leaf, this task does not find its solution again once any incumbent exists.
       if (record.get_cached_bound(context) >= no_bound || !has_control_file("proposed")) {
@@ -124,6 +127,26 @@ struct RepeatedSearch {
       std::filesystem::create_directory(control_directory + "/repeated");
       visit_cost(99);
       visit_cost(90);
+    }
+  }
+
+  /// One task, within a batch of `check`, inserts a table entry. If it finds the entry, it spawns another
+  /// keyed task (`keyed_mismatch`), or omits plain tasks that have no effect (`keyed_pruning`).
+  void spawn_keyed_tasks(Task task, Context& context) const {
+    constexpr Task inserting_task = 20;
+    if (task >= leaf_count) {
+      return context.add({std::pair(0, optimal_leaf)});
+    }
+    const lifeline::GlobalRef<lifeline::Table<Task, bool>> marks("marks");
+    const bool has_mark = marks.find(context, task).has_value();
+    context.spawn_unique(task, has_mark && pattern == "keyed_mismatch" ? optimal_leaf : leaf_count);
+    context.spawn(2 * task);
+    context.spawn((2 * task) + 1);
+    if (task == inserting_task && !has_mark) {
+      marks.get_or_insert(context, task, true);
+      for (Task leaf = leaf_count; leaf < 2 * leaf_count; ++leaf) {
+        context.spawn(leaf);
+      }
     }
   }
 

@@ -138,3 +138,13 @@ def test_check_names_the_object_that_changes_the_outcome(cluster, pattern, name)
     )
     process.assert_exit_code(1)
     assert f'its first execution has stored in the object "{name}". ' in process.read_stdout()
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected_text"),
+    [("keyed_mismatch", 'has stored in the object "marks"'), ("keyed_pruning", "every task repeated: equal")],
+)
+def test_check_examines_the_tasks_of_a_batch_whose_spawns_differ(cluster, pattern, expected_text):
+    command = [BIN_DIRECTORY / PROGRAM, "check", "--trials", 1, pattern]
+    process = cluster.run_process("/usr/bin/env", f"TMPDIR={cluster.directory}", *command)
+    assert expected_text in process.read_stdout()
