@@ -72,7 +72,7 @@ std::optional<std::string> RollbackCheck::find_failure(const Comparer& find_diff
     if (const std::optional<std::string> difference = find_difference(outcome)) {
       return fmt::format("{}\nThis happens when {} rolled back and repeated, as after a crash. {}",
                          *difference,
-                         scope == RollbackScope::task ? "each task is" : "all tasks of a round are",
+                         scope != RollbackScope::round ? "each task is" : "all tasks of a round are",
                          describe_cause(scope, outcome, find_difference));
     }
   }
