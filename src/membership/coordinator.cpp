@@ -499,6 +499,7 @@ void Coordinator::propose_next_view() {
     delta.phase = next_phase_;
   } else if (!outcome_) {
     requests_.voters = select_voters();
+    requests_.leaving_processes = notices_.get_leaving_processes();
     update_retained_leavers();
     delta = planner_.plan_delta(view, requests_);
     if (retain_needed_leavers(delta)) {

@@ -331,8 +331,18 @@ std::optional<Eviction> EvictionPolicy::choose_endpoint() {
         std::ranges::count_if(std::views::keys(suspected_link_times_),
                               [node](const Link& link) { return link.first == node || link.second == node; });
     return std::tuple(peer_count, detector_.was_isolated(node), suspected_link_count,
-                      node != context_.get_self(), !leaves_single_replica(node), !view.is_voter(node), node);
+                      keeps_only_staying_member(candidate), node != context_.get_self(),
+                      !leaves_single_replica(node), !view.is_voter(node), node);
   });
+}
+
+/// R154: whether `eviction` is feasible, and its peer is the only member that can take the leavers' shards.
+bool EvictionPolicy::keeps_only_staying_member(const Eviction& eviction) const {
+  return std::ranges::all_of(context_.get_view().members,
+                             [&](const Member& member) {
+                               return member.is_leaving == (member.id != eviction.broken_link_peer);
+                             }) &&
+         keeps_voter_majority({eviction});
 }
 
 // R29: a leave runs at the straggler's pace, and every commit of its shards waits for it meanwhile. An

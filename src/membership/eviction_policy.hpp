@@ -66,6 +66,7 @@ class EvictionPolicy {
   void remove_obsolete_entries();
   [[nodiscard]] bool keeps_voter_majority(const std::vector<Eviction>& evictions) const;
   std::optional<Eviction> choose_endpoint();
+  [[nodiscard]] bool keeps_only_staying_member(const Eviction& eviction) const;
   [[nodiscard]] bool is_dispensable(NodeId node) const;
   [[nodiscard]] bool leaves_single_replica(NodeId node) const;
 

@@ -557,19 +557,22 @@ bool FailureDetector::is_quorum_overdue() const {
   return quorum_tracker_.is_overdue() && !has_quorum();
 }
 
+bool FailureDetector::are_exits_blocking_quorum() const {
+  // R30: a voter that only refuses connections may be behind a firewall, whichever others have exited.
+  const auto exit_count =
+      std::ranges::count_if(exited_voters_, [this](NodeId id) { return is_refusing(id); });
+  return exit_count * 2 >= std::ssize(context_.get_view().voters);
+}
+
 bool FailureDetector::is_quorum_lost() const {
   if (!is_quorum_overdue()) {
     return false;
   }
-  // R30: a voter that only refuses connections may be behind a firewall, whichever others have exited.
-  const auto exit_count =
-      std::ranges::count_if(exited_voters_, [this](NodeId id) { return is_refusing(id); });
   // They may have left in order, after evicting this node. The run's contacts must have time to say so (R56).
   const JobSettings& settings = context_.get_settings();
   const bool has_asked_contacts =
       context_.get_time() - settings.lease - settings.get_heartbeat_interval() >= majority_exit_time_;
-  const bool has_majority_exited =
-      exit_count * 2 >= std::ssize(context_.get_view().voters) || may_assume_exit_of_new_voters();
+  const bool has_majority_exited = are_exits_blocking_quorum() || may_assume_exit_of_new_voters();
   return (has_majority_exited && has_asked_contacts) || quorum_tracker_.is_expired();
 }
 

@@ -86,6 +86,9 @@ class FailureDetector {
   /// Whether no majority of the voters has been reachable for longer than a quorum report takes to spread.
   [[nodiscard]] bool is_quorum_overdue() const;
 
+  /// Whether at least half of the voters are known to have exited.
+  [[nodiscard]] bool are_exits_blocking_quorum() const;
+
   /// Whether no majority of the voters has been reachable for the recovery timeout, or a majority has exited.
   [[nodiscard]] bool is_quorum_lost() const;
 

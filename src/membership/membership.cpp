@@ -82,6 +82,12 @@ bool Membership::check_identities(const MessageHeader& header, const Sender& sen
   } else if (header.run_id != view.run_id || header.recipient != context_.get_self()) {
     context_.trace_branch("wrong_recipient_rejected");
     rejection.cause = Rejection::Cause::wrong_recipient;
+    // R153: a member that pings the run's contacts may have missed the view that replaced its voters.
+    if (header.run_id == view.run_id && header.type == MessageType::ping &&
+        header.recipient == NodeId::none && header.epoch < view.epoch) {
+      context_.trace_branch("contact_sent_views");
+      view_log_.push_views(header.sender, header.epoch);
+    }
   } else {
     return true;
   }

@@ -20,6 +20,7 @@ struct Eviction {
 struct ViewRequests {
   std::vector<Eviction> evictions;
   std::map<ProcessNonce, ProcessInfo> joins;
+  std::set<ProcessNonce> leaving_processes;  ///< R152: those among `joins` are admitted as leavers.
   std::set<NodeId> leaves;
   /// These leavers keep their task shards until they appear in `leaves`, so that their running tasks can
   /// finish.

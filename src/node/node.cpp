@@ -22,6 +22,12 @@ void Node::join_run(std::vector<Address> contacts) {
 }
 
 bool Node::needs_contacts() const {
+  // R153: after the exit of its voters, a member can give up as soon as its quorum is overdue.
+  return lacks_quorum() || (lifecycle_->member_ && !lifecycle_->exit_ &&
+                            lifecycle_->member_->get_membership().get_detector().are_exits_blocking_quorum());
+}
+
+bool Node::lacks_quorum() const {
   return lifecycle_->member_ && !lifecycle_->exit_ &&
          lifecycle_->member_->get_membership().get_detector().is_quorum_overdue();
 }

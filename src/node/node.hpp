@@ -102,6 +102,9 @@ class Node {
   [[nodiscard]] bool needs_contacts() const;
   void ping_contacts(const std::vector<Address>& contacts);
 
+  /// Whether this node is a member whose quorum is overdue. Implies needs_contacts().
+  [[nodiscard]] bool lacks_quorum() const;
+
   /// Announces a leave. Repeated calls change nothing.
   void leave_run();
 

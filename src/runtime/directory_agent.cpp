@@ -103,7 +103,7 @@ Time DirectoryAgent::poll(const Node& node, const StartWatch& start_watch, const
                 .refresh_unix_time_ns = get_unix_time_ns(),
                 .job_id = node.get_job()->fingerprints.job_id,
                 .recovery_timeout_ms = node.get_job()->settings.recovery_timeout / 1ms,
-                .lacks_quorum = node.needs_contacts()};
+                .lacks_quorum = node.lacks_quorum()};
     contacts->has_seed_members = !view->has_shared_directory();
     if (std::ranges::none_of(view->shards, [](const ShardConfig& shard) { return shard.replicas.empty(); })) {
       const MemoryLimits limits = view->sum_memory_limits(true);

@@ -356,10 +356,12 @@ void RunSession::on_observation(const DirectoryObservation& observation, Time no
   } else {
     liveness_ = {};
     watch_start(state.contacts, now);
-    if (!node_.needs_contacts()) {
+    if (!node_.lacks_quorum()) {
       outage_contacts_.reset();
     } else if (state.contacts) {
       outage_contacts_ = outage_contacts_.value_or(*state.contacts);
+    }
+    if (state.contacts && node_.needs_contacts()) {
       node_.ping_contacts(state.contacts->addresses);
       loop_.schedule_poll();
     }

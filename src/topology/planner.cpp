@@ -151,15 +151,17 @@ void apply_leaves(View& next, const ViewRequests& requests) {
   }
 }
 
-void apply_joins(View& next, const View& view, const std::map<ProcessNonce, ProcessInfo>& joins) {
-  std::map<ProcessNonce, ProcessInfo> new_processes = joins;
+void apply_joins(View& next, const View& view, const ViewRequests& requests) {
+  std::map<ProcessNonce, ProcessInfo> new_processes = requests.joins;
   for (const Member& member : view.members) {
     new_processes.erase(member.process.nonce);
   }
   std::unordered_map<ProcessNonce, NodeId> joiner_ids;
   for (const auto& [nonce, process] : new_processes) {
     next.last_node_id = NodeId{to_number(next.last_node_id) + 1};
-    next.members.push_back({.id = next.last_node_id, .process = process});
+    next.members.push_back({.id = next.last_node_id,
+                            .process = process,
+                            .is_leaving = requests.leaving_processes.contains(nonce)});
     joiner_ids[nonce] = next.last_node_id;
   }
   // R12, R98: the processes of the last in-sync set become replicas again. No entry has been appended since
@@ -312,7 +314,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
   apply_ready_shards(next, requests);
   apply_evictions(next, requests.evictions);
   apply_leaves(next, requests);
-  apply_joins(next, view, requests.joins);
+  apply_joins(next, view, requests);
   apply_splits(next, requests.sealed_shards);
   assign_task_shards(next);
   assign_object_shards(next, requests, object_shard_count_);

@@ -1,4 +1,4 @@
-// The named scenarios of rules R149 to R151: two groups of nodes cannot reach each other, and a third reaches
+// The named scenarios of rules R149 to R154: two groups of nodes cannot reach each other, and a third reaches
 // both.
 #include "scenario.hpp"
 
@@ -116,6 +116,58 @@ TEST_P(PartialPartition, R149LargeShardsServeOnFastLinks) {
 TEST_P(PartialPartition, LargeShardsServeOnSlowLinks) {
   if (!insert_into_large_shards(5e5)) {
     GTEST_SKIP() << "Known issue: each eviction cancels a copy to a relay that takes over two leases";
+  }
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(PartialPartition, R152EvictedLeaversReturnAsLeavers) {
+  const ProcessList nodes = start_run_with_clients(7);
+  const ProcessList holders{nodes[0], nodes[1], nodes[2]};
+  get_faults().reclaim_processes(nodes);
+  wait_until([&] { return get_view().has_final_snapshot(); });
+  get_faults().isolate_processes(holders, 4s);
+  wait_until([&] { return !get_view().list_frozen_holders().empty(); });
+  // The last holder to return is no longer needed, and would be admitted as any other process.
+  get_faults().crash_processes({nodes[2]}, CloseMode::silent);
+  wait_until([&] { return get_view().list_frozen_holders().empty(); });
+  EXPECT_TRUE(get_view().are_all_leaving());
+  EXPECT_EQ(finish_run(), RunStatus::suspended);
+  EXPECT_TRUE(get_view().has_final_snapshot());
+}
+
+TEST_P(PartialPartition, R153LeaverLearnsOfItsReplacementFromTheContacts) {
+  get_settings().job.replica_count = 1;
+  start_run(2, 30s);
+  Process& voter = get_coordinator();
+  Process& leaver = *get_non_voters().front();
+  get_faults().reclaim_processes({&voter, &leaver});
+  wait_until([&] { return get_view().has_final_snapshot(); });
+  // Until it pings a contact, the leaver sees only the closure of its connections.
+  block_packets(
+      [this, endpoint = leaver.get_endpoint()](const Packet& packet) {
+        return packet.destination == endpoint && packet.message.size() > 1 &&
+               count_branch("contact_pinged") == 0;
+      },
+      10s);
+  get_cluster().start_process();
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+  EXPECT_EQ(count_fencings(), 0U);
+}
+
+TEST_P(PartialPartition, R154OnlyStayingNodeCannotReachOneLeaver) {
+  start_run_with_clients(6);
+  ProcessList leavers = get_cluster().get_live_processes();
+  Process& staying_node = *get_non_voters().front();
+  std::erase(leavers, &staying_node);
+  const NodeId id = staying_node.get_id();
+  break_links({&staying_node}, {get_processes(get_view().voters).at(GetParam() % 2)}, 12s);
+  get_cluster().run_for(300ms);
+  get_faults().reclaim_processes(leavers);
+  get_cluster().run_for(FaultInjector::full_notice);
+  EXPECT_EQ(staying_node.get_id(), id);
+  for (const Process* leaver : leavers) {
+    const std::optional<NodeExit>& exit = leaver->get_history().exit;
+    EXPECT_TRUE(exit && exit->reason == ExitReason::left);
   }
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
