@@ -12,6 +12,30 @@ constexpr std::uint32_t required_confirmation_count = 3;
 /// Each witness connects to each suspect that it is asked about.
 constexpr std::size_t max_non_voter_witness_count = 32;
 
+bool loses_all_replicas(const ShardConfig& shard, const std::set<NodeId>& evicted_nodes) {
+  return !shard.is_pending &&
+         std::ranges::all_of(shard.replicas, [&](NodeId id) { return evicted_nodes.contains(id); });
+}
+
+/// R155: removes `node` from `evictions`, and transitively the nodes that must be evicted in the same view
+/// (R55).
+void defer_eviction(NodeId node, const View& view, const std::set<NodeId>& evicted_nodes,
+                    std::vector<Eviction>& evictions) {
+  for (std::vector<NodeId> pending_nodes{node}; !pending_nodes.empty();) {
+    const NodeId id = pending_nodes.back();
+    pending_nodes.pop_back();
+    if (std::erase_if(evictions,
+                      [id](const Eviction& entry) { return entry.node == id && !entry.is_dead; }) == 0) {
+      continue;
+    }
+    for (const ShardConfig& shard : view.shards) {
+      if (shard.has_replica(id) && loses_all_replicas(shard, evicted_nodes)) {
+        pending_nodes.insert(pending_nodes.end(), shard.replicas.begin(), shard.replicas.end());
+      }
+    }
+  }
+}
+
 }  // namespace
 
 EvictionPolicy::EvictionPolicy(MemberContext& context, Messenger& messenger, FailureDetector& detector)
@@ -179,6 +203,10 @@ bool EvictionPolicy::has_recent_answer(NodeId node) const {
 }
 
 bool EvictionPolicy::is_known_alive(NodeId node) const {
+  // R155: a suspect that reaches only a witness may be evicted next.
+  if (suspicion_times_.contains(node) && has_missed_probe(node)) {
+    return false;
+  }
   const Time oldest_time = context_.get_time() - context_.get_detection_settings().get_probe_duration();
   const auto report = observer_times_.find(node);
   return (report != observer_times_.end() && report->second >= oldest_time) || has_recent_answer(node);
@@ -231,15 +259,14 @@ void EvictionPolicy::defer_last_replicas(std::vector<Eviction>& evictions) {
   }
   const Time deadline = context_.get_time() + 2 * context_.get_detection_settings().lease;
   for (const ShardConfig& shard : context_.get_view().shards) {
-    if (shard.is_pending ||
-        !std::ranges::all_of(shard.replicas, [&](NodeId id) { return evicted_nodes.contains(id); })) {
+    if (!loses_all_replicas(shard, evicted_nodes)) {
       continue;
     }
     for (const NodeId id : shard.replicas) {
       if (has_recent_answer(id) && !has_exited(id) &&
           !context_.is_due(relay_deadlines_.try_emplace(id, deadline).first->second)) {
         context_.trace_branch("eviction_awaits_relay");
-        std::erase_if(evictions, [id](const Eviction& eviction) { return eviction.node == id; });
+        defer_eviction(id, context_.get_view(), evicted_nodes, evictions);
       }
     }
   }
