@@ -160,11 +160,15 @@ TEST_P(PartialPartition, R153LeaverLearnsOfItsReplacementFromTheContacts) {
   Process& leaver = *get_non_voters().front();
   get_faults().reclaim_processes({&voter, &leaver});
   wait_until([&] { return get_view().has_final_snapshot(); });
-  // Until it pings a contact, the leaver sees only the closure of its connections.
+  // Until a contact answers its ping with views, the leaver sees only the closure of its connections.
   block_packets(
-      [this, endpoint = leaver.get_endpoint()](const Packet& packet) {
-        return packet.destination == endpoint && packet.message.size() > 1 &&
-               count_branch("contact_pinged") == 0;
+      [this, endpoint = leaver.get_endpoint(),
+       has_views = std::make_shared<bool>(false)](const Packet& packet) {
+        if (packet.destination != endpoint || packet.message.size() <= 1) {
+          return false;
+        }
+        *has_views |= packet.get_type() == MessageType::view_update && count_branch("contact_pinged") > 0;
+        return !*has_views;
       },
       10s);
   get_cluster().start_process();
