@@ -449,9 +449,18 @@ TEST_P(LastCopy, R57JoinersThatExitBeforeTheirAdmissionKeepTheFinalSnapshot) {
 
 TEST_P(LastCopy, R57JoinerThatExitsBesideASilentNodeKeepsTheFinalSnapshot) {
   start_run_with_clients(7);
-  get_faults().crash_processes(get_processes({get_view().voters.back()}), CloseMode::silent);
+  const ProcessList silent = get_processes({get_view().voters.back()});
+  get_faults().crash_processes(silent, CloseMode::silent);
   get_faults().reclaim_processes(get_cluster().get_live_processes());
   get_cluster().run_for(50ms);
+  // The joiner exits after one request to a random member, and is admitted only if that member is alive.
+  get_cluster().get_network().add_interceptor(
+      [silent_endpoint = silent.front()->get_endpoint(),
+       live_endpoint = get_coordinator().get_endpoint()](Packet& packet) {
+        if (packet.destination == silent_endpoint && packet.get_type() == MessageType::join_request) {
+          packet.destination = live_endpoint;
+        }
+      });
   start_departing_joiners(1, get_cluster().get_live_processes());
   expect_final_snapshot();
 }
