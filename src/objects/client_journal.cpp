@@ -21,9 +21,10 @@ constexpr std::uint32_t bucket_count = 256;
 constexpr std::size_t max_creation_count = 128;
 constexpr std::size_t max_creation_size = 128;
 
-/// From this size on, the operands of an integer are combined each time that their size doubles. For another
-/// type that could change the result, as it does the rounding of a sum.
-constexpr std::size_t min_combined_size = 4096;
+/// From this size on, the operands of a step are combined each time that their size doubles.
+/// A user's `combine` may be slow, so one operation must not run it for many operands.
+constexpr std::size_t min_combined_number_size = 4096;
+constexpr std::size_t min_combined_size = 128;
 
 /// The layout of a step in a piece with the tag 2^64 - 2.
 struct StepWithoutPhase {
@@ -62,6 +63,13 @@ ObjectKey get_journal_key(const Operation& operation) {
 
 OperationResult read_state(ObjectStore& store, const ObjectKey& key) {
   return store.execute_operation({{.key = key, .opcode = Opcode::read}, {}}, true);
+}
+
+/// Creates the object if it is missing. Returns whether `state` was stored.
+bool write_state(ObjectStore& store, const ObjectKey& key, TypeId type, BytesView state) {
+  const Opcode opcode =
+      read_state(store, key).status == CallStatus::not_found ? Opcode::create : Opcode::write;
+  return is_success(store.execute_operation({{.key = key, .type = type, .opcode = opcode}, state}).status);
 }
 
 bool has_home(ObjectStore& store, const ObjectKey& key, BytesView home_index) {
@@ -103,14 +111,16 @@ bool apply_operands(ObjectStore& store, const ObjectKey& key, TypeId type, Opcod
 }
 
 /// R138: a record keeps the first of equal values, and the client's update has confirmed that witness.
-Operation adopt_stored_witness(ObjectStore& store, Operation operation) {
+/// Returns `operation` with the stored record as its operand, if both have the same value.
+std::optional<Operation> adopt_stored_witness(ObjectStore& store, Operation operation) {
   if (is_record_type(operation.type)) {
     if (const BytesView record = read_state(store, operation.key).bytes;
         get_value_key(operation.type, record) == get_value_key(operation.type, operation.argument)) {
       operation.argument = record;
+      return operation;
     }
   }
-  return operation;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -124,8 +134,11 @@ void ClientJournal::record_operation(ObjectStore& store, const Operation& operat
   adopt_set_up_creation(get_journal_key(operation), store);
   // `combine` returns nothing and commutes with the tasks' updates, so its operand is all that matters.
   const bool is_combination = operation.opcode == Opcode::combine;
-  const std::uint64_t previous_hash =
-      is_combination || is_read(operation.opcode) ? 0 : hash_state(read_state(store, operation.key));
+  const bool is_rounded =
+      is_combination && is_number_type(operation.type) && !is_integer_type(operation.type);
+  const std::uint64_t previous_hash = (is_combination && !is_rounded) || is_read(operation.opcode)
+                                          ? 0
+                                          : hash_state(read_state(store, operation.key));
   if (!is_success(execute()) || is_read(operation.opcode)) {
     return;
   }
@@ -133,8 +146,11 @@ void ClientJournal::record_operation(ObjectStore& store, const Operation& operat
   Step step{.snapshot = position.snapshot,
             .min_phase_index = position.phase_index + (is_in_set_up ? 1 : 0),
             .type = operation.type};
-  if (is_combination) {
-    record_operand(adopt_stored_witness(store, operation), std::move(step));
+  if (is_rounded) {
+    record_summand(store, operation, std::move(step), previous_hash);
+  } else if (is_combination) {
+    const std::optional<Operation> stored_record = adopt_stored_witness(store, operation);
+    record_operand(stored_record.value_or(operation), std::move(step), stored_record.has_value());
   } else {
     record_access(store, operation, std::move(step), previous_hash);
   }
@@ -210,11 +226,13 @@ ClientJournal::Step* ClientJournal::find_last_step(const ObjectKey& key, Snapsho
   return entry != steps_.end() && entry->second.back().snapshot == snapshot ? &entry->second.back() : nullptr;
 }
 
-void ClientJournal::record_operand(const Operation& operation, Step new_step) {
+ClientJournal::Step& ClientJournal::record_operand(const Operation& operation, Step new_step,
+                                                   bool is_cumulative) {
   const ObjectKey key = get_journal_key(operation);
   Step* step = find_last_step(key, new_step.snapshot);
   if (step == nullptr || step->opcode != operation.opcode || step->type != operation.type ||
-      step->min_phase_index != new_step.min_phase_index || step->bytes.size() >= piece_bytes) {
+      step->min_phase_index != new_step.min_phase_index ||
+      (!is_cumulative && step->bytes.size() >= piece_bytes)) {
     new_step.opcode = operation.opcode;
     step = &add_step(key, std::move(new_step));
   }
@@ -222,14 +240,34 @@ void ClientJournal::record_operand(const Operation& operation, Step new_step) {
     step->creation_snapshot = creation->second.snapshot;
   }
   const std::size_t previous_size = step->bytes.size();
+  if (is_cumulative) {
+    step->bytes.clear();
+  }
   Encoder(step->bytes).write(operation.argument);
-  if (previous_size >= min_combined_size && step->opcode == Opcode::combine && is_integer_type(step->type) &&
+  if (step->opcode == Opcode::combine &&
+      previous_size >= (is_number_type(step->type) ? min_combined_number_size : min_combined_size) &&
       std::bit_width(step->bytes.size()) > std::bit_width(previous_size)) {
     if (ObjectStore sum; apply_operands(sum, key, step->type, step->opcode, step->bytes)) {
       step->bytes = encode(read_state(sum, key).bytes);
     }
   }
   byte_count_ += step->bytes.size() - previous_size;
+  return *step;
+}
+
+// R138: combined operands round differently, so the step also keeps the sum that they have produced.
+void ClientJournal::record_summand(ObjectStore& store, const Operation& operation, Step new_step,
+                                   std::uint64_t previous_hash) {
+  new_step.expected_hash = new_step.result_hash = previous_hash;
+  Step& step = record_operand(operation, std::move(new_step));
+  if (step.result_hash == previous_hash) {
+    const OperationResult state = read_state(store, operation.key);
+    step.result_hash = hash_state(state);
+    step.result_state = state.bytes;
+  } else {
+    step.result_hash.reset();
+    step.result_state.clear();
+  }
 }
 
 void ClientJournal::record_access(ObjectStore& store, const Operation& operation, Step new_step,
@@ -240,10 +278,12 @@ void ClientJournal::record_access(ObjectStore& store, const Operation& operation
   const bool is_overwritten = operation.opcode == Opcode::write;
   const bool has_effect = result_hash != previous_hash || is_overwritten;
   Step* step = find_last_step(key, new_step.snapshot);
-  const bool extends_step = step != nullptr && step->result_hash == previous_hash;
+  const bool extends_step =
+      step != nullptr && step->opcode != Opcode::combine && step->result_hash == previous_hash;
   // The state may be a provisional one of a task, which this update has not confirmed.
   if (!has_effect && is_commutative(operation.opcode) && !(extends_step && step->opcode == Opcode::write)) {
-    return record_operand(operation, std::move(new_step));
+    record_operand(operation, std::move(new_step));
+    return;
   }
   const std::uint64_t min_phase_index = new_step.min_phase_index;
   if (!extends_step) {
@@ -381,6 +421,9 @@ void ClientJournal::replay_steps(const SavedJournal& journal, std::uint64_t phas
 
 bool ClientJournal::replay_step(const ObjectKey& key, const Step& step, bool is_same_round,
                                 ObjectStore& store) {
+  if (!step.result_state.empty() && step.expected_hash == hash_state(read_state(store, key))) {
+    return write_state(store, key, step.type, step.result_state);
+  }
   if (is_commutative(step.opcode)) {
     return apply_operands(store, key, step.type, step.opcode, step.bytes);
   }
@@ -401,10 +444,11 @@ bool ClientJournal::replay_step(const ObjectKey& key, const Step& step, bool is_
   if (step.opcode == Opcode::read || !(is_expected || is_forced)) {
     return is_expected;
   }
-  const bool is_creation = step.opcode == Opcode::write && state.status == CallStatus::not_found;
-  const Operation update{
-      {.key = key, .type = step.type, .opcode = is_creation ? Opcode::create : step.opcode}, step.bytes};
-  return is_success(store.execute_operation(update).status);
+  if (step.opcode == Opcode::write) {
+    return write_state(store, key, step.type, step.bytes);
+  }
+  return is_success(
+      store.execute_operation({{.key = key, .type = step.type, .opcode = step.opcode}, step.bytes}).status);
 }
 
 }  // namespace lifeline::detail

@@ -73,6 +73,8 @@ class ClientJournal {
     /// R91: the job may have created the object after the capture of this snapshot.
     std::optional<SnapshotId> creation_snapshot;
     Bytes bytes;
+    /// R138: the floating-point sum after the operands. Empty if another update has come between them.
+    Bytes result_state;
   };
   using Entry = std::pair<ObjectKey, Step>;
 
@@ -81,8 +83,11 @@ class ClientJournal {
   Step& add_step(const ObjectKey& key, Step step);
   Step* find_last_step(const ObjectKey& key, SnapshotId snapshot);
   void adopt_set_up_creation(const ObjectKey& key, ObjectStore& store);
-  // In these two, `new_step` has the fields that tell when the operation was executed.
-  void record_operand(const Operation& operation, Step new_step);
+  // In these three, `new_step` has the fields that tell when the operation was executed.
+  // With `is_cumulative`, the operand makes the earlier ones of its step redundant.
+  Step& record_operand(const Operation& operation, Step new_step, bool is_cumulative = false);
+  void record_summand(ObjectStore& store, const Operation& operation, Step new_step,
+                      std::uint64_t previous_hash);
   void record_access(ObjectStore& store, const Operation& operation, Step new_step,
                      std::uint64_t previous_hash);
   template <typename Predicate>

@@ -11,6 +11,7 @@ namespace {
 
 // Senders repeat what these limits drop.
 constexpr std::size_t max_request_byte_count = std::size_t{256} << 20U;
+constexpr std::size_t max_held_byte_count = std::size_t{16} << 20U;
 constexpr std::size_t max_client_reply_count = 4096;
 constexpr std::size_t max_client_reply_byte_count = std::size_t{64} << 20U;
 
@@ -107,8 +108,16 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   }
   if (is_client && !requester.is_monitor && (are_clients_held_ || are_journals_full())) {
     context_.trace_branch("client_request_held");
-    // The wait has no bound, and the client sends further probes.
-    return request.kind == ObjectRequest::Kind::probe;
+    // R140: the wait has no bound, so it must leave the queue to tasks. The client sends further probes.
+    if (request.kind == ObjectRequest::Kind::probe || held_byte_count_ >= max_held_byte_count) {
+      return true;
+    }
+    held_byte_count_ += get_size(request);
+    return false;
+  }
+  if (is_client && !requester.is_monitor && journal_bytes_ + journal_growth_bytes_ >= max_journal_bytes_) {
+    context_.trace_branch("client_request_awaits_journal_size");
+    return false;
   }
   if (!is_client &&
       (request.phase_index != view.phase.index || view.find_member(requester.node) == nullptr)) {
@@ -135,6 +144,9 @@ bool HomeService::try_request(const QueuedRequest& queued) {
     tried_request.phase_index = view.phase.index;
     tried_request.may_drop_journal = !has_shared_directory_;
     execute_request(*primary, requester, tried_request);
+    if (tried_request.is_journaled && get_object_machine(*primary).estimate_journal_growth() > 0) {
+      measure_journals();
+    }
   } else if (is_client) {
     messenger_.count_rejection();
     hooks_.send_routes(requester.address);
@@ -231,21 +243,29 @@ void HomeService::release_client_replies() {
 }
 
 // The largest state does not count, or each update of one large object would need a snapshot.
+// R141: nor does the largest reservation, or one slow operation would delay the clients of all shards.
 void HomeService::measure_journals() {
   std::uint64_t max_state_bytes = 0;
-  journal_bytes_ = 0;
+  std::uint64_t max_growth_bytes = 0;
+  journal_bytes_ = journal_growth_bytes_ = 0;
   for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     const ObjectMachine& machine = get_object_machine(*primary);
+    // In this order, a request that finishes meanwhile counts at least once.
+    const std::uint64_t growth_bytes = machine.estimate_journal_growth();
+    journal_growth_bytes_ += growth_bytes;
+    max_growth_bytes = std::max(max_growth_bytes, growth_bytes);
     journal_bytes_ += machine.get_journal_bytes();
     max_state_bytes = std::max(max_state_bytes, machine.get_max_journal_state_bytes());
   }
   journal_bytes_ -= std::min(journal_bytes_, max_state_bytes);
+  journal_growth_bytes_ -= max_growth_bytes;
 }
 
 std::optional<std::string> HomeService::poll() {
   release_client_replies();
   measure_journals();
   tried_shard_indices_.clear();
+  held_byte_count_ = 0;
   std::erase_if(requests_, [this](const QueuedRequest& queued) {
     if (budget_.is_exhausted(context_) || !try_request(queued)) {
       return false;

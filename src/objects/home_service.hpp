@@ -106,9 +106,11 @@ class HomeService {
   bool are_clients_held_ = false;
   bool has_shared_directory_ = false;
   std::uint64_t journal_bytes_ = 0;
+  std::uint64_t journal_growth_bytes_ = 0;  ///< Reserved for unfinished requests.
   std::uint64_t max_journal_bytes_ = UINT64_MAX;
   std::vector<QueuedRequest> requests_;
   std::size_t request_byte_count_ = 0;
+  std::size_t held_byte_count_ = 0;             ///< Of the client requests that this poll has held.
   std::map<std::uint32_t, ShardTrial> trials_;  ///< By shard index.
   /// In this poll, their later requests wait behind one that is tried or paced.
   std::set<std::uint32_t> tried_shard_indices_;

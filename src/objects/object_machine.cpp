@@ -111,7 +111,9 @@ void ObjectMachine::apply_command(BytesView command, ChannelWriter& channels) {
   }
   const bool keeps_reply =
       std::exchange(keeps_next_reply_, false) || request.kind != ObjectRequest::Kind::read_only;
+  const bool is_journaled = request.is_journaled;
   reply_ = execute_request(std::move(request));
+  client_ticket_ = is_journaled ? strand_.get_last_ticket() : client_ticket_;
   if (!keeps_reply) {
     reply_.reset();
   }

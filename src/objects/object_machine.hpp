@@ -73,6 +73,11 @@ class ObjectMachine final : public ShardMachine {
   [[nodiscard]] std::size_t get_session_count() const { return shared_->session_count; }
   [[nodiscard]] std::uint64_t get_journal_bytes() const { return shared_->journal_bytes; }
   [[nodiscard]] std::uint64_t get_max_journal_state_bytes() const { return shared_->max_journal_state_bytes; }
+  /// Estimates what the unfinished requests of clients can add to the journal: their operands, and the state
+  /// of every object. If the result is not 0, the end of those requests causes a poll.
+  [[nodiscard]] std::uint64_t estimate_journal_growth() const {
+    return strand_.has_finished(client_ticket_) ? 0 : get_content_bytes() + strand_.get_pending_bytes();
+  }
   [[nodiscard]] bool has_held_updates() const { return shared_->has_held_updates; }
   /// False once a `release_set_up_steps` command for `phase_index` is pending.
   [[nodiscard]] bool has_large_set_up_before(std::uint64_t phase_index) const {
@@ -121,6 +126,7 @@ class ObjectMachine final : public ShardMachine {
   bool keeps_next_reply_ = false;
   std::uint64_t released_phase_index_ = 0;
   Strand::Ticket bound_ticket_ = 0;    ///< Of the latest take_bound_updates().
+  Strand::Ticket client_ticket_ = 0;   ///< Of the latest journaled request.
   Strand::Ticket display_ticket_ = 0;  ///< Of the latest update_display_value().
 };
 

@@ -1,6 +1,7 @@
-// The named scenarios of rules R88 to R90, R92 and R135 to R139: a run that ends without a final snapshot
+// The named scenarios of rules R88 to R90, R92 and R135 to R141: a run that ends without a final snapshot
 // keeps the clients' updates.
 #include "faults/random_faults.hpp"
+#include "lifeline/global_ref.hpp"
 #include "random_simulation.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
@@ -8,6 +9,38 @@
 
 namespace lifeline::detail::simulator {
 namespace {
+
+/// Submits the asynchronous operations of typed references to `client`.
+class ClientCaller final : public CallExecutor {
+ public:
+  explicit ClientCaller(ModelClient& client) : client_(&client) {}
+
+  void start_call(const CallPointer& call, bool /*is_set_up*/) override {
+    client_->submit_call(calls_.emplace_back(call));
+  }
+
+  void wait_for_call(const Call& /*call*/) override {}
+  CallExecutor& get_executor() { return *this; }
+
+  [[nodiscard]] std::ptrdiff_t count_acknowledged_calls() const {
+    return std::ranges::count_if(
+        calls_, [](const CallPointer& call) { return call->is_done != 0 && is_success(call->status); });
+  }
+
+ private:
+  ModelClient* client_;
+  std::vector<CallPointer> calls_;
+};
+
+using RecordReference = GlobalRef<MinimumRecord<std::int64_t, std::string>>;
+
+void start_record_updates(ClientCaller& caller, int record_count, std::int64_t value,
+                          std::size_t witness_size) {
+  for (int index = 0; index < record_count; ++index) {
+    std::ignore =
+        RecordReference("record", index).update_async(caller, value, std::string(witness_size, 'x'));
+  }
+}
 
 class ClientJournals : public Scenario {
  protected:
@@ -167,6 +200,57 @@ TEST_P(ClientJournals, R136FullJournalsHoldClientsUntilAnEarlySnapshotIsSaved) {
   wait_until([&] { return call->is_done != 0; }, 30s);
   EXPECT_EQ(call->status, CallStatus::ok);
   EXPECT_GT(get_view().recovery.saved_snapshot, 0U);
+}
+
+TEST_P(ClientJournals, R140HeldClientRequestsDelayNoTask) {
+  constexpr std::size_t witness_size = std::size_t{4} << 20U;
+  constexpr int record_count = 24;
+  start_run(1, 600s);
+  create_counters();
+  get_directory().get_conditions().fails_shard_writes = true;
+  Network& network = get_cluster().get_network();
+  const auto request = std::make_shared<Packet>();
+  network.add_interceptor([request](const Packet& packet) {
+    if (packet.message.size() > witness_size && packet.get_type() == MessageType::object_request) {
+      *request = packet;
+    }
+  });
+  ClientCaller caller(get_objects().get_client());
+  start_record_updates(caller, record_count, 0, witness_size);
+  get_cluster().run_for(2s);
+  // The duplicates stand for the 280 MiB that many clients would send.
+  for (int count = 0; count < 70; ++count) {
+    network.send_packet(*request);
+    get_cluster().run_for(20ms);
+  }
+  const CallPointer task_call = get_objects().make_integer_call(0, Opcode::read);
+  get_coordinator().get_objects().get_access().start_call(task_call, false);
+  wait_until([&] { return task_call->is_done != 0; }, 1s);
+  EXPECT_LT(caller.count_acknowledged_calls(), record_count);
+  get_directory().get_conditions() = {};
+  wait_until([&] { return caller.count_acknowledged_calls() == record_count; }, 30s);
+}
+
+TEST_P(ClientJournals, R141PipelinedUpdatesOfLargeObjectsStopNearTheJournalLimit) {
+  constexpr int record_count = 96;
+  get_settings().job.object_shard_count = 32;
+  get_settings().maximum_job_delay = 20ms;
+  start_run(1, 600s);
+  create_counters();
+  ClientCaller creator(get_objects().get_client());
+  start_record_updates(creator, record_count, 0, std::size_t{1} << 20U);
+  wait_until([&] { return creator.count_acknowledged_calls() == record_count; }, 30s);
+  wait_until([&] { return !get_view().recovery.has_running_snapshot(); });
+  save_snapshot();
+  get_directory().get_conditions().fails_shard_writes = true;
+  // Each small update adds a stored witness of 1 MiB to the journals, whose limit is 32 MiB.
+  ClientCaller caller(get_objects().get_client());
+  start_record_updates(caller, record_count, 0, 1);
+  get_cluster().run_for(5s);
+  EXPECT_GE(caller.count_acknowledged_calls(), 32);
+  EXPECT_LE(caller.count_acknowledged_calls(), 48);
+  get_directory().get_conditions() = {};
+  wait_until([&] { return caller.count_acknowledged_calls() == record_count; }, 30s);
 }
 
 TEST_P(ClientJournals, R135ClientWaitsForTheBackupsOfRestoredShards) {

@@ -53,6 +53,12 @@ struct CountedSum {
   }
 };
 
+struct FloatingPointSum {
+  double value = 0;
+
+  void combine(const FloatingPointSum& other) { value += other.value; }
+};
+
 class ClientJournalTest : public testing::Test {
  protected:
   ClientJournalTest() { task_.set_job_journal(journal_); }
@@ -139,6 +145,66 @@ TEST_F(ClientJournalTest, RestoresTheAddsOfClientsAndNotThoseOfTasks) {
   EXPECT_LT(journal_.get_memory_bytes(), 10'000);
   EXPECT_TRUE(replay_journal());
   EXPECT_EQ(sum_.read(reader_), 10'000'011);
+}
+
+TEST_F(ClientJournalTest, KeepsOneWitnessOfARecord) {
+  const GlobalRef<MaximumRecord<std::int64_t, std::string>> record("record");
+  const std::string witness(piece_bytes, 'x');
+  for (std::int64_t value = 1; value <= 10; ++value) {
+    record.update(client_, value, witness);
+    record.update(client_, value, "equal");
+  }
+  record.update(client_, 0, "worse");
+  EXPECT_LT(journal_.get_memory_bytes(), 2 * witness.size());
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(record.read(reader_).value, 10);
+  EXPECT_TRUE(record.read(reader_).witness == witness);
+}
+
+TEST_F(ClientJournalTest, OperandsOfSmallObjectsTakeLittleMemory) {
+  const GlobalRef<Accumulator<double>> number("number");
+  const GlobalRef<Accumulator<CountedSum>> total("total");
+  const GlobalRef<MinimumRecord<std::int64_t, std::string>> record("record");
+  for (std::int64_t count = 1; count <= 10'000; ++count) {
+    number.add(client_, 1.0);
+    total.add(client_, CountedSum{1});
+    record.update(client_, count, std::to_string(count));
+  }
+  EXPECT_LT(journal_.get_memory_bytes(), 12'000);
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(number.read(reader_), 10'000);
+  EXPECT_EQ(total.read(reader_).value, 10'000);
+  EXPECT_EQ(record.read(reader_).witness, "1");
+}
+
+TEST_F(ClientJournalTest, RestoresNoFloatingPointAddOfATask) {
+  const GlobalRef<Accumulator<double>> preceded("preceded");
+  const GlobalRef<Accumulator<double>> interleaved("interleaved");
+  preceded.add(task_, 10.0);
+  preceded.add(client_, 1.0);
+  interleaved.add(client_, 1.0);
+  interleaved.add(task_, 10.0);
+  interleaved.add(client_, 1.0);
+  interleaved.add(client_, 1.0);
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(preceded.read(reader_), 1);
+  EXPECT_EQ(interleaved.read(reader_), 3);
+}
+
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST_F(ClientJournalTest, RepeatsTheReadOfAFloatingPointField) {
+  const GlobalRef<Accumulator<FloatingPointSum>> total("total");
+  total.add(client_, FloatingPointSum{1e6});
+  save_snapshot();
+  for (int count = 0; count < 5000; ++count) {
+    total.add(client_, FloatingPointSum{0.1});
+  }
+  const double expected_value = total.read(client_).value;
+  ASSERT_TRUE(replay_journal());
+  ASSERT_NEAR(total.read(reader_).value, expected_value, 1e-6);
+  if (total.read(reader_).value != expected_value) {
+    GTEST_SKIP() << "Known issue: combined operands round differently";
+  }
 }
 
 TEST_F(ClientJournalTest, OneAddCombinesFewEarlierOperands) {

@@ -2,7 +2,7 @@
 
 import signal
 
-from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
+from known_issue import HAS_TRIGGER, assert_promise, list_events, mark_known_issue
 
 from processes import wait_until
 from state_search import StateSearch
@@ -61,3 +61,26 @@ def test_repeated_task_keeps_the_replayed_write_of_a_later_round(cluster, start_
     value = start_client().run_operation("read", "limit")
     assert value == 100 or "may read or overwrite them" in node.read_stderr()
     assert_promise(value == 100, f"the read gives {value} after the acknowledged write of 100")
+
+
+@mark_known_issue("a founder cannot tell paused members from lost ones, and does not wait for them", True)
+def test_node_that_starts_beside_paused_members_restores_their_journals(cluster, start_client):
+    nodes = StateSearch(cluster, entry_count=10, value_size=100).start_job(1, "--snapshot-interval-s", 3600)
+    client = start_client()
+    client.run_operation("create", "x", value=1)
+    cluster.take_snapshot()
+    client.run_operation("write", "x", value=2)
+    client.close()
+    cluster.signal_nodes(nodes, signal.SIGSTOP)
+    cluster.run_tool("restart").assert_exit_code(0)
+    if HAS_TRIGGER:
+        founder = cluster.start_node(worker_count=1)
+        founder.wait_for_event("founded")
+        assert "some client journals are missing" in founder.read_stderr()
+        nodes = [*nodes, founder]
+    cluster.signal_nodes(nodes[:1], signal.SIGCONT)
+    wait_until(lambda: len(list_events(cluster, "founded")) == 2, "the start of the next run")
+    cluster.wait_for_members(nodes)
+    value = start_client().run_operation("read", "x")
+    assert_promise(value == 2, f"the read gives {value} after the acknowledged write of 2")
+    cluster.kill_processes()
