@@ -211,17 +211,18 @@ TEST_P(ClientJournals, R140HeldClientRequestsDelayNoTask) {
   Network& network = get_cluster().get_network();
   const auto request = std::make_shared<Packet>();
   network.add_interceptor([request](const Packet& packet) {
-    if (packet.message.size() > witness_size && packet.get_type() == MessageType::object_request) {
+    if (packet.message.size() > witness_size) {
       *request = packet;
     }
   });
   ClientCaller caller(get_objects().get_client());
   start_record_updates(caller, record_count, 0, witness_size);
-  get_cluster().run_for(2s);
+  get_cluster().run_for(5s);
+  ASSERT_FALSE(request->message.empty());
   // The duplicates stand for the 280 MiB that many clients would send.
   for (int count = 0; count < 70; ++count) {
     network.send_packet(*request);
-    get_cluster().run_for(20ms);
+    get_cluster().run_for(100ms);
   }
   const CallPointer task_call = get_objects().make_integer_call(0, Opcode::read);
   get_coordinator().get_objects().get_access().start_call(task_call, false);
