@@ -92,6 +92,7 @@ void HomeService::on_request(Requester requester, ObjectRequest request) {
     messenger_.count_rejection();
     return;
   }
+  request.is_journaled = requester.node == NodeId::none && !requester.is_monitor;
   request_byte_count_ += get_size(request);
   requests_.push_back({.requester = std::move(requester),
                        .request = std::move(request),
@@ -106,7 +107,7 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   if (requester.epoch > view.epoch || (view.snapshot_origin.is_final && !requester.is_monitor)) {
     return false;
   }
-  if (is_client && !requester.is_monitor && (are_clients_held_ || are_journals_full())) {
+  if (request.is_journaled && (are_clients_held_ || are_journals_full())) {
     context_.trace_branch("client_request_held");
     // R140: the wait has no bound, so it must leave the queue to tasks. The client sends further probes.
     if (request.kind == ObjectRequest::Kind::probe || held_byte_count_ >= max_held_byte_count) {
@@ -115,7 +116,7 @@ bool HomeService::try_request(const QueuedRequest& queued) {
     held_byte_count_ += get_size(request);
     return false;
   }
-  if (is_client && !requester.is_monitor && journal_bytes_ + journal_growth_bytes_ >= max_journal_bytes_) {
+  if (request.is_journaled && journal_bytes_ + journal_growth_bytes_ >= max_journal_bytes_) {
     context_.trace_branch("client_request_awaits_journal_size");
     return false;
   }
@@ -140,11 +141,10 @@ bool HomeService::try_request(const QueuedRequest& queued) {
     ObjectRequest tried_request = request;
     tried_request.failed_indices = std::move(*failed_indices);
     tried_request.started_snapshot = view.recovery.started_snapshot;
-    tried_request.is_journaled = is_client && !requester.is_monitor;
     tried_request.phase_index = view.phase.index;
     tried_request.may_drop_journal = !has_shared_directory_;
     execute_request(*primary, requester, tried_request);
-    if (tried_request.is_journaled && get_object_machine(*primary).estimate_journal_growth() > 0) {
+    if (request.is_journaled && get_object_machine(*primary).estimate_journal_growth() > 0) {
       measure_journals();
     }
   } else if (is_client) {

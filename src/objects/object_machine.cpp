@@ -130,9 +130,11 @@ ObjectMachine::Result<std::optional<ObjectReply>> ObjectMachine::execute_request
 ObjectMachine::Trial ObjectMachine::start_trial(ObjectRequest request) {
   auto indices = std::make_shared<std::vector<std::uint32_t>>();
   const std::size_t byte_count = request.operations.size();
+  const bool is_journaled = request.is_journaled;
   run_operation(is_never_brief, byte_count, [indices, request = std::move(request)](Shared& shared) {
     *indices = shared.state.run_trial(request);
   });
+  client_ticket_ = is_journaled ? strand_.get_last_ticket() : client_ticket_;
   return {.value = indices, .ticket = strand_.get_last_ticket()};
 }
 

@@ -126,7 +126,7 @@ class ObjectMachine final : public ShardMachine {
   bool keeps_next_reply_ = false;
   std::uint64_t released_phase_index_ = 0;
   Strand::Ticket bound_ticket_ = 0;    ///< Of the latest take_bound_updates().
-  Strand::Ticket client_ticket_ = 0;   ///< Of the latest journaled request.
+  Strand::Ticket client_ticket_ = 0;   ///< Of the latest journaled request, or its trial.
   Strand::Ticket display_ticket_ = 0;  ///< Of the latest update_display_value().
 };
 
