@@ -249,15 +249,12 @@ std::optional<std::string> StragglerDetector::find_cause(const SpeedSample& samp
     return fmt::format("its link to the only other node carried {:.1f} Mbit/s, and its workers mostly waited",
                        sample.link->bytes_per_second * megabits_per_byte);
   }
-  // A test ends with its first echo. If all neighbors lack CPU time, their stalls explain up to a lease. A
-  // neighbor that has reported no test may be stalled too.
+  // A test ends with its first echo. If all neighbors lack CPU time, their stalls explain up to a lease.
   const bool is_explained_by_stalls =
-      sample.link->echo_time < get_period() && std::ranges::all_of(
-                                                   std::views::values(replies),
-                                                   [](const SpeedReply& reply) {
-                                                     return !reply.link ||
-                                                            reply.cpu_share.value_or(1) < max_slow_cpu_ratio;
-                                                   });
+      sample.link->echo_time < get_period() &&
+      std::ranges::all_of(
+          std::views::values(replies),
+          [](const SpeedReply& reply) { return reply.cpu_share.value_or(1) < max_slow_cpu_ratio; });
   if (!is_explained_by_stalls && sample.link->bytes_per_second < max_slow_link_ratio * link_speed &&
       max_slow_link_ratio * sample.link->echo_time > echo_time) {
     return fmt::format("its link carried {:.1f} Mbit/s, and those of its neighbors {:.0f} Mbit/s",
