@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <utility>
 
@@ -23,11 +24,15 @@ constexpr std::int64_t min_memory_limit_bytes = std::int64_t{48} << 20U;
 constexpr std::int64_t max_trimmed_process_bytes = std::int64_t{128} << 20U;
 
 /// glibc would create an arena for each spare thread, and keeps about 100 KiB of an arena after its thread.
-void limit_malloc_arenas(std::uint32_t worker_count) {
-  constexpr int other_thread_count = 8;
-  if (std::getenv("MALLOC_ARENA_MAX") == nullptr) {  // NOLINT(concurrency-mt-unsafe)
-    mallopt(M_ARENA_MAX,
-            (2 * static_cast<int>(worker_count)) + other_thread_count);  // NOLINT(concurrency-mt-unsafe)
+/// Each arena also takes 64 MiB of `ulimit -v`, and its peak size of `ulimit -d`, so the arenas get at most
+/// an eighth of those limits.
+void limit_malloc_arenas(std::size_t worker_count) {
+  constexpr std::size_t other_thread_count = 8;
+  constexpr std::size_t arena_bytes = std::size_t{64} << 20U;
+  const std::size_t arena_count = std::clamp<std::size_t>(get_mapping_limit() / 8 / arena_bytes, 1,
+                                                          (2 * worker_count) + other_thread_count);
+  if (std::getenv("MALLOC_ARENA_MAX") == nullptr) {       // NOLINT(concurrency-mt-unsafe)
+    mallopt(M_ARENA_MAX, static_cast<int>(arena_count));  // NOLINT(concurrency-mt-unsafe)
   }
 }
 
