@@ -17,6 +17,7 @@
 #include "objects/type_registry.hpp"
 #include "os/console.hpp"
 #include "os/files.hpp"
+#include "os/memory.hpp"
 #include "os/process_setup.hpp"
 #include "os/program_fingerprint.hpp"
 #include "os/signals.hpp"
@@ -419,6 +420,7 @@ int run_program(std::shared_ptr<Program> program, int argc, const char* const* a
   constexpr std::size_t max_main_value_size = std::size_t{1} << 20U;
   const std::size_t value_size = program->get_value_stack_size();
   set_default_stack_size(value_size);
+  limit_retained_block_size();
   int exit_code = 0;
   const auto run_command = [&] { exit_code = run_subcommand(program, argc, argv); };
   value_size <= max_main_value_size ? run_command() : call_on_new_stack(run_command);

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <fstream>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 
@@ -108,7 +109,17 @@ std::int64_t read_allocatable_bytes() {
   return std::clamp<std::int64_t>((heap_limit_bytes - get_resident_bytes()) / 2, 0, read_available_bytes());
 }
 
+void limit_retained_block_size() {
+  if (get_mapping_limit() != RLIM_INFINITY) {
+    set_min_mapped_block_size(std::size_t{512} << 10U);
+  }
+}
+
 void set_min_mapped_block_size(std::size_t size) {
+  static std::mutex mutex;
+  static std::size_t current_size = SIZE_MAX;
+  const std::scoped_lock lock(mutex);
+  size = current_size = std::min(size, current_size);
   ::mallopt(M_MMAP_THRESHOLD, static_cast<int>(size));      // NOLINT(concurrency-mt-unsafe)
   ::mallopt(M_TRIM_THRESHOLD, static_cast<int>(2 * size));  // NOLINT(concurrency-mt-unsafe)
 }

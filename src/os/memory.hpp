@@ -20,6 +20,11 @@ void populate_pages(void* address, std::size_t size);
 
 /// From now on, `malloc` returns blocks of `size` bytes or more to the kernel when they are freed. By default
 /// it may keep blocks of up to 32 MiB, in the arena of each thread.
+/// A call never raises the size of an earlier one.
 void set_min_mapped_block_size(std::size_t size);
+
+/// Under `ulimit -d` or `ulimit -v`, sets that size to 512 KiB, since freed blocks would count toward the
+/// limit.
+void limit_retained_block_size();
 
 }  // namespace lifeline::detail

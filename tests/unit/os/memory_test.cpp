@@ -1,6 +1,8 @@
 #include "os/memory.hpp"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
+#include <sys/resource.h>
 
 #include "os/files.hpp"
 
@@ -20,6 +22,33 @@ class AvailableMemoryTest : public testing::Test {
 
   TemporaryDirectory root{"lifeline-memory-"};
 };
+
+bool is_block_mapped(std::size_t size) {
+  const std::size_t block_count = ::mallinfo2().hblks;
+  void* volatile const block = ::operator new(size);
+  const bool is_mapped = ::mallinfo2().hblks > block_count;
+  ::operator delete(block);
+  return is_mapped;
+}
+
+[[noreturn]] void exit_with_mapping_status_under_data_limit() {
+  is_block_mapped(std::size_t{16} << 20U);  // Its release raises the threshold of glibc.
+  rlimit limit{};
+  ::getrlimit(RLIMIT_DATA, &limit);
+  limit.rlim_cur = std::min(limit.rlim_max, rlim_t{1} << 30U);
+  ::setrlimit(RLIMIT_DATA, &limit);
+  limit_retained_block_size();
+  set_min_mapped_block_size(std::size_t{8} << 20U);
+  std::_Exit(is_block_mapped(std::size_t{1} << 20U) ? 0 : 1);
+}
+
+TEST(HeapDeathTest, LargeBlocksAreMappedUnderADataLimit) {
+  if (!is_block_mapped(std::size_t{256} << 20U)) {
+    GTEST_SKIP() << "a sanitizer has replaced malloc";
+  }
+  GTEST_FLAG_SET(death_test_style, "threadsafe");  // The new process has no large free block.
+  EXPECT_EXIT(exit_with_mapping_status_under_data_limit(), testing::ExitedWithCode(0), "");
+}
 
 TEST_F(AvailableMemoryTest, IsThatOfTheMachineWithoutAControlGroup) {
   EXPECT_EQ(read_available_bytes(root.get_path()), 100 * 1024);
