@@ -378,7 +378,9 @@ class NodeProcess {
     const bool is_saving_journals =
         end.reason != SessionEnd::Reason::signal && session.save_client_journals();
     // R139: the next run replays only the journals that the other members have written by its start.
-    if (is_saving_journals && end.reason == SessionEnd::Reason::superseded) {
+    const bool has_run_journals = is_saving_journals || (end.view && end.view->recovery.requested_marker >=
+                                                                         end.view->recovery.saved_snapshot);
+    if (has_run_journals && end.reason == SessionEnd::Reason::superseded) {
       earliest_claim_time_ = get_monotonic_time() + client_journal_timeout;
     }
     join_deadline_ = std::max(join_deadline_, end.join_deadline);
