@@ -385,3 +385,25 @@ def test_superseded_member_waits_for_the_journals_of_the_others(cluster, start_c
     cluster.wait_for_members(nodes)
     assert run_on_all_registers(start_client(), "read") == {1}
     cluster.kill_processes()
+
+
+def test_superseded_member_without_an_object_replica_waits_for_the_journals(cluster, start_client):
+    """The job has 64 object shards."""
+    arguments = StateSearch(cluster, entry_count=10, value_size=100).get_arguments()
+    nodes = cluster.start_nodes(
+        65, *arguments, "--snapshot-interval-s", 3600, "--replicas", 1, "--lease-ms", 20_000, worker_count=1
+    )
+    cluster.wait_for_members(nodes)
+    start_client().run_operation("create", "x", value=1)
+    status = cluster.wait_for_status(
+        lambda status: not all(member["object_shards"] for member in status["nodes"]),
+        "a member without an object replica",
+    )
+    node = cluster.get_node(next(member for member in status["nodes"] if not member["object_shards"]))
+    cluster.signal_nodes(nodes, signal.SIGSTOP)
+    cluster.run_tool("restart").assert_exit_code(0)
+    start_time = time.monotonic()
+    cluster.signal_nodes([node], signal.SIGCONT)
+    wait_until((cluster.job_directory / "run-3").exists, "the claim of the next run")
+    assert time.monotonic() - start_time >= 5
+    cluster.kill_processes()
