@@ -111,7 +111,9 @@ void ObjectMachine::apply_command(BytesView command, ChannelWriter& channels) {
   }
   const bool keeps_reply =
       std::exchange(keeps_next_reply_, false) || request.kind != ObjectRequest::Kind::read_only;
+  const bool is_journaled = request.is_journaled;
   reply_ = execute_request(std::move(request));
+  client_ticket_ = is_journaled ? strand_.get_last_ticket() : client_ticket_;
   if (!keeps_reply) {
     reply_.reset();
   }
@@ -128,9 +130,11 @@ ObjectMachine::Result<std::optional<ObjectReply>> ObjectMachine::execute_request
 ObjectMachine::Trial ObjectMachine::start_trial(ObjectRequest request) {
   auto indices = std::make_shared<std::vector<std::uint32_t>>();
   const std::size_t byte_count = request.operations.size();
+  const bool is_journaled = request.is_journaled;
   run_operation(is_never_brief, byte_count, [indices, request = std::move(request)](Shared& shared) {
     *indices = shared.state.run_trial(request);
   });
+  client_ticket_ = is_journaled ? strand_.get_last_ticket() : client_ticket_;
   return {.value = indices, .ticket = strand_.get_last_ticket()};
 }
 
