@@ -25,7 +25,10 @@ With samples only at the start of the process, 3 of 12 leavers still missed thei
 
 ## Cost
 
-Each sample is one small merge, whose cost was not measured. With a slow `combine`, workers spend time on merges, and an idle worker or a joiner can wait up to 4 s longer for a split.
+Each sample is one small merge. `lifeline-uts run --nodes 4 --workers 4 --tree T1XXL` took a median of 9.37 s (8.14 to 10.01) at 949d9c3 and 9.11 s (7.81 to 9.21) at e13a3b1,
+in five alternating runs each on 32 cores. The 3% include all fixes between these commits, and are less than the spread of the runs.
+
+With a slow `combine`, workers spend time on merges, and an idle worker or a joiner can wait up to 4 s longer for a split.
 
 ## Test
 
