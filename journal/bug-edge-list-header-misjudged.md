@@ -3,7 +3,7 @@
 - **Found by.** A model that tested [the check of the names](bug-edge-list-column-name-with-space.md).
 - **Symptom.** Weighted lists under `row,col,value` or `ID,Neighbor ID,Distance` were refused. Numbered rows under `Edge No,Node A,Node B` gave the optimum 2 for 4.
 - **Cause.** The check never read the first column, and found `#` only in the first byte, before a comma or a semicolon.
-- **Fix.** A usual name of an edge's end in third position is refused, and one of a weight is accepted. An index name in first position, or two further names that differ only
-  in their last character, are refused if no value of the first column repeats.
-- **Cost.** One sort of the edges under such a header. Row numbers under unknown names still cannot be told from a weighted path.
+- **Fix.** The names of a sparse matrix, and `id` with the name of a weight, are accepted. Other index names in first position, a usual name of an edge's end in third position,
+  and two further names that differ only in their last character are refused, [whatever the rows hold](bug-edge-list-repeated-index-is-vertex.md).
+- **Cost.** Row numbers under unknown names still cannot be told from a weighted path.
 - **Test.** `Parsers.RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows`, `Parsers.AcceptAnIndexNameAboveAColumnThatRepeatsAValue`

@@ -6,7 +6,6 @@
 #include <array>
 #include <boost/algorithm/string/find.hpp>
 #include <cctype>
-#include <optional>
 
 #include "clique/dimacs.hpp"
 #include "common/line_reader.hpp"
@@ -134,12 +133,12 @@ std::vector<std::string> list_column_names(std::string_view header) {
 }
 
 bool is_index_name(std::string_view name) {
-  constexpr std::array names{"id", "idx", "index", "row", "edge", "edgeid", "rowid", "unnamed:0"};
+  constexpr std::array names{"#", "id", "idx", "index", "row", "edge", "edgeid", "rowid", "unnamed:0"};
   return std::ranges::find(names, name) != names.end();
 }
 
 bool is_weight_name(std::string_view name) {
-  return std::ranges::any_of(std::array{"weight", "value", "distance", "cost"},
+  return std::ranges::any_of(std::array{"weight", "distance", "cost", "similarity"},
                              [name](std::string_view suffix) { return name.ends_with(suffix); });
 }
 
@@ -151,50 +150,50 @@ bool is_second_vertex_name(std::string_view name) {
   return std::ranges::find(names, name) != names.end();
 }
 
-/// Whether the names differ at most in their last character, such as `nodea` and `nodeb`.
-bool have_equal_stems(std::string_view left, std::string_view right) {
-  return left.substr(0, left.size() - 1) == right.substr(0, right.size() - 1);
+/// Whether the names differ at most in their last character, such as `nodea` and `nodeb`, or both end in
+/// `value`.
+bool are_paired_names(std::string_view left, std::string_view right) {
+  return left.substr(0, left.size() - 1) == right.substr(0, right.size() - 1) ||
+         (left.ends_with("value") && right.ends_with("value"));
 }
 
-/// Whether the first of 3 or more `names` may be that of an index column. Throws if the others show that it
-/// is.
-bool may_have_index_column(const std::vector<std::string>& names, std::size_t line_number) {
-  // Unless it follows `u`, the name `v` can stand for a value.
-  if (is_second_vertex_name(names[2]) && (names[2] != "v" || names[1] == "u")) {
-    throw_index_column_error(line_number);
+/// Whether 3 or more `names` may stand for `index vertex vertex`. The rows cannot disprove that, because an
+/// index can repeat.
+bool may_have_index_column(const std::vector<std::string>& names) {
+  // `i,j,v` and `row,col,data` name the entries of a sparse matrix.
+  if (is_second_vertex_name(names[2])) {
+    return names[0] != "i" || names[1] != "j" || names[2] != "v";
   }
-  return is_index_name(names[0]) ||
-         (have_equal_stems(names[1], names[2]) && !have_equal_stems(names[0], names[1]));
+  if (is_index_name(names[0])) {
+    const bool is_matrix_row =
+        names[0] == "row" && (names[1] == "col" || names[1] == "column") && !names[2].starts_with("col");
+    const bool is_vertex_id = names[0] == "id" && !is_weight_name(names[1]) && is_weight_name(names[2]);
+    return !is_matrix_row && !is_vertex_id;
+  }
+  return are_paired_names(names[1], names[2]) && !are_paired_names(names[0], names[1]);
 }
 
-/// Like may_have_index_column(), for a line of names above rows of 3 fields.
-bool check_column_names(std::string_view header, std::size_t line_number) {
+/// Whether `header`, a line of names above rows of 3 fields, may omit or name an index column.
+bool is_ambiguous_header(std::string_view header) {
   const std::vector<std::string> names = list_column_names(header);
   if (names.size() < 3) {
-    throw_index_column_error(line_number);
+    return true;
   }
   // Without quotes or other separators, over 3 words do not show where a name ends.
   return (names.size() == 3 || header.find_first_of(",;\t\"") != std::string_view::npos) &&
-         !is_weight_name(names[2]) && may_have_index_column(names, line_number);
+         may_have_index_column(names);
 }
 
-/// Like may_have_index_column(), for a first line that names a column `#`, and so reads as a comment.
-bool check_number_sign_column(std::string_view contents) {
+/// Whether the first line names the first of 3 columns `#`, and so reads as a comment.
+bool has_number_sign_column(std::string_view contents) {
   const std::vector<std::string> names =
       split_column_names(contents.substr(0, contents.find_first_of("\r\n")), ",;\t");
   // A byte order mark may precede the name.
-  return names.size() == 3 && names[0].ends_with('#') && may_have_index_column(names, 1);
+  return names.size() == 3 && names[0].ends_with('#');
 }
 
-/// An index column repeats no value, also after its table was filtered or sorted.
-bool has_distinct_first_column(std::vector<Edge> edges) {
-  std::ranges::sort(edges);
-  return std::ranges::adjacent_find(edges, {}, &Edge::first) == edges.end();
-}
-
-/// Starts at the first line with an edge. Fields after the two vertices are ignored. `index_line_number` is
-/// that of a header that may name an index column.
-Graph read_edge_list(LineReader& reader, std::optional<std::size_t> index_line_number) {
+/// Starts at the first line with an edge. Fields after the two vertices are ignored.
+Graph read_edge_list(LineReader& reader) {
   const std::size_t first_line_number = reader.get_line_number();
   const std::size_t first_field_count = reader.get_field_count();
   std::vector<Edge> edges;
@@ -210,9 +209,6 @@ Graph read_edge_list(LineReader& reader, std::optional<std::size_t> index_line_n
     edges.emplace_back(reader.parse_integer(0, "vertex", 0, max_label),
                        reader.parse_integer(1, "vertex", 0, max_label));
   } while (reader.read_line());
-  if (index_line_number && has_distinct_first_column(edges)) {
-    throw_index_column_error(*index_line_number);
-  }
   if (has_count_header(edges, first_line_number)) {
     edges.erase(edges.begin());
   } else if (first_field_count < field_count) {
@@ -237,7 +233,6 @@ Graph parse_graph(std::string_view contents) {
   if (!reader.read_line() || starts_dimacs(reader)) {
     return parse_dimacs(contents);
   }
-  std::optional<std::size_t> index_line_number;
   if (reader.get_field_count() >= 2 && !reader.is_number(0) && !reader.is_number(1)) {
     const std::size_t line_number = reader.get_line_number();
     const std::string_view header = reader.get_line();
@@ -245,16 +240,14 @@ Graph parse_graph(std::string_view contents) {
     if (!reader.read_line()) {
       reader.throw_error("the file ends after the column names of an edge list");
     }
-    if (reader.get_field_count() == 3 && has_unnamed_column && !reader.has_empty_first_cell()) {
+    if (reader.get_field_count() == 3 &&
+        ((has_unnamed_column && !reader.has_empty_first_cell()) || is_ambiguous_header(header))) {
       throw_index_column_error(line_number);
     }
-    if (reader.get_field_count() == 3 && check_column_names(header, line_number)) {
-      index_line_number = line_number;
-    }
-  } else if (reader.get_field_count() == 3 && check_number_sign_column(contents)) {
-    index_line_number = 1;
+  } else if (reader.get_field_count() == 3 && has_number_sign_column(contents)) {
+    throw_index_column_error(1);
   }
-  return read_edge_list(reader, index_line_number);
+  return read_edge_list(reader);
 }
 
 }  // namespace solvers::clique

@@ -160,6 +160,19 @@ TEST(Parsers, AcceptAnIndexNameAboveAColumnThatRepeatsAValue) {
   EXPECT_THROW(clique::parse_graph("id,source,target\n" + rows), InputError);
 }
 
+TEST(Parsers, RefuseAnIndexColumnWithOrWithoutRepeatedValues) {
+  for (const std::string header :
+       {"edge_id,start,end\n", "index,node_a,node_b\n", "id,src,dest\n", "id,source_value,target_value\n",
+        "index,from value,to value\n", "No,from value,to value\n", "id,key,value\n", "row,col1,col2\n",
+        "#,a,b\n", "n,w,v\n", "Edge No,Node A,Node B\n"}) {
+    for (const char* rows : {"0,11,12\n1,11,13\n2,12,13\n", "0,11,12\n1,11,13\n0,12,13\n"}) {
+      EXPECT_THAT(std::bind_front(normalize_graph, header + rows),
+                  ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
+          << header << rows;
+    }
+  }
+}
+
 TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {
   const std::string rows = "0,101,102\n1,101,103\n2,102,103\n";
   for (const std::string header :
