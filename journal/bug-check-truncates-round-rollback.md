@@ -5,5 +5,5 @@
 - **Cause.** Any round with a deferred update was rolled back after 5 s, although its tasks did not wait for that update.
 - **Fix.** The pass must also have rolled back twice as many tasks as the sequential search has run. Tasks that wait for an `add` exceed every such count.
 - **Not chosen.** Requiring a read of an accumulator would still truncate a search that reads one without waiting for it. A commit within the round would show values that no real rollback takes back.
-- **Cost.** After a round that waits has used up the count, later rounds with an `add` are covered for 5 s only.
+- **Cost.** A round that waits must use up the count, which is therefore [kept per phase](bug-check-waiting-round-uses-budget-of-all-rounds.md).
 - **Test.** `RepeatedRound.IsCompleteIfItsAddingTasksAreSlow`

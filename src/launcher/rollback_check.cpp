@@ -35,6 +35,30 @@ std::filesystem::path get_task_count_path(const std::filesystem::path& directory
   return directory / "reference-task-count";
 }
 
+std::filesystem::path get_phase_counts_path(const std::filesystem::path& directory) {
+  return directory / "phase-task-counts";
+}
+
+/// The reference is a phase's task count in the first pass with RollbackScope::task, which commits after each
+/// update. Until that pass ends, or if it crashes, the reference is the sequential count of all phases.
+RollbackBudget make_rollback_budget(const std::filesystem::path& directory) {
+  using PhaseTaskCounts = RollbackBudget::PhaseTaskCounts;
+  return RollbackBudget([phase_counts_path = get_phase_counts_path(directory),
+                         total_count_path = get_task_count_path(directory), phase_counts = PhaseTaskCounts()](
+                            std::uint64_t phase_index) mutable -> std::optional<std::uint64_t> {
+    if (phase_counts.empty() && std::filesystem::exists(phase_counts_path)) {
+      phase_counts = decode<PhaseTaskCounts>(read_file(phase_counts_path));
+    }
+    if (!phase_counts.empty()) {
+      return phase_counts[phase_index];
+    }
+    if (std::filesystem::exists(total_count_path)) {
+      return decode<std::uint64_t>(read_file(total_count_path));
+    }
+    return std::nullopt;
+  });
+}
+
 }  // namespace
 
 RollbackCheck::RollbackCheck(std::filesystem::path directory, const Bytes& problem)
@@ -126,11 +150,9 @@ void run_rollback_pass(Program& program, const std::filesystem::path& request_pa
   auto [scope, kept_family, mapped_files] = decode<RollbackRequest>(read_file(request_path));
   map_job_files(mapped_files);
   program.load_problem(read_file(get_problem_path(request_path.parent_path())));
-  const RollbackBudget budget([path = get_task_count_path(request_path.parent_path())] {
-    return std::filesystem::exists(path) ? std::optional(decode<std::uint64_t>(read_file(path)))
-                                         : std::nullopt;
-  });
-  const RepeatingProgram repeating_program(program, scope, std::move(kept_family), budget);
+  const bool is_reference_pass = scope == RollbackScope::task && !kept_family;
+  const RepeatingProgram repeating_program(program, scope, std::move(kept_family),
+                                           make_rollback_budget(request_path.parent_path()));
   RollbackOutcome outcome;
   try {
     const auto add_solutions = [&](const Bytes& lines) {
@@ -140,6 +162,10 @@ void run_rollback_pass(Program& program, const std::filesystem::path& request_pa
                                    run_sequential(repeating_program, nullptr, add_solutions).result_json);
   } catch (...) {
     outcome.error = describe_current_exception();
+  }
+  if (is_reference_pass) {
+    replace_file(get_phase_counts_path(request_path.parent_path()),
+                 encode(repeating_program.get_budget().get_task_counts()));
   }
   outcome.updated_objects = repeating_program.get_access().get_updated_objects();
   outcome.has_batch_mismatch = repeating_program.get_access().has_batch_mismatch();

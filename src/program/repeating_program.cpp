@@ -87,7 +87,7 @@ class RepeatingBag final : public WorkerBag {
     access_->begin_speculation();
     const auto is_overdue = [this, deadline = std::chrono::steady_clock::now() + max_uncommitted_duration] {
       return access_->may_have_deferred_updates() && std::chrono::steady_clock::now() >= deadline &&
-             budget_->is_exhausted();
+             budget_->is_exhausted(phase_.index);
     };
     const EncodedBag next_tasks = bag_->spill_and_encode(spilled_bags_);
     std::vector<EncodedBag> chunks =
@@ -96,7 +96,7 @@ class RepeatingBag final : public WorkerBag {
       const std::unique_ptr<WorkerBag> copy = program_->make_bag(phase_, access_);
       copy->load_chunk(chunks.back().bytes);
       do {
-        budget_->add_tasks(copy->process_tasks(batch));
+        budget_->add_tasks(phase_.index, copy->process_tasks(batch));
         copy->take_solutions();
         // A rollback does not take back key records.
         std::ranges::move(copy->take_key_records(), std::back_inserter(records_));
@@ -121,12 +121,10 @@ class RepeatingBag final : public WorkerBag {
 
 }  // namespace
 
-bool RollbackBudget::is_exhausted() {
-  if (!reference_count_) {
-    reference_count_ = find_reference_count_();
-  }
+bool RollbackBudget::is_exhausted(std::uint64_t phase_index) {
+  const std::optional<std::uint64_t> reference_count = find_reference_count_(phase_index);
   // A rolled-back execution starts with empty caches, and so may need more tasks.
-  return reference_count_ && task_count_ / 2 >= *reference_count_;
+  return reference_count && task_counts_[phase_index] / 2 >= *reference_count;
 }
 
 RollbackScope parse_rollback_scope(std::string_view text) {

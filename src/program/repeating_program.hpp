@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -20,22 +21,26 @@ enum class RollbackScope : std::uint8_t {
 /// Throws InputError unless `text` is the name of a scope.
 RollbackScope parse_rollback_scope(std::string_view text);
 
-/// Compares the number of rolled-back tasks, over all rounds, with that of the search without rollbacks.
+/// Compares the number of rolled-back tasks of each phase with that of an execution that commits its updates.
 class RollbackBudget {
  public:
-  /// Returns the task count of the search without rollbacks, or nothing until that has finished.
-  using TaskCountFinder = std::function<std::optional<std::uint64_t>()>;
+  using PhaseTaskCounts = std::map<std::uint64_t, std::uint64_t>;
+  /// Returns the reference task count of a phase, or nothing while it is unknown. The count may change.
+  using TaskCountFinder = std::function<std::optional<std::uint64_t>(std::uint64_t phase_index)>;
 
-  explicit RollbackBudget(TaskCountFinder find_reference_count = [] { return 0; })
+  explicit RollbackBudget(TaskCountFinder find_reference_count =
+                              [](std::uint64_t /*phase_index*/) { return 0; })
       : find_reference_count_(std::move(find_reference_count)) {}
 
-  void add_tasks(std::uint64_t task_count) { task_count_ += task_count; }
-  bool is_exhausted();
+  void add_tasks(std::uint64_t phase_index, std::uint64_t task_count) {
+    task_counts_[phase_index] += task_count;
+  }
+  [[nodiscard]] const PhaseTaskCounts& get_task_counts() const { return task_counts_; }
+  bool is_exhausted(std::uint64_t phase_index);
 
  private:
   TaskCountFinder find_reference_count_;
-  std::optional<std::uint64_t> reference_count_;
-  std::uint64_t task_count_ = 0;
+  PhaseTaskCounts task_counts_;
 };
 
 /// A program for run_sequential() that runs all tasks, rolls them back, and runs them again.
@@ -51,6 +56,7 @@ class RepeatingProgram final : public Program {
         scope_(scope) {}
 
   [[nodiscard]] const RollbackAccess& get_access() const { return *access_; }
+  [[nodiscard]] const RollbackBudget& get_budget() const { return *budget_; }
 
   /// Ignores `service`.
   [[nodiscard]] std::unique_ptr<WorkerBag> make_bag(const Phase& phase,

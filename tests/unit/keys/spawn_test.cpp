@@ -205,10 +205,20 @@ TEST(RepeatedRound, IsCompleteIfItsAddingTasksAreSlow) {
       solved_marks.get_or_insert(context, 0, true);
     }
   });
-  const RollbackBudget budget([] { return chain_length + 2; });
+  const RollbackBudget budget([](std::uint64_t /*phase_index*/) { return chain_length + 2; });
   EXPECT_EQ(
       run_sequential(RepeatingProgram(*program, RollbackScope::round, std::nullopt, budget)).result_json,
       "1");
+}
+
+TEST(RepeatedRound, HasASeparateBudgetForEachPhase) {
+  RollbackBudget budget([](std::uint64_t phase_index) { return phase_index == 0 ? 100 : 1000; });
+  budget.add_tasks(0, 200);
+  EXPECT_TRUE(budget.is_exhausted(0));
+  budget.add_tasks(1, 1999);
+  EXPECT_FALSE(budget.is_exhausted(1));
+  budget.add_tasks(1, 1);
+  EXPECT_TRUE(budget.is_exhausted(1));
 }
 
 TEST(TreeSampler, GivesNoEstimateForAClosure) {
