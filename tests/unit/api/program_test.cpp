@@ -57,13 +57,17 @@ TEST(Program, NetworkThreadDoesNotConstructTheSearchAtTheEndOfARound) {
 /// Its `combine` keeps as many characters as `make_search` has set.
 struct TruncatingProblem {
   static inline std::atomic<std::size_t> max_length = 0;
+  static inline std::atomic<int> combine_count = 0;
   static inline std::atomic<bool> is_construction_blocked = false;  ///< Delays `make_search`, for up to 10 s.
 
   struct Search {
     using Task = int;
     struct Result {
       std::string text;
-      void combine(const Result& other) { text = (text + other.text).substr(0, max_length); }
+      void combine(const Result& other) {
+        ++combine_count;
+        text = (text + other.text).substr(0, max_length);
+      }
     };
 
     static Task make_root() { return 0; }
@@ -127,9 +131,25 @@ TEST(Program, EncodesALargeResultDuringMakeSearchAndCombinesItAfterwards) {
 
 // An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST(Program, UncombinedResultsHaveABoundedSize) {
-  if (encode_during_make_search(8).size() > 4 * large_text_size) {
-    GTEST_SKIP() << "known issue: a node holds every delta for a user's `combine` until make_search ends";
+  ASSERT_GT(encode_during_make_search(8).size(), 4 * large_text_size)
+      << "The known issue no longer shows; require the opposite";
+  GTEST_SKIP() << "Known issue: a node holds every delta for a user's `combine` until make_search ends";
+}
+
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST(Program, EncodingAfterMakeSearchWaitsForFewDeferredMerges) {
+  constexpr int delta_count = 1000;
+  const auto program = load_program(TruncatingProblem());
+  const auto accumulator = program->make_accumulator();
+  for (int index = 0; index < delta_count; ++index) {
+    accumulator->merge(encode_text_result("a"));
   }
+  std::ignore = program->finish_phase({}, encode_text_result("a"));  // Runs `make_search`.
+  TruncatingProblem::combine_count = 0;
+  std::ignore = accumulator->encode_result();
+  const int combine_count = TruncatingProblem::combine_count;
+  ASSERT_GT(combine_count, delta_count / 2) << "The known issue no longer shows; require the opposite";
+  GTEST_SKIP() << "Known issue: the encoding waits for " << combine_count << " calls of `combine`";
 }
 
 struct HistogramProblem {

@@ -154,12 +154,10 @@ TEST_F(KeysOfVersion2, ThatNoOtherTypeOfTheProgramCanSpawnAreAccepted) {
 // An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_F(KeysOfVersion2, AreAcceptedBesideATypeThatIsNeverSpawned) {
   select_key_types<std::int64_t, std::uint64_t>();
-  try {
-    EXPECT_EQ(get_spawned_key(UINT64_MAX), encode(UINT64_MAX));
-  } catch (const std::runtime_error& error) {
-    ASSERT_THAT(error.what(), HasSubstr("ambiguous_snapshot"));
-    GTEST_SKIP() << "known issue: a snapshot of version 2 does not show which key types were spawned";
-  }
+  ASSERT_THAT([&] { std::ignore = get_spawned_key(UINT64_MAX); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("ambiguous_snapshot")))
+      << "The known issue no longer shows; require the opposite";
+  GTEST_SKIP() << "Known issue: a snapshot of version 2 does not show which key types were spawned";
 }
 
 std::string list_defects() {
