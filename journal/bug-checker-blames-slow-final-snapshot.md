@@ -7,5 +7,6 @@
 **Cause.** The final snapshot took longer on a slow disk than the checker lets a client wait. R20 holds clients until it is saved, so the checker was wrong.
 
 **Fix.** The deadline counts from the last disk operation during a final snapshot, like those of `liveness`. A snapshot that hangs with idle disks still fails it.
+Only two final snapshots that begin during one wait count, so endless repetitions fail it too.
 
-**Test.** That seed, which passes with the fix.
+**Test.** That seed, which passes with the fix, and `Mutations.EndlessRepetitionOfTheFinalSnapshotIsCaught`.

@@ -5,5 +5,5 @@
 - **Cause.** The check never read the first column, and found `#` only in the first byte, before a comma or a semicolon.
 - **Fix.** A usual name of an edge's end in third position is refused, and one of a weight is accepted. An index name in first position, or two further names that differ only
   in their last character, are refused if no value of the first column repeats.
-- **Cost.** One sort of the edges under such a header. Row numbers under unknown names still cannot be told from a weighted path.
+- **Cost.** One sort of the edges under such a header. Row numbers under unknown names still cannot be told from a weighted path, which is a known issue (`Parsers.RefuseRowNumbersUnderUnknownColumnNames`).
 - **Test.** `Parsers.RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows`, `Parsers.AcceptAnIndexNameAboveAColumnThatRepeatsAValue`

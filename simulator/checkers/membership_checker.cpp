@@ -134,18 +134,20 @@ void MembershipChecker::check_outcome(const View& view) const {
 }
 
 void MembershipChecker::on_branch(const Process& process, std::string_view branch) {
-  // A delayed join request makes a straggler repeat the verdict that began its backoff, which has been
-  // checked.
-  if (branch == "straggler_admitted_in_backoff") {
-    unannounced_stragglers_.insert(process.get_index());
-    return;
+  // A straggler that a delayed join request admits repeats, in the same step, the verdict that began its
+  // backoff.
+  const std::pair step(process.get_index(), cluster_->get_time());
+  if (branch == "straggler_admitted_in_backoff" && checked_stragglers_.contains(process.get_index())) {
+    readmission_step_ = step;
   }
   // A verdict at an eviction is checked then, since it is announced only after the next join.
   if (branch == "saturation_explains_eviction" || branch == "eviction_makes_straggler") {
     unannounced_stragglers_.insert(process.get_index());
-  } else if (branch != "straggler_detected" || unannounced_stragglers_.erase(process.get_index()) > 0) {
+  } else if (branch != "straggler_detected" || unannounced_stragglers_.erase(process.get_index()) > 0 ||
+             readmission_step_ == step) {
     return;
   }
+  checked_stragglers_.insert(process.get_index());
   // Of two nodes, the one that is no voter leaves if their link is slow, whichever end has the fault.
   const View& view = cluster_->get_latest_view();
   const Time limit_end_time =

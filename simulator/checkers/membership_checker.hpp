@@ -1,6 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <set>
+#include <utility>
 
 #include "faults/fault_injector.hpp"
 
@@ -30,6 +32,9 @@ class MembershipChecker final : public Observer {
   const FaultInjector* faults_;
   View previous_view_;
   std::set<std::uint32_t> unannounced_stragglers_;  ///< Process indices.
+  std::set<std::uint32_t> checked_stragglers_;      ///< Indices of the processes that have had a verdict.
+  /// The process index and the time of the latest admission during a backoff.
+  std::optional<std::pair<std::uint32_t, Time>> readmission_step_;
   Time quorum_repair_time_ = Time::min();
 };
 

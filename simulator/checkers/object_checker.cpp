@@ -11,6 +11,9 @@ using Kind = HistoryEntry::Kind;
 constexpr std::size_t max_history_size = 4000;
 constexpr Duration max_client_wait = 30s;
 
+/// Within one wait of a client. The second saves the tasks that leavers have finished during the first.
+constexpr std::ptrdiff_t max_final_snapshot_count = 2;
+
 /// Reads objects from the replicas that are in sync in a view. It stands in for a client.
 class ReplicaReader final : public CallExecutor {
  public:
@@ -135,19 +138,28 @@ void ObjectChecker::check_client_progress() {
   while (!client_calls_.empty() && client_calls_.front().second->is_done != 0) {
     client_calls_.pop_front();
   }
-  // R20: clients wait for a final snapshot. Only its disk operations count, so one that hangs is caught.
-  if (cluster_->get_latest_view().snapshot_origin.is_final) {
+  if (client_calls_.empty() || budget_->is_exceeded()) {
+    return;
+  }
+  const Time start_time = std::max(
+      {client_calls_.front().first, budget_->get_last_fault_end_time(), cluster_->get_load_end_time()});
+  // R20: clients wait for a final snapshot. Only the disk operations of the first few count, so one that
+  // hangs or is repeated without end is caught.
+  const auto final_snapshot_count = std::ranges::count_if(
+      final_start_times_, [start_time](const auto& entry) { return entry.second > start_time; });
+  if (cluster_->get_latest_view().snapshot_origin.is_final &&
+      final_snapshot_count <= max_final_snapshot_count) {
     final_write_time_ = std::min(cluster_->get_directory().get_busy_end_time(), cluster_->get_time());
   }
-  if (!client_calls_.empty() && !budget_->is_exceeded()) {
-    const Time start_time = std::max({client_calls_.front().first, budget_->get_last_fault_end_time(),
-                                      cluster_->get_load_end_time(), final_write_time_});
-    check_property(cluster_->get_time() - max_client_wait < start_time, "client liveness",
-                   "an operation from {:.6f} s is unanswered", to_seconds(client_calls_.front().first));
-  }
+  check_property(cluster_->get_time() - max_client_wait < std::max(start_time, final_write_time_),
+                 "client liveness", "an operation from {:.6f} s is unanswered",
+                 to_seconds(client_calls_.front().first));
 }
 
 void ObjectChecker::on_view(const View& view) {
+  if (view.snapshot_origin.is_final) {
+    final_start_times_.try_emplace(view.recovery.started_snapshot, cluster_->get_time());
+  }
   if (view.outcome.state == RunState::finished) {
     check_final_objects(view);
   }

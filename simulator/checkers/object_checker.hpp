@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "checkers/history_checker.hpp"
@@ -44,6 +45,7 @@ class ObjectChecker final : public Observer {
   Duration interval_{};
   std::vector<HistoryEntry> history_;
   std::deque<std::pair<Time, CallPointer>> client_calls_;  ///< With their start times, oldest first.
+  std::map<SnapshotId, Time> final_start_times_;
   Time final_write_time_{};  ///< The latest time at which a disk worked during a final snapshot.
   std::array<std::int64_t, object_count> last_values_{};
   std::uint64_t reply_count_ = 0;

@@ -39,6 +39,11 @@ class Mutations : public Scenario {
     });
   }
 
+  static void expect_false_straggler(Environment& environment) {
+    EXPECT_THAT([&] { environment.trace_branch("straggler_detected"); },
+                testing::ThrowsMessage<CheckFailure>(testing::StartsWith("false straggler")));
+  }
+
   /// The coordinator decides a view and crashes. Its successor has neither accepted nor learned that view.
   void crash_coordinator_after_secret_decision() {
     start_run(5);
@@ -188,6 +193,35 @@ TEST_P(Mutations, SnapshotWithCapturesFromDifferentTimesIsCaught) {
   ASSERT_EQ(shard, root_shard);
   mixed.pieces.at(shard) = earlier.pieces.at(shard);
   EXPECT_THROW(check_snapshot(mixed, get_settings().workload), CheckFailure);
+}
+
+TEST_P(Mutations, VerdictInABackoffWithoutAnEarlierVerdictIsCaught) {
+  start_run(5);
+  Process& process = get_coordinator();
+  process.trace_branch("straggler_admitted_in_backoff");
+  expect_false_straggler(process);
+}
+
+TEST_P(Mutations, LaterVerdictAfterAnAdmissionInABackoffIsCaught) {
+  start_run(5, 200s);
+  Process& process = get_coordinator();
+  get_faults().pause_processes({&process}, 100ms);
+  process.trace_branch("straggler_detected");
+  process.trace_branch("straggler_admitted_in_backoff");
+  wait_until([&] { return !get_faults().get_budget().is_impaired(process); }, 100s);
+  expect_false_straggler(process);
+}
+
+TEST_P(Mutations, EndlessRepetitionOfTheFinalSnapshotIsCaught) {
+  get_settings().workload.uses_objects = true;
+  start_run(3, 200s);
+  get_objects().start_traffic(100ms);
+  get_cluster().run_for(1s);
+  get_directory().get_conditions() = {.maximum_write_time = 1s, .fails_shard_writes = true};
+  get_faults().suspend_run(get_coordinator());
+  EXPECT_THAT([this] { get_cluster().run_for(60s); },
+              testing::ThrowsMessage<CheckFailure>(testing::StartsWith("client liveness")));
+  EXPECT_GT(get_view().recovery.started_snapshot, 5U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Mutations, get_scenario_seeds());

@@ -160,6 +160,18 @@ TEST(Parsers, AcceptAnIndexNameAboveAColumnThatRepeatsAValue) {
   EXPECT_THROW(clique::parse_graph("id,source,target\n" + rows), InputError);
 }
 
+// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
+TEST(Parsers, RefuseRowNumbersUnderUnknownColumnNames) {
+  const std::string rows = "0,101,102\n1,101,103\n2,102,103\n";
+  const std::string weighted_graph = normalize_graph(rows);
+  try {
+    ASSERT_EQ(normalize_graph("Nr,Von,Nach\n" + rows), weighted_graph);
+    GTEST_SKIP() << "Known issue: the row numbers are read as vertices";
+  } catch (const InputError& error) {
+    EXPECT_THAT(error.what(), HasSubstr("line 1: the lines below have 3 fields"));
+  }
+}
+
 TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {
   const std::string rows = "0,101,102\n1,101,103\n2,102,103\n";
   for (const std::string header :
