@@ -92,6 +92,22 @@ class ClientJournals : public Scenario {
     get_directory().get_conditions() = {};
   }
 
+  /// Creates an object of `value_size` bytes while a member lacks the job directory, and ends the run without
+  /// a snapshot. Returns whether `lifeline restart` finds the journals complete.
+  bool restart_after_update_beside_seed_member(std::size_t value_size) {
+    get_settings().job.snapshot_interval = 3600s;
+    start_run(3, 30s);
+    Process& seed_member = get_cluster().start_process({.has_shared_directory = false});
+    get_cluster().run_for(1s);
+    EXPECT_FALSE(get_view().has_shared_directory());
+    run_call(0, Opcode::create, Bytes(value_size, 'x'));
+    get_directory().get_conditions().bytes_per_second = 1;
+    get_faults().reclaim_processes({&seed_member});
+    wait_until([&] { return !seed_member.is_alive() && get_view().has_shared_directory(); });
+    reclaim_all_on_slow_storage();
+    return get_directory().adopt_client_journals();
+  }
+
   ProcessList get_first_replica_set() {
     return get_processes(
         std::ranges::find(get_view().shards, ShardKind::objects, &ShardConfig::kind)->replicas);
@@ -171,6 +187,17 @@ TEST_P(ClientJournals, R88UpdatesOfBothHalvesOfASplitShardCountOnce) {
   reclaim_all_on_slow_storage();
   restart_and_increment();
   EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(ClientJournals, R88JournalThatHasOverflowedBesideASeedMemberIsIncomplete) {
+  EXPECT_FALSE(restart_after_update_beside_seed_member(std::size_t{1} << 20U));
+}
+
+TEST_P(ClientJournals, R88SmallJournalBesideASeedMemberIsComplete) {
+  constexpr std::size_t value_size = std::size_t{256} << 10U;
+  ASSERT_TRUE(restart_after_update_beside_seed_member(value_size));
+  start_nodes(3);
+  EXPECT_TRUE(run_call(0, Opcode::read) == Bytes(value_size, 'x'));
 }
 
 TEST_P(ClientJournals, R136LargeUpdateIsRestored) {
@@ -321,6 +348,20 @@ TEST_P(ClientJournals, R92LeaversWaitForFrozenHoldersUntilTheEndOfTheNotice) {
   ASSERT_FALSE(get_view().list_frozen_holders().empty());
   // R123: the holders return after the leavers' request, and take over.
   EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(ClientJournals, R92FrozenHoldersThatReturnWithANoticeCompleteTheFinalSnapshot) {
+  start_run(7, 60s);
+  create_counters();
+  const ProcessList holders = get_first_replica_set();
+  reclaim_others_during_pause(12200ms);
+  wait_until([&] { return get_view().recovery.suspension.has_value(); });
+  ASSERT_FALSE(get_view().list_frozen_holders().empty());
+  get_faults().reclaim_processes(holders);
+  ASSERT_EQ(finish_run(), RunStatus::suspended);
+  ASSERT_TRUE(get_view().has_final_snapshot());
+  start_nodes(3);
+  increment_counters();
 }
 
 TEST_P(ClientJournals, R88CrashOfAReplacementBeforeTheFinalSnapshotKeepsTheUpdates) {

@@ -217,6 +217,9 @@ TEST_P(Mutations, EndlessRepetitionOfTheFinalSnapshotIsCaught) {
   start_run(3, 200s);
   get_objects().start_traffic(100ms);
   get_cluster().run_for(1s);
+  // Clients would otherwise be answered between two snapshots.
+  get_cluster().get_network().add_interceptor(
+      [](Packet& packet) { packet.is_dropped = packet.get_type() == MessageType::object_reply; });
   get_directory().get_conditions() = {.maximum_write_time = 1s, .fails_shard_writes = true};
   get_faults().suspend_run(get_coordinator());
   EXPECT_THAT([this] { get_cluster().run_for(60s); },

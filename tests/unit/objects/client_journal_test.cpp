@@ -400,6 +400,15 @@ TEST_F(ClientJournalTest, ReportsACreationThatSetUpCodeHasNotFound) {
   EXPECT_FALSE(replay_journal());
 }
 
+TEST_F(ClientJournalTest, ReportsNoEntryIfTheSnapshotFollowsAllSetUpCode) {
+  const GlobalRef<Table<int, int>> table("table");
+  begin_phase(3);
+  save_snapshot();
+  static_cast<void>(table.get_or_insert(client_, 1, 1));
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(table.get_or_insert(reader_, 1, 2), 1);
+}
+
 TEST_F(ClientJournalTest, ReportsAnEntryThatRepeatedSetUpCodeMayDestroy) {
   begin_phase(3);
   static_cast<void>(GlobalRef<Table<int, int>>("table").get_or_insert(client_, 1, 1));
