@@ -7,3 +7,4 @@
   A replay that is deferred to the update's round [fails in another way](deferred-journal-replay.md).
 - **Cost.** The job waits for that command.
 - **Test.** `test_leave_of_all_nodes_on_slow_storage_loses_no_update` requires the wait. `test_repeated_task_keeps_the_replayed_write_of_a_later_round` is an expected failure.
+  So is `test_repeated_task_keeps_the_replayed_write_of_its_own_round`, the case without a warning.

@@ -90,3 +90,39 @@ Another model, which wrote none of these changes, judged them at 619a17d by read
 | `UploadingClient.WaitsForAPrimaryThatAnswers` | The fixture answered the renewal of a session with routes, which hid a request for routes on the data lane. | **Weakened, restored** as the reviewer proposed. |
 | `test_wait_and_watch_outlive_their_seed` | Its job of 6 s could end before the second leave, and now ends when the test releases it. | As strict, by a further model: every assertion remains. |
 | The four tests of damaged or outdated journals, as restored | See above. | Stricter assertions, by a further model. **Weaker** in two ways: the blocked start may take 90 s instead of 60 s, and no leave overlaps the load of the older snapshot. |
+
+## Fourth review
+
+Another model, which wrote none of the changes since e21c171, judged them by reading. Verdicts marked * are those of earlier models, and it agrees with them.
+It wrote the restorations, and saw each new test fail with the earlier checker or with a defect in the product. No further model has judged those.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `R92LeaversWaitForFrozenHolders...` | The returning holders finish the run (R123), so no final snapshot was checked. | **Weakened\*, restored.** In `R92FrozenHoldersThatReturnWithANotice...` they leave too. It has the old assertions, and resumes from the snapshot. |
+| Checker `client liveness` | Every disk operation during a final snapshot restarted the deadline, so endless repetitions passed. | **Weakened\*, mostly restored.** Only two final snapshots that begin during one wait count (`EndlessRepetitionOfTheFinalSnapshotIsCaught`). Their duration has no bound, by R20. |
+| Checker `false straggler` | An admission during a backoff excused the process's next verdict, at any later time. | **Weakened\*, restored.** It excuses only a verdict of the same instant, after a checked one. Two `Mutations` test that. No seed was affected, since a node repeats its verdict at once. |
+| `R88JournalThatHasOverflowedIsIncomplete` | Replaced by `R136LargeUpdateIsRestored` | **Weakened\*, restored.** A journal still overflows beside a `--seed` member. Two `R88...BesideASeedMember...` scenarios test a size on each side of the limit. |
+| `ReportsAnEntryThatRepeatedSetUpCodeMayDestroy` | It no longer asserts that an unrelated table causes no report. | **Weaker\*, partly restored.** Journals no longer record what set-up code destroys, so every entry of a later round is reported. `ReportsNoEntryIfTheSnapshotFollowsAllSetUpCode` is the remaining negative case. |
+| `ReportsAWriteThatARepeatedTask...`, `ReportsAnUpdateAfterATask...` | The client's update is in a later round than the task. | **Weaker.\*** Within one round the overwrite is now silent. `test_repeated_task_keeps_the_replayed_write_of_its_own_round` is its expected failure. |
+| `ReportsAReadOfAnUnsavedUpdateOfATask`\*, `KeepsTheUpdatesAndItsSizeAmidManyOtherOperations` | They expect no report. | **Weaker:** inverted. Reads are not journaled, so a replay takes back a value that a client has read without a warning. The assertions on values and size remain. |
+| `Retirement.JoinIsOneView...` | It allows two views. | **Weaker.\*** A joiner's shard now starts as pending. The limit of 100 ms is unchanged. |
+| `test_nodes_with_an_equal_file_or_none...` | It has no node without the file. | **Weaker.\*** Such a node is now refused, which prevents a wrong result. The refusal of an equal node is a known issue. |
+| `test_node_that_loads_a_cache_of_the_input_is_admitted` | The founder writes the cache, instead of the test. An outdated cache is a further case. | **Weaker** for a cache that appears from outside, for the same reason. |
+| `KeysOfVersion2.KeepTheirFormUnlessItIsAmbiguous` | It selects key types without `std::uint64_t`. | **Weaker.\*** Beside that type, -5 now fails the job. `AreAcceptedBesideATypeThatIsNeverSpawned` is the expected failure. |
+| `R57JoinerThatExitsBesideASilentNode...` | A join request to the crashed voter is redirected to the coordinator. | As strict. The scenario always required the admission, which a request to the crashed node cannot cause. Faults, timing and assertions are unchanged. |
+| `LinkTestThatEndsWithAnOutageMakesNoStraggler` | The fast results arrive one sample earlier. | As strict. R126 alone would pass the earlier form. This one fails in all three seeds without its own fix. |
+| `LateEchoesOfNeighborsThatLackCpuTime...` | Two further cases, with two replies | Stricter. The first two cases remain, and both with ample CPU time require a verdict. |
+| `R124EvictionsThatArriveTogetherCountOnce` | The isolation takes 50 s, not 22 s. | As strict: it still needs four evictions, and allows no verdict. |
+| `SpeculationRules` | The victim is any node with enough tasks, except the coordinator. | As strict.\* |
+| Two `ClientRules.R123...` scenarios | They also check the withdrawal and the view count. | Stricter. The deadline of 2 s still counts from the replacement's start. |
+| `RestoresNoValueThatDependsOnATask` | Split by the task's round | As strict for a later round. Within the snapshot's round it requires the exact restored value (R137). |
+| `test_replay_over_an_older_snapshot...` | It expects `y` to be restored, not missing. | As strict: it requires the last acknowledged value. |
+| Two tests of damaged or missing journals, and two expected failures of lost updates | They also require the warning. | Stricter. |
+| `NegativeAndUnsignedKeysOfTwoProcessesDoNotCollide` | It expects `ambiguous_snapshot`, not different keys. | As strict against a wrong result, but the job fails instead of resuming. |
+| The other tests that were expected failures | They lost their mark or their skip. | As strict.\* The slow `combine` gets 40 s instead of 60 s, and a floating-point sum must be exact. A killed founder remains an expected failure of `test_wait_ignores_the_failure_of_seed_members...`. |
+| The expected failures of `exec`, of a missing file and of an array of `char` | Each has a narrower trigger. | As strict: ordinary tests have the earlier triggers. |
+| `ProposalEndsATaskWhoseBoundCannotImprove`; `run_on_all_registers`; `write_during_notice`; `transfer_project` | A new name, batches, a return value, and a shared helper | As strict: the same operations and assertions. |
+| `test_caches_fit_into_the_data_limit`, `test_check_maps_the_file...`, `RefuseAnEdgeListWhoseFirstColumn...` | More cases, or an exact text | Stricter. |
+| `Program.RunsMakeSearchBeforeItCombinesALargeResult` | Replaced by `EncodesALargeResultDuringMakeSearch...` | As strict for the result. **Weaker** for memory, which `UncombinedResultsHaveABoundedSize` records. |
+| The tests of undone fixes: paths of equal input files, placement under `ulimit -d`, a sibling copy, the reopening of a finished job | The first three are expected failures. The last asserts the refusal. | No weaker than at e21c171, which had none of these fixes. |
+| `test_crash_after_the_first_reply_of_a_resumed_job...`, `RestoresTheDestructionOfATable` | Added and deleted again | No weaker than at e21c171. Only a simulated scenario tests R135: the cluster test timed out with and without the rule. |

@@ -220,7 +220,7 @@ TEST_P(Mutations, EndlessRepetitionOfTheFinalSnapshotIsCaught) {
   // Clients would otherwise be answered between two snapshots.
   get_cluster().get_network().add_interceptor(
       [](Packet& packet) { packet.is_dropped = packet.get_type() == MessageType::object_reply; });
-  get_directory().get_conditions() = {.maximum_write_time = 1s, .fails_shard_writes = true};
+  get_directory().get_conditions() = {.fails_shard_writes = true, .bytes_per_second = 500};
   get_faults().suspend_run(get_coordinator());
   EXPECT_THAT([this] { get_cluster().run_for(60s); },
               testing::ThrowsMessage<CheckFailure>(testing::StartsWith("client liveness")));

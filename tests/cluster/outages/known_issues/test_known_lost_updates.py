@@ -63,6 +63,37 @@ def test_repeated_task_keeps_the_replayed_write_of_a_later_round(cluster, start_
     assert_promise(value == 100, f"the read gives {value} after the acknowledged write of 100")
 
 
+def wait_for_further_tasks(cluster):
+    """Return after a task of the second round has started and returned."""
+    path = cluster.directory / "second-round"
+    for _ in range(3):
+        path.unlink()
+        wait_until(path.exists, "a further task of the second round")
+
+
+@mark_known_issue("the replay precedes the tasks that run again, and warns only of earlier rounds", True)
+def test_repeated_task_keeps_the_replayed_write_of_its_own_round(cluster, start_client, monkeypatch):
+    """The snapshot is from the second round, in which a later task lowers `limit` from 3 to 2."""
+    full_disk_path = cluster.directory / "full-disk"
+    monkeypatch.setenv("SLOW_STORAGE_FULL_PATH", str(full_disk_path))
+    node = start_second_round(cluster, bytes_per_second=1e9)
+    cluster.take_snapshot()
+    if HAS_TRIGGER:
+        full_disk_path.touch()
+    (cluster.directory / "lower-limit").touch()
+    wait_for_further_tasks(cluster)
+    client = start_client()
+    assert client.run_operation("read", "limit") == 2
+    client.run_operation("write", "limit", value=100)
+    client.close()
+    replace_only_node(cluster, node)
+    wait_for_further_tasks(cluster)
+    value = start_client().run_operation("read", "limit")
+    assert value in (2, 100)
+    assert_promise(value == 100, f"the read gives {value} after the acknowledged write of 100")
+    cluster.kill_processes()
+
+
 @mark_known_issue("a founder cannot tell paused members from lost ones, and does not wait for them", True)
 def test_node_that_starts_beside_paused_members_restores_their_journals(cluster, start_client):
     nodes = StateSearch(cluster, entry_count=10, value_size=100).start_job(1, "--snapshot-interval-s", 3600)

@@ -1,8 +1,10 @@
-// A search whose first round updates a register and a record. Its second round only creates the file
-// `second-round` in the working directory, and never ends.
+// A search whose first round updates a register and a record. Its second round creates the file
+// `second-round` in the working directory, and never ends. Once the file `lower-limit` exists there, one task
+// of that round lowers the register again.
 // `two-round-search update-record JOB_DIRECTORY` is a client that stores an equal value in the record.
 #include <chrono>
 #include <cstdint>
+#include <filesystem>
 #include <fstream>
 #include <lifeline/client.hpp>
 #include <lifeline/lifeline.hpp>
@@ -21,7 +23,9 @@ constexpr std::int64_t stored_value = 3;
 
 struct TwoRoundSearch {
   enum class Round : std::uint8_t { first, second };
-  struct Task {};
+  struct Task {
+    bool is_limit_lowered = false;
+  };
   using Result = std::uint64_t;
 
   static Round set_up(lifeline::SetupContext& context) {
@@ -31,14 +35,18 @@ struct TwoRoundSearch {
 
   [[nodiscard]] static Task make_root() { return {}; }
 
-  static void execute(const Task& /*task*/, lifeline::Context<TwoRoundSearch>& context) {
+  static void execute(const Task& task, lifeline::Context<TwoRoundSearch>& context) {
     if (context.get_round() == Round::first) {
       RegisterReference("limit").update_min(context, stored_value);
       RecordReference("best").update(context, stored_value, "task");
     } else {
+      const bool must_lower_limit = !task.is_limit_lowered && std::filesystem::exists("lower-limit");
+      if (must_lower_limit) {
+        RegisterReference("limit").update_min(context, stored_value - 1);
+      }
       std::ofstream("second-round").close();
       std::this_thread::sleep_for(20ms);
-      context.spawn({});
+      context.spawn({.is_limit_lowered = task.is_limit_lowered || must_lower_limit});
     }
   }
 
