@@ -9,6 +9,9 @@
 **Fix.** A suspension that was stored during this launch decides. An older one does not, so `run` still fails if all nodes fail before they resume the job.
 A machine that joins by seeds still goes by its exits, since its directory need not be that of the job.
 
+**Failed attempt.** Every new end counted at first, also that of a founder which had refused a snapshot, so `run` exited 75 instead of 1 after `ambiguous_snapshot`.
+Three existing tests showed that. Only the end of a run that had a member counts.
+
 **Cost.** None.
 
 **Test.** `test_launcher_reports_a_suspension_that_precedes_the_crash_of_an_evicted_node`.

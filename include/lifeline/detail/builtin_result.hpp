@@ -16,7 +16,7 @@ namespace lifeline::detail {
 /// Whether the library alone decodes, compares and combines a T. False for any type that is not listed.
 template <typename T>
 inline constexpr bool is_builtin_value = Number<T> || std::is_same_v<T, std::string>;
-
+// NOLINTBEGIN(misc-redundant-expression): the operands are equal only for equal template arguments.
 template <typename T>
 inline constexpr bool is_builtin_value<Sum<T>> = is_builtin_value<T>;
 template <Integer T>
@@ -41,7 +41,7 @@ template <typename Key, typename T>
 inline constexpr bool is_builtin_value<std::unordered_map<Key, T>> = is_builtin_value<std::map<Key, T>>;
 template <typename... Leaves>
 inline constexpr bool is_builtin_value<std::tuple<Leaves&...>> = (is_builtin_value<Leaves> && ...);
-
+// NOLINTEND(misc-redundant-expression)
 template <typename Result>
 concept BuiltinResult = is_builtin_value<decltype(tie_leaves(std::declval<Result&>()))>;
 
