@@ -230,9 +230,10 @@ ClientJournal::Step& ClientJournal::record_operand(const Operation& operation, S
                                                    bool is_cumulative) {
   const ObjectKey key = get_journal_key(operation);
   Step* step = find_last_step(key, new_step.snapshot);
+  // The operands of a record combine into one witness, so its step needs no size limit.
   if (step == nullptr || step->opcode != operation.opcode || step->type != operation.type ||
       step->min_phase_index != new_step.min_phase_index ||
-      (!is_cumulative && step->bytes.size() >= piece_bytes)) {
+      (!is_record_type(operation.type) && step->bytes.size() >= piece_bytes)) {
     new_step.opcode = operation.opcode;
     step = &add_step(key, std::move(new_step));
   }

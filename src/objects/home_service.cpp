@@ -118,6 +118,11 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   }
   if (request.is_journaled && journal_bytes_ + journal_growth_bytes_ >= max_journal_bytes_) {
     context_.trace_branch("client_request_awaits_journal_size");
+    // R141: a task's later request would replace this trial, whose repetition would renew the reservation.
+    if (const auto entry = trials_.find(request.shard_index);
+        entry != trials_.end() && entry->second.id == trial_id) {
+      tried_shard_indices_.insert(request.shard_index);
+    }
     return false;
   }
   if (!is_client &&

@@ -10,13 +10,18 @@
 namespace lifeline::detail::simulator {
 namespace {
 
-/// Submits the asynchronous operations of typed references to `client`.
-class ClientCaller final : public CallExecutor {
+/// Submits the asynchronous operations of typed references as a client, or as a task of a process.
+class AsyncCaller final : public CallExecutor {
  public:
-  explicit ClientCaller(ModelClient& client) : client_(&client) {}
+  explicit AsyncCaller(ModelClient& client)
+      : submit_call_([&client](const CallPointer& call) { client.submit_call(call); }) {}
+  explicit AsyncCaller(Process& process)
+      : submit_call_([&process](const CallPointer& call) {
+          process.get_objects().get_access().start_call(call, false);
+        }) {}
 
   void start_call(const CallPointer& call, bool /*is_set_up*/) override {
-    client_->submit_call(calls_.emplace_back(call));
+    submit_call_(calls_.emplace_back(call));
   }
 
   void wait_for_call(const Call& /*call*/) override {}
@@ -28,13 +33,13 @@ class ClientCaller final : public CallExecutor {
   }
 
  private:
-  ModelClient* client_;
+  std::function<void(const CallPointer&)> submit_call_;
   std::vector<CallPointer> calls_;
 };
 
 using RecordReference = GlobalRef<MinimumRecord<std::int64_t, std::string>>;
 
-void start_record_updates(ClientCaller& caller, int record_count, std::int64_t value,
+void start_record_updates(AsyncCaller& caller, int record_count, std::int64_t value,
                           std::size_t witness_size) {
   for (int index = 0; index < record_count; ++index) {
     std::ignore =
@@ -82,6 +87,16 @@ class ClientJournals : public Scenario {
     get_coordinator().apply_input([](Node& node) { node.request_snapshot(); });
     increment_counters();
     wait_until([&] { return get_view().recovery.saved_snapshot > previous; });
+  }
+
+  /// Creates the counters and `record_count` records of 1 MiB, and saves a snapshot.
+  void create_large_records(int record_count) {
+    create_counters();
+    AsyncCaller creator(get_objects().get_client());
+    start_record_updates(creator, record_count, 0, std::size_t{1} << 20U);
+    wait_until([&] { return creator.count_acknowledged_calls() == record_count; }, 30s);
+    wait_until([&] { return !get_view().recovery.has_running_snapshot(); });
+    save_snapshot();
   }
 
   void reclaim_all_on_slow_storage() {
@@ -242,7 +257,7 @@ TEST_P(ClientJournals, R140HeldClientRequestsDelayNoTask) {
       *request = packet;
     }
   });
-  ClientCaller caller(get_objects().get_client());
+  AsyncCaller caller(get_objects().get_client());
   start_record_updates(caller, record_count, 0, witness_size);
   get_cluster().run_for(5s);
   ASSERT_FALSE(request->message.empty());
@@ -264,21 +279,39 @@ TEST_P(ClientJournals, R141PipelinedUpdatesOfLargeObjectsStopNearTheJournalLimit
   get_settings().job.object_shard_count = 32;
   get_settings().maximum_job_delay = 20ms;
   start_run(1, 600s);
-  create_counters();
-  ClientCaller creator(get_objects().get_client());
-  start_record_updates(creator, record_count, 0, std::size_t{1} << 20U);
-  wait_until([&] { return creator.count_acknowledged_calls() == record_count; }, 30s);
-  wait_until([&] { return !get_view().recovery.has_running_snapshot(); });
-  save_snapshot();
+  create_large_records(record_count);
   get_directory().get_conditions().fails_shard_writes = true;
   // Each small update adds a stored witness of 1 MiB to the journals, whose limit is 32 MiB.
-  ClientCaller caller(get_objects().get_client());
+  AsyncCaller caller(get_objects().get_client());
   start_record_updates(caller, record_count, 0, 1);
   get_cluster().run_for(5s);
   EXPECT_GE(caller.count_acknowledged_calls(), 32);
   EXPECT_LE(caller.count_acknowledged_calls(), 48);
   get_directory().get_conditions() = {};
   wait_until([&] { return caller.count_acknowledged_calls() == record_count; }, 30s);
+}
+
+TEST_P(ClientJournals, R141TrialsOfTasksStarveNoClient) {
+  constexpr int record_count = 96;
+  get_settings().job.object_shard_count = 32;
+  get_settings().maximum_job_delay = 20ms;
+  start_run(1, 600s);
+  create_large_records(record_count);
+  // These records are small, so only the reservations reach the limit of the journals.
+  const auto start_small_updates = [](AsyncCaller& caller) {
+    for (int index = 0; index < record_count; ++index) {
+      std::ignore = RecordReference("small", index).update_async(caller, 0, "x");
+    }
+  };
+  AsyncCaller client(get_objects().get_client());
+  AsyncCaller task(get_coordinator());
+  start_small_updates(client);
+  for (int step = 0; step < 600 && client.count_acknowledged_calls() < record_count; ++step) {
+    get_cluster().run_for(5ms);
+    start_small_updates(task);
+  }
+  ASSERT_EQ(client.count_acknowledged_calls(), record_count);
+  wait_until([&] { return task.count_acknowledged_calls() >= record_count; });
 }
 
 TEST_P(ClientJournals, R135ClientWaitsForTheBackupsOfRestoredShards) {

@@ -161,6 +161,19 @@ TEST_F(ClientJournalTest, KeepsOneWitnessOfARecord) {
   EXPECT_TRUE(record.read(reader_).witness == witness);
 }
 
+TEST_F(ClientJournalTest, CombinesLargeWitnessesThatImproveNoRecord) {
+  const GlobalRef<MaximumRecord<std::int64_t, std::string>> record("record");
+  const std::string witness(piece_bytes, 'x');
+  record.update(client_, 100, "best");
+  for (std::int64_t value = 1; value <= 30; ++value) {
+    record.update(client_, value, witness);
+  }
+  EXPECT_LT(journal_.get_memory_bytes(), 2 * witness.size());
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(record.read(reader_).value, 100);
+  EXPECT_TRUE(record.read(reader_).witness == "best");
+}
+
 TEST_F(ClientJournalTest, OperandsOfSmallObjectsTakeLittleMemory) {
   const GlobalRef<Accumulator<double>> number("number");
   const GlobalRef<Accumulator<CountedSum>> total("total");
