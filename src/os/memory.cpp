@@ -110,7 +110,8 @@ std::int64_t read_allocatable_bytes() {
 }
 
 void limit_retained_block_size() {
-  if (get_mapping_limit() != RLIM_INFINITY) {
+  // The page faults of mapped blocks can make allocating tasks 15 times slower.
+  if (get_mapping_limit() <= rlim_t{2} << 30U) {
     set_min_mapped_block_size(std::size_t{512} << 10U);
   }
 }

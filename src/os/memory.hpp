@@ -23,8 +23,8 @@ void populate_pages(void* address, std::size_t size);
 /// A call never raises the size of an earlier one.
 void set_min_mapped_block_size(std::size_t size);
 
-/// Under `ulimit -d` or `ulimit -v`, sets that size to 512 KiB, since freed blocks would count toward the
-/// limit.
+/// Under a `ulimit -d` or `ulimit -v` of at most 2 GiB, sets that size to 512 KiB, since freed blocks would
+/// take much of the limit.
 void limit_retained_block_size();
 
 }  // namespace lifeline::detail

@@ -31,11 +31,11 @@ bool is_block_mapped(std::size_t size) {
   return is_mapped;
 }
 
-[[noreturn]] void exit_with_mapping_status_under_data_limit() {
+[[noreturn]] void exit_with_mapping_status_under_data_limit(rlim_t limit_gib) {
   is_block_mapped(std::size_t{16} << 20U);  // Its release raises the threshold of glibc.
   rlimit limit{};
   ::getrlimit(RLIMIT_DATA, &limit);
-  limit.rlim_cur = std::min(limit.rlim_max, rlim_t{1} << 30U);
+  limit.rlim_cur = std::min(limit.rlim_max, limit_gib << 30U);
   ::setrlimit(RLIMIT_DATA, &limit);
   limit_retained_block_size();
   set_min_mapped_block_size(std::size_t{8} << 20U);
@@ -47,7 +47,8 @@ TEST(HeapDeathTest, LargeBlocksAreMappedUnderADataLimit) {
     GTEST_SKIP() << "a sanitizer has replaced malloc";
   }
   GTEST_FLAG_SET(death_test_style, "threadsafe");  // The new process has no large free block.
-  EXPECT_EXIT(exit_with_mapping_status_under_data_limit(), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(exit_with_mapping_status_under_data_limit(1), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(exit_with_mapping_status_under_data_limit(64), testing::ExitedWithCode(1), "");
 }
 
 TEST_F(AvailableMemoryTest, IsThatOfTheMachineWithoutAControlGroup) {
