@@ -19,8 +19,8 @@ bool loses_all_replicas(const ShardConfig& shard, const std::set<NodeId>& evicte
 
 /// R155: removes `node` from `evictions`, and transitively the nodes that must be evicted in the same view
 /// (R55).
-void defer_eviction(NodeId node, const View& view, const std::set<NodeId>& evicted_nodes,
-                    std::vector<Eviction>& evictions) {
+void remove_eviction_group(NodeId node, const View& view, const std::set<NodeId>& evicted_nodes,
+                           std::vector<Eviction>& evictions) {
   for (std::vector<NodeId> pending_nodes{node}; !pending_nodes.empty();) {
     const NodeId id = pending_nodes.back();
     pending_nodes.pop_back();
@@ -249,6 +249,7 @@ bool EvictionPolicy::must_await_other_replicas(const std::vector<Eviction>& evic
 
 /// R149: removes from `evictions` the nodes that answer and hold the last replicas of a shard, until that has
 /// a relay. As frozen holders they would return behind the same broken links.
+/// R155: only a primary can copy to a relay, so the nodes that must be evicted with a silent one do not wait.
 void EvictionPolicy::defer_last_replicas(std::vector<Eviction>& evictions) {
   if (evictions.empty()) {
     return;
@@ -257,6 +258,15 @@ void EvictionPolicy::defer_last_replicas(std::vector<Eviction>& evictions) {
   for (const Eviction& eviction : evictions) {
     evicted_nodes.insert(eviction.node);
   }
+  std::vector<Eviction> deferrable_evictions = evictions;
+  for (const ShardConfig& shard : context_.get_view().shards) {
+    if (shard.replicas.empty() || !loses_all_replicas(shard, evicted_nodes)) {
+      continue;
+    }
+    if (const NodeId primary = shard.replicas.front(); !has_recent_answer(primary)) {
+      remove_eviction_group(primary, context_.get_view(), evicted_nodes, deferrable_evictions);
+    }
+  }
   const Time deadline = context_.get_time() + 2 * context_.get_detection_settings().lease;
   for (const ShardConfig& shard : context_.get_view().shards) {
     if (!loses_all_replicas(shard, evicted_nodes)) {
@@ -264,9 +274,10 @@ void EvictionPolicy::defer_last_replicas(std::vector<Eviction>& evictions) {
     }
     for (const NodeId id : shard.replicas) {
       if (has_recent_answer(id) && !has_exited(id) &&
+          std::ranges::count(deferrable_evictions, id, &Eviction::node) > 0 &&
           !context_.is_due(relay_deadlines_.try_emplace(id, deadline).first->second)) {
         context_.trace_branch("eviction_awaits_relay");
-        defer_eviction(id, context_.get_view(), evicted_nodes, evictions);
+        remove_eviction_group(id, context_.get_view(), evicted_nodes, evictions);
       }
     }
   }

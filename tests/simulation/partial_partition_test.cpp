@@ -202,6 +202,26 @@ TEST_P(PartialPartition, R155ReplicasStayValidWhileOneAwaitsARelay) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(PartialPartition, R155SilentPrimaryAwaitsNoRelay) {
+  const ProcessList nodes = start_run_with_clients(12);
+  const View view = get_view();
+  const auto shard = std::ranges::find_if(
+      view.shards, [&](const ShardConfig& config) { return !config.has_replica(view.voters.front()); });
+  ASSERT_NE(shard, view.shards.end());
+  const ProcessList holders = get_processes(shard->replicas);
+  const auto is_holder = [&](const Process* process) { return shard->has_replica(process->get_id()); };
+  ProcessList others = nodes;
+  std::erase_if(others, is_holder);
+  Process* const witness = *std::ranges::find_first_of(others, get_non_voters());
+  std::erase(others, witness);
+  break_links(holders, others, 8s);
+  break_links({holders[0]}, {holders[1], holders[2], witness}, 8s);
+  wait_until([&] { return !get_config(shard->id).has_replica(shard->replicas.front()); },
+             2 * get_settings().job.lease);
+  EXPECT_EQ(get_config(shard->id).frozen_holders.size(), holders.size());
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 class UninformedLeaver : public PartialPartition {};
 
 TEST_P(UninformedLeaver, ExitsWithinItsNotice) {
