@@ -8,6 +8,6 @@
 
 **Fix.** A deferral extends to all nodes that share the last replicas of a shard with the deferred one. A suspect that answers only witnesses no longer ends the wait of R55 (R155).
 
-**Cost.** The other shards of these nodes stall for up to three more leases, unless a primary among them is silent ([later fix](bug-relay-wait-keeps-silent-primary.md)). If the primary reaches nobody, a backup that reaches a relay no longer succeeds it, and the shard waits for the return of a holder.
+**Cost.** The other shards of these nodes stall for up to three more leases, unless one of them is silent ([later fix](bug-relay-wait-keeps-silent-primary.md)). If the primary reaches nobody, a backup that reaches a relay no longer succeeds it, and the shard waits for the return of a holder.
 
 **Test.** `PartialPartition.R155ReplicasStayValidWhileOneAwaitsARelay`. Without the fix, 10 of 10 seeds failed.

@@ -249,7 +249,7 @@ bool EvictionPolicy::must_await_other_replicas(const std::vector<Eviction>& evic
 
 /// R149: removes from `evictions` the nodes that answer and hold the last replicas of a shard, until that has
 /// a relay. As frozen holders they would return behind the same broken links.
-/// R155: only a primary can copy to a relay, so the nodes that must be evicted with a silent one do not wait.
+/// R155: a node that answers no witness does not wait, nor do those that must be evicted with it.
 void EvictionPolicy::defer_last_replicas(std::vector<Eviction>& evictions) {
   if (evictions.empty()) {
     return;
@@ -259,12 +259,9 @@ void EvictionPolicy::defer_last_replicas(std::vector<Eviction>& evictions) {
     evicted_nodes.insert(eviction.node);
   }
   std::vector<Eviction> deferrable_evictions = evictions;
-  for (const ShardConfig& shard : context_.get_view().shards) {
-    if (shard.replicas.empty() || !loses_all_replicas(shard, evicted_nodes)) {
-      continue;
-    }
-    if (const NodeId primary = shard.replicas.front(); !has_recent_answer(primary)) {
-      remove_eviction_group(primary, context_.get_view(), evicted_nodes, deferrable_evictions);
+  for (const NodeId id : evicted_nodes) {
+    if (!has_recent_answer(id)) {
+      remove_eviction_group(id, context_.get_view(), evicted_nodes, deferrable_evictions);
     }
   }
   const Time deadline = context_.get_time() + 2 * context_.get_detection_settings().lease;
