@@ -31,4 +31,6 @@ if(LIFELINE_SANITIZERS)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${LIFELINE_SANITIZERS})
+  # Uncompressed debug sections and the relocations of the sanitizers' metadata would nearly double each executable.
+  add_link_options(-gz $<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:-no-pie>)
 endif()
