@@ -5,5 +5,5 @@
 - **Cause.** The check never read the first column, and found `#` only in the first byte, before a comma or a semicolon.
 - **Fix.** The names of a sparse matrix, and `id` with the name of a weight, are accepted. Other index names in first position, a usual name of an edge's end in third position,
   and two further names that differ only in their last character are refused, [whatever the rows hold](bug-edge-list-repeated-index-is-vertex.md).
-- **Cost.** Row numbers under unknown names still cannot be told from a weighted path, which is a known issue (`Parsers.RefuseRowNumbersUnderUnknownColumnNames`).
+- **Cost.** Row numbers under unknown names [needed a further rule](bug-edge-list-unknown-column-names.md).
 - **Test.** `Parsers.RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows`, `Parsers.AcceptAnIndexNameAboveAColumnThatRepeatsAValue`

@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/algorithm/string/find.hpp>
 #include <cctype>
+#include <optional>
 
 #include "clique/dimacs.hpp"
 #include "common/line_reader.hpp"
@@ -157,6 +158,10 @@ bool are_paired_names(std::string_view left, std::string_view right) {
          (left.ends_with("value") && right.ends_with("value"));
 }
 
+bool are_matrix_names(const std::vector<std::string>& names) {
+  return names[0] == "row" && (names[1] == "col" || names[1] == "column") && !names[2].starts_with("col");
+}
+
 /// Whether 3 or more `names` may stand for `index vertex vertex`. The rows cannot disprove that, because an
 /// index can repeat.
 bool may_have_index_column(const std::vector<std::string>& names) {
@@ -165,10 +170,8 @@ bool may_have_index_column(const std::vector<std::string>& names) {
     return names[0] != "i" || names[1] != "j" || names[2] != "v";
   }
   if (is_index_name(names[0])) {
-    const bool is_matrix_row =
-        names[0] == "row" && (names[1] == "col" || names[1] == "column") && !names[2].starts_with("col");
     const bool is_vertex_id = names[0] == "id" && !is_weight_name(names[1]) && is_weight_name(names[2]);
-    return !is_matrix_row && !is_vertex_id;
+    return !are_matrix_names(names) && !is_vertex_id;
   }
   return are_paired_names(names[1], names[2]) && !are_paired_names(names[0], names[1]);
 }
@@ -184,6 +187,18 @@ bool is_ambiguous_header(std::string_view header) {
          may_have_index_column(names);
 }
 
+/// Whether one of 3 or more `names` shows that the vertices are in the first two columns.
+bool has_vertex_names_first(const std::vector<std::string>& names) {
+  return is_weight_name(names.back()) || is_second_vertex_name(names[1]) ||
+         are_paired_names(names[0], names[1]) || are_matrix_names(names);
+}
+
+/// Whether there are several `edges`, and no two have the same first vertex.
+bool has_distinct_first_column(std::vector<Edge> edges) {
+  std::ranges::sort(edges);
+  return edges.size() > 1 && std::ranges::adjacent_find(edges, {}, &Edge::first) == edges.end();
+}
+
 /// Whether the first line names the first of 3 columns `#`, and so reads as a comment.
 bool has_number_sign_column(std::string_view contents) {
   const std::vector<std::string> names =
@@ -193,7 +208,8 @@ bool has_number_sign_column(std::string_view contents) {
 }
 
 /// Starts at the first line with an edge. Fields after the two vertices are ignored.
-Graph read_edge_list(LineReader& reader) {
+/// `unknown_header_line_number` is that of a header whose names do not show the meaning of 3 columns.
+Graph read_edge_list(LineReader& reader, std::optional<std::size_t> unknown_header_line_number) {
   const std::size_t first_line_number = reader.get_line_number();
   const std::size_t first_field_count = reader.get_field_count();
   std::vector<Edge> edges;
@@ -209,6 +225,9 @@ Graph read_edge_list(LineReader& reader) {
     edges.emplace_back(reader.parse_integer(0, "vertex", 0, max_label),
                        reader.parse_integer(1, "vertex", 0, max_label));
   } while (reader.read_line());
+  if (unknown_header_line_number && has_distinct_first_column(edges)) {
+    throw_index_column_error(*unknown_header_line_number);
+  }
   if (has_count_header(edges, first_line_number)) {
     edges.erase(edges.begin());
   } else if (first_field_count < field_count) {
@@ -233,6 +252,7 @@ Graph parse_graph(std::string_view contents) {
   if (!reader.read_line() || starts_dimacs(reader)) {
     return parse_dimacs(contents);
   }
+  std::optional<std::size_t> unknown_header_line_number;
   if (reader.get_field_count() >= 2 && !reader.is_number(0) && !reader.is_number(1)) {
     const std::size_t line_number = reader.get_line_number();
     const std::string_view header = reader.get_line();
@@ -244,10 +264,13 @@ Graph parse_graph(std::string_view contents) {
         ((has_unnamed_column && !reader.has_empty_first_cell()) || is_ambiguous_header(header))) {
       throw_index_column_error(line_number);
     }
+    if (reader.get_field_count() == 3 && !has_vertex_names_first(list_column_names(header))) {
+      unknown_header_line_number = line_number;
+    }
   } else if (reader.get_field_count() == 3 && has_number_sign_column(contents)) {
     throw_index_column_error(1);
   }
-  return read_edge_list(reader);
+  return read_edge_list(reader, unknown_header_line_number);
 }
 
 }  // namespace solvers::clique

@@ -174,8 +174,8 @@ TEST(Parsers, RefuseAnIndexColumnWithOrWithoutRepeatedValues) {
 }
 
 // An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
-TEST(Parsers, RefuseRowNumbersUnderUnknownColumnNames) {
-  const std::string rows = "0,101,102\n1,101,103\n2,102,103\n";
+TEST(Parsers, RefuseRepeatedRowNumbersUnderUnknownColumnNames) {
+  const std::string rows = "0,101,102\n1,101,103\n0,102,103\n";
   const std::string weighted_graph = normalize_graph(rows);
   try {
     ASSERT_EQ(normalize_graph("Nr,Von,Nach\n" + rows), weighted_graph);
@@ -205,6 +205,17 @@ TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {
     EXPECT_EQ(clique::parse_graph(header + rows), clique::parse_graph(rows)) << header;
   }
   EXPECT_EQ(clique::parse_graph("\tfrom\tto\tweight\n\t1\t2\t5\n"), clique::parse_graph("1 2\n"));
+}
+
+TEST(Parsers, RefuseRowNumbersUnderUnknownColumnNames) {
+  for (const char* text : {"Nr,Von,Nach\n0,101,102\n1,101,103\n2,102,103\n",
+                           "ligne debut fin\n7 101 102\n2 101 103\n40 102 103\n"}) {
+    EXPECT_THAT(std::bind_front(normalize_graph, text),
+                ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
+        << text;
+  }
+  const std::string rows = "1,2,7\n1,3,7\n2,3,7\n";
+  EXPECT_EQ(clique::parse_graph("Von,Nach,Gewicht\n" + rows), clique::parse_graph(rows));
 }
 
 TEST(Parsers, TakeTheFirstLineForCountsOnlyIfTheyMatchTheVertices) {
