@@ -2,6 +2,7 @@
 
 #include <lifeline/lifeline.hpp>
 
+#include "../known_issue.hpp"
 #include "os/files.hpp"
 
 namespace lifeline::detail {
@@ -49,9 +50,7 @@ TEST(InputFile, EqualContentsDeclareNoArgumentsOfTheValidatedProblem) {
 }
 
 TEST(InputFile, KeepsItsPathBesideAFileOfEqualContents) {
-  const std::string report = search_equal_files();
-  ASSERT_NE(report, R"(["first","second"])") << "The known issue no longer shows; require the opposite";
-  GTEST_SKIP() << "Known issue: the paths are " << report;
+  expect_known_issue(search_equal_files() != R"(["first","second"])", "both files have the same path");
 }
 
 }  // namespace

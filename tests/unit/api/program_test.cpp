@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "../known_issue.hpp"
 #include "../workers/pool_driver.hpp"
 
 namespace lifeline::detail {
@@ -129,14 +130,11 @@ TEST(Program, EncodesALargeResultDuringMakeSearchAndCombinesItAfterwards) {
   EXPECT_TRUE(is_result_list(encode_during_make_search(1)));
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST(Program, UncombinedResultsHaveABoundedSize) {
-  ASSERT_GT(encode_during_make_search(8).size(), 4 * large_text_size)
-      << "The known issue no longer shows; require the opposite";
-  GTEST_SKIP() << "Known issue: a node holds every delta for a user's `combine` until make_search ends";
+  expect_known_issue(encode_during_make_search(8).size() > 4 * large_text_size,
+                     "a node holds every delta for a user's `combine` until make_search ends");
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST(Program, EncodingAfterMakeSearchWaitsForFewDeferredMerges) {
   constexpr int delta_count = 1000;
   const auto program = load_program(TruncatingProblem());
@@ -148,8 +146,7 @@ TEST(Program, EncodingAfterMakeSearchWaitsForFewDeferredMerges) {
   TruncatingProblem::combine_count = 0;
   std::ignore = accumulator->encode_result();
   const int combine_count = TruncatingProblem::combine_count;
-  ASSERT_GT(combine_count, delta_count / 2) << "The known issue no longer shows; require the opposite";
-  GTEST_SKIP() << "Known issue: the encoding waits for " << combine_count << " calls of `combine`";
+  expect_known_issue(combine_count > delta_count / 2, "the encoding waits for most deferred merges");
 }
 
 struct HistogramProblem {

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "../known_issue.hpp"
 #include "../objects/sequential_objects.hpp"
 #include "lifeline/cache.hpp"
 #include "lifeline/detail/record_buffer.hpp"
@@ -151,13 +152,12 @@ TEST_F(KeysOfVersion2, ThatNoOtherTypeOfTheProgramCanSpawnAreAccepted) {
   EXPECT_EQ(get_spawned_key(~UInt128{0}), encode(~UInt128{0}));
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_F(KeysOfVersion2, AreAcceptedBesideATypeThatIsNeverSpawned) {
   select_key_types<std::int64_t, std::uint64_t>();
-  ASSERT_THAT([&] { std::ignore = get_spawned_key(UINT64_MAX); },
-              testing::ThrowsMessage<std::runtime_error>(HasSubstr("ambiguous_snapshot")))
-      << "The known issue no longer shows; require the opposite";
-  GTEST_SKIP() << "Known issue: a snapshot of version 2 does not show which key types were spawned";
+  const auto spawn_key = [&] { std::ignore = get_spawned_key(UINT64_MAX); };
+  expect_known_issue(
+      testing::Value(spawn_key, testing::ThrowsMessage<std::runtime_error>(HasSubstr("ambiguous_snapshot"))),
+      "a snapshot of version 2 does not show which key types were spawned");
 }
 
 std::string list_defects() {

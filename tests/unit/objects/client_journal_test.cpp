@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "../known_issue.hpp"
 #include "lifeline/global_ref.hpp"
 
 namespace lifeline::detail {
@@ -204,7 +205,6 @@ TEST_F(ClientJournalTest, RestoresNoFloatingPointAddOfATask) {
   EXPECT_EQ(interleaved.read(reader_), 3);
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_F(ClientJournalTest, RepeatsTheReadOfAFloatingPointField) {
   const GlobalRef<Accumulator<FloatingPointSum>> total("total");
   total.add(client_, FloatingPointSum{1e6});
@@ -215,9 +215,7 @@ TEST_F(ClientJournalTest, RepeatsTheReadOfAFloatingPointField) {
   const double expected_value = total.read(client_).value;
   ASSERT_TRUE(replay_journal());
   ASSERT_NEAR(total.read(reader_).value, expected_value, 1e-6);
-  if (total.read(reader_).value != expected_value) {
-    GTEST_SKIP() << "Known issue: combined operands round differently";
-  }
+  expect_known_issue(total.read(reader_).value != expected_value, "combined operands round differently");
 }
 
 TEST_F(ClientJournalTest, OneAddCombinesFewEarlierOperands) {

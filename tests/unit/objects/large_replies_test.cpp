@@ -1,5 +1,6 @@
 // Rules R81 to R83: the bytes of replies and of sessions are bounded, and operations still take effect once
 // and in order.
+#include "../known_issue.hpp"
 #include "object_loopback.hpp"
 #include "objects/update_combiner.hpp"
 
@@ -242,7 +243,6 @@ TEST_F(LargeReplies, KilledWritersDelayUpdatesForAtMostTenLeases) {
   EXPECT_EQ(get_count(idle_client.run_call(make_log_call(Increment{value_size}))), writer_count);
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_F(LargeReplies, BusyWritersStarveNoUpdate) {
   std::vector<Sender*> busy_writers;
   for (int count = 0; count < 32; ++count) {
@@ -254,9 +254,8 @@ TEST_F(LargeReplies, BusyWritersStarveNoUpdate) {
   for (std::size_t index = 0; index < update_count; ++index) {
     busy_writers[index % busy_writers.size()]->run_call(make_log_call(Increment{mebibyte}));
     late_writer.exchange_messages();
-    ASSERT_EQ(call->is_done, 0U) << "The known issue no longer shows; require the opposite";
   }
-  GTEST_SKIP() << "Known issue: " << update_count << " later updates precede a waiting update";
+  expect_known_issue(call->is_done == 0U, "all later updates precede a waiting update");
 }
 
 TEST_F(LargeReplies, RestoredSessionsExpireAndTheirUpdatesAreNotRepeated) {

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "../../fuzz/solver_input_properties.hpp"
+#include "../known_issue.hpp"
 
 namespace solvers {
 namespace {
@@ -173,16 +174,10 @@ TEST(Parsers, RefuseAnIndexColumnWithOrWithoutRepeatedValues) {
   }
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST(Parsers, RefuseRowNumbersUnderUnknownColumnNames) {
   const std::string rows = "0,101,102\n1,101,103\n2,102,103\n";
-  const std::string weighted_graph = normalize_graph(rows);
-  try {
-    ASSERT_EQ(normalize_graph("Nr,Von,Nach\n" + rows), weighted_graph);
-    GTEST_SKIP() << "Known issue: the row numbers are read as vertices";
-  } catch (const InputError& error) {
-    EXPECT_THAT(error.what(), HasSubstr("line 1: the lines below have 3 fields"));
-  }
+  lifeline::detail::expect_known_issue(normalize_graph("Nr,Von,Nach\n" + rows) == normalize_graph(rows),
+                                       "the row numbers are read as vertices");
 }
 
 TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "../known_issue.hpp"
 #include "planned_cluster.hpp"
 #include "topology/pool_directory.hpp"
 
@@ -116,7 +117,6 @@ TEST_F(PoolPlacement, MovesEndWithUnevenRacksSizesAndMemory) {
   }
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_F(PoolPlacement, FirstUsageReportsMoveAShardAtMost16Times) {
   cluster_.set_memory_limit(300 * mebibyte);
   resize_cluster(40);
@@ -142,9 +142,7 @@ TEST_F(PoolPlacement, FirstUsageReportsMoveAShardAtMost16Times) {
   }
   const int max_move_count = std::ranges::max(std::views::values(move_counts));
   ASSERT_GT(max_move_count, 0);
-  if (max_move_count > 16) {
-    GTEST_SKIP() << "Known issue: a shard moves " << max_move_count << " times";
-  }
+  expect_known_issue(max_move_count > 16, "a shard moves over 16 times");
 }
 
 TEST_F(PoolPlacement, OneJoinerMovesFewReplicas) {

@@ -5,6 +5,7 @@
 #include <random>
 #include <ranges>
 
+#include "../known_issue.hpp"
 #include "lifeline/detail/codec.hpp"
 
 namespace lifeline::detail {
@@ -187,12 +188,10 @@ TEST(ChunkPool, PendingChunksStayBoundedWhileNodesAreReplaced) {
   EXPECT_LE(count_chunks_after_churn(thread_count, 300, 8), 2 * node_count * thread_count * tree_height);
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST(ChunkPool, PendingChunksStayBoundedIfNodesRunFewTasks) {
   const std::size_t early_count = count_chunks_after_churn(BlockingNode::worker_count, 200, 2);
   const std::size_t late_count = count_chunks_after_churn(BlockingNode::worker_count, 800, 2);
-  ASSERT_GT(late_count, 2 * early_count) << "The known issue no longer shows; require the opposite";
-  GTEST_SKIP() << "Known issue: the pending chunks grow from " << early_count << " to " << late_count;
+  expect_known_issue(late_count > 2 * early_count, "the pending chunks grow with the replacements");
 }
 
 TEST(ChunkPool, LowestPriorityValueRunsFirst) {
