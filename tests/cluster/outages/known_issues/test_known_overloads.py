@@ -1,0 +1,54 @@
+"""The bounds on done, joins and leaves, in jobs that are scaled down together with their CPUs or links."""
+
+import signal
+import sys
+
+from known_issue import HAS_TRIGGER, assert_promise, get_single_cpu_prefix, mark_known_issue, poll_condition
+
+from cluster import DONE_LATENCY_LIMIT_S, NOTICE_S
+
+
+@mark_known_issue("the time to merge and rebuild a result grows with its size", False)
+def test_large_map_is_reported_within_5_s_on_a_loaded_cpu(cluster):
+    cluster.program = "synthetic-search"
+    cluster.command_prefix = get_single_cpu_prefix()
+    for _ in range(2):
+        cluster.start_process(sys.executable, "-c", "while True: pass")
+    arguments = ["--task-count", 2_000_000, "--string-keys", "--key-count", 2**62 if HAS_TRIGGER else 1000]
+    cluster.start_nodes(3, *arguments, worker_count=1)
+    assert_promise(poll_condition(cluster.has_ended, 28), "no result after 28 s")
+    document = cluster.read_result()
+    assert document["state"] == "finished", document
+    done_unix_time_ns = (cluster.job_directory / "result.json").stat().st_mtime_ns
+    delay_s = (done_unix_time_ns - document["statistics"]["last_task_unix_time_ns"]) / 1e9
+    assert_promise(delay_s <= DONE_LATENCY_LIMIT_S, f"the result follows the last task by {delay_s:.1f} s")
+
+
+@mark_known_issue("the start and the connections of each joiner take CPU time", False)
+def test_burst_of_joiners_on_one_cpu_gets_work_within_2_s(cluster):
+    cluster.program = "synthetic-search"
+    cluster.command_prefix = get_single_cpu_prefix()
+    cluster.start_busy_nodes(3, "--task-count", 10**9, "--task-ns", 10**7, "--sleep")
+    joiners = cluster.start_nodes(100 if HAS_TRIGGER else 4, worker_count=1)
+    has_work = poll_condition(lambda: all(node.read_events("first_task") for node in joiners), 15)
+    assert_promise(has_work, "a joiner has no task after 15 s")
+    delay_s = max(
+        (node.read_events("first_task")[0]["unix_time_ns"] - node.start_unix_time_ns) / 1e9
+        for node in joiners
+    )
+    assert_promise(delay_s <= 2, f"the slowest joiner starts its first task after {delay_s:.1f} s")
+
+
+@mark_known_issue("a handover on links that keyed spawns saturate outlasts the notice", False)
+def test_nodes_with_many_keys_leave_within_their_notice_on_slow_links(cluster, network):
+    cluster.program = "closure-benchmark"
+    network.search.get_arguments = lambda: [100_000_000, "--sleep-period", 20]
+    nodes = network.start_job(6)
+    cluster.wait_for_status(lambda status: status["task_count"] >= 500_000, "500,000 tasks")
+    for host in network.hosts.values():
+        network.namespaces.set_link_rate(host, megabits_per_second=4 if HAS_TRIGGER else 1000)
+    leavers = nodes[4:]
+    cluster.signal_nodes(leavers, signal.SIGTERM)
+    poll_condition(lambda: not any(node.is_running() for node in leavers), NOTICE_S + 2)
+    for node in leavers:
+        assert_promise(node.get_exit_code() == 0, node.read_stderr())
