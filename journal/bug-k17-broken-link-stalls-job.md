@@ -10,4 +10,4 @@
 
 **Cost.** After a repair, the node can stay away for up to 16 minutes. Each return with the link still broken costs one stall.
 
-**Test.** `MembershipRules.R96EndpointOfAPermanentlyBrokenLinkReturnsRarely`
+**Test.** `MembershipRules.R96EndpointOfAPermanentlyBrokenLinkReturnsRarely`. `KnownDelays.ReturnBehindABrokenLinkStallsNoOperation` is the expected failure of the remaining stalls.

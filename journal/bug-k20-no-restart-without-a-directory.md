@@ -9,4 +9,5 @@
 **Why it stays open.** This was analyzed, and no code was tried. Two groups of survivors that cannot reach each other see the same exits, so each would found a run and answer clients. Nor can the
 founder's directory decide: the run may have continued on `--seed` members that it no longer knows. Such a job has no snapshots, so starting it again repeats no more work than a restart would.
 
-**Test.** `test_job_with_seed_members_restarts_after_the_loss_of_most_voters`, an expected failure.
+**Test.** `test_job_with_seed_members_restarts_after_the_loss_of_most_voters`, an expected failure. So is `test_seed_member_that_is_cut_off_at_the_end_learns_the_result`:
+once the others have exited, no process can tell that member the result. No fix of that was tried.

@@ -7,4 +7,7 @@
 
 **Observed.** The leavers used their whole notice, and their processes ended after 10.4 and 10.5 s. The search made almost no progress during the copies, which precede key flights (R53).
 
-**State.** Not reproduced, and nothing was changed. Links that cannot carry the first copies within the notice remain a known issue.
+**State.** Open, and no fix was tried. The late joins and the eviction were not reproduced.
+
+**Test.** `test_nodes_with_many_keys_leave_within_their_notice_on_slow_links`, an expected failure. Two of six nodes leave after 500,000 tasks, on links of 4 Mbit/s that the search
+saturates. A leaver exits 1 with an incomplete handover. On links of 1 Gbit/s both exit 0. Whether the copies or the queued keys take the time was not traced.

@@ -12,4 +12,5 @@ would bound it for every size.
 
 ## Test
 
-None. The miss did not recur, and a run needs over 3 GiB in one process.
+`test_large_map_is_reported_within_5_s_on_a_loaded_cpu`, an expected failure. The full size needs over 3 GiB in one process, so it has 2,000,000 string keys, on a CPU
+that three nodes share with two busy processes. Two runs took 9.1 and 9.9 s.

@@ -15,4 +15,4 @@ any two crashes needs a quorum without them. The two would be disjoint, so a par
 **Cost.** A few nodes outside a large rack back up every shard. With five voters, `--replicas 4` tolerates two crashes instead of three. The simulator's fault budget
 follows that.
 
-**Test.** `RackLoss.LeavesAVoterMajorityAndAReplicaOfEveryShard`.
+**Test.** `RackLoss.LeavesAVoterMajorityAndAReplicaOfEveryShard`. `test_loss_of_a_rack_beside_two_single_nodes_needs_no_restart` is an expected failure.

@@ -126,3 +126,15 @@ It wrote the restorations, and saw each new test fail with the earlier checker o
 | `Program.RunsMakeSearchBeforeItCombinesALargeResult` | Replaced by `EncodesALargeResultDuringMakeSearch...` | As strict for the result. **Weaker** for memory, which `UncombinedResultsHaveABoundedSize` records. |
 | The tests of undone fixes: paths of equal input files, placement under `ulimit -d`, a sibling copy, the reopening of a finished job | The first three are expected failures. The last asserts the refusal. | No weaker than at e21c171, which had none of these fixes. |
 | `test_crash_after_the_first_reply_of_a_resumed_job...`, `RestoresTheDestructionOfATable` | Added and deleted again | No weaker than at e21c171. Only a simulated scenario tests R135: the cluster test timed out with and without the rule. |
+
+## Fifth review
+
+Another model, which wrote none of them, judged the changes from a805bf1 to 58bb214 by reading. None is weaker.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `R140HeldClientRequestsDelayNoTask`, `R141PipelinedUpdates...` | Their caller can also act as a task, and the set-up moved to `create_large_records`. | As strict: the same operations, order and limits. |
+| `UncombinedResultsHaveABoundedSize`, `AreAcceptedBesideATypeThatIsNeverSpawned` | These expected failures fail once their bug is fixed. | Stricter. The size and the error are unchanged. |
+| The tests of `TruncatingProblem` | Its `combine` counts its calls. | As strict: the result is the same. |
+| `RepeatedRound.IsCompleteIfItsAddingTasksAreSlow` | The budget's function takes a phase index. | As strict: the same count and assertion. |
+| `LargeBlocksAreMappedUnderADataLimit` | It also requires no mapping under 64 GiB. | Stricter. The case of 1 GiB is unchanged. |

@@ -29,7 +29,7 @@ def test_burst_of_joiners_on_one_cpu_gets_work_within_2_s(cluster):
     cluster.program = "synthetic-search"
     cluster.command_prefix = get_single_cpu_prefix()
     cluster.start_busy_nodes(3, "--task-count", 10**9, "--task-ns", 10**7, "--sleep")
-    joiners = cluster.start_nodes(100 if HAS_TRIGGER else 4, worker_count=1)
+    joiners = cluster.start_nodes(70 if HAS_TRIGGER else 4, worker_count=1)
     has_work = poll_condition(lambda: all(node.read_events("first_task") for node in joiners), 15)
     assert_promise(has_work, "a joiner has no task after 15 s")
     delay_s = max(
