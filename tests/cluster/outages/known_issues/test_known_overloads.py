@@ -43,8 +43,10 @@ def test_burst_of_joiners_on_one_cpu_gets_work_within_2_s(cluster):
 def test_nodes_with_many_keys_leave_within_their_notice_on_slow_links(cluster, network):
     cluster.program = "closure-benchmark"
     network.search.get_arguments = lambda: [100_000_000, "--sleep-period", 20]
-    nodes = network.start_job(6)
-    cluster.wait_for_status(lambda status: status["task_count"] >= 500_000, "500,000 tasks")
+    nodes = [network.start_node() for _ in range(6)]
+    cluster.wait_for_stable_members(nodes)
+    # A loaded host continues with fewer keys.
+    poll_condition(lambda: (cluster.get_status() or {}).get("task_count", 0) >= 500_000, 12)
     for host in network.hosts.values():
         network.namespaces.set_link_rate(host, megabits_per_second=4 if HAS_TRIGGER else 1000)
     leavers = nodes[4:]

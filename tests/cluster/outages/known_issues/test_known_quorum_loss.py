@@ -7,6 +7,16 @@ from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue, poll_cond
 from cluster import list_member_pids
 
 
+def assert_survivors_have_run(cluster, survivors):
+    survivor_pids = sorted(node.pid for node in survivors)
+
+    def are_survivors_members():
+        status = cluster.get_status()
+        return status and "nodes" in status and list_member_pids(status) == survivor_pids
+
+    assert_promise(poll_condition(are_survivors_members, 20), "the survivors have no run after 20 s")
+
+
 @mark_known_issue("without a shared directory, nothing can admit only one successor of the run", True)
 def test_job_with_seed_members_restarts_after_the_loss_of_most_voters(cluster, search):
     nodes = search.start_job(1)
@@ -16,13 +26,7 @@ def test_job_with_seed_members_restarts_after_the_loss_of_most_voters(cluster, s
     survivor_count = 2 if HAS_TRIGGER else 3
     cluster.signal_nodes(nodes[survivor_count:], signal.SIGSTOP)
     cluster.kill_nodes(nodes[survivor_count:])
-    survivor_pids = sorted(node.pid for node in nodes[:survivor_count])
-
-    def are_survivors_members():
-        status = cluster.get_status()
-        return status and "nodes" in status and list_member_pids(status) == survivor_pids
-
-    assert_promise(poll_condition(are_survivors_members, 20), "the survivors have no run after 20 s")
+    assert_survivors_have_run(cluster, nodes[:survivor_count])
 
 
 @mark_known_issue("no quorum tolerates both two crashes and the loss of all nodes but two", False)
@@ -31,7 +35,8 @@ def test_loss_of_a_rack_beside_two_single_nodes_needs_no_restart(cluster, search
     survivors = [cluster.start_node("--failure-domain", rack) for rack in ("b", "c")]
     cluster.wait_for_stable_members(rack_nodes + survivors)
     cluster.kill_nodes(rack_nodes)
-    run_count = cluster.wait_for_members(survivors, timeout_s=120)["run_count"]
+    assert_survivors_have_run(cluster, survivors)
+    run_count = cluster.last_status["run_count"]
     assert_promise(run_count == 1, f"run_count is {run_count}")
 
 
