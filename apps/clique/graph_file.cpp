@@ -118,7 +118,7 @@ std::vector<std::string> split_column_names(std::string_view header, std::string
       is_quoted = !is_quoted;
     } else if (separators.find(character) != std::string_view::npos && !(is_quoted && character == ' ')) {
       names.emplace_back();
-    } else if (character != ' ' && character != '_') {
+    } else if (character != ' ' && character != '_' && character != '\'') {
       names.back() += static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
     }
   }
@@ -199,12 +199,25 @@ bool has_distinct_first_column(std::vector<Edge> edges) {
   return edges.size() > 1 && std::ranges::adjacent_find(edges, {}, &Edge::first) == edges.end();
 }
 
-/// Whether the first line names the first of 3 columns `#`, and so reads as a comment.
-bool has_number_sign_column(std::string_view contents) {
-  const std::vector<std::string> names =
-      split_column_names(contents.substr(0, contents.find_first_of("\r\n")), ",;\t");
-  // A byte order mark may precede the name.
-  return names.size() == 3 && names[0].ends_with('#');
+/// Whether `comment` is a header of 3 columns whose first is named `#` or is an index. Other text may begin
+/// with the name of an index, so the names of the vertices must follow it.
+bool is_commented_index_header(std::string_view comment) {
+  const std::vector<std::string> cells = split_column_names(comment, ",;\t");
+  const std::vector<std::string> names = list_column_names(comment.substr(1));
+  return (cells.size() == 3 && cells[0].ends_with('#')) ||
+         (names.size() == 3 && is_index_name(names[0]) && !are_matrix_names(names) &&
+          (is_second_vertex_name(names[2]) || are_paired_names(names[1], names[2])));
+}
+
+/// `preamble` is the text above the first row.
+void reject_commented_index_header(std::string_view preamble) {
+  for (std::size_t line_number = 1; !preamble.empty(); ++line_number) {
+    const std::string_view line = take_line(preamble);
+    const std::size_t start = line.find('#');
+    if (start != std::string_view::npos && is_commented_index_header(line.substr(start))) {
+      throw_index_column_error(line_number);
+    }
+  }
 }
 
 /// Starts at the first line with an edge. Fields after the two vertices are ignored.
@@ -267,8 +280,8 @@ Graph parse_graph(std::string_view contents) {
     if (reader.get_field_count() == 3 && !has_vertex_names_first(list_column_names(header))) {
       unknown_header_line_number = line_number;
     }
-  } else if (reader.get_field_count() == 3 && has_number_sign_column(contents)) {
-    throw_index_column_error(1);
+  } else if (reader.get_field_count() == 3) {
+    reject_commented_index_header({contents.begin(), reader.get_line().begin()});
   }
   return read_edge_list(reader, unknown_header_line_number);
 }

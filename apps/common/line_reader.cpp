@@ -132,14 +132,18 @@ LineReader::LineReader(std::string_view text, std::size_t first_line_number)
   }
 }
 
-bool LineReader::read_line() {
+std::string_view take_line(std::string_view& text) {
   const auto is_line_end = [](char character) { return character == '\n' || character == '\r'; };
+  const std::string_view line(text.begin(), std::ranges::find_if(text, is_line_end));
+  text.remove_prefix(line.size());
+  text.remove_prefix(text.starts_with("\r\n") ? 2 : std::min<std::size_t>(text.size(), 1));
+  return line;
+}
+
+bool LineReader::read_line() {
   while (!remainder_.empty()) {
     ++line_number_;
-    std::string_view line(remainder_.begin(), std::ranges::find_if(remainder_, is_line_end));
-    remainder_.remove_prefix(line.size());
-    remainder_.remove_prefix(remainder_.starts_with("\r\n") ? 2
-                                                            : std::min<std::size_t>(remainder_.size(), 1));
+    std::string_view line = take_line(remainder_);
     if (has_spreadsheet_error(line)) {
       throw_error("the line starts with the error value of a spreadsheet");
     }

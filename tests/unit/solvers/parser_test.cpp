@@ -213,6 +213,21 @@ TEST(Parsers, RefuseRowNumbersUnderUnknownColumnNames) {
   EXPECT_EQ(clique::parse_graph("Von,Nach,Gewicht\n" + rows), clique::parse_graph(rows));
 }
 
+TEST(Parsers, RefuseAnIndexNameInACommentOrInSingleQuotes) {
+  const std::string rows = "0,11,12\n1,11,13\n0,12,13\n";
+  for (const std::string header : {"# id,source,target\n", "#id,source,target\n", "#,source,target\n",
+                                   "# index u v\n", "'id','source','target'\n"}) {
+    const std::string preamble = "# export\r\n" + header;
+    EXPECT_THAT(std::bind_front(normalize_graph, preamble + rows),
+                ThrowsMessage<InputError>(HasSubstr("line 2: the lines below have 3 fields")))
+        << header;
+  }
+  for (const std::string comment :
+       {"# edge list format\n", "# source,target,weight\n", "# row col v\n", "#\n"}) {
+    EXPECT_EQ(clique::parse_graph(comment + rows), clique::parse_graph(rows)) << comment;
+  }
+}
+
 TEST(Parsers, TakeTheFirstLineForCountsOnlyIfTheyMatchTheVertices) {
   for (const char* text : {"5 2\n1 1\n0 0\n", "2 2\n1 1\n0 0\n", "9 3\n0 1\n0 2\n1 2\n"}) {
     EXPECT_THAT(std::bind_front(normalize_graph, text),
