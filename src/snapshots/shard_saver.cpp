@@ -6,14 +6,29 @@
 namespace lifeline::detail {
 namespace {
 
+/// One leave can change a primary twice: to a backup, and then to the new owner.
+constexpr unsigned min_change_count_for_backup_write = 3;
+
 const CaptureRecord& get_capture_record(const Primary& primary) {
   return primary.get_replica().get_held_capture()->record;
 }
 
+bool is_capture_committed(const Primary& primary) {
+  return primary.is_serving() &&
+         primary.get_replica().get_commit_index() >= get_capture_record(primary).index;
+}
+
+/// Whether the snapshot must be saved within the notice of leavers. Only primaries write then (R21).
+bool is_limited_by_notice(const View& view) {
+  return view.evacuation_snapshot != 0 || view.is_vacating;
+}
+
 }  // namespace
 
-ShardSaver::ShardSaver(MemberContext& context, Replication& replication, SnapshotStore* store)
-    : context_(context), replication_(replication), store_(store) {
+ShardSaver::ShardSaver(MemberContext& context, Messenger& messenger, Replication& replication,
+                       SnapshotStore* store)
+    : context_(context), messenger_(messenger), replication_(replication), store_(store) {
+  messenger.register_handler(this, &ShardSaver::on_receipt);
   replication.set_serving_handler([this](Primary& primary) { append_capture(primary); });
 }
 
@@ -24,8 +39,12 @@ void ShardSaver::on_view() {
     snapshot_ = snapshot;
     write_.reset();
     syncing_shards_.clear();
+    receipts_.clear();
+    primary_histories_.clear();
   }
-  if (write_ && view.get_shard(write_->shard).get_primary() != context_.get_self()) {
+  receipt_send_time_ = {};
+  if (write_ && is_limited_by_notice(view) &&
+      view.get_shard(write_->shard).get_primary() != context_.get_self()) {
     context_.trace_branch("shard_write_abandoned");
     write_.reset();
   }
@@ -36,6 +55,26 @@ void ShardSaver::on_view() {
         primaries_.push_back(primary);
         append_capture(*primary);
       }
+    }
+  }
+  select_backup_shards();
+}
+
+void ShardSaver::select_backup_shards() {
+  const View& view = context_.get_view();
+  backup_shards_.clear();
+  for (const auto& [shard, replica] : replication_.get_replicas()) {
+    const ShardConfig& config = view.get_shard(shard);
+    if (!view.is_in_running_snapshot(shard) || !config.has_replica(context_.get_self())) {
+      continue;
+    }
+    const NodeId primary = config.get_primary();
+    PrimaryHistory& history =
+        primary_histories_.try_emplace(shard, PrimaryHistory{.primary = primary}).first->second;
+    history.change_count += std::exchange(history.primary, primary) != primary ? 1 : 0;
+    if (history.change_count >= min_change_count_for_backup_write && primary != context_.get_self() &&
+        store_ != nullptr && !is_limited_by_notice(view)) {
+      backup_shards_.push_back(shard);
     }
   }
 }
@@ -59,15 +98,33 @@ bool ShardSaver::is_saved(const Primary& primary) const {
   return record.snapshot == snapshot_ && !record.receipt.empty();
 }
 
+/// Whether this node's replica of `shard` has a receipt, or a capture other than the one at `index`.
+bool ShardSaver::is_obsolete(ShardId shard, LogIndex index) const {
+  const auto replica = replication_.get_replicas().find(shard);
+  if (replica == replication_.get_replicas().end()) {
+    return false;
+  }
+  const CaptureRecord& record = replica->second->get_held_capture()->record;
+  return record.snapshot == snapshot_ && (record.index != index || !record.receipt.empty());
+}
+
 std::optional<std::string> ShardSaver::poll() {
+  send_receipts();
+  if (write_ && is_obsolete(write_->shard, write_->index)) {
+    write_.reset();
+  }
   bool has_waiting_shard = false;
   for (auto primary = primaries_.begin(); primary != primaries_.end() && !write_; ++primary) {
-    if (!is_saved(**primary) && !syncing_shards_.contains((*primary)->get_config().id)) {
+    const ShardId shard = (*primary)->get_config().id;
+    if (!is_saved(**primary) && !syncing_shards_.contains(shard) && !receipts_.contains(shard)) {
       if (store_ == nullptr) {
         return unshared_directory_error;
       }
-      has_waiting_shard |= !begin_write(**primary);
+      has_waiting_shard |= !begin_primary_write(**primary);
     }
+  }
+  if (!is_waiting_for_store() && !has_waiting_shard) {
+    begin_backup_write();
   }
   if (write_) {
     continue_write(*write_);
@@ -79,18 +136,33 @@ std::optional<std::string> ShardSaver::poll() {
 }
 
 /// Returns false while the capture is not committed, or not yet readable.
-bool ShardSaver::begin_write(const Primary& primary) {
-  const std::shared_ptr<const HeldCapture> held = primary.get_replica().get_held_capture();
-  if (!primary.is_serving() || primary.get_replica().get_commit_index() < held->record.index) {
+bool ShardSaver::begin_primary_write(const Primary& primary) {
+  if (!is_capture_committed(primary)) {
     return false;
   }
+  const std::shared_ptr<const HeldCapture> held = primary.get_replica().get_held_capture();
   check_invariant(held->record.snapshot == snapshot_ && held->state,
                   "every replica holds the capture until it is stored");
-  if (!context_.retry_unless_ready(held->state->is_ready())) {
+  return begin_write(primary.get_config().id, *held);
+}
+
+void ShardSaver::begin_backup_write() {
+  for (const ShardId shard : backup_shards_) {
+    const std::shared_ptr<const HeldCapture> held = replication_.get_replicas().at(shard)->get_held_capture();
+    if (held->record.snapshot == snapshot_ && held->state && !receipts_.contains(shard) &&
+        begin_write(shard, *held)) {
+      context_.trace_branch("backup_writes_shard");
+      return;
+    }
+  }
+}
+
+/// Returns false while the capture is not readable. A readable one outlives its replica.
+bool ShardSaver::begin_write(ShardId shard, const HeldCapture& held) {
+  if (!context_.retry_unless_ready(held.state->is_ready())) {
     return false;
   }
-  const ShardId shard = primary.get_config().id;
-  write_ = {.shard = shard, .capture = held->state->clone()};
+  write_ = {.shard = shard, .index = held.record.index, .capture = held.state->clone()};
   needs_sync_ = true;
   store_->begin_shard({.run_id = context_.get_view().run_id, .snapshot = snapshot_, .shard = shard},
                       context_.get_self());
@@ -106,7 +178,7 @@ void ShardSaver::continue_write(Write& write) {
     std::optional<Bytes> piece = write.capture->read_piece();
     if (!piece) {
       store_->end_shard();
-      syncing_shards_.insert(write.shard);
+      syncing_shards_.emplace(write.shard, write.index);
       write_.reset();
       break;
     }
@@ -118,16 +190,47 @@ void ShardSaver::continue_write(Write& write) {
 
 void ShardSaver::on_completion(const StoreCompletion& completion) {
   // A failed shard stays in `syncing_shards_` until the snapshot is settled, so it is not written again.
-  if (completion.snapshot != snapshot_ || completion.error || syncing_shards_.erase(completion.shard) == 0) {
+  // The store outlives a node id, and a section of an earlier id may hold another capture (R167).
+  if (completion.snapshot != snapshot_ || completion.error ||
+      completion.section.writer != context_.get_self()) {
     return;
   }
-  if (Primary* primary = replication_.find_serving_primary(completion.shard);
-      primary != nullptr && !is_saved(*primary)) {
-    primary->append_entry({.kind = LogEntry::Kind::capture_receipt,
-                           .sequence = snapshot_,
-                           .bytes = SharedBytes(encode(completion.section))},
-                          Urgency::immediate);
+  if (const auto entry = syncing_shards_.extract(completion.shard)) {
+    receipts_[completion.shard] = {.snapshot = snapshot_,
+                                   .shard = completion.shard,
+                                   .index = entry.mapped(),
+                                   .section = completion.section};
+    receipt_send_time_ = {};
   }
+}
+
+void ShardSaver::send_receipts() {
+  std::erase_if(receipts_,
+                [this](const auto& entry) { return is_obsolete(entry.first, entry.second.index); });
+  if (receipts_.empty() || !context_.is_due(receipt_send_time_)) {
+    return;
+  }
+  for (const auto& [shard, receipt] : receipts_) {
+    messenger_.send(context_.get_view().get_shard(shard).get_primary(), receipt);
+  }
+  receipt_send_time_ = context_.schedule_after(context_.get_settings().get_retry_interval());
+}
+
+// R167: a backup may have written a capture that was lost before its commit. The log that a successor
+// captures is a prefix of the lost one (R14), so captures at the same index hold the same state.
+void ShardSaver::on_receipt(const Sender& sender, const CaptureReceipt& receipt) {
+  Primary* primary = replication_.find_serving_primary(receipt.shard);
+  if (receipt.snapshot != snapshot_ || primary == nullptr || !is_capture_committed(*primary) ||
+      is_obsolete(receipt.shard, receipt.index)) {
+    return;
+  }
+  if (sender.id != context_.get_self()) {
+    context_.trace_branch("remote_capture_receipt_accepted");
+  }
+  primary->append_entry({.kind = LogEntry::Kind::capture_receipt,
+                         .sequence = snapshot_,
+                         .bytes = SharedBytes(encode(receipt.section))},
+                        Urgency::immediate);
 }
 
 std::optional<std::vector<SavedShard>> ShardSaver::list_shards_if_saved() const {

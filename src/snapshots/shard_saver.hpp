@@ -1,8 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 
 #include "replication/replication.hpp"
 #include "snapshots/snapshot_store.hpp"
@@ -11,14 +11,25 @@ namespace lifeline::detail {
 
 inline constexpr const char* unshared_directory_error = "a node does not share the job directory";
 
+/// Tells the primary of `shard` that `section` is durable and holds the capture at log index `index`.
+struct CaptureReceipt {
+  static constexpr MessageType type = MessageType::capture_receipt;
+  static constexpr Lane lane = Lane::control;
+  SnapshotId snapshot = 0;
+  ShardId shard = ShardId::none;
+  LogIndex index = 0;
+  FileSection section;
+};
+
 /// Captures and writes the shards of which this node is primary. What is captured and what is written are
 /// entries of each shard's log, so a new primary continues where its predecessor stopped (R19).
+/// A former primary (R165) or a backup (R166) may write a shard too, and the first receipt counts.
 ///
 /// R14: a primary appends the capture before anything from a view with the snapshot's id. Every message
 /// carries its sender's epoch, so no capture holds the effect of a message that was sent after a capture.
 class ShardSaver {
  public:
-  ShardSaver(MemberContext& context, Replication& replication, SnapshotStore* store);
+  ShardSaver(MemberContext& context, Messenger& messenger, Replication& replication, SnapshotStore* store);
 
   void on_view();
   void on_completion(const StoreCompletion& completion);
@@ -34,22 +45,40 @@ class ShardSaver {
  private:
   struct Write {
     ShardId shard = ShardId::none;
+    LogIndex index = 0;
     std::unique_ptr<StateCapture> capture;
   };
 
+  /// What this node has seen as a replica of a shard since `snapshot_` started.
+  struct PrimaryHistory {
+    NodeId primary = NodeId::none;
+    unsigned change_count = 0;
+  };
+
+  void select_backup_shards();
   void append_capture(Primary& primary);
   [[nodiscard]] bool is_saved(const Primary& primary) const;
-  bool begin_write(const Primary& primary);
+  [[nodiscard]] bool is_obsolete(ShardId shard, LogIndex index) const;
+  bool begin_primary_write(const Primary& primary);
+  void begin_backup_write();
+  bool begin_write(ShardId shard, const HeldCapture& held);
   void continue_write(Write& write);
+  void send_receipts();
+  void on_receipt(const Sender& sender, const CaptureReceipt& receipt);
 
   MemberContext& context_;
+  Messenger& messenger_;
   Replication& replication_;
   SnapshotStore* store_;
   SnapshotId snapshot_ = 0;          ///< The running one, or 0.
   std::vector<Primary*> primaries_;  ///< Those of this node that belong to `snapshot_`.
+  std::map<ShardId, PrimaryHistory> primary_histories_;
+  std::vector<ShardId> backup_shards_;  ///< Those that this node may write as a backup.
   std::optional<Write> write_;
   PollBudget budget_;
-  std::set<ShardId> syncing_shards_;
+  std::map<ShardId, LogIndex> syncing_shards_;  ///< Each with the index of its capture.
+  std::map<ShardId, CaptureReceipt> receipts_;  ///< Repeated until they are obsolete.
+  Time receipt_send_time_{};
   bool needs_sync_ = false;
 };
 

@@ -23,7 +23,7 @@ SnapshotService::SnapshotService(MemberContext& context, Messenger& messenger, C
     : context_(context),
       coordinator_(coordinator),
       store_(store),
-      saver_(context, replication, store),
+      saver_(context, messenger, replication, store),
       marker_(context, store),
       wave_(context, messenger, *this),
       last_recovery_(context.get_view().recovery),

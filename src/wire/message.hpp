@@ -42,6 +42,7 @@ enum class MessageType : std::uint8_t {
   // snapshots
   snapshot_wave_request = 48,
   snapshot_wave_reply,
+  capture_receipt,
   // keys
   key_data = 56,
   key_receipt,
