@@ -1,8 +1,9 @@
-// The named scenarios of rules R19 to R21, R31, R32 and R93: snapshots on slow or failing storage, and final
-// ones.
+// The named scenarios of rules R19 to R21, R31, R32, R93 and R165 to R167: snapshots on slow or failing
+// storage, and final ones.
 #include "objects/messages.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
+#include "snapshots/shard_saver.hpp"
 
 namespace lifeline::detail::simulator {
 namespace {
@@ -21,6 +22,17 @@ class SnapshotRules : public Scenario {
         to_seconds(shard_write_time);
   }
 
+  /// Starts a run with four object shards, which move to joiners. Each takes several seconds to write.
+  void start_slow_object_run(std::uint32_t node_count) {
+    get_settings().workload.uses_objects = true;
+    get_settings().workload.task_duration = 20ms;
+    get_settings().job.object_shard_count = 4;
+    start_run(node_count, 200s);
+    wait_until([&] { return get_view().shards.size() >= node_count + 4; });
+    wait_for_snapshot(request_snapshot());
+    get_directory().get_conditions().bytes_per_second = 50;
+  }
+
   /// Returns once the snapshot has started.
   SnapshotId request_snapshot() {
     const SnapshotId snapshot = get_view().recovery.started_snapshot + 1;
@@ -33,6 +45,13 @@ class SnapshotRules : public Scenario {
   void wait_for_snapshot(SnapshotId snapshot, Duration timeout = 30s) {
     wait_until([&] { return get_view().recovery.settled_snapshot >= snapshot; }, timeout);
     EXPECT_EQ(get_view().recovery.saved_snapshot, snapshot) << get_view().recovery.failure.cause;
+  }
+
+  /// Returns once `leaver` has exited.
+  void replace_node(Process& leaver) {
+    get_cluster().start_process();
+    get_faults().reclaim_processes({&leaver});
+    wait_until([&] { return !leaver.is_alive(); });
   }
 
   void reclaim_all_nodes(Duration notice_interval) {
@@ -77,9 +96,7 @@ TEST_P(SnapshotRules, R19CaptureOutlivesEveryNodeThatTookIt) {
   const ProcessList old_processes = get_cluster().get_live_processes();
   const SnapshotId snapshot = request_snapshot();
   for (Process* process : old_processes) {
-    get_cluster().start_process();
-    get_faults().reclaim_processes({process});
-    wait_until([&] { return !process->is_alive(); });
+    replace_node(*process);
   }
   ASSERT_TRUE(get_view().recovery.has_running_snapshot());
   EXPECT_GT(count_branch("held_capture_copied"), 0U);
@@ -262,14 +279,55 @@ TEST_P(SnapshotRules, R93EarlierLeaverDoesNotEndTheFinalSnapshotOfTheOthers) {
   expect_final_snapshot();
 }
 
+// With one replica, the founder deletes the shard that it is writing.
+TEST_P(SnapshotRules, R165FormerPrimaryFinishesItsWrite) {
+  get_settings().job.replica_count = 1;
+  start_slow_object_run(1);
+  const SnapshotId snapshot = request_snapshot();
+  for (int count = 0; count < 40 && get_view().recovery.settled_snapshot < snapshot; ++count) {
+    Process& joiner = get_cluster().start_process();
+    get_cluster().run_for(1s);
+    get_faults().reclaim_processes({&joiner});
+    wait_until([&] { return !joiner.is_alive(); });
+  }
+  ASSERT_EQ(get_view().recovery.saved_snapshot, snapshot);
+  crash_and_resume(2);
+}
+
+TEST_P(SnapshotRules, R166BackupWritesAShardThatMovesFromJoinerToJoiner) {
+  start_slow_object_run(4);
+  const SnapshotId snapshot = request_snapshot();
+  for (int count = 0; count < 80 && get_view().recovery.settled_snapshot < snapshot; ++count) {
+    replace_node(get_cluster().get_process(get_view().members.back().id));
+  }
+  ASSERT_EQ(get_view().recovery.saved_snapshot, snapshot);
+  EXPECT_GT(count_branch("backup_writes_shard"), 0U);
+  EXPECT_GT(count_branch("remote_capture_receipt_accepted"), 0U);
+  crash_and_resume(2);
+}
+
+// The job directory rejects a manifest with the section of one of these receipts.
+TEST_P(SnapshotRules, R167ReceiptOfAnotherCaptureIsIgnored) {
+  start_slow_run(4, 2s);
+  const SnapshotId snapshot = request_snapshot();
+  get_cluster().run_for(200ms);
+  const ProcessList replicas = get_processes(get_config(root_shard).replicas);
+  const LogIndex index =
+      replicas[0]->get_node().get_replicas().at(root_shard)->get_held_capture()->record.index;
+  inject_message(*replicas[1], *replicas[0],
+                 CaptureReceipt{.snapshot = snapshot, .shard = root_shard, .index = index + 1});
+  inject_message(*replicas[1], *replicas[0],
+                 CaptureReceipt{.snapshot = snapshot - 1, .shard = root_shard, .index = index});
+  wait_for_snapshot(snapshot);
+  crash_and_resume(2);
+}
+
 // An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_P(SnapshotRules, NodesThatStayShorterThanTheWriteTimeOfAShardSaveASnapshot) {
   start_slow_run(4, 6s, 120s);
   const SnapshotId snapshot = request_snapshot();
   for (int count = 0; count < 40 && get_view().recovery.saved_snapshot < snapshot; ++count) {
-    get_faults().reclaim_processes({&get_cluster().get_process(get_view().members.front().id)});
-    get_cluster().start_process();
-    get_cluster().run_for(1s);
+    replace_node(get_cluster().get_process(get_view().members.front().id));
   }
   if (get_view().recovery.saved_snapshot < snapshot) {
     wait_for_snapshot(snapshot, 120s);
