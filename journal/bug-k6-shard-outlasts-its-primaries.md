@@ -36,6 +36,7 @@ A node holds one capture beyond the deletion of its replica.
 | A leaver keeps its primaries for up to three quarters of its notice while a snapshot runs | Built on top of the fix, and reverted. With the oldest node replaced every second, it saved after 24 s instead of 41 s; at 0.1 MB/s neither saved in 60 s. It adds at most 6.5 s to a primary's time, and the leaver's tasks wait that long: the simulator's `shard count` check failed. |
 | Continue the predecessor's section | Not built. Replicas yield different pieces for one state, and a manifest names one section for each shard. It needs a canonical order of every capture, and a new format. |
 
-**Tests.** `SnapshotRules.R165*` and `R166*` fail without the fix, and `R167*` covers the check of a receipt.
+**Tests.** `SnapshotRules.R165*` and `R166*` fail without the fix, and `R167*` covers the check of a receipt. 4,000 fresh seeds and 1,500 with `--overlaps` pass,
+also in a build whose backups write after zero changes; there a primary accepts the receipt of another node in half of the seeds.
 `SnapshotRules.NodesThatStayShorterThanTheWriteTimeOfAShardSaveASnapshot` is an expected failure. Its first version gave half of its notices to nodes that were already leaving, so the job
 grew until a snapshot was saved. It now waits for each exit.
