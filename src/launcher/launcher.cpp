@@ -571,8 +571,8 @@ ExitCode run_job(const LauncherSettings& settings, const JobDirectory& directory
   return ExitCode::suspended;
 }
 
-/// Keeps a temporary directory that holds the only copy of a result, of the search's progress or of a failed
-/// task.
+/// Keeps a temporary directory that holds the only copy of a result, of the search's progress, of clients'
+/// updates or of a failed task.
 void keep_if_needed(const LauncherSettings& settings, TemporaryDirectory& temporary_directory,
                     bool has_reported_end) {
   const JobDirectory directory(temporary_directory.get_path());
@@ -581,10 +581,10 @@ void keep_if_needed(const LauncherSettings& settings, TemporaryDirectory& tempor
     temporary_directory.keep_directory();
     print_diagnostic(fmt::format("the result is in {}", (directory.get_path() / "result.json").string()));
   } else if ((!state.result || state.result->state == RunState::failed) &&
-             RecoveryFiles(directory).has_snapshot(state.run_number)) {
+             (RecoveryFiles(directory).has_snapshot(state.run_number) || has_client_records(directory))) {
     temporary_directory.keep_directory();
     print_diagnostic(
-        fmt::format("the job has a snapshot; to resume it, run:\n  lifeline restart --job-dir {}\n  {}",
+        fmt::format("the job has a snapshot or client journals; to resume it, run:\n  lifeline restart --job-dir {}\n  {}",
                     quote_for_shell(directory.get_path()), format_resume_command(settings, directory)));
   } else if ((!state.result || state.result->state == RunState::failed) && read_failure_record(directory)) {
     temporary_directory.keep_directory();  // The node has printed the command for `replay`.

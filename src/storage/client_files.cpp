@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "lifeline/detail/codec.hpp"
 #include "os/files.hpp"
 #include "storage/record_file.hpp"
@@ -79,6 +81,12 @@ std::vector<ClientRecord> read_client_records(const JobDirectory& directory, Sna
     }
   }
   return records;
+}
+
+bool has_client_records(const JobDirectory& directory) {
+  return std::ranges::any_of(directory.list_run_numbers(), [&](std::uint32_t run_number) {
+    return !list_numbered_entries(directory.get_run_path(run_number), directory_prefix).empty();
+  });
 }
 
 void delete_client_files(const JobDirectory& directory, SnapshotName snapshot) {

@@ -20,6 +20,9 @@ void write_client_record_file(const JobDirectory& directory, SnapshotName snapsh
 /// Returns the intact ones of the run of `snapshot` since its start.
 std::vector<ClientRecord> read_client_records(const JobDirectory& directory, SnapshotName snapshot);
 
+/// Returns whether any run has begun to write a record.
+bool has_client_records(const JobDirectory& directory);
+
 /// Deletes the records and replays that precede the start of `snapshot`, in any run.
 void delete_client_files(const JobDirectory& directory, SnapshotName snapshot);
 

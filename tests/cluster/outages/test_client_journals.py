@@ -1,5 +1,6 @@
 """`lifeline restart` restores the clients' updates after leaves that were too short for the state."""
 
+import os
 import shutil
 import signal
 import time
@@ -406,4 +407,29 @@ def test_superseded_member_without_an_object_replica_waits_for_the_journals(clus
     cluster.signal_nodes([node], signal.SIGCONT)
     wait_until((cluster.job_directory / "run-3").exists, "the claim of the next run")
     assert time.monotonic() - start_time >= 5
+    cluster.kill_processes()
+
+
+def test_failed_run_keeps_a_temporary_job_directory_with_journals(cluster, monkeypatch, start_client):
+    """No snapshot can be saved, and the launcher fails because its only node is killed during its leave."""
+    monkeypatch.setenv("TMPDIR", str(cluster.directory))
+    state = StateSearch(cluster, entry_count=10, value_size=100)
+    state.set_limits(bytes_per_second=1)
+    options = ["--nodes", 1, "--workers", 1, "--leave-timeout-ms", 60_000]
+    launcher = cluster.start_process(cluster.program, "run", *options, *state.get_arguments())
+    state.set_limits()
+    (cluster.job_directory,) = wait_until(
+        lambda: list(cluster.directory.glob("lifeline-job-*")), "the job directory"
+    )
+    (member,) = cluster.wait_for_status(lambda status: status["task_count"], "committed tasks")["nodes"]
+    run_on_all_registers(start_client(), "create", value=1)
+    os.kill(member["pid"], signal.SIGTERM)
+    wait_until(lambda: any(cluster.job_directory.glob("run-1/clients-*/process-*")), "the journals")
+    os.kill(member["pid"], signal.SIGKILL)
+    launcher.assert_exit_code(1)
+    assert cluster.job_directory.exists()
+    assert f"lifeline restart --job-dir {cluster.job_directory}" in launcher.read_stderr()
+    cluster.run_tool("restart").assert_exit_code(0)
+    resume_job(cluster)
+    assert run_on_all_registers(start_client(), "read") == {1}
     cluster.kill_processes()
