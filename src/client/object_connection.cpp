@@ -133,6 +133,7 @@ void ObjectConnection::poll_directory(Time now) {
 }
 
 void ObjectConnection::check_silence(Time now) {
+  session_.discount_pause(timeout_);
   session_.fail_unreachable_calls(timeout_);
   const Time silence_start = session_.get_silence_start();
   is_idle_ = session_.is_idle();

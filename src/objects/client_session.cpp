@@ -139,6 +139,20 @@ void ClientSession::on_stall(const Route& route) {
   }
 }
 
+void ClientSession::discount_pause(Duration timeout) {
+  const Time now = environment_.get_time();
+  const Time previous_time = std::exchange(pause_check_time_, now);
+  const auto postpone_start = [&](Time& start) {
+    if (start != never) {
+      start += std::max(Duration{}, now - std::max(start, previous_time) - (timeout / 4));
+    }
+  };
+  postpone_start(silence_start_);
+  for (auto& [node, primary] : stalled_primaries_) {
+    postpone_start(primary.silence_start);
+  }
+}
+
 void ClientSession::fail_unreachable_calls(Duration timeout) {
   const Duration max_silence = std::max(timeout, lease_ * failover_lease_count);
   for (auto& [node, primary] : stalled_primaries_) {

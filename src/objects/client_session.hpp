@@ -35,6 +35,10 @@ class ClientSession final : private RequestSender {
   /// Completes all pending calls with `status`.
   void fail_calls(CallStatus status, BytesView detail);
 
+  /// R157: counts at most a quarter of `timeout` since the previous call as silence, because a paused client
+  /// reads no reply.
+  void discount_pause(Duration timeout);
+
   /// Fails the calls whose primary has not answered this client for `timeout`, and has not been replaced.
   void fail_unreachable_calls(Duration timeout);
 
@@ -67,6 +71,7 @@ class ClientSession final : private RequestSender {
   std::map<NodeId, StalledPrimary> stalled_primaries_;
   bool has_new_need_ = false;
   Time route_request_time_{};
+  Time pause_check_time_{};
   Time silence_start_ = never;
   Duration lease_ = std::chrono::seconds(2);
 };

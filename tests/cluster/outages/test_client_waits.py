@@ -1,6 +1,7 @@
 """A client waits while the job could not keep its update."""
 
 import signal
+import time
 
 from processes import wait_until
 from state_search import StateSearch
@@ -62,3 +63,23 @@ def test_minority_with_all_replicas_answers_no_client(cluster, search, network, 
     assert client.run_operation("read", "x") == 2
     cluster.wait_for_progress(nodes)
     search.finish_job()
+
+
+def test_pause_of_a_client_does_not_make_the_job_unreachable(cluster, search, start_client):
+    """The node is paused only until the clients are, so that they have unanswered requests."""
+    nodes = search.start_job(1)
+    clients = [start_client("--job-dir", cluster.job_directory, "--timeout-s", 10) for _ in range(3)]
+    for index, client in enumerate(clients):
+        client.run_operation("create", f"x/{index}", value=0)
+    cluster.signal_nodes(nodes, signal.SIGSTOP)
+    for index, client in enumerate(clients):
+        client.send_request("create", f"y/{index}", value=1)
+    time.sleep(0.5)
+    for client in clients:
+        client.process.send_signal(signal.SIGSTOP)
+    cluster.signal_nodes(nodes, signal.SIGCONT)
+    time.sleep(11)
+    for client in clients:
+        client.process.send_signal(signal.SIGCONT)
+    assert [client.read_reply().get("error") for client in clients] == [None] * len(clients)
+    cluster.kill_processes()
