@@ -584,7 +584,8 @@ void keep_if_needed(const LauncherSettings& settings, TemporaryDirectory& tempor
              (RecoveryFiles(directory).has_snapshot(state.run_number) || has_client_records(directory))) {
     temporary_directory.keep_directory();
     print_diagnostic(
-        fmt::format("the job has a snapshot or client journals; to resume it, run:\n  lifeline restart --job-dir {}\n  {}",
+        fmt::format("the job has a snapshot or client journals; to resume it, run:\n  lifeline restart "
+                    "--job-dir {}\n  {}",
                     quote_for_shell(directory.get_path()), format_resume_command(settings, directory)));
   } else if ((!state.result || state.result->state == RunState::failed) && read_failure_record(directory)) {
     temporary_directory.keep_directory();  // The node has printed the command for `replay`.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "objects/request_stream.hpp"
+#include "wire/hash.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -94,13 +95,49 @@ void HomeService::on_request(Requester requester, ObjectRequest request) {
   }
   request.is_journaled = requester.node == NodeId::none && !requester.is_monitor;
   request_byte_count_ += get_size(request);
-  requests_.push_back({.requester = std::move(requester),
-                       .request = std::move(request),
-                       .trial_id = *is_tried ? ++last_trial_id_ : 0});
+  const std::uint64_t stream_hash =
+      request.is_journaled ? hash_pair(hash_bytes(requester.address), request.shard_index) : 0;
+  std::uint64_t arrival_index = ++last_arrival_index_;
+  if (const auto entry = dropped_arrival_indices_.find(stream_hash);
+      entry != dropped_arrival_indices_.end() && request.kind != ObjectRequest::Kind::acknowledgement) {
+    arrival_index = entry->second;
+    if (request.kind != ObjectRequest::Kind::probe) {
+      dropped_arrival_indices_.erase(entry);
+    }
+  }
+  requests_.insert(std::ranges::upper_bound(requests_, arrival_index, {}, &QueuedRequest::arrival_index),
+                   {.requester = std::move(requester),
+                    .request = std::move(request),
+                    .trial_id = *is_tried ? ++last_trial_id_ : 0,
+                    .stream_hash = stream_hash,
+                    .arrival_index = arrival_index});
+}
+
+// R140: the wait has no bound, so it must leave the queue to tasks.
+HomeService::Admission HomeService::decide_admission(const QueuedRequest& queued) {
+  const ObjectRequest::Kind kind = queued.request.kind;
+  const bool has_space = held_byte_count_ < max_held_byte_count;
+  if (has_space && kind != ObjectRequest::Kind::probe) {
+    held_byte_count_ += get_size(queued.request);
+    if (kind != ObjectRequest::Kind::acknowledgement) {
+      held_stream_hashes_.push_back(queued.stream_hash);
+    }
+    return Admission::hold;
+  }
+  if (kind == ObjectRequest::Kind::acknowledgement ||
+      std::ranges::count(held_stream_hashes_, queued.stream_hash) > 0) {
+    return Admission::drop;
+  }
+  if (!has_space) {
+    dropped_arrival_indices_.try_emplace(queued.stream_hash, queued.arrival_index);
+  }
+  // R156: the reply to a probe makes the client repeat its dropped requests.
+  return has_space && !are_clients_held_ ? Admission::answer : Admission::drop;
 }
 
 bool HomeService::try_request(const QueuedRequest& queued) {
-  const auto& [requester, request, trial_id] = queued;
+  const Requester& requester = queued.requester;
+  const ObjectRequest& request = queued.request;
   const View& view = context_.get_view();
   const bool is_client = requester.node == NodeId::none;
   // R20: the next run would take back the effect of a request that follows the final capture.
@@ -109,18 +146,14 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   }
   if (request.is_journaled && (are_clients_held_ || are_journals_full())) {
     context_.trace_branch("client_request_held");
-    // R140: the wait has no bound, so it must leave the queue to tasks. The client sends further probes.
-    if (request.kind == ObjectRequest::Kind::probe || held_byte_count_ >= max_held_byte_count) {
-      return true;
+    if (const Admission admission = decide_admission(queued); admission != Admission::answer) {
+      return admission == Admission::drop;
     }
-    held_byte_count_ += get_size(request);
-    return false;
-  }
-  if (request.is_journaled && journal_bytes_ + journal_growth_bytes_ >= max_journal_bytes_) {
+  } else if (request.is_journaled && journal_bytes_ + journal_growth_bytes_ >= max_journal_bytes_) {
     context_.trace_branch("client_request_awaits_journal_size");
     // R141: a task's later request would replace this trial, whose repetition would renew the reservation.
     if (const auto entry = trials_.find(request.shard_index);
-        entry != trials_.end() && entry->second.id == trial_id) {
+        entry != trials_.end() && entry->second.id == queued.trial_id) {
       tried_shard_indices_.insert(request.shard_index);
     }
     return false;
@@ -271,6 +304,7 @@ std::optional<std::string> HomeService::poll() {
   measure_journals();
   tried_shard_indices_.clear();
   held_byte_count_ = 0;
+  held_stream_hashes_.clear();
   std::erase_if(requests_, [this](const QueuedRequest& queued) {
     if (budget_.is_exhausted(context_) || !try_request(queued)) {
       return false;
@@ -328,6 +362,9 @@ void HomeService::expire_sessions() {
       primary->submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::expire_sessions}),
                               Urgency::deferred);
     }
+  }
+  if (!needs_snapshot()) {
+    dropped_arrival_indices_.clear();  // Those of exited clients would remain.
   }
   expiry_epoch_ = context_.get_view().epoch;
   check_failed_replicas();

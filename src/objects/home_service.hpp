@@ -66,8 +66,12 @@ class HomeService {
   struct QueuedRequest {
     Requester requester;
     ObjectRequest request;
-    std::uint64_t trial_id = 0;  ///< Unique, or 0 if the request needs no trial.
+    std::uint64_t trial_id = 0;       ///< Unique, or 0 if the request needs no trial.
+    std::uint64_t stream_hash = 0;    ///< Of a client's address and the shard index.
+    std::uint64_t arrival_index = 0;  ///< The sort key of `requests_`.
   };
+
+  enum class Admission : std::uint8_t { hold, drop, answer };
 
   /// It is valid until its shard executes another session's batch, or begins another term.
   struct ShardTrial {
@@ -85,6 +89,8 @@ class HomeService {
 
   /// Returns false if the request must wait for a view, or for its primary to serve.
   bool try_request(const QueuedRequest& queued);
+  /// For a client's request while clients must wait.
+  Admission decide_admission(const QueuedRequest& queued);
   /// Returns ObjectRequest::failed_indices, or nothing while the trial runs.
   std::optional<std::vector<std::uint32_t>> poll_trial(Primary& primary, const QueuedRequest& queued);
   void execute_request(Primary& primary, const Requester& requester, const ObjectRequest& request);
@@ -109,6 +115,10 @@ class HomeService {
   std::uint64_t journal_growth_bytes_ = 0;  ///< Reserved for unfinished requests.
   std::uint64_t max_journal_bytes_ = UINT64_MAX;
   std::vector<QueuedRequest> requests_;
+  std::uint64_t last_arrival_index_ = 0;
+  /// R156: by `stream_hash`, the `arrival_index` of a dropped request, which the next batch inherits.
+  std::map<std::uint64_t, std::uint64_t> dropped_arrival_indices_;
+  std::vector<std::uint64_t> held_stream_hashes_;  ///< Of the batches that this poll has held.
   std::size_t request_byte_count_ = 0;
   std::size_t held_byte_count_ = 0;             ///< Of the client requests that this poll has held.
   std::map<std::uint32_t, ShardTrial> trials_;  ///< By shard index.

@@ -1,5 +1,5 @@
-// The named scenarios of rules R88 to R90, R92 and R135 to R141: a run that ends without a final snapshot
-// keeps the clients' updates.
+// The named scenarios of rules R88 to R90, R92, R135 to R141 and R156: a run that ends without a final
+// snapshot keeps the clients' updates.
 #include "faults/random_faults.hpp"
 #include "lifeline/global_ref.hpp"
 #include "random_simulation.hpp"
@@ -272,6 +272,38 @@ TEST_P(ClientJournals, R140HeldClientRequestsDelayNoTask) {
   EXPECT_LT(caller.count_acknowledged_calls(), record_count);
   get_directory().get_conditions() = {};
   wait_until([&] { return caller.count_acknowledged_calls() == record_count; }, 30s);
+}
+
+// Each snapshot admits at least the four oldest requests. An update may need two: the first opens a session.
+TEST_P(ClientJournals, R156BusyClientsStarveNoDroppedRequest) {
+  constexpr std::size_t client_count = 20;
+  constexpr SnapshotId max_snapshot_count = (2 * client_count / 4) + 1;
+  const std::string witness(std::size_t{4} << 20U, 'x');
+  start_run(1, 600s);
+  get_directory().get_conditions().bytes_per_second = 20'000'000;
+  std::deque<ModelClient> clients;
+  std::deque<AsyncCaller> callers;
+  for (std::size_t index = 0; index < client_count; ++index) {
+    callers.emplace_back(clients.emplace_back(get_cluster()));
+  }
+  std::vector<std::ptrdiff_t> call_counts(client_count);
+  std::vector<SnapshotId> call_snapshots(client_count);
+  std::int64_t value = 0;
+  for (SnapshotId snapshot = 0; snapshot < max_snapshot_count + 4;
+       snapshot = get_view().recovery.saved_snapshot) {
+    for (std::size_t index = 0; index < client_count; ++index) {
+      if (callers[index].count_acknowledged_calls() == call_counts[index]) {
+        ++call_counts[index];
+        call_snapshots[index] = snapshot;
+        --value;
+        // Together, these records exceed the limit of the journals.
+        std::ignore = RecordReference("record", value % 12).update_async(callers[index], value, witness);
+      }
+    }
+    ASSERT_LE(snapshot - std::ranges::min(call_snapshots), max_snapshot_count);
+    ASSERT_LT(get_cluster().get_time(), Time(300s));
+    get_cluster().run_for(10ms);
+  }
 }
 
 TEST_P(ClientJournals, R141PipelinedUpdatesOfLargeObjectsStopNearTheJournalLimit) {
