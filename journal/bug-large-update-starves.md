@@ -7,7 +7,10 @@
 **Cause.** R82 refuses such an update while the shard's sessions keep 32 MiB. A busy client's next request releases its previous reply and takes the
 same bytes again. A refused client only retries later, and nothing reserves bytes for it.
 
-**Not fixed.** No fix was tried. It needs a queue of refused sessions that is equal on all replicas, so it changes the format of a shard's capture.
+**Attempts.** Two changes without a new format were tried and reverted. In the first, a batch whose release takes the shard below 32 MiB was refused once.
+In the second, its sender also spaced that retry. With both, 320 later updates still preceded the waiting one, because the freed bytes go to whichever retry arrives first.
+
+**Not fixed.** It needs a queue of refused sessions that is equal on all replicas, so it changes the format of a shard's capture.
 The queue also needs a timeout, or a killed client at its head would block all others.
 
 **Test.** `LargeReplies.BusyWritersStarveNoUpdate` is expected to fail.
