@@ -433,3 +433,27 @@ def test_failed_run_keeps_a_temporary_job_directory_with_journals(cluster, monke
     resume_job(cluster)
     assert run_on_all_registers(start_client(), "read") == {1}
     cluster.kill_processes()
+
+
+def test_launcher_waits_for_the_journals_of_a_cancelled_job(cluster, start_client):
+    """One node has all journals, whose write takes 3 s. The other exits at once."""
+    state = StateSearch(cluster, entry_count=10, value_size=100)
+    state.set_limits(bytes_per_second=30_000)
+    cluster.command_prefix.append("SLOW_STORAGE_PATH_TEXT=/clients-")
+    options = ["--nodes", 2, "--workers", 1, "--replicas", 1, "--snapshot-interval-s", 3600]
+    launcher = cluster.start_launcher(*options, *state.get_arguments())
+    state.set_limits()
+    state.wait_until_working()
+    cluster.wait_for_status(lambda status: len(status["nodes"]) == 2, "both members")
+    names = [f"y/{index}" for index in range(1000)]
+    client = start_client()
+    for name in names:
+        client.run_operation("create", name, value=0, home=1)
+    cluster.take_snapshot()
+    run_on_all_registers(client, "fetch_add", names, value=1)
+    cluster.run_tool("cancel")
+    launcher.wait_for_exit()
+    cluster.run_tool("restart").assert_exit_code(0)
+    resume_job(cluster)
+    assert run_on_all_registers(start_client(), "read", names) == {1}
+    cluster.kill_processes()
