@@ -436,7 +436,7 @@ def test_failed_run_keeps_a_temporary_job_directory_with_journals(cluster, monke
 
 
 def test_launcher_waits_for_the_journals_of_a_cancelled_job(cluster, start_client):
-    """One node has all journals, whose write takes 3 s. The other exits at once."""
+    """Node 2 has all journals, whose write takes 3 s. Node 1 stores the result and exits at once."""
     state = StateSearch(cluster, entry_count=10, value_size=100)
     state.set_limits(bytes_per_second=30_000)
     cluster.command_prefix.append("SLOW_STORAGE_PATH_TEXT=/clients-")
@@ -448,7 +448,7 @@ def test_launcher_waits_for_the_journals_of_a_cancelled_job(cluster, start_clien
     names = [f"y/{index}" for index in range(1000)]
     client = start_client()
     for name in names:
-        client.run_operation("create", name, value=0, home=1)
+        client.run_operation("create", name, value=0, home=2)
     cluster.take_snapshot()
     run_on_all_registers(client, "fetch_add", names, value=1)
     cluster.run_tool("cancel")
