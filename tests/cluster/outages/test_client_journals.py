@@ -1,5 +1,6 @@
 """`lifeline restart` restores the clients' updates after leaves that were too short for the state."""
 
+import os
 import shutil
 import signal
 import time
@@ -406,4 +407,53 @@ def test_superseded_member_without_an_object_replica_waits_for_the_journals(clus
     cluster.signal_nodes([node], signal.SIGCONT)
     wait_until((cluster.job_directory / "run-3").exists, "the claim of the next run")
     assert time.monotonic() - start_time >= 5
+    cluster.kill_processes()
+
+
+def test_failed_run_keeps_a_temporary_job_directory_with_journals(cluster, monkeypatch, start_client):
+    """No snapshot can be saved, and the launcher fails because its only node is killed during its leave."""
+    monkeypatch.setenv("TMPDIR", str(cluster.directory))
+    state = StateSearch(cluster, entry_count=10, value_size=100)
+    state.set_limits(bytes_per_second=1)
+    options = ["--nodes", 1, "--workers", 1, "--leave-timeout-ms", 60_000]
+    launcher = cluster.start_process(cluster.program, "run", *options, *state.get_arguments())
+    state.set_limits()
+    (cluster.job_directory,) = wait_until(
+        lambda: list(cluster.directory.glob("lifeline-job-*")), "the job directory"
+    )
+    (member,) = cluster.wait_for_status(lambda status: status["task_count"], "committed tasks")["nodes"]
+    run_on_all_registers(start_client(), "create", value=1)
+    os.kill(member["pid"], signal.SIGTERM)
+    wait_until(lambda: any(cluster.job_directory.glob("run-1/clients-*/process-*")), "the journals")
+    os.kill(member["pid"], signal.SIGKILL)
+    launcher.assert_exit_code(1)
+    assert cluster.job_directory.exists()
+    assert f"lifeline restart --job-dir {cluster.job_directory}" in launcher.read_stderr()
+    cluster.run_tool("restart").assert_exit_code(0)
+    resume_job(cluster)
+    assert run_on_all_registers(start_client(), "read") == {1}
+    cluster.kill_processes()
+
+
+def test_launcher_waits_for_the_journals_of_a_cancelled_job(cluster, start_client):
+    """Node 2 has all journals, whose write takes 3 s. Node 1 stores the result and exits at once."""
+    state = StateSearch(cluster, entry_count=10, value_size=100)
+    state.set_limits(bytes_per_second=30_000)
+    cluster.command_prefix.append("SLOW_STORAGE_PATH_TEXT=/clients-")
+    options = ["--nodes", 2, "--workers", 1, "--replicas", 1, "--snapshot-interval-s", 3600]
+    launcher = cluster.start_launcher(*options, *state.get_arguments())
+    state.set_limits()
+    state.wait_until_working()
+    cluster.wait_for_status(lambda status: len(status["nodes"]) == 2, "both members")
+    names = [f"y/{index}" for index in range(1000)]
+    client = start_client()
+    for name in names:
+        client.run_operation("create", name, value=0, home=2)
+    cluster.take_snapshot()
+    run_on_all_registers(client, "fetch_add", names, value=1)
+    cluster.run_tool("cancel")
+    launcher.wait_for_exit()
+    cluster.run_tool("restart").assert_exit_code(0)
+    resume_job(cluster)
+    assert run_on_all_registers(start_client(), "read", names) == {1}
     cluster.kill_processes()
