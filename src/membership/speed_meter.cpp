@@ -13,6 +13,11 @@ constexpr Duration min_suspicious_tick_delay = 50ms;
 /// After a sample below `min_ample_cpu_share`, no CPU test runs for this many samples.
 constexpr int scarce_cpu_sample_count = 18;
 
+/// A network thread that waits this long for a CPU in one sample explains late echoes.
+constexpr Duration min_scarce_cpu_wait = SpeedMeter::min_slow_echo_time / 2;
+/// After such a sample, no link test starts for this many samples.
+constexpr int suppressed_link_test_sample_count = 3;
+
 /// A link with less traffic in a sample is not in use, or has an outage, which is the failure detector's job.
 constexpr std::uint64_t min_traffic_bytes = std::uint64_t{32} << 10U;
 constexpr std::size_t test_echo_bytes = std::size_t{512} << 10U;
@@ -98,6 +103,9 @@ std::optional<SpeedSample> SpeedMeter::poll(const std::function<std::vector<Node
   if (sample.cpu_share.value_or(1) < min_ample_cpu_share) {
     next_cpu_test_time_ = now + scarce_cpu_sample_count * interval;
   }
+  if (usage.network_thread.runnable >= min_scarce_cpu_wait) {
+    next_link_test_time_ = now + suppressed_link_test_sample_count * interval;
+  }
   small_echo_.reset();
   const bool has_traffic = usage.sent_bytes + usage.received_bytes >= min_traffic_bytes;
   if (link_test_) {
@@ -140,7 +148,8 @@ void SpeedMeter::start_link_test(std::vector<NodeId> peers) {
     return;
   }
   if (!link_test_) {
-    if (!peers.empty()) {
+    if (!peers.empty() && context_.get_time() >= next_link_test_time_) {  // R171
+      context_.trace_branch("link_test_started");
       link_test_ = send_echoes(std::move(peers), test_echo_bytes, take_reading());
     }
     return;

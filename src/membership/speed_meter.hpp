@@ -43,7 +43,7 @@ class SpeedMeter {
   void start_cpu_test();
 
   /// If a test is running, probes its peers and adds one of `peers`, since echoes can be lost and peers can
-  /// fail.
+  /// fail. Starts no test if the network thread has recently waited for a CPU.
   void start_link_test(std::vector<NodeId> peers);
 
   /// While `are_paused`, start_link_test() only ends a running test.
@@ -74,6 +74,7 @@ class SpeedMeter {
   Time tick_time_;
   Time frequent_tick_end_time_{};
   Time next_cpu_test_time_{};
+  Time next_link_test_time_{};
   Duration stall_time_{};  ///< The sum of the delays of all ticks.
   Reading sample_start_;
   std::optional<Echoes> small_echo_;
