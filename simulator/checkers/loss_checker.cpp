@@ -31,6 +31,10 @@ void LossChecker::on_end(const Process& process) {
     is_loss_excused_ = is_loss_excused_ || (lacked_time && history.end_time - history.leave_time >
                                                                NodeOptions().leave_timeout * 3 / 4);
   }
+  if (const ViewPointer last_view = process.get_node().get_view();
+      last_view && last_view->epoch > blocked_epoch_) {
+    blocked_epoch_.reset();
+  }
   const bool has_missed_deadline = history.exit ? history.exit->reason == ExitReason::leave_timeout
                                                 : process.get_state() == ProcessState::crashed;
   if (has_missed_deadline && (lacked_time || !process.is_leaving() ||
@@ -39,13 +43,28 @@ void LossChecker::on_end(const Process& process) {
     last_crash_time_ = cluster_->get_time();
     has_coordinator_crashed_ = has_coordinator_crashed_ || process.get_id() == view.voters.front();
     is_loss_excused_ = is_loss_excused_ || depends_on_crashed_processes(view);
+    if (const ViewPointer surviving_view = find_surviving_view();
+        surviving_view && surviving_view->epoch < view.epoch && depends_on_crashed_processes(*surviving_view)) {
+      blocked_epoch_ = surviving_view->epoch;
+    }
   }
+}
+
+ViewPointer LossChecker::find_surviving_view() const {
+  ViewPointer latest_view;
+  for (const Process* process : cluster_->get_live_processes()) {
+    if (const ViewPointer view = process->get_node().get_view();
+        view && (!latest_view || view->epoch > latest_view->epoch)) {
+      latest_view = view;
+    }
+  }
+  return latest_view;
 }
 
 void LossChecker::check_outcome() const {
   const View& view = cluster_->get_latest_view();
   check_property(view.outcome.state == RunState::finished || view.has_final_snapshot() ||
-                     view.has_unloaded_shard() || is_loss_excused_ || has_long_outage(),
+                     view.has_unloaded_shard() || is_loss_excused_ || blocked_epoch_ || has_long_outage(),
                  "avoidable loss", "the run is {} without a final snapshot{}{}",
                  view.has_ended() ? get_name(view.outcome.state) : "abandoned", view.has_ended() ? ": " : "",
                  view.outcome.text.get_view());

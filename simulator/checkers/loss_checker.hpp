@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "faults/fault_budget.hpp"
@@ -10,6 +11,7 @@ namespace lifeline::detail::simulator {
 /// fault budget excuses every loss once no member stays. This checker accepts only these causes:
 /// - At the time of a crash, the ended processes included half of the voters, or every holder of a shard. A
 ///   leaver counts as crashed at the end of its notice only if faults or the disk left it too little time.
+///   The latest view decides that, or the latest one of the survivors if none of them ever got a later one.
 /// - Faults followed each other for about the recovery timeout.
 /// - The run had not loaded its snapshot yet.
 class LossChecker final : public Observer {
@@ -27,6 +29,9 @@ class LossChecker final : public Observer {
   [[nodiscard]] bool has_long_outage() const;
   [[nodiscard]] bool has_slow_disk() const;
 
+  /// Returns the latest view of any live process, or null.
+  [[nodiscard]] ViewPointer find_surviving_view() const;
+
   /// Whether `view` cannot continue without the processes that count as crashed.
   [[nodiscard]] bool depends_on_crashed_processes(const View& view) const;
 
@@ -36,6 +41,8 @@ class LossChecker final : public Observer {
   Time last_crash_time_ = Time::min();
   bool has_coordinator_crashed_ = false;  ///< Since the latest view.
   bool is_loss_excused_ = false;
+  /// Of a view that depends on crashed processes, while only ended processes have had the next one.
+  std::optional<Epoch> blocked_epoch_;
 };
 
 }  // namespace lifeline::detail::simulator

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/check.hpp"
+#include "membership/messages.hpp"
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {
@@ -313,6 +314,32 @@ TEST_P(LastCopy, LossCheckerCatchesFrozenHoldersThatNeverRejoin) {
   EXPECT_EQ(finish_run(), RunStatus::lost);
   EXPECT_THAT([&] { checker.check_outcome(); },
               testing::ThrowsMessage<CheckFailure>(testing::StartsWith("avoidable loss")));
+}
+
+TEST_P(LastCopy, LossCheckerExcusesTheCrashOfTheOnlyVoterUntilItsSuccessorHasTheView) {
+  for (const bool is_view_delivered : {false, true}) {
+    start_run_with_clients(2);
+    LossChecker checker(get_cluster(), get_faults().get_budget());
+    get_cluster().add_observer(checker);
+    Process& voter = get_coordinator();
+    Process& successor = *get_non_voters().front();
+    get_faults().reclaim_processes({&voter});
+    wait_for_branch("all_voters_replaced");
+    get_faults().isolate_processes({&voter}, 100ms, {.retains_packets = is_view_delivered});
+    ASSERT_LT(successor.get_node().get_view()->epoch, get_view().epoch);
+    get_faults().crash_processes({&voter}, CloseMode::silent);
+    get_cluster().run_for(1s);
+    ASSERT_EQ(successor.get_node().get_view()->is_voter(successor.get_id()), is_view_delivered);
+    if (is_view_delivered) {
+      // The defect: the run ends without a cause.
+      inject_message(successor, successor, Report{.end = EndRequest{.state = RunState::suspended}});
+      get_cluster().run_for(1s);
+      EXPECT_THROW(checker.check_outcome(), CheckFailure);
+    } else {
+      EXPECT_EQ(finish_run(), RunStatus::abandoned);
+      EXPECT_NO_THROW(checker.check_outcome());
+    }
+  }
 }
 
 TEST_P(LastCopy, R56FrozenHolderReturnsAfterAllItsVotersHaveLeft) {
