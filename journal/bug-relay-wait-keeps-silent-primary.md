@@ -9,6 +9,7 @@
 **Fix.** Nodes that must be evicted in one view (R55) await no relay if one of them answers no witness.
 
 **Failed attempt.** Exempting only the silent primary of a shard that loses all replicas passed the scenario, but fixed neither case on real processes.
+`R155SilentBackupAwaitsNoRelay` fails with that attempt in 4 of 4 seeds.
 
 **Cost.** All shards on only these nodes are unavailable until a frozen holder returns, even those whose primary could have reached a relay.
 

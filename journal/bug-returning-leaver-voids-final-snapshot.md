@@ -8,6 +8,6 @@
 
 **Fix.** Every member remembers which frozen holders had a notice, and the coordinator admits them as leavers (R152). A notice in the join request was not tried, since it changes the messages and the view.
 
-**Limit.** A holder still returns as a staying member, until its report arrives, if its notice came after the eviction or the coordinator joined after that.
+**Limit.** That missed a notice after the eviction, so [a later fix](bug-notice-after-eviction-is-missed.md) put the notice into the join request instead.
 
 **Test.** `PartialPartition.R152EvictedLeaversReturnAsLeavers`. Without the fix, 10 of 10 seeds failed. The original case passed in 8 of 8 jobs with R149 to R151 alone.

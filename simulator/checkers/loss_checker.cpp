@@ -44,7 +44,8 @@ void LossChecker::on_end(const Process& process) {
     has_coordinator_crashed_ = has_coordinator_crashed_ || process.get_id() == view.voters.front();
     is_loss_excused_ = is_loss_excused_ || depends_on_crashed_processes(view);
     if (const ViewPointer surviving_view = find_surviving_view();
-        surviving_view && surviving_view->epoch < view.epoch && depends_on_crashed_processes(*surviving_view)) {
+        surviving_view && surviving_view->epoch < view.epoch &&
+        depends_on_crashed_processes(*surviving_view)) {
       blocked_epoch_ = surviving_view->epoch;
     }
   }

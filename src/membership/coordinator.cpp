@@ -272,6 +272,7 @@ void Coordinator::poll() {
   needs_plan_ |= std::exchange(requests_.link_endpoints, link_endpoints) != link_endpoints;
   update_silent_nodes();
   needs_plan_ = needs_plan_ || has_new_confirmation();
+  needs_plan_ |= !requests_.standby_leavers.empty() && requests_.standby_leavers != find_standby_leavers();
   needs_plan_ |= context_.is_due(std::min(retention_end_time_, vote_end_time_));
   // Sizes change all the time, so they mostly wait for a view with another cause.
   needs_plan_ |=
@@ -369,6 +370,28 @@ void Coordinator::update_retained_leavers() {
       retention_end_time_ = std::min(retention_end_time_, end_time);
     }
   }
+}
+
+/// R160: a silent node reports no notice. If no staying member answers, the run may need a final snapshot,
+/// and any leaver may be the only possible relay (R149) for a shard whose replicas are all silent.
+std::set<NodeId> Coordinator::find_standby_leavers() {
+  const View& view = context_.get_view();
+  const auto is_silent = [this](NodeId id) { return eviction_policy_.has_missed_probe(id); };
+  if (std::ranges::any_of(
+          view.members, [&](const Member& member) { return !is_leaving(member) && !is_silent(member.id); }) ||
+      std::ranges::none_of(view.shards, [&](const ShardConfig& shard) {
+        return !shard.is_pending && !shard.replicas.empty() && std::ranges::all_of(shard.replicas, is_silent);
+      })) {
+    return {};
+  }
+  std::set<NodeId> leavers;
+  for (const Member& member : view.members) {
+    if (member.is_leaving && !view.is_straggler(member.id) &&
+        !context_.is_due(notices_.get_vote_end_time(member, context_.get_time()))) {
+      leavers.insert(member.id);
+    }
+  }
+  return leavers;
 }
 
 std::vector<NodeId> Coordinator::list_remaining_voters() const {
@@ -499,8 +522,8 @@ void Coordinator::propose_next_view() {
     delta.phase = next_phase_;
   } else if (!outcome_) {
     requests_.voters = select_voters();
-    requests_.leaving_processes = notices_.get_leaving_processes();
     update_retained_leavers();
+    requests_.standby_leavers = find_standby_leavers();
     delta = planner_.plan_delta(view, requests_);
     if (retain_needed_leavers(delta)) {
       context_.trace_branch("leaver_awaits_remaining_replica");

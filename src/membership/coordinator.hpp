@@ -57,6 +57,7 @@ class Coordinator {
   void update_silent_nodes();
   [[nodiscard]] bool is_leaving(const Member& member) const;
   void update_retained_leavers();
+  [[nodiscard]] std::set<NodeId> find_standby_leavers();
   [[nodiscard]] std::vector<NodeId> list_remaining_voters() const;
   [[nodiscard]] Time find_vote_end_time(std::size_t candidate_count) const;
   void update_voter_candidates();

@@ -37,6 +37,8 @@ class EvictionPolicy {
   /// of this node can put a healthy one among them.
   [[nodiscard]] std::set<NodeId> find_silent_suspects() const;
 
+  [[nodiscard]] bool has_missed_probe(NodeId suspect) const;
+
   /// Returns both endpoints of each link that is confirmed as broken, or whose silence would have caused an
   /// eviction that awaits a relay (R149).
   [[nodiscard]] std::set<NodeId> find_link_endpoints() const;
@@ -54,7 +56,6 @@ class EvictionPolicy {
     bool has_exited = false;
   };
 
-  [[nodiscard]] bool has_missed_probe(NodeId suspect) const;
   [[nodiscard]] bool has_exited(NodeId suspect) const;
   [[nodiscard]] bool has_recent_answer(NodeId node) const;
   [[nodiscard]] bool is_known_alive(NodeId node) const;

@@ -27,6 +27,9 @@ class Joiner {
   /// Sends the first request at the next poll, whatever `first_request_time` was.
   void cancel_first_delay();
 
+  /// R152: the further requests say that this process has its notice.
+  void announce_notice() { request_.process.has_notice = true; }
+
   void set_contacts(std::vector<Address> contacts);
   void on_message(const Address& source, BytesView message);
   void on_connection_refused(const Address& address);

@@ -37,20 +37,7 @@ std::uint64_t count_bytes_per_member(const View& view) {
 
 }  // namespace
 
-void NoticeTracker::update_leaving_processes(const View& view) {
-  if (!leaving_processes_.empty()) {
-    const std::set<ProcessNonce> frozen_holders = view.list_frozen_holders();
-    std::erase_if(leaving_processes_, [&](ProcessNonce nonce) { return !frozen_holders.contains(nonce); });
-  }
-  for (const Member& member : view.members) {
-    if (member.is_leaving && !view.is_straggler(member.id)) {
-      leaving_processes_.insert(member.process.nonce);
-    }
-  }
-}
-
 void NoticeTracker::on_view(const View& view, Time now) {
-  update_leaving_processes(view);
   std::erase_if(notices_, [&](const auto& entry) { return view.find_member(entry.first) == nullptr; });
   for (const Member& member : view.members) {
     if (member.is_leaving) {

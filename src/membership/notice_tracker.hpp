@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "membership/view.hpp"
 
@@ -30,9 +29,6 @@ class NoticeTracker {
   /// R93: whether the run can go on with the members whose notices end well after that of `leaver`.
   [[nodiscard]] bool can_outlast_leaver(const View& view, const Member& leaver) const;
 
-  /// R152: returns the members and frozen holders that have announced a notice.
-  [[nodiscard]] const std::set<ProcessNonce>& get_leaving_processes() const { return leaving_processes_; }
-
  private:
   struct Notice {
     Time time;
@@ -41,10 +37,8 @@ class NoticeTracker {
 
   /// Returns `now` for a notice that no view has recorded yet.
   [[nodiscard]] Time get_notice_time(NodeId leaver, Time now) const;
-  void update_leaving_processes(const View& view);
 
   std::map<NodeId, Notice> notices_;
-  std::set<ProcessNonce> leaving_processes_;
   SnapshotId started_snapshot_ = 0;
   SnapshotId saved_snapshot_ = 0;
   bool is_writing_ = false;

@@ -33,6 +33,7 @@ struct ProcessInfo {
   /// The resident size that the process can reach before it may be killed, as measured before it joined.
   std::uint64_t memory_limit_bytes = unlimited_memory_bytes;
   Duration leave_timeout{};  ///< The time from a notice until the process must have exited.
+  bool has_notice = false;   ///< R152: its notice preceded its join request.
 
   friend bool operator==(const ProcessInfo&, const ProcessInfo&) = default;
 };

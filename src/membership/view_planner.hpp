@@ -20,13 +20,14 @@ struct Eviction {
 struct ViewRequests {
   std::vector<Eviction> evictions;
   std::map<ProcessNonce, ProcessInfo> joins;
-  std::set<ProcessNonce> leaving_processes;  ///< R152: those among `joins` are admitted as leavers.
   std::set<NodeId> leaves;
   /// These leavers keep their task shards until they appear in `leaves`, so that their running tasks can
   /// finish.
   std::set<NodeId> finishing_leaves;
   /// R31, R54: these leavers keep their replicas and primaries for now, while the copies to others proceed.
   std::set<NodeId> retained_leavers;
+  /// R160: these leavers remain members for now, also without a vote or a replica.
+  std::set<NodeId> standby_leavers;
   std::set<Promotion> promotions;
   std::set<LoadedShard> loaded_shards;
   /// Task shards whose owners must roll back (R39), each with the term that is to end.

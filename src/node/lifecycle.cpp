@@ -193,6 +193,9 @@ Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
     }
     return get_time();
   }
+  if (leave_start_time_ != never) {
+    joiner.announce_notice();
+  }
   const Time now = get_time();
   const Time download_time = poll_join_values(joiner);
   const Time leave_deadline = get_admission_deadline(joiner);

@@ -159,9 +159,10 @@ void apply_joins(View& next, const View& view, const ViewRequests& requests) {
   std::unordered_map<ProcessNonce, NodeId> joiner_ids;
   for (const auto& [nonce, process] : new_processes) {
     next.last_node_id = NodeId{to_number(next.last_node_id) + 1};
+    // R152: a leaver without a replica could be removed before it learns of its admission.
     next.members.push_back({.id = next.last_node_id,
                             .process = process,
-                            .is_leaving = requests.leaving_processes.contains(nonce)});
+                            .is_leaving = process.has_notice && view.list_frozen_holders().contains(nonce)});
     joiner_ids[nonce] = next.last_node_id;
   }
   // R12, R98: the processes of the last in-sync set become replicas again. No entry has been appended since
@@ -210,9 +211,10 @@ void assign_task_shards(View& next) {
 }
 
 // R2: a leaver is removed only by voters that it does not belong to, so a majority of them knows their view.
-void remove_finished_leavers(View& next, const View& view) {
+void remove_finished_leavers(View& next, const View& view, const std::set<NodeId>& standby_leavers) {
   std::unordered_set<NodeId> needed_nodes(view.voters.begin(), view.voters.end());
   needed_nodes.insert(next.voters.begin(), next.voters.end());
+  needed_nodes.insert(standby_leavers.begin(), standby_leavers.end());
   for (const ShardConfig& shard : next.shards) {
     needed_nodes.insert(shard.replicas.begin(), shard.replicas.end());
     for (const Learner& learner : shard.learners) {
@@ -326,7 +328,7 @@ ViewDelta Planner::plan_delta(const View& view, const ViewRequests& requests) co
     place_relays(next, previous_shards, requests.link_endpoints);
   }
   assign_loaders(next, replica_count_);
-  remove_finished_leavers(next, view);
+  remove_finished_leavers(next, view, requests.standby_leavers);
   check_planned_view(view, next);
   ViewDelta delta = compute_delta(view, next);
   delta.deleted_totals = deleted_totals;

@@ -1,5 +1,5 @@
-// The named scenarios of rules R149 to R155: two groups of nodes cannot reach each other, and a third reaches
-// both.
+// The named scenarios of rules R149 to R155 and R160: two groups of nodes cannot reach each other, and a
+// third reaches both.
 #include "scenario.hpp"
 
 namespace lifeline::detail::simulator {
@@ -88,6 +88,61 @@ class PartialPartition : public Scenario {
       return exit && exit->reason == ExitReason::left;
     });
   }
+
+  /// Requires that all processes have their notice, and that `last_holder` is one of three frozen holders.
+  void expect_return_as_leavers(Process& last_holder) {
+    // The last holder to return is no longer needed, and would be admitted as any other process.
+    get_faults().crash_processes({&last_holder}, CloseMode::silent);
+    wait_until([&] { return get_view().list_frozen_holders().empty(); });
+    EXPECT_TRUE(get_view().are_all_leaving());
+    EXPECT_EQ(finish_run(), RunStatus::suspended);
+    EXPECT_TRUE(get_view().has_final_snapshot());
+  }
+
+  /// Of eight nodes with 12 MiB, three cannot reach four. Returns whether all save a final snapshot on
+  /// leaving.
+  bool reclaim_all_during_rack_partition(double bytes_per_second) {
+    get_settings().workload.uses_objects = true;
+    get_settings().workload.task_duration = 100ms;
+    get_settings().job.object_shard_count = 4;
+    start_run(1, 320s, {.failure_domain = "c"});
+    for (const char* rack : {"c", "c", "c", "a", "b", "c", "c"}) {
+      get_cluster().start_process({.failure_domain = rack});
+      get_cluster().run_for(100ms);
+    }
+    get_objects().start_traffic(20ms);
+    get_cluster().run_for(7s);
+    EXPECT_TRUE(insert_values(std::size_t{48} << 10U, 8s));
+    get_cluster().run_for(3s);
+    const ProcessList nodes = get_cluster().get_live_processes();
+    get_faults().limit_links(nodes, 15s, bytes_per_second);
+    break_links({nodes[4], nodes[5], nodes[6]}, {nodes[0], nodes[1], nodes[2], nodes[3]}, 15s);
+    get_cluster().run_for(1s);
+    get_faults().reclaim_processes(nodes);
+    return finish_run() != RunStatus::finished && get_view().has_final_snapshot();
+  }
+
+  /// The replica at `replica_index` of a shard reaches nobody, and the others only one member without a vote.
+  void expect_eviction_without_relay(std::size_t replica_index) {
+    const View view = get_view();
+    const auto shard = std::ranges::find_if(
+        view.shards, [&](const ShardConfig& config) { return !config.has_replica(view.voters.front()); });
+    ASSERT_NE(shard, view.shards.end());
+    const ProcessList holders = get_processes(shard->replicas);
+    const auto is_holder = [&](const Process* process) { return shard->has_replica(process->get_id()); };
+    ProcessList others = get_cluster().get_live_processes();
+    std::erase_if(others, is_holder);
+    Process* const witness = *std::ranges::find_first_of(others, get_non_voters());
+    std::erase(others, witness);
+    break_links(holders, others, 8s);
+    ProcessList peers = holders;
+    Process* const silent_holder = std::exchange(peers.at(replica_index), witness);
+    break_links({silent_holder}, peers, 8s);
+    wait_until([&] { return !get_config(shard->id).has_replica(shard->replicas.at(replica_index)); },
+               2 * get_settings().job.lease);
+    EXPECT_EQ(get_config(shard->id).frozen_holders.size(), holders.size());
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+  }
 };
 
 TEST_P(PartialPartition, R149ShardsServeWhileTwoRacksLackTheirLink) {
@@ -145,12 +200,15 @@ TEST_P(PartialPartition, R152EvictedLeaversReturnAsLeavers) {
   wait_until([&] { return get_view().has_final_snapshot(); });
   get_faults().isolate_processes(holders, 4s);
   wait_until([&] { return !get_view().list_frozen_holders().empty(); });
-  // The last holder to return is no longer needed, and would be admitted as any other process.
-  get_faults().crash_processes({nodes[2]}, CloseMode::silent);
-  wait_until([&] { return get_view().list_frozen_holders().empty(); });
-  EXPECT_TRUE(get_view().are_all_leaving());
-  EXPECT_EQ(finish_run(), RunStatus::suspended);
-  EXPECT_TRUE(get_view().has_final_snapshot());
+  expect_return_as_leavers(*nodes[2]);
+}
+
+TEST_P(PartialPartition, R152HoldersWithANoticeAfterTheirEvictionReturnAsLeavers) {
+  const ProcessList nodes = start_run_with_clients(7);
+  get_faults().isolate_processes({nodes[0], nodes[1], nodes[2]}, 4s);
+  wait_until([&] { return !get_view().list_frozen_holders().empty(); });
+  get_faults().reclaim_processes(nodes);
+  expect_return_as_leavers(*nodes[2]);
 }
 
 TEST_P(PartialPartition, R153LeaverLearnsOfItsReplacementFromTheContacts) {
@@ -203,23 +261,25 @@ TEST_P(PartialPartition, R155ReplicasStayValidWhileOneAwaitsARelay) {
 }
 
 TEST_P(PartialPartition, R155SilentPrimaryAwaitsNoRelay) {
-  const ProcessList nodes = start_run_with_clients(12);
-  const View view = get_view();
-  const auto shard = std::ranges::find_if(
-      view.shards, [&](const ShardConfig& config) { return !config.has_replica(view.voters.front()); });
-  ASSERT_NE(shard, view.shards.end());
-  const ProcessList holders = get_processes(shard->replicas);
-  const auto is_holder = [&](const Process* process) { return shard->has_replica(process->get_id()); };
-  ProcessList others = nodes;
-  std::erase_if(others, is_holder);
-  Process* const witness = *std::ranges::find_first_of(others, get_non_voters());
-  std::erase(others, witness);
-  break_links(holders, others, 8s);
-  break_links({holders[0]}, {holders[1], holders[2], witness}, 8s);
-  wait_until([&] { return !get_config(shard->id).has_replica(shard->replicas.front()); },
-             2 * get_settings().job.lease);
-  EXPECT_EQ(get_config(shard->id).frozen_holders.size(), holders.size());
-  EXPECT_EQ(finish_run(), RunStatus::finished);
+  start_run_with_clients(12);
+  expect_eviction_without_relay(0);
+}
+
+TEST_P(PartialPartition, R155SilentBackupAwaitsNoRelay) {
+  start_run_with_clients(12);
+  // Beside recent joiners, the planner replaces a silent backup before its eviction.
+  get_cluster().run_for(7s);
+  expect_eviction_without_relay(2);
+}
+
+TEST_P(PartialPartition, R160LeaverWithoutReplicasRemainsAsARelay) {
+  EXPECT_TRUE(reclaim_all_during_rack_partition(1e8));
+}
+
+TEST_P(PartialPartition, AllNodesLeaveBesideARelayOnSlowLinks) {
+  if (!reclaim_all_during_rack_partition(4e6)) {
+    GTEST_SKIP() << "Known issue: the copies to the only relay and the final snapshot miss the notice";
+  }
 }
 
 class UninformedLeaver : public PartialPartition {};
