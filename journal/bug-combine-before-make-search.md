@@ -6,7 +6,5 @@
 - **Fix.** Until the search exists, an accumulator only collects the encodings, and its own encoding is their list. The first node with a search combines them.
 - **Not chosen.** Waiting at every merge would make copies, snapshots and the end of a round wait for a slow `make_search`, in every program.
 - **Cost.** A snapshot can hold a result of the new kind. The list [takes memory](bug-slow-make-search-blocks-final-snapshot.md).
-- **Open.** An object's operations can still precede `make_search`, and the manual now states it. By reasoning, no fix keeps the other promises. Unlike a result, an
-  operation cannot be deferred, since its caller waits for the reply. If all nodes but a joiner leave, that joiner must answer within 8 s, and its `make_search` may take any
-  time. Nothing shows beforehand whether it sets a variable, so a wait would stall every program with its own object types.
-- **Test.** `Program.PassesResultsOnWithoutCombiningThemBeforeMakeSearch`. `test_accumulator_that_depends_on_make_search_is_exact` is an expected failure.
+- **Objects.** Their operations cannot be deferred, and have [another fix](bug-object-code-before-make-search.md).
+- **Test.** `Program.PassesResultsOnWithoutCombiningThemBeforeMakeSearch`.

@@ -48,14 +48,15 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
                                   .memory_limit_bytes = spec_.memory_limit_bytes},
                       .fingerprints = Cluster::get_fingerprints(),
                       .random_seed = cluster.get_random().draw_bits()};
-  node_ =
-      std::make_unique<Node>(std::move(options), NodeDependencies{.environment = this,
-                                                                  .workers = workers_.get(),
-                                                                  .application = &application_,
-                                                                  .view_factory = &cluster.get_views(),
-                                                                  .snapshot_store = &store_,
-                                                                  .object_gateway = objects_.get_gateway(),
-                                                                  .solution_store = &solution_store_});
+  node_ = std::make_unique<Node>(
+      std::move(options), NodeDependencies{.environment = this,
+                                           .workers = workers_.get(),
+                                           .application = &application_,
+                                           .view_factory = &cluster.get_views(),
+                                           .snapshot_store = &store_,
+                                           .object_gateway = objects_.get_gateway(),
+                                           .solution_store = &solution_store_,
+                                           .poll_search_construction = spec_.poll_search_construction});
 }
 
 std::unique_ptr<SimulatedWorkers> Process::make_workers() {

@@ -24,6 +24,7 @@ struct ProcessSpec {
   /// The address of an ended process to listen at. By default the process gets a new one.
   std::optional<EndpointIndex> endpoint;
   bool has_shared_directory = true;
+  std::function<bool()> poll_search_construction;  ///< See NodeDependencies.
 };
 
 enum class ProcessState : std::uint8_t { running, paused, crashed, exited };

@@ -14,8 +14,14 @@ void JoinRelay::on_join_request(const Sender& sender, JoinRequest request) {
   if (auto cause = describe_mismatch(context_.get_job().fingerprints, request.fingerprints)) {
     messenger_.reply(sender, JoinRefusal{.nonce = request.process.nonce, .cause = std::move(*cause)});
   } else if (std::set<ValueId> values = list_join_values(context_.get_job(), view, request);
-             !std::ranges::includes(request.held_values, values)) {
-    messenger_.reply(sender, JoinValues{.phase_index = view.phase.index, .values = std::move(values)});
+             !std::ranges::includes(request.held_values, values) ||
+             (request.lacks_search && !view.has_ended())) {
+    JoinValues answer{.phase_index = view.phase.index, .values = std::move(values)};
+    if (const JobDefinition& job = context_.get_job(); request.lacks_search) {
+      answer.problem =
+          job.problem_id ? ValueHandle{.id = job.problem_id} : ValueHandle{.inline_bytes = job.problem};
+    }
+    messenger_.reply(sender, answer);
   } else if (view.has_ended() || view.find_process(request.process.nonce) != nullptr) {
     send_acceptance(sender.address);
   } else if (!request.is_admitted) {

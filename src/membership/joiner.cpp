@@ -81,6 +81,13 @@ void Joiner::set_held_values(std::set<ValueId> values) {
   }
 }
 
+void Joiner::on_search_constructed() {
+  problem_.reset();
+  request_.lacks_search = false;
+  request_.first_phase_index.reset();  // That phase may have ended long ago.
+  send_request(value_source_);
+}
+
 void Joiner::on_connection_refused(const Address& address) {
   if (address != current_contact_ || contacts_.empty()) {
     return;
@@ -108,6 +115,9 @@ void Joiner::on_message(const Address& source, BytesView message) {
       request_.first_phase_index = request_.first_phase_index.value_or(answer->phase_index);
       required_values_ = std::move(answer->values);
       value_source_ = source;
+      if (request_.lacks_search) {
+        problem_ = std::move(answer->problem);
+      }
     }
   } else if (header.type == MessageType::join_refusal) {
     if (const auto refusal = try_decode<JoinRefusal>(body);

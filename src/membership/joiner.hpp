@@ -36,6 +36,10 @@ class Joiner {
   [[nodiscard]] const Address& get_value_source() const { return value_source_; }
   void set_held_values(std::set<ValueId> values);
 
+  /// R168: set from the first answer to a request with `lacks_search` until on_search_constructed().
+  [[nodiscard]] const std::optional<ValueHandle>& get_problem() const { return problem_; }
+  void on_search_constructed();
+
   /// Returns the time of the next call.
   Time poll();
 
@@ -69,6 +73,7 @@ class Joiner {
   Address current_contact_;
   std::set<ValueId> required_values_;
   Address value_source_;
+  std::optional<ValueHandle> problem_;
   std::size_t request_count_ = 0;
   std::size_t refused_connection_count_ = 0;
   std::size_t consecutive_refusal_count_ = 0;

@@ -24,14 +24,16 @@ struct JoinRequest {
   /// The process has had a message for a new id, and only asks for its view. The request then starts no join,
   /// so it cannot admit the process again after an eviction.
   bool is_admitted = false;
+  bool lacks_search = false;  ///< R168: the request asks for the problem, and starts no join.
 };
 
-/// Answers the JoinRequest of a process that must download a large value first.
+/// Answers the JoinRequest of a process that must download a large value or construct its search first.
 struct JoinValues {
   static constexpr MessageType type = MessageType::join_values;
   static constexpr Lane lane = Lane::control;
   std::uint64_t phase_index = 0;
   std::set<ValueId> values;
+  std::optional<ValueHandle> problem;  ///< Set if the request has `lacks_search`.
 };
 
 struct JoinRefusal {

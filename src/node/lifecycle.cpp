@@ -49,7 +49,9 @@ Node::Lifecycle::Lifecycle(NodeOptions options, NodeDependencies dependencies)
 }
 
 void Node::Lifecycle::start_joiner(std::vector<Address> contacts, Duration delay) {
-  const JoinRequest request{.fingerprints = options_.fingerprints, .process = options_.process};
+  const JoinRequest request{.fingerprints = options_.fingerprints,
+                            .process = options_.process,
+                            .lacks_search = dependencies_.poll_search_construction && !job_};
   const RunId run_id = last_view_ ? last_view_->run_id : RunId::none;
   joiner_ = std::make_unique<Joiner>(environment_, request, run_id, last_id_, random_(), get_time() + delay);
   joiner_->set_contacts(std::move(contacts));
@@ -235,9 +237,28 @@ Time Node::Lifecycle::poll_join_values(Joiner& joiner) {
   poll_value(problem_);
   std::ranges::for_each(join_values_, poll_value);
   joiner.set_held_values(std::move(held_values));
-  // A download that advances may take any time.
-  join_deadline_ = std::max(join_deadline_, values_.downloader.get_progress_time() + options_.join_timeout);
+  poll_search_construction(joiner);
+  join_deadline_ = std::max(join_deadline_, get_join_progress_time() + options_.join_timeout);
   return wake_time;
+}
+
+void Node::Lifecycle::poll_search_construction(Joiner& joiner) {
+  if (!joiner.get_problem()) {
+    return;
+  }
+  problem_ = values_.store->open_value(*joiner.get_problem());
+  if (const std::optional<SharedBytes> problem = problem_.find_bytes()) {
+    dependencies_.application->load_problem(problem->get_view());
+    construction_poll_time_ = get_time();
+    if (dependencies_.poll_search_construction()) {
+      joiner.on_search_constructed();
+    }
+  }
+}
+
+/// A download that advances may take any time, and so may `make_search`.
+Time Node::Lifecycle::get_join_progress_time() const {
+  return std::max(values_.downloader.get_progress_time(), construction_poll_time_);
 }
 
 Time Node::Lifecycle::poll_member(MemberStack& member) {

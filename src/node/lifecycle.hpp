@@ -28,6 +28,8 @@ class Node::Lifecycle {
   void begin_leave();
   Time poll_joiner(Joiner& joiner);
   Time poll_join_values(Joiner& joiner);
+  void poll_search_construction(Joiner& joiner);
+  [[nodiscard]] Time get_join_progress_time() const;
   Time poll_member(MemberStack& member);
   Time poll_leave();
   [[nodiscard]] Time get_finish_deadline() const;
@@ -58,6 +60,7 @@ class Node::Lifecycle {
   Report requests_;  ///< The `end` and `recovery` that the owner has asked for.
   std::optional<NodeExit> exit_;
   Time join_deadline_ = never;
+  Time construction_poll_time_{};  ///< The latest time at which the joiner was constructing its search.
   Time leave_start_time_ = never;
   Time linger_deadline_ = never;
   Time join_time_{};

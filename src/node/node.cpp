@@ -163,7 +163,7 @@ std::optional<Phase> Node::find_phase() const {
 }
 
 Time Node::get_download_progress_time() const {
-  return lifecycle_->values_.downloader.get_progress_time();
+  return lifecycle_->get_join_progress_time();
 }
 
 ResultDuty Node::get_result_duty() const {

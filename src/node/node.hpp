@@ -42,6 +42,9 @@ struct NodeDependencies {
   std::shared_ptr<ObjectGateway> object_gateway;  ///< May be null if the workers use no objects.
   SolutionStore* solution_store = nullptr;        ///< May be null.
   SearchAgreement* search_agreement = nullptr;    ///< May be null.
+  /// R168: a joiner calls this after Application::load_problem(), and asks for admission once it returns
+  /// true. May be empty.
+  std::function<bool()> poll_search_construction;
 };
 
 enum class ExitReason : std::uint8_t {
@@ -157,7 +160,8 @@ class Node {
   /// Returns the current phase; nothing unless this node is a member and has its input.
   [[nodiscard]] std::optional<Phase> find_phase() const;
 
-  /// The latest time at which this process received a new piece of a large value.
+  /// The latest time at which this process received a new piece of a large value, or waited for its search
+  /// (R168).
   [[nodiscard]] Time get_download_progress_time() const;
 
   /// Once the view has ended in a final state, the owner follows get_result_duty() until the outcome is in

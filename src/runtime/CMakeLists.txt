@@ -18,6 +18,7 @@ lifeline_add_layer(runtime
     run_session.cpp
     run_storage.cpp
     start_watch.cpp
+    search_constructor.cpp
     snapshot_monitor.cpp
     timeline_recorder.cpp
     tool_server.cpp

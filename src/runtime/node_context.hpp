@@ -12,6 +12,7 @@
 #include "runtime/node_log.hpp"
 #include "runtime/node_settings.hpp"
 #include "runtime/progress_sampler.hpp"
+#include "runtime/search_constructor.hpp"
 #include "runtime/timeline_recorder.hpp"
 #include "storage/job_directory.hpp"
 #include "storage/solution_file.hpp"
@@ -29,6 +30,7 @@ class NodeContext {
   [[nodiscard]] const JobDirectory& get_directory() const { return directory_; }
   [[nodiscard]] const Fingerprints& get_fingerprints() const { return fingerprints_; }
   Program& get_program() { return *program_; }
+  SearchConstructor& get_search_constructor() { return search_constructor_; }
   WorkerPool& get_workers() { return workers_; }
   [[nodiscard]] const std::shared_ptr<ObjectGateway>& get_object_gateway() const { return object_gateway_; }
   NodeLog& get_log() { return log_; }
@@ -83,6 +85,7 @@ class NodeContext {
   std::optional<std::string> input_file_failure_;
   std::shared_ptr<ObjectGateway> object_gateway_;
   ProgressSampler progress_sampler_{*program_, object_gateway_, settings_.worker_count};
+  SearchConstructor search_constructor_{*program_};
   WorkerPool workers_;
 };
 

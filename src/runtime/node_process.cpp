@@ -331,6 +331,12 @@ class NodeProcess {
                                              .failed_start_count = failed_start_count_,
                                              .lease = job.settings.lease,
                                              .superseded_voters = list_superseded_voters(job.run_number)});
+    if (!session->wait_for_search(job.problem.get_view())) {
+      session.reset();
+      directory_.write_run_end(
+          job.run_number, {.kind = RunEndKind::vacated, .cause = "its founder has left during make_search"});
+      return;
+    }
     if (job.run_number > 1) {
       report_restart(job.run_number, previous_run_end, point.description);
     }

@@ -85,7 +85,8 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .timeline_observer = &context.get_timeline_recorder(),
              .object_gateway = context.get_object_gateway(),
              .solution_store = &context.get_solution_store(),
-             .search_agreement = &require_search_agreement()}),
+             .search_agreement = &require_search_agreement(),
+             .poll_search_construction = make_construction_poller()}),
       tool_server_(node_, transport_, context, crash_tally_, nonce_),
       memory_alerts_(node_, transport_, context, options_.run_number, nonce_),
       prober_(
@@ -162,6 +163,26 @@ NodeOptions RunSession::make_node_options() const {
           .random_seed = generate_random_number(),
           .leave_timeout = settings.leave_timeout,
           .join_timeout = settings.join_timeout};
+}
+
+std::function<bool()> RunSession::make_construction_poller() const {
+  if (!context_->get_program().needs_search_for_objects()) {
+    return {};
+  }
+  return [context = context_] { return context->get_search_constructor().poll_construction(); };
+}
+
+bool RunSession::wait_for_search(BytesView problem) {
+  if (const std::function<bool()> poll_construction = make_construction_poller()) {
+    application_.load_problem(problem);
+    while (!poll_construction()) {
+      if (is_leave_requested() || get_interrupt_count() > 0) {
+        return false;
+      }
+      wait_for_notification(never);
+    }
+  }
+  return true;
 }
 
 void RunSession::found_run(JobDefinition job, RestoredState state) {
@@ -458,6 +479,9 @@ Time RunSession::poll() {
 }
 
 void RunSession::report_task_failures() {
+  if (const std::optional<std::string> message = context_->get_search_constructor().get_exception_message()) {
+    node_.request_end(RunState::failed, describe_task_exception(*message));
+  }
   if (std::optional<std::string> cause = context_->get_input_file_failure()) {
     node_.request_end(RunState::failed, std::move(*cause));
   }
@@ -515,7 +539,8 @@ Time RunSession::poll_lingering_node() {
 void RunSession::poll_signals() {
   const bool is_interrupted = get_interrupt_count() > 0;
   const bool is_aborted = get_interrupt_count() > 1 && !context_->get_settings().is_quiet;
-  if (is_aborted || (!has_started_node_ && (is_interrupted || is_leave_requested()))) {
+  const bool may_be_member = has_started_node_ && !context_->get_search_constructor().is_pending();
+  if (is_aborted || (!may_be_member && (is_interrupted || is_leave_requested()))) {
     end_session(SessionEnd::Reason::signal);
     return;
   }

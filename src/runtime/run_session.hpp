@@ -80,6 +80,8 @@ class RunSession final : private Environment {
   /// Starts to listen. Throws ArgumentError if that fails.
   RunSession(NodeContext& context, SessionOptions options);
 
+  /// R168: precedes found_run() in a process that has not been a member. Returns false after a signal.
+  bool wait_for_search(BytesView problem);
   void found_run(JobDefinition job, RestoredState state);
 
   /// Joins the run unless found_run() was called, and serves it until the session's end is known.
@@ -110,6 +112,7 @@ class RunSession final : private Environment {
 
   TransportCallbacks make_transport_callbacks();
   [[nodiscard]] NodeOptions make_node_options() const;
+  [[nodiscard]] std::function<bool()> make_construction_poller() const;
   [[nodiscard]] NodeStatistics collect_statistics() const;
   void on_message(const Address& source, BytesView message);
   void on_connection_refused(const Address& address);

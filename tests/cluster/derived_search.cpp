@@ -84,7 +84,7 @@ struct DerivedProblem {
   std::string finish_path;
 
   void declare_arguments(lifeline::Arguments& arguments) {
-    arguments.add("source", "vector, robust, environment, private, declared or static", source);
+    arguments.add("source", "vector, robust, environment, private, declared, static or task", source);
     arguments.add("finish", "Tasks are slow until this file exists", finish_path);
   }
 
@@ -116,6 +116,9 @@ void RankSum::execute(const Task& task, lifeline::Context<RankSum>& context) con
   }
   if (!std::filesystem::exists(problem->finish_path)) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  if (problem->source == "task") {
+    return context.add(StaticOrder()[task.begin]);
   }
   context.add(std::visit([&](const auto& indices) { return indices[task.begin]; }, order));
 }

@@ -202,6 +202,21 @@ TEST_P(FailureDetection, JoinerReceivesALargeInputOnce) {
   expect_no_fencing(joiner);
 }
 
+// R168.
+TEST_P(FailureDetection, JoinerIsAdmittedOnlyAfterItsSearchConstruction) {
+  start_run(2, 200s);
+  const auto has_search = std::make_shared<bool>(false);
+  const Process& joiner =
+      get_cluster().start_process({.poll_search_construction = [has_search] { return *has_search; }});
+  const Time end_time = joiner.get_time() + NodeOptions().join_timeout + 10s;
+  wait_until([&] { return joiner.get_time() >= end_time; }, 100s);
+  ASSERT_TRUE(joiner.is_alive());
+  EXPECT_EQ(get_view().find_process(joiner.get_nonce()), nullptr);
+  *has_search = true;
+  wait_until([&] { return joiner.get_id() != NodeId::none; });
+  expect_no_fencing(joiner);
+}
+
 TEST_P(FailureDetection, EvictedNodeFindsTheRunAfterAllMembersThatItKnowsAreGone) {
   start_run(2, 30s);
   Process& coordinator = get_coordinator();

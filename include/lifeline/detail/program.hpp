@@ -233,6 +233,12 @@ class Program : public Application {
   /// Whether the search stops at any solution that is good enough, so that its `value` depends on timing.
   [[nodiscard]] virtual bool stops_at_target() const { return false; }
 
+  /// R168: whether the home of an object can run user code that reads the variables of `make_search`.
+  [[nodiscard]] virtual bool needs_search_for_objects() const { return false; }
+
+  /// Runs `make_search` unless the search exists. Propagates its exceptions.
+  virtual void construct_search() const {}
+
   /// Whether describe_arguments() includes `solutions_option`.
   [[nodiscard]] virtual bool can_emit_solutions() const { return false; }
 

@@ -17,6 +17,7 @@
 #include "lifeline/detail/builtin_result.hpp"
 #include "lifeline/detail/derived_data.hpp"
 #include "lifeline/detail/json.hpp"
+#include "lifeline/detail/object_types.hpp"
 #include "lifeline/detail/search_accumulator.hpp"
 #include "lifeline/detail/search_bag.hpp"
 #include "lifeline/input_file.hpp"
@@ -235,6 +236,11 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
         },
         get_searches());
   }
+
+  [[nodiscard]] bool needs_search_for_objects() const override {
+    return HasMakeSearch<Problem> && has_user_object_code;
+  }
+  void construct_search() const override { get_searches(); }
 
   [[nodiscard]] bool can_emit_solutions() const override { return emits_solutions; }
   [[nodiscard]] std::string get_solution_path() const override { return solution_path_; }

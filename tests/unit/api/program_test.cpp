@@ -59,6 +59,7 @@ TEST(Program, NetworkThreadDoesNotConstructTheSearchAtTheEndOfARound) {
 struct TruncatingProblem {
   static inline std::atomic<std::size_t> max_length = 0;
   static inline std::atomic<int> combine_count = 0;
+  static inline std::atomic<int> combine_duration_ms = 0;
   static inline std::atomic<bool> is_construction_blocked = false;  ///< Delays `make_search`, for up to 10 s.
 
   struct Search {
@@ -67,6 +68,7 @@ struct TruncatingProblem {
       std::string text;
       void combine(const Result& other) {
         ++combine_count;
+        std::this_thread::sleep_for(std::chrono::milliseconds(combine_duration_ms.load()));
         text = (text + other.text).substr(0, max_length);
       }
     };
@@ -144,9 +146,20 @@ TEST(Program, EncodingAfterMakeSearchWaitsForFewDeferredMerges) {
   }
   std::ignore = program->finish_phase({}, encode_text_result("a"));  // Runs `make_search`.
   TruncatingProblem::combine_count = 0;
-  std::ignore = accumulator->encode_result();
-  const int combine_count = TruncatingProblem::combine_count;
-  expect_known_issue(combine_count > delta_count / 2, "the encoding waits for most deferred merges");
+  TruncatingProblem::max_length = SIZE_MAX;
+  TruncatingProblem::combine_duration_ms = 10;
+  accumulator->merge(encode_text_result("a"));
+  const Bytes partly_merged_result = accumulator->encode_result();
+  TruncatingProblem::combine_duration_ms = 0;
+  EXPECT_LE(TruncatingProblem::combine_count, 20);
+
+  const Bytes expected_result = encode_text_result(std::string(delta_count + 1, 'a'));
+  const auto copy = program->make_accumulator();
+  copy->merge(partly_merged_result);
+  EXPECT_EQ(copy->encode_result(), expected_result);
+  for (int count = 0; count < delta_count && is_result_list(accumulator->encode_result()); ++count) {
+  }
+  EXPECT_EQ(accumulator->encode_result(), expected_result);
 }
 
 struct HistogramProblem {
@@ -176,6 +189,26 @@ TEST(Program, CombinesABuiltinResultBeforeMakeSearch) {
   accumulator->merge(encode(ResultKind::search, histogram));
   histogram.add(5);
   EXPECT_EQ(accumulator->encode_result(), encode(ResultKind::search, histogram));
+}
+
+struct AppendCharacter {
+  static constexpr std::string_view name = "append_character";
+};
+
+struct SerializedWitness {
+  [[maybe_unused]] static void encode(Encoder& /*encoder*/) {}
+};
+
+template <typename Kind, typename State = Kind>
+constexpr bool has_user_combine = may_run_user_code<Kind, State, CombineOperation<State>>();
+
+TEST(Program, DetectsUserCodeInTheOperationsOfObjects) {
+  using UserResult = TruncatingProblem::Search::Result;
+  EXPECT_TRUE((may_run_user_code<UserResult, UserResult, AppendCharacter>()));
+  EXPECT_TRUE((has_user_combine<Accumulator<UserResult>, UserResult>));
+  EXPECT_TRUE((has_user_combine<MaximumRecord<int, std::vector<SerializedWitness>>>));
+  EXPECT_FALSE((has_user_combine<Accumulator<Histogram<int>>, Histogram<int>>));
+  EXPECT_FALSE((has_user_combine<MaximumRecord<int, std::vector<int>>>));
 }
 
 TEST(Program, RunsChildrenInTheDeclaredOrder) {

@@ -162,6 +162,38 @@ TEST(RepeatedSpawns, MustHaveTheSameKeysInASearchWithACache) {
               ThrowsMessage<std::runtime_error>(HasSubstr("with another key")));
 }
 
+TEST(RepeatedSpawns, MustHaveTheSameKeysInATaskThatUpdatesARecord) {
+  int execution_count = 0;
+  const auto program = load_script([&](std::int64_t task, auto& context) {
+    if (task < 0) {
+      GlobalRef<MaximumRecord<int>>("best").update(context, 1);
+      context.spawn_unique(++execution_count, 0);
+    }
+  });
+  EXPECT_THAT([&] { run_sequential(RepeatingProgram(*program, RollbackScope::task)); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("with another key")));
+}
+
+TEST(RepeatedSpawns, MayFollowTasksThatAnUpdatedRecordPrunes) {
+  // The chain of the states below 100 ends with an update that prunes them. State 100 is next in the bag.
+  const auto program = load_script([](std::int64_t task, auto& context) {
+    const GlobalRef<MaximumRecord<int>> best("best");
+    if (task < 0) {
+      context.spawn(100);
+      context.spawn(0);
+    } else if (task == 99) {
+      best.update(context, 1);
+    } else if (task < plain_state_count && (task >= 100 || best.get_cached_bound(context) < 1)) {
+      context.add(task >= 100 ? 1 : 0);
+      context.spawn_unique(task, plain_state_count);
+      context.spawn(task + 1);
+    }
+  });
+  for (const RollbackScope scope : {RollbackScope::task, RollbackScope::single_task}) {
+    EXPECT_EQ(run_sequential(RepeatingProgram(*program, scope)).result_json, "100");
+  }
+}
+
 TEST(RepeatedSpawns, MayOmitRecordsWhichThenStillRun) {
   int execution_count = 0;
   const auto program = load_script([&](std::int64_t task, auto& context) {

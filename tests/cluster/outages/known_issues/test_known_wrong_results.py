@@ -41,17 +41,6 @@ def test_strict_pruning_by_a_read_survives_a_crash(cluster):
     assert document["result"] == 1
 
 
-@mark_known_issue("the home of an object does not wait for its make_search", False)
-def test_accumulator_that_depends_on_make_search_is_exact(cluster):
-    select_typed_search(cluster, "saturating_count")
-    if not HAS_TRIGGER:
-        (cluster.directory / "initial_limit").touch()
-    cluster.start_node("--default-problem", worker_count=0).wait_for_event("joined")
-    cluster.start_node(worker_count=1)
-    result = cluster.wait_for_result()["result"]
-    assert_promise(result == 64, result)
-
-
 def finish_with_joiner(cluster):
     """Return the result of `private_weight` after a new node was refused or has run a task."""
     joiner = cluster.start_node(worker_count=1)

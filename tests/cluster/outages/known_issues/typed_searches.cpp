@@ -320,7 +320,15 @@ struct SaturatingProblem {
     }
   };
 
+  /// Creates the file `constructing-PID`, waits while the file `block` exists, and throws if `throw` does.
   [[nodiscard]] static Search make_search() {
+    std::ofstream("constructing-" + std::to_string(::getpid())) << '\n';
+    while (std::filesystem::exists("block")) {
+      std::this_thread::sleep_for(5ms);
+    }
+    if (std::filesystem::exists("throw")) {
+      throw std::runtime_error("the file `throw` exists");
+    }
     SaturatingCount::max_value = 1;
     return {};
   }
@@ -534,7 +542,6 @@ int main(int argc, char** argv) {
       {"partial_array", run_search<PartialArrayProblem>},
       {"saturating_count", run_search<SaturatingProblem>},
   };
-  SaturatingCount::max_value = std::filesystem::exists("initial_limit") ? 1 : 0;
   const char* const name = std::getenv("SEARCH_NAME");
   return searches.at(name != nullptr ? name : "")(argc, argv);
 }

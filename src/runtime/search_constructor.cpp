@@ -1,0 +1,37 @@
+#include "runtime/search_constructor.hpp"
+
+#include <tuple>
+#include <utility>
+
+#include "os/reclaim_delay.hpp"
+#include "os/signals.hpp"
+#include "os/system.hpp"
+#include "os/thread_pool.hpp"
+#include "wire/user_code.hpp"
+#include "workers/task_failure.hpp"
+
+namespace lifeline::detail {
+
+bool SearchConstructor::poll_construction() {
+  if (!std::exchange(has_started_, true)) {
+    get_thread_pool().post_job([this] { construct_search(); });
+  }
+  is_complete_ |= has_job_ended_ && !is_leave_requested() && get_interrupt_count() == 0;
+  return is_complete_;
+}
+
+void SearchConstructor::construct_search() {
+  const Time start_time = get_monotonic_time();
+  try {
+    const UserCodeScope scope;
+    program_->construct_search();
+  } catch (...) {
+    exception_message_ = describe_current_exception();
+    // A signal that has killed a child process may reach this process later.
+    std::ignore = wait_for_release(get_release_time(), start_time);
+  }
+  has_job_ended_ = true;
+  send_notification();
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <string>
+
+#include "lifeline/detail/program.hpp"
+
+namespace lifeline::detail {
+
+/// R168: runs `make_search` on the thread pool before the process first becomes a member. Only the network
+/// thread calls it. It must not be destroyed after the first poll_construction().
+class SearchConstructor {
+ public:
+  explicit SearchConstructor(const Program& program) : program_(&program) {}
+
+  /// Requires Program::load_problem(). Starts `make_search` once, and returns whether it has returned or
+  /// thrown, which also sends a notification. A signal before that keeps the construction pending forever,
+  /// since it may have killed a child process of `make_search`.
+  bool poll_construction();
+
+  [[nodiscard]] bool is_pending() const { return has_started_ && !is_complete_; }
+
+  /// Returns the message of an exception of `make_search`, once poll_construction() has returned true.
+  [[nodiscard]] std::optional<std::string> get_exception_message() const {
+    return is_complete_ ? exception_message_ : std::nullopt;
+  }
+
+ private:
+  void construct_search();
+
+  const Program* program_;
+  bool has_started_ = false;
+  bool is_complete_ = false;
+  std::atomic<bool> has_job_ended_ = false;
+  std::optional<std::string> exception_message_;  ///< Belongs to the pool's job until `has_job_ended_`.
+};
+
+}  // namespace lifeline::detail

@@ -1,0 +1,77 @@
+"""R168: a node whose objects run user code becomes a member only after its `make_search`."""
+
+import signal
+import time
+
+import pytest
+
+from processes import wait_until
+
+EXPECTED_RESULT = 64
+
+
+@pytest.fixture(autouse=True)
+def select_search(cluster, monkeypatch):
+    cluster.program = "typed-searches"
+    monkeypatch.setenv("SEARCH_NAME", "saturating_count")
+
+
+def start_idle_founder(cluster):
+    founder = cluster.start_node("--default-problem", worker_count=0)
+    founder.wait_for_event("joined")
+    return founder
+
+
+def start_blocked_node(cluster, *arguments):
+    """Return a node whose `make_search` waits for the removal of the file `block`."""
+    (cluster.directory / "block").touch()
+    node = cluster.start_node("--default-problem", *arguments, worker_count=1)
+    wait_until((cluster.directory / f"constructing-{node.pid}").exists, "the start of make_search")
+    return node
+
+
+def test_accumulator_that_depends_on_make_search_is_exact(cluster):
+    start_idle_founder(cluster)
+    cluster.start_node(worker_count=1)
+    assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
+
+
+def test_accumulator_on_joiners_without_workers_is_exact(cluster):
+    cluster.wait_for_stable_members([start_idle_founder(cluster), *cluster.start_nodes(2, worker_count=0)])
+    cluster.start_node(worker_count=1)
+    assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
+
+
+def test_joiner_resumes_the_job_that_all_members_leave_during_its_make_search(cluster):
+    founder = start_idle_founder(cluster)
+    joiner = start_blocked_node(cluster, "--join-timeout-s", 5)
+    time.sleep(6)
+    founder.send_signal(signal.SIGTERM)
+    founder.assert_exit_code(75)
+    assert not joiner.read_events("joined")
+    (cluster.directory / "block").unlink()
+    joiner.assert_exit_code(0)
+    assert "from snapshot" in joiner.read_stderr()
+    assert cluster.read_result()["result"] == EXPECTED_RESULT
+
+
+@pytest.mark.parametrize("is_founder", [True, False])
+@pytest.mark.parametrize("signal_number, exit_code", [(signal.SIGTERM, 0), (signal.SIGINT, 75)])
+def test_signal_ends_a_node_during_its_make_search(cluster, is_founder, signal_number, exit_code):
+    if not is_founder:
+        start_idle_founder(cluster)
+    node = start_blocked_node(cluster)
+    node.send_signal(signal_number)
+    node.assert_exit_code(exit_code)
+    (cluster.directory / "block").unlink()
+    cluster.start_node(worker_count=1)
+    assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
+
+
+@pytest.mark.parametrize("is_founder", [True, False])
+def test_exception_of_make_search_on_a_node_without_workers_fails_the_job(cluster, is_founder):
+    if not is_founder:
+        start_idle_founder(cluster)
+    (cluster.directory / "throw").touch()
+    cluster.start_node("--default-problem", worker_count=0).assert_exit_code(1)
+    assert "the file `throw` exists" in cluster.wait_for_result()["error"]
