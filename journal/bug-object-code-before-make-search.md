@@ -8,6 +8,6 @@
   A process that is no member delays no operation and no snapshot, and cannot be evicted. A signal ends it at once. After an exception, it joins and fails the job.
 - **Not chosen.** A member that delays its operations would stall their callers and the final snapshot.
 - **Cost.** Only for such programs, whether or not they read a static variable. A joiner replaces no leaver during its `make_search`: if all members leave, it resumes from their final
-  snapshot, which a job with `--seed` members lacks. A `--seed` joiner can miss the end of the job. The first joiners start `make_search` after the founder's. A crash in `make_search` is
-  recorded, but the process cannot fail the job itself.
+  snapshot, which a job with `--seed` members lacks. A `--seed` joiner can miss the end of the job. The first joiners start `make_search` after the founder's. A joiner that crashes in
+  `make_search` does not itself fail the job. The founder's `make_search` counts toward the timeouts of clients and `--seed` joiners.
 - **Test.** `test_search_construction.py`, `FailureDetection.JoinerIsAdmittedOnlyAfterItsSearchConstruction`, `Program.DetectsUserCodeInTheOperationsOfObjects`.

@@ -331,7 +331,7 @@ class NodeProcess {
                                              .failed_start_count = failed_start_count_,
                                              .lease = job.settings.lease,
                                              .superseded_voters = list_superseded_voters(job.run_number)});
-    if (!session->wait_for_search(job.problem.get_view())) {
+    if (!session->wait_for_search(job, point.state)) {
       session.reset();
       directory_.write_run_end(
           job.run_number, {.kind = RunEndKind::vacated, .cause = "its founder has left during make_search"});

@@ -106,7 +106,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
     }
     run_lock_->start_verification();
   }
-  publish_membership();
+  publish_membership(nullptr, {});
   context.set_identity(NodeId::none, 0);
   context.log_event("listening", address_);
 }
@@ -172,9 +172,13 @@ std::function<bool()> RunSession::make_construction_poller() const {
   return [context = context_] { return context->get_search_constructor().poll_construction(); };
 }
 
-bool RunSession::wait_for_search(BytesView problem) {
+bool RunSession::wait_for_search(const JobDefinition& job, const RestoredState& state) {
   if (const std::function<bool()> poll_construction = make_construction_poller()) {
-    application_.load_problem(problem);
+    // With this view, a crash in `make_search` can fail the job.
+    View view;
+    view.recovery.crashed_processes = state.crashed_processes;
+    publish_membership(std::make_shared<const View>(std::move(view)), job);
+    application_.load_problem(job.problem.get_view());
     while (!poll_construction()) {
       if (is_leave_requested() || get_interrupt_count() > 0) {
         return false;
@@ -277,7 +281,7 @@ void RunSession::update_identity() {
     const Epoch epoch = node_.get_view()->epoch;
     context_->set_identity(last_node_id_, epoch);
     if (std::exchange(identity_epoch_, epoch) != epoch) {
-      publish_membership();
+      publish_membership(node_.get_view(), *node_.get_job());
     }
   }
 }
@@ -490,14 +494,13 @@ void RunSession::report_task_failures() {
   }
 }
 
-void RunSession::publish_membership() {
-  context_->get_failure_reporter().set_membership(
-      {.run_number = options_.run_number,
-       .nonce = nonce_,
-       .address = address_,
-       .token = options_.token,
-       .view = node_.get_view(),
-       .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{}});
+void RunSession::publish_membership(ViewPointer view, JobDefinition job) {
+  context_->get_failure_reporter().set_membership({.run_number = options_.run_number,
+                                                   .nonce = nonce_,
+                                                   .address = address_,
+                                                   .token = options_.token,
+                                                   .view = std::move(view),
+                                                   .job = std::move(job)});
 }
 
 void RunSession::on_view_change(const View& view) {

@@ -81,7 +81,7 @@ class RunSession final : private Environment {
   RunSession(NodeContext& context, SessionOptions options);
 
   /// R168: precedes found_run() in a process that has not been a member. Returns false after a signal.
-  bool wait_for_search(BytesView problem);
+  bool wait_for_search(const JobDefinition& job, const RestoredState& state);
   void found_run(JobDefinition job, RestoredState state);
 
   /// Joins the run unless found_run() was called, and serves it until the session's end is known.
@@ -119,7 +119,7 @@ class RunSession final : private Environment {
   void on_contact_reply(const Address& source, const std::optional<RunSummary>& summary);
   void on_view_change(const View& view);
   void report_task_failures();
-  void publish_membership();
+  void publish_membership(ViewPointer view, JobDefinition job);
   void fail_without_view(std::string error);
   void on_observation(const DirectoryObservation& observation, Time now);
   void watch_liveness(const DirectoryObservation& observation, Time now);
