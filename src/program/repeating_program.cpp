@@ -12,6 +12,9 @@ namespace {
 /// Copying the bag would otherwise dominate the time of short tasks.
 constexpr std::uint64_t max_batch_size = 4096;
 
+/// For a batch with keyed spawns that improves a bound in each execution.
+constexpr int max_rollback_count = 4;
+
 /// A rolled-back execution commits no deferred update, so tasks that wait to read one would never end it.
 /// It is truncated after this duration, but only once its RollbackBudget is exhausted too.
 constexpr auto max_uncommitted_duration = std::chrono::seconds(5);
@@ -41,8 +44,14 @@ class RepeatingBag final : public WorkerBag {
     batch.task_limit = scope_ == RollbackScope::round ? max_batch_size : batch_size_;
     bool may_run_other_tasks = false;
     if (scope_ != RollbackScope::round || !std::exchange(has_rolled_back_round_, true)) {
-      const bool has_update = run_and_roll_back(batch);
+      bool has_update = run_and_roll_back(batch);
       batch_size_ = has_update ? 1 : std::min(2 * batch_size_, batch_size_limit_);
+      // Only an execution that starts with the final bound is comparable with the repetition.
+      for (int count = 1; count < max_rollback_count && scope_ != RollbackScope::round &&
+                          access_->has_improved_bound() && records_.size() > first_block_index;
+           ++count) {
+        has_update = run_and_roll_back(batch);
+      }
       // A repetition that prunes by an entry of a cache or an object reaches later tasks of the bag.
       may_run_other_tasks = batch.task_limit > 1 && (has_update || access_->has_used_cache());
     }

@@ -75,3 +75,9 @@ def test_exception_of_make_search_on_a_node_without_workers_fails_the_job(cluste
     (cluster.directory / "throw").touch()
     cluster.start_node("--default-problem", worker_count=0).assert_exit_code(1)
     assert "the file `throw` exists" in cluster.wait_for_result()["error"]
+
+
+def test_crashes_of_three_founders_in_make_search_fail_the_job(cluster):
+    cluster.program = "lifeline-user-code-search"
+    cluster.start_nodes(3, "--site", "make_search", "--fault", "abort")
+    assert "task_crashed" in cluster.wait_for_result()["error"]

@@ -162,11 +162,17 @@ TEST(RepeatedSpawns, MustHaveTheSameKeysInASearchWithACache) {
               ThrowsMessage<std::runtime_error>(HasSubstr("with another key")));
 }
 
-TEST(RepeatedSpawns, MustHaveTheSameKeysInATaskThatUpdatesARecord) {
+/// As in a skeleton, its proposals outlive a rollback.
+struct CopiedWitness {
+  using CopiedBeforePruning = void;
+};
+using Incumbent = GlobalRef<MaximumRecord<int, CopiedWitness>>;
+
+TEST(RepeatedSpawns, MustHaveTheSameKeysInATaskThatImprovesAnIncumbent) {
   int execution_count = 0;
   const auto program = load_script([&](std::int64_t task, auto& context) {
     if (task < 0) {
-      GlobalRef<MaximumRecord<int>>("best").update(context, 1);
+      Incumbent("best").propose(context, 1);
       context.spawn_unique(++execution_count, 0);
     }
   });
@@ -174,15 +180,15 @@ TEST(RepeatedSpawns, MustHaveTheSameKeysInATaskThatUpdatesARecord) {
               ThrowsMessage<std::runtime_error>(HasSubstr("with another key")));
 }
 
-TEST(RepeatedSpawns, MayFollowTasksThatAnUpdatedRecordPrunes) {
-  // The chain of the states below 100 ends with an update that prunes them. State 100 is next in the bag.
+TEST(RepeatedSpawns, MayFollowTasksThatAnIncumbentPrunes) {
+  // The chain of the states below 100 ends with a proposal that prunes them. State 100 is next in the bag.
   const auto program = load_script([](std::int64_t task, auto& context) {
-    const GlobalRef<MaximumRecord<int>> best("best");
+    const Incumbent best("best");
     if (task < 0) {
       context.spawn(100);
       context.spawn(0);
     } else if (task == 99) {
-      best.update(context, 1);
+      best.propose(context, 1);
     } else if (task < plain_state_count && (task >= 100 || best.get_cached_bound(context) < 1)) {
       context.add(task >= 100 ? 1 : 0);
       context.spawn_unique(task, plain_state_count);
