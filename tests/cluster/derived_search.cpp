@@ -118,7 +118,12 @@ void RankSum::execute(const Task& task, lifeline::Context<RankSum>& context) con
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   if (problem->source == "task") {
-    return context.add(StaticOrder()[task.begin]);
+    static const std::uint32_t order_hash = [] {
+      const std::vector<std::uint32_t> indices = make_order(false);
+      return std::accumulate(indices.begin(), indices.end(), 0U,
+                             [](auto hash, auto index) { return (31 * hash) + index; });
+    }();
+    return context.add(order_hash);
   }
   context.add(std::visit([&](const auto& indices) { return indices[task.begin]; }, order));
 }

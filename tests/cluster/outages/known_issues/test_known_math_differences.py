@@ -1,5 +1,7 @@
 """Nodes whose mathematical functions differ give the sequential result, or are refused."""
 
+import json
+
 from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue
 
 import test_derived_data as derived_data
@@ -15,4 +17,5 @@ def test_function_that_differs_only_in_tasks_changes_no_result(cluster):
     wait_until(lambda: not joiner.is_running() or joiner.read_events("first_task"), "a refusal or a task")
     (cluster.directory / "finish").touch()
     result = cluster.wait_for_result()["result"]
-    assert_promise(result == derived_data.EXPECTED_RESULT, result)
+    sequential = cluster.run_process(cluster.program, "sequential", "--json", "task", "finish")
+    assert_promise(result == json.loads(sequential.read_stdout())["result"], result)
