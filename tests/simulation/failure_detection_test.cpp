@@ -204,12 +204,14 @@ TEST_P(FailureDetection, JoinerReceivesALargeInputOnce) {
 
 // R168.
 TEST_P(FailureDetection, JoinerIsAdmittedOnlyAfterItsSearchConstruction) {
-  start_run(2, 200s);
+  // The problem is inline for an even seed, and needs a download for an odd one.
+  get_settings().workload.problem_padding = SharedBytes(Bytes(GetParam() % 2 * 100'000, '\0'));
+  start_run(2, 20s);
   const auto has_search = std::make_shared<bool>(false);
   const Process& joiner =
       get_cluster().start_process({.poll_search_construction = [has_search] { return *has_search; }});
-  const Time end_time = joiner.get_time() + NodeOptions().join_timeout + 10s;
-  wait_until([&] { return joiner.get_time() >= end_time; }, 100s);
+  const Time end_time = joiner.get_time() + 2s;
+  wait_until([&] { return joiner.get_time() >= end_time; });
   ASSERT_TRUE(joiner.is_alive());
   EXPECT_EQ(get_view().find_process(joiner.get_nonce()), nullptr);
   *has_search = true;
