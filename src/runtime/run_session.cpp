@@ -85,7 +85,8 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .timeline_observer = &context.get_timeline_recorder(),
              .object_gateway = context.get_object_gateway(),
              .solution_store = &context.get_solution_store(),
-             .search_agreement = &require_search_agreement()}),
+             .search_agreement = &require_search_agreement(),
+             .poll_search_construction = make_construction_poller()}),
       tool_server_(node_, transport_, context, crash_tally_, nonce_),
       memory_alerts_(node_, transport_, context, options_.run_number, nonce_),
       prober_(
@@ -105,7 +106,7 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
     }
     run_lock_->start_verification();
   }
-  publish_membership();
+  publish_membership(nullptr, {});
   context.set_identity(NodeId::none, 0);
   context.log_event("listening", address_);
 }
@@ -162,6 +163,30 @@ NodeOptions RunSession::make_node_options() const {
           .random_seed = generate_random_number(),
           .leave_timeout = settings.leave_timeout,
           .join_timeout = settings.join_timeout};
+}
+
+std::function<bool()> RunSession::make_construction_poller() const {
+  if (!context_->get_program().needs_search_for_objects()) {
+    return {};
+  }
+  return [context = context_] { return context->get_search_constructor().poll_construction(); };
+}
+
+bool RunSession::wait_for_search(const JobDefinition& job, const RestoredState& state) {
+  if (const std::function<bool()> poll_construction = make_construction_poller()) {
+    // With this view, a crash in `make_search` can fail the job.
+    View view;
+    view.recovery.crashed_processes = state.crashed_processes;
+    publish_membership(std::make_shared<const View>(std::move(view)), job);
+    application_.load_problem(job.problem.get_view());
+    while (!poll_construction()) {
+      if (is_leave_requested() || get_interrupt_count() > 0) {
+        return false;
+      }
+      wait_for_notification(never);
+    }
+  }
+  return true;
 }
 
 void RunSession::found_run(JobDefinition job, RestoredState state) {
@@ -256,7 +281,7 @@ void RunSession::update_identity() {
     const Epoch epoch = node_.get_view()->epoch;
     context_->set_identity(last_node_id_, epoch);
     if (std::exchange(identity_epoch_, epoch) != epoch) {
-      publish_membership();
+      publish_membership(node_.get_view(), *node_.get_job());
     }
   }
 }
@@ -458,6 +483,9 @@ Time RunSession::poll() {
 }
 
 void RunSession::report_task_failures() {
+  if (const std::optional<std::string> message = context_->get_search_constructor().get_exception_message()) {
+    node_.request_end(RunState::failed, describe_task_exception(*message));
+  }
   if (std::optional<std::string> cause = context_->get_input_file_failure()) {
     node_.request_end(RunState::failed, std::move(*cause));
   }
@@ -466,14 +494,13 @@ void RunSession::report_task_failures() {
   }
 }
 
-void RunSession::publish_membership() {
-  context_->get_failure_reporter().set_membership(
-      {.run_number = options_.run_number,
-       .nonce = nonce_,
-       .address = address_,
-       .token = options_.token,
-       .view = node_.get_view(),
-       .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{}});
+void RunSession::publish_membership(ViewPointer view, JobDefinition job) {
+  context_->get_failure_reporter().set_membership({.run_number = options_.run_number,
+                                                   .nonce = nonce_,
+                                                   .address = address_,
+                                                   .token = options_.token,
+                                                   .view = std::move(view),
+                                                   .job = std::move(job)});
 }
 
 void RunSession::on_view_change(const View& view) {
@@ -515,7 +542,8 @@ Time RunSession::poll_lingering_node() {
 void RunSession::poll_signals() {
   const bool is_interrupted = get_interrupt_count() > 0;
   const bool is_aborted = get_interrupt_count() > 1 && !context_->get_settings().is_quiet;
-  if (is_aborted || (!has_started_node_ && (is_interrupted || is_leave_requested()))) {
+  const bool may_be_member = has_started_node_ && !context_->get_search_constructor().is_pending();
+  if (is_aborted || (!may_be_member && (is_interrupted || is_leave_requested()))) {
     end_session(SessionEnd::Reason::signal);
     return;
   }

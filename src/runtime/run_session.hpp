@@ -80,6 +80,8 @@ class RunSession final : private Environment {
   /// Starts to listen. Throws ArgumentError if that fails.
   RunSession(NodeContext& context, SessionOptions options);
 
+  /// R168: precedes found_run() in a process that has not been a member. Returns false after a signal.
+  bool wait_for_search(const JobDefinition& job, const RestoredState& state);
   void found_run(JobDefinition job, RestoredState state);
 
   /// Joins the run unless found_run() was called, and serves it until the session's end is known.
@@ -110,13 +112,14 @@ class RunSession final : private Environment {
 
   TransportCallbacks make_transport_callbacks();
   [[nodiscard]] NodeOptions make_node_options() const;
+  [[nodiscard]] std::function<bool()> make_construction_poller() const;
   [[nodiscard]] NodeStatistics collect_statistics() const;
   void on_message(const Address& source, BytesView message);
   void on_connection_refused(const Address& address);
   void on_contact_reply(const Address& source, const std::optional<RunSummary>& summary);
   void on_view_change(const View& view);
   void report_task_failures();
-  void publish_membership();
+  void publish_membership(ViewPointer view, JobDefinition job);
   void fail_without_view(std::string error);
   void on_observation(const DirectoryObservation& observation, Time now);
   void watch_liveness(const DirectoryObservation& observation, Time now);

@@ -162,6 +162,44 @@ TEST(RepeatedSpawns, MustHaveTheSameKeysInASearchWithACache) {
               ThrowsMessage<std::runtime_error>(HasSubstr("with another key")));
 }
 
+/// As in a skeleton, its proposals outlive a rollback.
+struct CopiedWitness {
+  using CopiedBeforePruning = void;
+};
+using Incumbent = GlobalRef<MaximumRecord<int, CopiedWitness>>;
+
+TEST(RepeatedSpawns, MustHaveTheSameKeysInATaskThatImprovesAnIncumbent) {
+  int execution_count = 0;
+  const auto program = load_script([&](std::int64_t task, auto& context) {
+    if (task < 0) {
+      Incumbent("best").propose(context, 1);
+      context.spawn_unique(++execution_count, 0);
+    }
+  });
+  EXPECT_THAT([&] { run_sequential(RepeatingProgram(*program, RollbackScope::task)); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("with another key")));
+}
+
+TEST(RepeatedSpawns, MayFollowTasksThatAnIncumbentPrunes) {
+  // The chain of the states below 100 ends with a proposal that prunes them. State 100 is next in the bag.
+  const auto program = load_script([](std::int64_t task, auto& context) {
+    const Incumbent best("best");
+    if (task < 0) {
+      context.spawn(100);
+      context.spawn(0);
+    } else if (task == 99) {
+      best.propose(context, 1);
+    } else if (task < plain_state_count && (task >= 100 || best.get_cached_bound(context) < 1)) {
+      context.add(task >= 100 ? 1 : 0);
+      context.spawn_unique(task, plain_state_count);
+      context.spawn(task + 1);
+    }
+  });
+  for (const RollbackScope scope : {RollbackScope::task, RollbackScope::single_task}) {
+    EXPECT_EQ(run_sequential(RepeatingProgram(*program, scope)).result_json, "100");
+  }
+}
+
 TEST(RepeatedSpawns, MayOmitRecordsWhichThenStillRun) {
   int execution_count = 0;
   const auto program = load_script([&](std::int64_t task, auto& context) {
