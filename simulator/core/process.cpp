@@ -127,6 +127,7 @@ ResourceUsage Process::read_usage() {
   update_thread_times();
   ResourceUsage usage = cluster_->get_network().get_link_usage(get_endpoint());
   usage.all_threads = thread_times_;
+  usage.network_thread.runnable = network_thread_wait_;
   return usage;
 }
 

@@ -316,6 +316,25 @@ TEST_P(SlowNode, R51NodesThatLackCpuTimeAddNoTestLoad) {
   expect_fencing_count(0);
 }
 
+TEST_P(SlowNode, R171NodesThatWaitForACpuStartNoLinkTest) {
+  start_run_with_traffic(6, 15s);
+  const auto run_with_cpu_waits = [this](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      for (Process* process : get_cluster().get_live_processes()) {
+        process->add_network_thread_wait(50ms);
+      }
+      get_cluster().run_for(100ms);
+    }
+  };
+  run_with_cpu_waits(1s);
+  const std::uint64_t test_count = count_branch("link_test_started");
+  get_faults().limit_links(get_cluster().get_live_processes(), 15s, 0.5e6);
+  run_with_cpu_waits(4s);
+  EXPECT_EQ(count_branch("link_test_started"), test_count);
+  wait_until([&] { return count_branch("link_test_started") > test_count; });
+  expect_fencing_count(0);
+}
+
 TEST_P(SlowNode, NodeWithAThirdOfTheSpeedStays) {
   start_run_with_traffic(6, 10s);
   Process& slow = *get_non_voters().front();
