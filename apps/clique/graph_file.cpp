@@ -176,10 +176,10 @@ bool may_have_index_column(const std::vector<std::string>& names) {
   return are_paired_names(names[1], names[2]) && !are_paired_names(names[0], names[1]);
 }
 
-/// Whether `header`, a line of names above rows of 3 fields, may omit or name an index column.
+/// Whether `header`, a line of names above rows of 3 fields, may omit or name a column before the vertices.
 bool is_ambiguous_header(std::string_view header) {
   const std::vector<std::string> names = list_column_names(header);
-  if (names.size() < 3) {
+  if (names.size() < 3 || is_weight_name(names[0]) || is_weight_name(names[1])) {
     return true;
   }
   // Without quotes or other separators, over 3 words do not show where a name ends.

@@ -228,6 +228,14 @@ TEST(Parsers, RefuseAnIndexNameInACommentOrInSingleQuotes) {
   }
 }
 
+TEST(Parsers, RefuseAWeightColumnBeforeAVertexColumn) {
+  for (const std::string header : {"weight,start,end\n", "src,Distance,dest\n"}) {
+    EXPECT_THAT(std::bind_front(normalize_graph, header + "1,11,12\n1,11,13\n1,12,13\n"),
+                ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
+        << header;
+  }
+}
+
 TEST(Parsers, TakeTheFirstLineForCountsOnlyIfTheyMatchTheVertices) {
   for (const char* text : {"5 2\n1 1\n0 0\n", "2 2\n1 1\n0 0\n", "9 3\n0 1\n0 2\n1 2\n"}) {
     EXPECT_THAT(std::bind_front(normalize_graph, text),
