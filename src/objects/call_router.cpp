@@ -77,8 +77,8 @@ void CallRouter::finish_binding(const ObjectKey& key, CallStatus status, BytesVi
   const bool has_failed = status != CallStatus::ok && !home_indices_.contains(key.address);
   std::vector<CallPointer>& calls = binding.mapped();
   for (CallPointer& call : calls) {
-    // The departure of a node must not fail the job, so set-up code gets an object without a chosen home.
-    const bool ignores_home = status == CallStatus::unknown_node && call->set_up_step != 0;
+    // The departure of a node must not fail the job, so its code gets an object without a chosen home.
+    const bool ignores_home = status == CallStatus::unknown_node && !settings_.is_client;
     if (has_failed && &call == calls.data() && !ignores_home) {
       complete_call(*call, status);
     } else {

@@ -25,6 +25,9 @@ constexpr std::size_t max_creation_size = 128;
 /// A user's `combine` may be slow, so one operation must not run it for many operands.
 constexpr std::size_t min_combined_number_size = 4096;
 constexpr std::size_t min_combined_size = 128;
+/// Operands are combined with a first one of at most this many times their size, which bounds the cost of
+/// each.
+constexpr std::size_t max_combined_size_ratio = 8;
 
 /// The layout of a step in a piece with the tag 2^64 - 2.
 struct StepWithoutPhase {
@@ -72,11 +75,6 @@ bool write_state(ObjectStore& store, const ObjectKey& key, TypeId type, BytesVie
   return is_success(store.execute_operation({{.key = key, .type = type, .opcode = opcode}, state}).status);
 }
 
-bool has_home(ObjectStore& store, const ObjectKey& key, BytesView home_index) {
-  const OperationResult state = read_state(store, key);
-  return state.status == CallStatus::has_home && state.bytes == home_index;
-}
-
 std::uint64_t hash_state(const OperationResult& state) {
   return hash_pair(hash_bytes(state.bytes), is_success(state.status) ? 0 : to_number(state.status));
 }
@@ -98,6 +96,29 @@ bool is_read(Opcode opcode) {
 
 bool is_commutative(Opcode opcode) {
   return opcode == Opcode::combine || opcode == Opcode::update_min || opcode == Opcode::update_max;
+}
+
+/// Returns the size of `operands` without the first, which may be the combination of many.
+std::size_t get_tail_size(BytesView operands) {
+  Decoder decoder(operands);
+  decoder.read<BytesView>();
+  return decoder.get_remainder().size();
+}
+
+/// `previous_size` is that of `operands` without the last.
+bool needs_combination(TypeId type, BytesView operands, std::size_t previous_size) {
+  if (previous_size >= piece_bytes) {
+    return get_tail_size(operands) >= std::max(piece_bytes, operands.size() / (max_combined_size_ratio + 1));
+  }
+  return previous_size >= (is_number_type(type) ? min_combined_number_size : min_combined_size)
+             ? std::bit_width(operands.size()) > std::bit_width(previous_size)
+             : get_tail_size(operands) >= piece_bytes;
+}
+
+/// R138: whether the journal keeps the state that the `combine` of `operation` produces.
+bool keeps_result_state(const ObjectStore& store, const Operation& operation) {
+  return operation.type != 0 && !is_integer_type(operation.type) && !is_record_type(operation.type) &&
+         !store.has_large_state(operation.key);
 }
 
 bool apply_operands(ObjectStore& store, const ObjectKey& key, TypeId type, Opcode opcode,
@@ -131,28 +152,55 @@ void ClientJournal::record_operation(ObjectStore& store, const Operation& operat
     execute();
     return;
   }
-  adopt_set_up_creation(get_journal_key(operation), store);
+  adopt_job_creation(get_journal_key(operation));
   // `combine` returns nothing and commutes with the tasks' updates, so its operand is all that matters.
   const bool is_combination = operation.opcode == Opcode::combine;
-  const bool is_rounded =
-      is_combination && is_number_type(operation.type) && !is_integer_type(operation.type);
+  const bool is_rounded = is_combination && keeps_result_state(store, operation);
   const std::uint64_t previous_hash = (is_combination && !is_rounded) || is_read(operation.opcode)
                                           ? 0
                                           : hash_state(read_state(store, operation.key));
-  if (!is_success(execute()) || is_read(operation.opcode)) {
+  const std::optional<SnapshotId> creation_snapshot = find_creation_snapshot(store, operation);
+  const CallStatus status = execute();
+  if (status == CallStatus::has_home || operation.opcode == Opcode::bind) {
+    return record_home(store, operation, position.snapshot);
+  }
+  if (!is_success(status) || is_read(operation.opcode)) {
     return;
   }
   const bool is_in_set_up = store.find_set_up_phase(1) == position.phase_index;
   Step step{.snapshot = position.snapshot,
             .min_phase_index = position.phase_index + (is_in_set_up ? 1 : 0),
-            .type = operation.type};
-  if (is_rounded) {
-    record_summand(store, operation, std::move(step), previous_hash);
-  } else if (is_combination) {
-    const std::optional<Operation> stored_record = adopt_stored_witness(store, operation);
-    record_operand(stored_record.value_or(operation), std::move(step), stored_record.has_value());
+            .type = operation.type,
+            .creation_snapshot = creation_snapshot};
+  if (is_combination) {
+    record_summand(store, operation, std::move(step),
+                   is_rounded ? std::optional(previous_hash) : std::nullopt);
   } else {
     record_access(store, operation, std::move(step), previous_hash);
+  }
+}
+
+// An operand that creates its object depends on no initial state.
+std::optional<SnapshotId> ClientJournal::find_creation_snapshot(const ObjectStore& store,
+                                                                const Operation& operation) const {
+  const auto creation = operation.opcode == Opcode::combine ? job_updates_.find(get_bucket_key(operation.key))
+                                                            : job_updates_.end();
+  return creation != job_updates_.end() && store.has_object(operation.key)
+             ? std::optional(creation->second.snapshot)
+             : std::nullopt;
+}
+
+// R91: a client reaches a chosen home only through the shard of the name (R86), and so must the next run.
+// A binding changes no value, so it needs no `min_phase_index`.
+void ClientJournal::record_home(ObjectStore& store, const Operation& operation, SnapshotId snapshot) {
+  const ObjectKey key = get_journal_key(operation);
+  const Step* last_step = find_last_step(key, snapshot);
+  if (const OperationResult state = read_state(store, key);
+      state.status == CallStatus::has_home && (last_step == nullptr || last_step->opcode != Opcode::bind)) {
+    add_step(key, {.snapshot = snapshot,
+                   .opcode = Opcode::bind,
+                   .expected_hash = hash_state({CallStatus::not_found}),
+                   .bytes = Bytes(state.bytes)});
   }
 }
 
@@ -170,29 +218,22 @@ void ClientJournal::record_job_operation(const Operation& operation, CallStatus 
   const Opcode opcode = operation.opcode == Opcode::provisional_update
                             ? decode<ProvisionalUpdate>(operation.argument).opcode
                             : operation.opcode;
-  const bool may_record_creation = position.phase_index == 0 && status == CallStatus::ok &&
-                                   operation.key.group == 0 && operation.argument.size() <= max_creation_size;
-  // The `bind` that precedes a `create` with a chosen home is no step of the set-up code.
-  if (opcode == Opcode::bind && may_record_creation && job_updates_.size() <= max_creation_count) {
-    job_updates_.try_emplace(get_journal_key(operation),
-                             Step{.snapshot = position.snapshot,
-                                  .opcode = Opcode::bind,
-                                  .expected_hash = hash_state({CallStatus::not_found}),
-                                  .is_job_update = true,
-                                  .bytes = Bytes(operation.argument)});
+  if (opcode == Opcode::destroy) {
+    job_updates_.erase(get_journal_key(operation));
   }
   if (opcode != Opcode::create) {
     return;
   }
+  // Only the replay of a `combine` can create an object without its initial state.
+  const bool has_combine = find_operation(operation.type, Opcode::combine) != nullptr;
   Step step{.snapshot = position.snapshot, .opcode = Opcode::write, .is_job_update = true};
-  job_updates_[get_bucket_key(operation.key)] = step;
-  // Binds have their own limit. The first comparison spares most calls the count.
-  const auto has_space = [this] {
-    const auto is_counted = [](const auto& entry) { return entry.second.opcode != Opcode::bind; };
-    return job_updates_.size() <= (2 * max_creation_count) + 1 &&
-           std::cmp_less_equal(std::ranges::count_if(job_updates_, is_counted), max_creation_count);
-  };
-  if (may_record_creation && operation.set_up_step != 0 && has_space()) {
+  if (has_combine) {
+    job_updates_[get_bucket_key(operation.key)] = step;
+  }
+  const bool is_replayable = operation.set_up_step != 0 ? position.phase_index == 0 : has_combine;
+  if (is_replayable && operation.opcode == Opcode::create && operation.key.group == 0 &&
+      operation.argument.size() <= max_creation_size && job_updates_.size() <= max_creation_count) {
+    step.min_phase_index = position.phase_index;
     step.opcode = Opcode::create;
     step.type = operation.type;
     step.bytes = operation.argument;
@@ -200,23 +241,19 @@ void ClientJournal::record_job_operation(const Operation& operation, CallStatus 
   }
 }
 
-// No task precedes the first set-up code, and its repeated `create` does not change an object that exists. So
-// `lifeline restart` may create the object in its place, and then restores the clients' updates to it.
-void ClientJournal::adopt_set_up_creation(const ObjectKey& key, ObjectStore& store) {
-  const auto entry = job_updates_.find(key);
-  if (entry == job_updates_.end() || entry->second.opcode == Opcode::write) {
-    return;
-  }
-  // A `bind` also succeeds, without an effect, if the name is in use.
-  if (entry->second.opcode == Opcode::create || has_home(store, key, entry->second.bytes)) {
+// A repeated `create` does not change an object that exists. So `lifeline restart` may create the object for
+// the first set-up code or a task of the snapshot's round, and then restores the clients' updates to it.
+void ClientJournal::adopt_job_creation(const ObjectKey& key) {
+  if (const auto entry = job_updates_.find(key);
+      entry != job_updates_.end() && entry->second.opcode == Opcode::create) {
     add_step(key, std::move(entry->second)).is_job_update = false;
+    job_updates_.erase(entry);
   }
-  job_updates_.erase(entry);
 }
 
 ClientJournal::Step& ClientJournal::add_step(const ObjectKey& key, Step step) {
   ++step_count_;
-  byte_count_ += step.bytes.size();
+  byte_count_ += step.bytes.size() + step.result_state.size();
   max_state_bytes_ = std::max<std::uint64_t>(max_state_bytes_, step.bytes.size());
   return steps_[key].emplace_back(std::move(step));
 }
@@ -233,21 +270,16 @@ ClientJournal::Step& ClientJournal::record_operand(const Operation& operation, S
   // The operands of a record combine into one witness, so its step needs no size limit.
   if (step == nullptr || step->opcode != operation.opcode || step->type != operation.type ||
       step->min_phase_index != new_step.min_phase_index ||
-      (!is_record_type(operation.type) && step->bytes.size() >= piece_bytes)) {
+      (!is_record_type(operation.type) && get_tail_size(step->bytes) >= piece_bytes)) {
     new_step.opcode = operation.opcode;
     step = &add_step(key, std::move(new_step));
-  }
-  if (const auto creation = job_updates_.find(get_bucket_key(key)); creation != job_updates_.end()) {
-    step->creation_snapshot = creation->second.snapshot;
   }
   const std::size_t previous_size = step->bytes.size();
   if (is_cumulative) {
     step->bytes.clear();
   }
   Encoder(step->bytes).write(operation.argument);
-  if (step->opcode == Opcode::combine &&
-      previous_size >= (is_number_type(step->type) ? min_combined_number_size : min_combined_size) &&
-      std::bit_width(step->bytes.size()) > std::bit_width(previous_size)) {
+  if (step->opcode == Opcode::combine && needs_combination(step->type, step->bytes, previous_size)) {
     if (ObjectStore sum; apply_operands(sum, key, step->type, step->opcode, step->bytes)) {
       step->bytes = encode(read_state(sum, key).bytes);
     }
@@ -258,17 +290,21 @@ ClientJournal::Step& ClientJournal::record_operand(const Operation& operation, S
 
 // R138: combined operands round differently, so the step also keeps the sum that they have produced.
 void ClientJournal::record_summand(ObjectStore& store, const Operation& operation, Step new_step,
-                                   std::uint64_t previous_hash) {
+                                   std::optional<std::uint64_t> previous_hash) {
   new_step.expected_hash = new_step.result_hash = previous_hash;
-  Step& step = record_operand(operation, std::move(new_step));
-  if (step.result_hash == previous_hash) {
+  const std::optional<Operation> stored_record = adopt_stored_witness(store, operation);
+  Step& step =
+      record_operand(stored_record.value_or(operation), std::move(new_step), stored_record.has_value());
+  byte_count_ -= step.result_state.size();
+  if (previous_hash && step.result_hash == previous_hash && !store.has_large_state(operation.key)) {
     const OperationResult state = read_state(store, operation.key);
     step.result_hash = hash_state(state);
     step.result_state = state.bytes;
   } else {
     step.result_hash.reset();
-    step.result_state.clear();
+    Bytes().swap(step.result_state);
   }
+  byte_count_ += step.result_state.size();
 }
 
 void ClientJournal::record_access(ObjectStore& store, const Operation& operation, Step new_step,
@@ -314,7 +350,7 @@ void ClientJournal::erase_steps(const Predicate& is_erased) {
   for (auto& entry : steps_) {
     step_count_ -= std::erase_if(entry.second, [&](const Step& step) {
       const bool must_erase = is_erased(entry.first, step);
-      byte_count_ -= must_erase ? step.bytes.size() : 0;
+      byte_count_ -= must_erase ? step.bytes.size() + step.result_state.size() : 0;
       max_state_bytes_ = std::max<std::uint64_t>(max_state_bytes_, must_erase ? 0 : step.bytes.size());
       return must_erase;
     });
@@ -388,7 +424,7 @@ ClientJournal::Entry ClientJournal::read_entry_without_phase(Decoder& decoder) {
   auto [key, step] = decoder.read<std::pair<ObjectKey, StepWithoutPhase>>();
   return {key,
           Step{.snapshot = step.snapshot,
-               .min_phase_index = UINT64_MAX,
+               .min_phase_index = step.opcode == Opcode::create ? 0 : UINT64_MAX,
                .opcode = step.opcode,
                .type = step.type,
                .expected_hash = step.expected_hash,
@@ -408,6 +444,9 @@ void ClientJournal::replay_steps(const SavedJournal& journal, std::uint64_t phas
         continue;
       }
       const bool is_same_round = step.min_phase_index <= phase_index;
+      if (step.opcode == Opcode::create && !is_same_round) {
+        continue;  // An earlier round may create the object with another state.
+      }
       // Operands must not create an object whose initial state the job has yet to store.
       const bool precedes_creation = step.creation_snapshot >= journal.first_snapshot &&
                                      read_state(store, key).status == CallStatus::not_found;
@@ -423,7 +462,7 @@ void ClientJournal::replay_steps(const SavedJournal& journal, std::uint64_t phas
 bool ClientJournal::replay_step(const ObjectKey& key, const Step& step, bool is_same_round,
                                 ObjectStore& store) {
   if (!step.result_state.empty() && step.expected_hash == hash_state(read_state(store, key))) {
-    return write_state(store, key, step.type, step.result_state);
+    return write_state(store, key, resolve_layout_id(step.type), step.result_state);
   }
   if (is_commutative(step.opcode)) {
     return apply_operands(store, key, step.type, step.opcode, step.bytes);
@@ -435,6 +474,9 @@ bool ClientJournal::replay_step(const ObjectKey& key, const Step& step, bool is_
     return status == CallStatus::ok || status == CallStatus::already_exists;
   }
   const OperationResult state = read_state(store, key);
+  if (step.opcode == Opcode::bind && state.status == CallStatus::has_home) {
+    return state.bytes == step.bytes;
+  }
   // A `write` has shown its client that the object exists.
   const bool is_expected =
       step.expected_hash == hash_state(state) || (step.is_overwritten && is_success(state.status));

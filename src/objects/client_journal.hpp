@@ -25,7 +25,8 @@ class ClientJournal {
   void record_operation(ObjectStore& store, const Operation& operation, JournalPosition position,
                         const std::function<CallStatus()>& execute);
 
-  /// R91: notes an operation of a task or of set-up code, which has ended with `status`, if it is a creation.
+  /// R91: notes an operation of a task or of set-up code, which has ended with `status`, if it creates or
+  /// destroys an object.
   void record_job_operation(const Operation& operation, CallStatus status, JournalPosition position);
 
   /// For a run that cannot save a snapshot. If the journal is large, drops it until the one after `snapshot`.
@@ -62,7 +63,7 @@ class ClientJournal {
     std::uint64_t min_phase_index = 0;
     /// `write`, `bind` or `destroy` with the new state; `read` for updates that changed nothing; `combine`,
     /// `update_min` or `update_max` with a sequence of operands; or `create` with the
-    /// initial state that set-up code has given the object.
+    /// initial state that set-up code or a task has given the object.
     Opcode opcode = Opcode::read;
     TypeId type = 0;
     std::optional<std::uint64_t> expected_hash;  ///< Of the state on which the results depend.
@@ -73,7 +74,7 @@ class ClientJournal {
     /// R91: the job may have created the object after the capture of this snapshot.
     std::optional<SnapshotId> creation_snapshot;
     Bytes bytes;
-    /// R138: the floating-point sum after the operands. Empty if another update has come between them.
+    /// R138: the state after the operands. Empty if it is large, or if another update has come between them.
     Bytes result_state;
   };
   using Entry = std::pair<ObjectKey, Step>;
@@ -82,12 +83,15 @@ class ClientJournal {
 
   Step& add_step(const ObjectKey& key, Step step);
   Step* find_last_step(const ObjectKey& key, SnapshotId snapshot);
-  void adopt_set_up_creation(const ObjectKey& key, ObjectStore& store);
+  void adopt_job_creation(const ObjectKey& key);
+  [[nodiscard]] std::optional<SnapshotId> find_creation_snapshot(const ObjectStore& store,
+                                                                 const Operation& operation) const;
+  void record_home(ObjectStore& store, const Operation& operation, SnapshotId snapshot);
   // In these three, `new_step` has the fields that tell when the operation was executed.
   // With `is_cumulative`, the operand makes the earlier ones of its step redundant.
   Step& record_operand(const Operation& operation, Step new_step, bool is_cumulative = false);
   void record_summand(ObjectStore& store, const Operation& operation, Step new_step,
-                      std::uint64_t previous_hash);
+                      std::optional<std::uint64_t> previous_hash);
   void record_access(ObjectStore& store, const Operation& operation, Step new_step,
                      std::uint64_t previous_hash);
   template <typename Predicate>
@@ -96,7 +100,8 @@ class ClientJournal {
   static bool replay_step(const ObjectKey& key, const Step& step, bool is_same_round, ObjectStore& store);
 
   std::map<ObjectKey, std::vector<Step>> steps_;
-  /// The latest creation by a task or by set-up code in each bucket of objects, and the states of some.
+  /// The latest creation by a task or by set-up code in each bucket of objects with `combine`, and the states
+  /// of some objects.
   std::map<ObjectKey, Step> job_updates_;
   SnapshotId first_snapshot_ = 0;  ///< The journal has every operation since the capture of this one.
   std::uint64_t step_count_ = 0;

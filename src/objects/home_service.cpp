@@ -58,14 +58,20 @@ bool lacks_backups(const View& view, std::size_t replica_count) {
 }
 
 /// R136: a node must write its part within a notice, and each loader of the next run reads those of all
-/// nodes.
-std::uint64_t get_max_journal_bytes(const View& view, NodeId self, std::size_t shard_count) {
+/// nodes. A chosen home can hold all objects at any node count, so these shards share one largest part.
+std::uint64_t get_max_journal_bytes(const View& view, const RoutingTable& table, NodeId self,
+                                    std::size_t shard_count) {
   constexpr std::uint64_t max_total_bytes = std::uint64_t{128} << 20U;
   constexpr std::size_t min_part_count = 4;
   const std::uint64_t total_bytes =
       std::min(max_total_bytes, view.find_member(self)->process.memory_limit_bytes / 8);
+  const auto own_home_count = static_cast<std::uint64_t>(std::ranges::count_if(
+      table.home_shard_indices, [&](std::uint32_t index) { return table.routes[index].primary == self; }));
+  const std::uint64_t home_bytes = total_bytes / min_part_count * own_home_count /
+                                   std::max<std::size_t>(1, table.home_shard_indices.size());
   return std::max<std::uint64_t>(
-      piece_bytes, total_bytes / std::max(min_part_count, std::min(view.members.size(), shard_count)));
+      {piece_bytes, home_bytes,
+       total_bytes / std::max(min_part_count, std::min(view.members.size(), shard_count))});
 }
 
 }  // namespace
@@ -78,9 +84,9 @@ void HomeService::on_view() {
   are_clients_held_ = view.has_unloaded_shard() || view.is_vacating ||
                       (view.is_restoring && lacks_backups(view, settings.replica_count));
   has_shared_directory_ = view.has_shared_directory();
-  max_journal_bytes_ = has_shared_directory_
-                           ? get_max_journal_bytes(view, context_.get_self(), settings.object_shard_count)
-                           : UINT64_MAX;
+  max_journal_bytes_ = has_shared_directory_ ? get_max_journal_bytes(view, table_, context_.get_self(),
+                                                                     settings.object_shard_count)
+                                             : UINT64_MAX;
   pacer_.on_view(view, context_.get_self(), context_.get_time());
 }
 

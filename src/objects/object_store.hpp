@@ -82,6 +82,10 @@ class ObjectStore {
   /// Marks each value that a rolled-back task may have stored, in a store from a snapshot of version 1.
   void mark_version_1_values();
 
+  [[nodiscard]] bool has_object(const ObjectKey& key) const { return find_object(key).has_value(); }
+  /// Whether the state of `key` is too costly to read after each `add`. All replicas agree on it.
+  [[nodiscard]] bool has_large_state(const ObjectKey& key) const;
+
   [[nodiscard]] std::uint64_t get_object_count() const;
   /// Both are estimates.
   [[nodiscard]] std::uint64_t get_capture_bytes() const;

@@ -28,6 +28,12 @@ void ObjectStore::reset_budget(const ObjectAddress& address, TypeId type, std::s
   }
 }
 
+bool ObjectStore::has_large_state(const ObjectKey& key) const {
+  const std::optional<StoredObject> object = find_object(key);
+  return object && (object->state.size() >= min_decoded_size ||
+                    has_object({.address = key.address, .group = budget_group}));
+}
+
 CallStatus ObjectStore::combine_decoded(const Operation& operation, const StoredObject& object,
                                         std::uint64_t budget) {
   const ObjectKey key{.address = remove_home(operation.key.address)};

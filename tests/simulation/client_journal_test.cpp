@@ -244,6 +244,21 @@ TEST_P(ClientJournals, R136FullJournalsHoldClientsUntilAnEarlySnapshotIsSaved) {
   EXPECT_GT(get_view().recovery.saved_snapshot, 0U);
 }
 
+// An equal part for each of 16 nodes would start a snapshot at 4 MiB.
+TEST_P(ClientJournals, R136OnlyChosenHomeOfALargeJobStartsNoEarlySnapshot) {
+  const Bytes value(std::size_t{1} << 20U, 'x');
+  get_settings().job.snapshot_interval = 3600s;
+  get_settings().job.object_shard_count = 16;
+  start_run(16, 600s);
+  get_cluster().run_for(1s);
+  const SnapshotId snapshot = get_view().recovery.started_snapshot;
+  for (std::size_t index = 0; index < 8; ++index) {
+    run_call(index, Opcode::create, value, get_view().members.back().id);
+  }
+  get_cluster().run_for(1s);
+  EXPECT_EQ(get_view().recovery.started_snapshot, snapshot);
+}
+
 TEST_P(ClientJournals, R140HeldClientRequestsDelayNoTask) {
   constexpr std::size_t witness_size = std::size_t{4} << 20U;
   constexpr int record_count = 24;

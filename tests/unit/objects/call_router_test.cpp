@@ -19,28 +19,33 @@ class DepartedHome : public testing::Test, public RequestSender {
 
  protected:
   /// Returns a `create` call whose chosen home has left before it could serve.
-  CallPointer create_object(std::uint64_t set_up_step) {
-    router_.set_routes(make_one_shard_table());
+  CallPointer create_object(bool is_client, std::uint64_t set_up_step = 0) {
+    CallRouter router({.is_client = is_client, .lease = std::chrono::seconds(2)}, *this);
+    router.set_routes(make_one_shard_table());
     CallPointer call = make_call({.address = make_address("object")}, 2, Opcode::create);
     call->home_node_id = 7;
     call->set_up_step = set_up_step;
-    router_.submit_call(call);
-    router_.reject_home(NodeId{7});
-    router_.poll(Time{1});
+    router.submit_call(call);
+    router.reject_home(NodeId{7});
+    router.poll(Time{1});
     return call;
   }
 
   int request_count_ = 0;
-  CallRouter router_{{.lease = std::chrono::seconds(2)}, *this};
 };
 
 TEST_F(DepartedHome, FailsTheCallOfAClient) {
-  EXPECT_EQ(create_object(0)->status, CallStatus::unknown_node);
+  EXPECT_EQ(create_object(true)->status, CallStatus::unknown_node);
   EXPECT_EQ(request_count_, 0);
 }
 
 TEST_F(DepartedHome, SendsTheCallOfSetUpCodeToThePool) {
-  EXPECT_EQ(create_object(1)->is_done, 0);
+  EXPECT_EQ(create_object(false, 1)->is_done, 0);
+  EXPECT_EQ(request_count_, 1);
+}
+
+TEST_F(DepartedHome, SendsTheCallOfATaskToThePool) {
+  EXPECT_EQ(create_object(false)->is_done, 0);
   EXPECT_EQ(request_count_, 1);
 }
 

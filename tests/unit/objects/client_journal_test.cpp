@@ -60,6 +60,15 @@ struct FloatingPointSum {
   void combine(const FloatingPointSum& other) { value += other.value; }
 };
 
+template <typename Count>
+std::map<int, Count> make_histogram(int key_count, Count count) {
+  std::map<int, Count> histogram;
+  for (int key = 0; key < key_count; ++key) {
+    histogram[key] = count;
+  }
+  return histogram;
+}
+
 class ClientJournalTest : public testing::Test {
  protected:
   ClientJournalTest() { task_.set_job_journal(journal_); }
@@ -106,11 +115,20 @@ class ClientJournalTest : public testing::Test {
     begin_phase(phase_index + 1);
   }
 
-  /// Runs the `bind` with which the first set-up code chooses the home of `name`.
-  void bind_in_set_up(std::string_view name, std::uint32_t home_index) {
+  /// Lets tasks create objects in every bucket of the journal.
+  template <typename Kind>
+  void create_objects() {
+    for (int index = 0; index < 5000; ++index) {
+      GlobalRef<Kind>("other", index).create(task_, 1);
+    }
+  }
+
+  /// Runs the `bind` with which a task or set-up code chooses the home of `name`.
+  void bind_home(std::string_view name, std::uint32_t home_index) {
     const Bytes argument = encode(home_index);
     const Operation operation{{.key = {.address = make_address(name)}, .opcode = Opcode::bind}, argument};
-    journal_.record_job_operation(operation, store_.execute_operation(operation).status, {snapshot_, 0});
+    journal_.record_job_operation(operation, store_.execute_operation(operation).status,
+                                  {snapshot_, phase_index_});
   }
 
   /// Returns false if the loader would print a warning.
@@ -133,6 +151,7 @@ class ClientJournalTest : public testing::Test {
   StoreCaller reader_{restored_.value()};
   GlobalRef<Register<std::int64_t>> integer_{"integer"};
   GlobalRef<Accumulator<std::int64_t>> sum_{"sum"};
+  GlobalRef<Accumulator<std::map<int, int>>> histogram_{"histogram"};
 };
 
 TEST_F(ClientJournalTest, RestoresTheAddsOfClientsAndNotThoseOfTasks) {
@@ -214,8 +233,123 @@ TEST_F(ClientJournalTest, RepeatsTheReadOfAFloatingPointField) {
   }
   const double expected_value = total.read(client_).value;
   ASSERT_TRUE(replay_journal());
-  ASSERT_NEAR(total.read(reader_).value, expected_value, 1e-6);
-  expect_known_issue(total.read(reader_).value != expected_value, "combined operands round differently");
+  EXPECT_EQ(total.read(reader_).value, expected_value);
+}
+
+TEST_F(ClientJournalTest, RepeatsTheReadOfALargeFloatingPointHistogram) {
+  using Weights = std::map<int, double>;
+  const GlobalRef<Accumulator<Weights>> weights("weights");
+  weights.add(client_, make_histogram(1000, 1e6));
+  save_snapshot();
+  for (int count = 0; count < 5000; ++count) {
+    weights.add(client_, make_histogram(1, 0.1));
+  }
+  const double expected_value = weights.read(client_).at(0);
+  ASSERT_TRUE(replay_journal());
+  ASSERT_NEAR(weights.read(reader_).at(0), expected_value, 1e-6);
+  expect_known_issue(weights.read(reader_).at(0) != expected_value, "combined operands round differently");
+}
+
+TEST_F(ClientJournalTest, RestoresAHistogramThatBecomesLarge) {
+  for (const int key_count : {1, 2, 1000, 1}) {
+    histogram_.add(client_, make_histogram(key_count, 1));
+  }
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(histogram_.read(reader_).at(0), 4);
+  EXPECT_EQ(histogram_.read(reader_).at(999), 1);
+}
+
+TEST_F(ClientJournalTest, CountsTheResultingStateUntilASnapshotIsSaved) {
+  histogram_.add(task_, make_histogram(200, 1));
+  histogram_.add(client_, make_histogram(1, 1));
+  EXPECT_GT(journal_.get_step_bytes(), encode(histogram_.read(client_)).size());
+  journal_.discard_steps_before(1);
+  EXPECT_EQ(journal_.get_step_bytes(), 0);
+}
+
+TEST_F(ClientJournalTest, CombinesLargeOperandsWithEqualKeys) {
+  const auto operand = make_histogram(40'000, 1);
+  const std::size_t operand_size = encode(operand).size();
+  ASSERT_GT(operand_size, piece_bytes);
+  for (int count = 0; count < 8; ++count) {
+    histogram_.add(client_, operand);
+    histogram_.add(client_, make_histogram(1, 1));
+  }
+  EXPECT_LT(journal_.get_memory_bytes(), 2 * operand_size);
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(histogram_.read(reader_).at(0), 16);
+  EXPECT_EQ(histogram_.read(reader_).at(1), 8);
+}
+
+TEST_F(ClientJournalTest, RestoresNewAccumulatorsBesideThoseThatTasksHaveCreated) {
+  create_objects<Accumulator<std::int64_t>>();
+  sum_.add(client_, 5);
+  sum_.add(client_, 5);
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(sum_.read(reader_), 10);
+}
+
+TEST_F(ClientJournalTest, RestoresAnAddBesideRegistersThatTasksHaveCreated) {
+  create_objects<Register<std::int64_t>>();
+  sum_.add(task_, 100);
+  sum_.add(client_, 5);
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(sum_.read(reader_), 5);
+}
+
+TEST_F(ClientJournalTest, RestoresAnAccumulatorThatATaskOfTheSnapshotsRoundHasCreated) {
+  begin_phase(1);
+  save_snapshot();
+  sum_.create(task_, 100);
+  sum_.add(task_, 10);
+  sum_.add(client_, 5);
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(sum_.read(reader_), 105);
+}
+
+TEST_F(ClientJournalTest, RestoresTheLastOfManyAccumulatorsThatTasksHaveCreated) {
+  create_objects<Accumulator<std::int64_t>>();
+  sum_.create(task_, 100);
+  sum_.add(client_, 5);
+  const bool is_complete = replay_journal();
+  ASSERT_EQ(sum_.read(reader_), is_complete ? 105 : 0);
+  expect_known_issue(!is_complete, "a journal keeps few initial states");
+}
+
+TEST_F(ClientJournalTest, RestoresNoInitialStateThatATaskHasDestroyed) {
+  sum_.create(task_, 100);
+  sum_.destroy(task_);
+  sum_.add(client_, 5);
+  EXPECT_TRUE(replay_journal());
+  EXPECT_EQ(sum_.read(reader_), 5);
+}
+
+TEST_F(ClientJournalTest, RestoresNoAccumulatorThatATaskOfALaterRoundHasCreated) {
+  begin_phase(3);
+  sum_.create(task_, 100);
+  EXPECT_EQ(sum_.read(client_), 100);
+  EXPECT_TRUE(replay_journal());
+  sum_.add(client_, 5);
+  EXPECT_FALSE(replay_journal());
+  EXPECT_EQ(restored_->get_object_count(), 0);
+}
+
+TEST_F(ClientJournalTest, RestoresTheHomesThatTasksHaveChosen) {
+  begin_phase(1);
+  bind_home("saved", 70);
+  save_snapshot();
+  for (int index = 0; index < 1000; ++index) {
+    bind_home(std::to_string(index), 70);
+  }
+  for (const std::string_view name : {"saved", "0", "999"}) {
+    const Operation read{{.key = {.address = make_address(name)}, .opcode = Opcode::read}, {}};
+    journal_.record_operation(store_, read, {snapshot_, phase_index_},
+                              [&] { return store_.execute_operation(read).status; });
+    EXPECT_TRUE(replay_journal());
+    const OperationResult state = restored_->execute_operation(read);
+    ASSERT_EQ(state.status, CallStatus::has_home);
+    EXPECT_EQ(decode<std::uint32_t>(state.bytes), 70U);
+  }
 }
 
 TEST_F(ClientJournalTest, OneAddCombinesFewEarlierOperands) {
@@ -340,8 +474,8 @@ TEST_F(ClientJournalTest, ReportsAndRestoresTheObjectsThatTheFirstSetUpCodeHasCr
 }
 
 TEST_F(ClientJournalTest, RestoresTheHomeThatTheFirstSetUpCodeHasChosen) {
-  bind_in_set_up("integer", 70);
-  bind_in_set_up("integer", 71);
+  bind_home("integer", 70);
+  bind_home("integer", 71);
   const Operation read{{.key = {.address = make_address("integer")}, .opcode = Opcode::read}, {}};
   journal_.record_operation(store_, read, {snapshot_}, [&] { return store_.execute_operation(read).status; });
   replay_journal();
@@ -352,7 +486,7 @@ TEST_F(ClientJournalTest, RestoresTheHomeThatTheFirstSetUpCodeHasChosen) {
 
 TEST_F(ClientJournalTest, ChosenHomesDisplaceNoCreationOfTheFirstSetUpCode) {
   for (int index = 0; index < 1000; ++index) {
-    bind_in_set_up("name-" + std::to_string(index), 70);
+    bind_home("name-" + std::to_string(index), 70);
   }
   run_set_up_step<Register<std::int64_t>>("integer", Opcode::create, 0);
   integer_.fetch_add(client_, 7);
@@ -362,7 +496,7 @@ TEST_F(ClientJournalTest, ChosenHomesDisplaceNoCreationOfTheFirstSetUpCode) {
 
 TEST_F(ClientJournalTest, RestoresNoHomeForANameThatWasInUse) {
   integer_.create(task_, 0);
-  bind_in_set_up("integer", 70);
+  bind_home("integer", 70);
   run_set_up_step<Register<std::int64_t>>("integer", Opcode::destroy, 0);
   integer_.create(client_, 7);
   replay_journal();
