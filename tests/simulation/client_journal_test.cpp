@@ -249,8 +249,11 @@ TEST_P(ClientJournals, R136OnlyChosenHomeOfALargeJobStartsNoEarlySnapshot) {
   const Bytes value(std::size_t{1} << 20U, 'x');
   get_settings().job.snapshot_interval = 3600s;
   get_settings().job.object_shard_count = 16;
-  start_run(16, 600s);
-  get_cluster().run_for(1s);
+  start_run(3, 600s);
+  for (int count = 3; count < 16; ++count) {
+    get_cluster().start_process();
+  }
+  wait_until([&] { return get_view().members.size() == 16; });
   const SnapshotId snapshot = get_view().recovery.started_snapshot;
   for (std::size_t index = 0; index < 8; ++index) {
     run_call(index, Opcode::create, value, get_view().members.back().id);

@@ -316,11 +316,11 @@ TEST_F(ClientJournalTest, RestoresTheLastOfManyAccumulatorsThatTasksHaveCreated)
   expect_known_issue(!is_complete, "a journal keeps few initial states");
 }
 
-TEST_F(ClientJournalTest, RestoresNoInitialStateThatATaskHasDestroyed) {
+TEST_F(ClientJournalTest, RestoresNoInitialStateThatSetUpCodeHasDestroyed) {
   sum_.create(task_, 100);
-  sum_.destroy(task_);
+  run_set_up_step<Accumulator<std::int64_t>>("sum", Opcode::destroy, 0, 2);
   sum_.add(client_, 5);
-  EXPECT_TRUE(replay_journal());
+  EXPECT_FALSE(replay_journal());
   EXPECT_EQ(sum_.read(reader_), 5);
 }
 
