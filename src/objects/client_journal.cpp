@@ -331,11 +331,7 @@ void ClientJournal::record_access(ObjectStore& store, const Operation& operation
   if (!has_effect) {
     return;
   }
-  if (state.status == CallStatus::has_home) {
-    step->opcode = Opcode::bind;
-  } else {
-    step->opcode = state.status == CallStatus::not_found ? Opcode::destroy : Opcode::write;
-  }
+  step->opcode = state.status == CallStatus::not_found ? Opcode::destroy : Opcode::write;
   step->min_phase_index = min_phase_index;
   step->type = operation.type;
   step->is_overwritten |= is_overwritten;
