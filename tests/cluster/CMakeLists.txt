@@ -45,6 +45,7 @@ foreach(value 1 2)
   endforeach()
 endforeach()
 lifeline_add_program(lifeline-long-task-search NO_INSTALL SOURCES long_task_search.cpp DEPENDS lifeline::lifeline)
+lifeline_add_program(saturating-search NO_INSTALL SOURCES saturating_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(child-output-search NO_INSTALL SOURCES child_output_search.cpp DEPENDS lifeline::lifeline)
 find_package(OpenMP QUIET)
 lifeline_add_program(lifeline-user-code-search NO_INSTALL SOURCES user_code_search.cpp

@@ -11,9 +11,8 @@ EXPECTED_RESULT = 64
 
 
 @pytest.fixture(autouse=True)
-def select_search(cluster, monkeypatch):
-    cluster.program = "typed-searches"
-    monkeypatch.setenv("SEARCH_NAME", "saturating_count")
+def select_search(cluster):
+    cluster.program = "saturating-search"
 
 
 def start_idle_founder(cluster):
@@ -81,3 +80,15 @@ def test_crashes_of_three_founders_in_make_search_fail_the_job(cluster):
     cluster.program = "lifeline-user-code-search"
     cluster.start_nodes(3, "--site", "make_search", "--fault", "abort")
     assert "task_crashed" in cluster.wait_for_result()["error"]
+
+
+def test_node_without_user_object_code_joins_during_its_make_search(cluster, monkeypatch):
+    cluster.program = "typed-searches"
+    monkeypatch.setenv("SEARCH_NAME", "partial_array")
+    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
+    (cluster.directory / "block").touch()
+    joiner = cluster.start_node(worker_count=1)
+    joiner.wait_for_event("joined")
+    (cluster.directory / "block").unlink()
+    cluster.wait_for_tasks([joiner])
+    cluster.kill_processes()

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <cstdio>
@@ -282,55 +281,12 @@ struct PartialArrayProblem {
     }
   };
 
+  /// Waits while the file `block` exists.
   [[nodiscard]] static Search make_search() {
-    return {{1, static_cast<Integer>(std::filesystem::exists("indeterminate") ? ::getpid() : 0)}};
-  }
-};
-
-/// Saturates at `max_value`, which `make_search` sets.
-struct SaturatingCount {
-  static inline std::atomic<Integer> max_value = 0;
-  Integer value = 0;
-
-  void combine(const SaturatingCount& other) { value = std::min(value + other.value, max_value.load()); }
-};
-
-/// Adds 1 to each of 64 accumulators, and reports their sum.
-struct SaturatingProblem {
-  struct Search {
-    using Task = int;
-    using Result = Integer;
-    using Count = lifeline::GlobalRef<lifeline::Accumulator<SaturatingCount>>;
-    static constexpr int accumulator_count = 64;
-
-    [[nodiscard]] static Task make_root() { return 0; }
-
-    static void execute(Task /*task*/, lifeline::Context<Search>& context) {
-      for (int index = 0; index < accumulator_count; ++index) {
-        Count("count", index).add(context, SaturatingCount{1});
-      }
-    }
-
-    static Integer report(Result /*result*/, lifeline::SetupContext& context) {
-      Integer sum = 0;
-      for (int index = 0; index < accumulator_count; ++index) {
-        sum += Count("count", index).read(context).value;
-      }
-      return sum;
-    }
-  };
-
-  /// Creates the file `constructing-PID`, waits while the file `block` exists, and throws if `throw` does.
-  [[nodiscard]] static Search make_search() {
-    std::ofstream("constructing-" + std::to_string(::getpid())) << '\n';
     while (std::filesystem::exists("block")) {
       std::this_thread::sleep_for(5ms);
     }
-    if (std::filesystem::exists("throw")) {
-      throw std::runtime_error("the file `throw` exists");
-    }
-    SaturatingCount::max_value = 1;
-    return {};
+    return {{1, static_cast<Integer>(std::filesystem::exists("indeterminate") ? ::getpid() : 0)}};
   }
 };
 
@@ -540,7 +496,6 @@ int main(int argc, char** argv) {
       {"wide_root", run_search<WideRoot>},
       {"throwing_leaves", run_search<ThrowingLeaves>},
       {"partial_array", run_search<PartialArrayProblem>},
-      {"saturating_count", run_search<SaturatingProblem>},
   };
   const char* const name = std::getenv("SEARCH_NAME");
   return searches.at(name != nullptr ? name : "")(argc, argv);

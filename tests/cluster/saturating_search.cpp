@@ -1,0 +1,72 @@
+// A search whose objects run user code. R168 applies to a whole executable, so no other search shares this
+// one. All control files are in the working directory.
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <fstream>
+#include <lifeline/lifeline.hpp>
+#include <stdexcept>
+#include <string>
+#include <thread>
+
+namespace {
+
+using namespace std::chrono_literals;
+using Integer = std::uint64_t;
+
+/// Saturates at `max_value`, which `make_search` sets.
+struct SaturatingCount {
+  static inline std::atomic<Integer> max_value = 0;
+  Integer value = 0;
+
+  void combine(const SaturatingCount& other) { value = std::min(value + other.value, max_value.load()); }
+};
+
+/// Adds 1 to each of 64 accumulators, and reports their sum.
+struct SaturatingProblem {
+  struct Search {
+    using Task = int;
+    using Result = Integer;
+    using Count = lifeline::GlobalRef<lifeline::Accumulator<SaturatingCount>>;
+    static constexpr int accumulator_count = 64;
+
+    [[nodiscard]] static Task make_root() { return 0; }
+
+    static void execute(Task /*task*/, lifeline::Context<Search>& context) {
+      for (int index = 0; index < accumulator_count; ++index) {
+        Count("count", index).add(context, SaturatingCount{1});
+      }
+    }
+
+    static Integer report(Result /*result*/, lifeline::SetupContext& context) {
+      Integer sum = 0;
+      for (int index = 0; index < accumulator_count; ++index) {
+        sum += Count("count", index).read(context).value;
+      }
+      return sum;
+    }
+  };
+
+  /// Creates the file `constructing-PID`, waits while the file `block` exists, and throws if `throw` does.
+  [[nodiscard]] static Search make_search() {
+    std::ofstream("constructing-" + std::to_string(::getpid())) << '\n';
+    while (std::filesystem::exists("block")) {
+      std::this_thread::sleep_for(5ms);
+    }
+    if (std::filesystem::exists("throw")) {
+      throw std::runtime_error("the file `throw` exists");
+    }
+    SaturatingCount::max_value = 1;
+    return {};
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return lifeline::run_main<SaturatingProblem>(argc, argv);
+}
