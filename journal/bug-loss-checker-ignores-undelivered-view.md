@@ -7,6 +7,6 @@
 **Cause.** The checker judged the crash by the decided view, which only the crashed node had. The survivor had lost its only voter, and cannot know what that has decided.
 Two nodes tolerate no crash of their voter, and the job resumed exactly from its snapshot, so the runtime kept its promises.
 
-**Fix.** The checker also judges a crash by the survivors' latest view, provided that no process ever gets a later one. It is weaker by that case. No other model has reviewed this.
+**Fix.** The checker also judges a crash by the survivors' latest view, provided that no process ever gets a later one. It is weaker by that case. Another model has [reviewed this](replaced-tests.md#sixth-review).
 
 **Test.** `LastCopy.LossCheckerExcusesTheCrashOfTheOnlyVoterUntilItsSuccessorHasTheView`. It also requires a failure if the view arrives after the crash.

@@ -138,3 +138,17 @@ Another model, which wrote none of them, judged the changes from a805bf1 to 58bb
 | The tests of `TruncatingProblem` | Its `combine` counts its calls. | As strict: the result is the same. |
 | `RepeatedRound.IsCompleteIfItsAddingTasksAreSlow` | The budget's function takes a phase index. | As strict: the same count and assertion. |
 | `LargeBlocksAreMappedUnderADataLimit` | It also requires no mapping under 64 GiB. | Stricter. The case of 1 GiB is unchanged. |
+
+## Sixth review
+
+Another model, which wrote none of them, judged the changes from 58bb214 to 62769cb. It wrote the restorations, which no further model has judged.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Checker `avoidable loss` | It also judges a crash by the survivors' latest view. | **Weaker** by that case, in which no survivor can know the decided view. The excuse ends if any process ends with a later view. A fenced node keeps its last view, and the check follows the end of all processes, so none is missed. |
+| The tests of `private_weight` and `partial_array` | None, but R168 applies to a whole executable, and theirs also had `saturating_count`. They no longer covered a `make_search` that follows the admission. | **Weakened, restored.** That search has its own executable. `test_node_without_user_object_code_joins_during_its_make_search` fails if R168 applies to theirs again. No earlier cluster test had a slow `make_search`. |
+| `NodesThatStayShorterThanTheWriteTime...` | It waits for each leaver's exit, instead of 1 s. | As strict: the earlier form repeated notices, so its nodes stayed longer than its name says. It now also fails once its bug is fixed. |
+| `EncodingAfterMakeSearchWaitsForFewDeferredMerges` | It allows 20 calls of a `combine` of 10 ms, instead of 500 instant ones. | **Weaker** for an instant `combine`, all of whose calls may still precede the encoding. Stricter for the delay, which was the bug, and for the result. Load only lowers the count. |
+| The users of `expect_known_issue` | They share that function. | As strict. `RepeatsTheReadOfAFloatingPointField` and `FirstUsageReportsMove...` are stricter, since they fail once their bug is fixed. `BusyWritersStarveNoUpdate` checks `is_done` once, which never reverts. |
+| `RefuseRowNumbersUnderUnknownColumnNames`, `test_accumulator_that_depends_on_make_search_is_exact` | They are ordinary tests. | Stricter: the same inputs must now pass. Repeated row numbers are a new expected failure. |
+| `R152EvictedLeavers...`, `R155SilentPrimary...`, `R19CaptureOutlives...`, `test_job_with_seed_members_restarts...` | They use shared helpers. | As strict: the same faults, limits and assertions. |

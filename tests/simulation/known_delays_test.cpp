@@ -2,6 +2,7 @@
 // way of failing skips the test.
 #include <algorithm>
 
+#include "../unit/known_issue.hpp"
 #include "objects/messages.hpp"
 #include "scenario.hpp"
 
@@ -84,6 +85,83 @@ class KnownDelays : public Scenario {
     get_faults().crash_processes(get_processes({replicas.at(1), replicas.at(2)}), CloseMode::silent);
     return finish_run();
   }
+
+  /// From the last task on, `silent_count` nodes without workers fall silent in turn. Returns the time from
+  /// that task to the end of the run.
+  Duration measure_done_latency(std::size_t silent_count) {
+    start_run(9, 3s);
+    ProcessList idle_nodes(silent_count);
+    for (Process*& node : idle_nodes) {
+      node = &get_cluster().start_process({.worker_count = 0});
+    }
+    const auto has_run_each_task_once = [&] {
+      return get_cluster().get_work_context().executed_task_count == get_settings().workload.count_tasks();
+    };
+    wait_until(has_run_each_task_once);
+    const Time last_task_time = get_cluster().get_time();
+    const auto has_ended = [&] { return get_view().has_ended(); };
+    for (Process* node : idle_nodes) {
+      get_faults().crash_processes({node}, CloseMode::silent);
+      get_cluster().run_until(has_ended, 1500ms);
+    }
+    wait_until(has_ended);
+    EXPECT_TRUE(has_run_each_task_once());
+    return get_cluster().get_time() - last_task_time;
+  }
+
+  /// Returns the time until a joiner on a link of 4 MB/s has work.
+  Duration measure_join_latency(std::size_t problem_size) {
+    get_settings().workload.problem_padding = SharedBytes(Bytes(problem_size, '\0'));
+    start_run(1, 20s);
+    Process& joiner = get_cluster().start_process();
+    get_faults().limit_links({&joiner}, 10s, 4e6);
+    wait_until([&] { return joiner.get_history().all_workers_busy_time != never; });
+    return joiner.get_history().all_workers_busy_time - joiner.get_history().start_time;
+  }
+
+  /// Starts a run, and returns the replicas of an object shard that has none on the coordinator.
+  ProcessList start_run_and_select_replicas() {
+    start_run(9, 20s);
+    for (const ShardConfig& shard : get_view().shards) {
+      if (shard.kind == ShardKind::objects && !shard.has_replica(get_coordinator().get_id())) {
+        return get_processes(shard.replicas);
+      }
+    }
+    throw std::runtime_error("the coordinator has a replica of every object shard");
+  }
+
+  void wait_for_eviction(const Process& process) {
+    wait_until([&] { return get_view().find_process(process.get_nonce()) == nullptr; });
+  }
+
+  /// The replicas of a shard reach only one other node, and no copy advances for `copy_delay`. Returns the
+  /// time until the eviction of the primary.
+  Duration measure_eviction_latency(Duration copy_delay) {
+    const ProcessList replicas = start_run_and_select_replicas();
+    ProcessList unreachable_nodes = get_cluster().get_live_processes();
+    std::erase_if(unreachable_nodes, [&](Process* node) { return std::ranges::count(replicas, node) > 0; });
+    unreachable_nodes.pop_back();
+    block_packets([](const Packet& packet) { return packet.get_type() == MessageType::copy_piece; },
+                  copy_delay);
+    for (Process* replica : replicas) {
+      for (Process* node : unreachable_nodes) {
+        get_faults().break_link(*replica, *node, 8s);
+      }
+    }
+    const Time start_time = get_cluster().get_time();
+    wait_for_eviction(*replicas.front());
+    return get_cluster().get_time() - start_time;
+  }
+
+  /// A replica of a shard pauses for 8 s, and the other two crash `crash_delay` after its eviction.
+  RunStatus crash_replicas_after_eviction(Duration crash_delay) {
+    const ProcessList replicas = start_run_and_select_replicas();
+    get_faults().pause_processes({replicas.front()}, 8s);
+    wait_for_eviction(*replicas.front());
+    get_cluster().run_for(crash_delay);
+    get_faults().crash_processes({replicas.at(1), replicas.at(2)}, CloseMode::silent);
+    return finish_run();
+  }
 };
 
 TEST_P(KnownDelays, ReturnAfterTheRepairOfALinkStallsNoOperation) {
@@ -133,6 +211,48 @@ TEST_P(KnownDelays, BackupsThatCrashBeforeTheEvictionOfADepartedJoinerLoseNoShar
     GTEST_SKIP() << "Known issue: the joiner's empty shard is lost, and the job restarts";
   }
   EXPECT_EQ(status, RunStatus::finished);
+}
+
+TEST_P(KnownDelays, OneSilentNodeDelaysNoResultBeyond5Seconds) {
+  EXPECT_LE(measure_done_latency(1), 5s);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(KnownDelays, NodesThatFallSilentInTurnDelayNoResultBeyond5Seconds) {
+  const Duration latency = measure_done_latency(4);
+  ASSERT_EQ(finish_run(), RunStatus::finished);
+  expect_known_issue(latency > 5s, "the end of the run waits for each eviction");
+}
+
+TEST_P(KnownDelays, JoinerGetsWorkWithin2SecondsWithASmallProblem) {
+  EXPECT_LE(measure_join_latency(std::size_t{1} << 20U), 2s);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(KnownDelays, JoinerGetsWorkWithin2SecondsWithALargeProblem) {
+  const Duration latency = measure_join_latency(std::size_t{16} << 20U);
+  ASSERT_EQ(finish_run(), RunStatus::finished);
+  expect_known_issue(latency > 2s, "a joiner downloads the whole problem before its first task");
+}
+
+TEST_P(KnownDelays, EvictionAfterACopyToARelayTakesAtMostTwoLeases) {
+  EXPECT_LE(measure_eviction_latency(1ms), 2 * get_settings().job.lease);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(KnownDelays, EvictionDuringAStalledCopyToARelayTakesAtMostTwoLeases) {
+  const Duration latency = measure_eviction_latency(8s);
+  ASSERT_EQ(finish_run(), RunStatus::finished);
+  expect_known_issue(latency > 2 * get_settings().job.lease, "the eviction waits two leases for the copy");
+}
+
+TEST_P(KnownDelays, CrashesAfterTheReplacementOfAnEvictedReplicaLoseNoShard) {
+  EXPECT_EQ(crash_replicas_after_eviction(2s), RunStatus::finished);
+}
+
+TEST_P(KnownDelays, ReplicaThatWasEvictedFirstRevivesItsShard) {
+  expect_known_issue(crash_replicas_after_eviction(0s) == RunStatus::lost,
+                     "the evicted replica may lack committed entries, so the job restarts");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownDelays, get_scenario_seeds());

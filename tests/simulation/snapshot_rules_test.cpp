@@ -1,5 +1,7 @@
 // The named scenarios of rules R19 to R21, R31, R32, R93 and R165 to R167: snapshots on slow or failing
 // storage, and final ones.
+#include "../unit/known_issue.hpp"
+#include "core/check.hpp"
 #include "objects/messages.hpp"
 #include "replication/messages.hpp"
 #include "scenario.hpp"
@@ -52,6 +54,28 @@ class SnapshotRules : public Scenario {
     get_cluster().start_process();
     get_faults().reclaim_processes({&leaver});
     wait_until([&] { return !leaver.is_alive(); });
+  }
+
+  /// Replaces a node in each `notice_interval`: the next primary of the previous leaver's task shard. Returns
+  /// the message of the first failed check, or an empty string.
+  std::string replace_successors(Duration notice_interval) {
+    start_slow_run(4, 6s, 120s);
+    request_snapshot();
+    try {
+      Process* leaver = &get_coordinator();
+      for (int count = 0; count < 40; ++count) {
+        const ShardId shard = get_task_shard(*leaver);
+        get_faults().reclaim_processes({leaver});
+        get_cluster().start_process();
+        get_cluster().run_for(100ms);
+        const ProcessList replicas = get_processes(get_config(shard).replicas);
+        leaver = *std::ranges::find_if_not(replicas, &Process::is_leaving);
+        get_cluster().run_for(notice_interval - 100ms);
+      }
+    } catch (const CheckFailure& failure) {
+      return failure.what();
+    }
+    return {};
   }
 
   void reclaim_all_nodes(Duration notice_interval) {
@@ -322,17 +346,27 @@ TEST_P(SnapshotRules, R167ReceiptOfAnotherCaptureIsIgnored) {
   crash_and_resume(2);
 }
 
-// An expected failure. GoogleTest has no such outcome, so the known way of failing skips the test.
 TEST_P(SnapshotRules, NodesThatStayShorterThanTheWriteTimeOfAShardSaveASnapshot) {
   start_slow_run(4, 6s, 120s);
   const SnapshotId snapshot = request_snapshot();
   for (int count = 0; count < 40 && get_view().recovery.saved_snapshot < snapshot; ++count) {
     replace_node(get_cluster().get_process(get_view().members.front().id));
   }
-  if (get_view().recovery.saved_snapshot < snapshot) {
-    wait_for_snapshot(snapshot, 120s);
-    GTEST_SKIP() << "Known issue: each new primary writes its shard from the start";
-  }
+  const bool is_unsaved = get_view().recovery.saved_snapshot < snapshot;
+  wait_for_snapshot(snapshot, 120s);
+  expect_known_issue(is_unsaved, "each new primary writes its shard from the start");
+}
+
+TEST_P(SnapshotRules, NoticeAfterTheRetentionPeriodDelaysNoRetirement) {
+  EXPECT_EQ(replace_successors(1050ms), "");
+}
+
+TEST_P(SnapshotRules, NoticeAtTheEndOfTheRetentionPeriodDelaysNoRetirement) {
+  // The notice reaches the coordinator just after the view that ends the previous leaver's retention of 1 s.
+  const std::string failure = replace_successors(1s + 200us);
+  SCOPED_TRACE(failure);
+  expect_known_issue(failure.starts_with("shard count: retiring shard"),
+                     "a leaver retains the shard that it has just inherited for another second");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SnapshotRules, get_scenario_seeds());
