@@ -1,5 +1,6 @@
 // The named scenarios of rules R88 to R90, R92, R135 to R141 and R156: a run that ends without a final
 // snapshot keeps the clients' updates.
+#include "../unit/known_issue.hpp"
 #include "faults/random_faults.hpp"
 #include "lifeline/global_ref.hpp"
 #include "random_simulation.hpp"
@@ -121,6 +122,28 @@ class ClientJournals : public Scenario {
     wait_until([&] { return !seed_member.is_alive() && get_view().has_shared_directory(); });
     reclaim_all_on_slow_storage();
     return get_directory().adopt_client_journals();
+  }
+
+  /// Returns how many snapshots start while one of 16 nodes becomes the chosen home of 8 MiB, beside
+  /// `idle_home_count` homes of one small object.
+  SnapshotId count_snapshots_of_busy_home(std::size_t idle_home_count) {
+    const Bytes value(std::size_t{1} << 20U, 'x');
+    get_settings().job.snapshot_interval = 3600s;
+    get_settings().job.object_shard_count = 16;
+    start_run(3, 600s);
+    for (int count = 3; count < 16; ++count) {
+      get_cluster().start_process();
+    }
+    wait_until([&] { return get_view().members.size() == 16; });
+    const SnapshotId snapshot = get_view().recovery.started_snapshot;
+    for (std::size_t index = 0; index < idle_home_count; ++index) {
+      run_call(8 + index, Opcode::create, "x", get_view().members.at(index).id);
+    }
+    for (std::size_t index = 0; index < 8; ++index) {
+      run_call(index, Opcode::create, value, get_view().members.back().id);
+    }
+    get_cluster().run_for(1s);
+    return get_view().recovery.started_snapshot - snapshot;
   }
 
   ProcessList get_first_replica_set() {
@@ -246,20 +269,11 @@ TEST_P(ClientJournals, R136FullJournalsHoldClientsUntilAnEarlySnapshotIsSaved) {
 
 // An equal part for each of 16 nodes would start a snapshot at 4 MiB.
 TEST_P(ClientJournals, R136OnlyChosenHomeOfALargeJobStartsNoEarlySnapshot) {
-  const Bytes value(std::size_t{1} << 20U, 'x');
-  get_settings().job.snapshot_interval = 3600s;
-  get_settings().job.object_shard_count = 16;
-  start_run(3, 600s);
-  for (int count = 3; count < 16; ++count) {
-    get_cluster().start_process();
-  }
-  wait_until([&] { return get_view().members.size() == 16; });
-  const SnapshotId snapshot = get_view().recovery.started_snapshot;
-  for (std::size_t index = 0; index < 8; ++index) {
-    run_call(index, Opcode::create, value, get_view().members.back().id);
-  }
-  get_cluster().run_for(1s);
-  EXPECT_EQ(get_view().recovery.started_snapshot, snapshot);
+  EXPECT_EQ(count_snapshots_of_busy_home(0), 0U);
+}
+
+TEST_P(ClientJournals, BusyHomeAmongManyChosenHomesStartsNoEarlySnapshot) {
+  expect_known_issue(count_snapshots_of_busy_home(7) > 0, "idle homes get equal parts of the journal limit");
 }
 
 TEST_P(ClientJournals, R140HeldClientRequestsDelayNoTask) {
