@@ -5,5 +5,6 @@
 - **Cause.** Of the comments, only the first line was checked, and only for a column named `#`. Single quotes stayed in the names.
 - **Fix.** Every `#` comment above the first row is checked for an index name before the names of two vertices. Single quotes are dropped.
   `edge id source target` falls under [the rule for unknown names](bug-edge-list-unknown-column-names.md).
+- **Failed attempt.** The first version took the tab-separated comment `# vertices: 4` for a header. A model found that.
 - **Cost.** A weighted list below a comment such as `# edge u v` is refused until that line is deleted.
 - **Test.** `Parsers.RefuseAnIndexNameInACommentOrInSingleQuotes`

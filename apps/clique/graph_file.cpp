@@ -189,8 +189,11 @@ bool is_ambiguous_header(std::string_view header) {
 
 /// Whether one of 3 or more `names` shows that the vertices are in the first two columns.
 bool has_vertex_names_first(const std::vector<std::string>& names) {
-  return is_weight_name(names.back()) || is_second_vertex_name(names[1]) ||
-         are_paired_names(names[0], names[1]) || are_matrix_names(names);
+  const bool has_source_first =
+      std::ranges::any_of(std::array{"source", "from", "src"},
+                          [&](std::string_view prefix) { return names[0].starts_with(prefix); });
+  const bool are_consecutive = are_paired_names(names[0], names[1]) && names[0].back() + 1 == names[1].back();
+  return is_weight_name(names.back()) || has_source_first || are_consecutive || are_matrix_names(names);
 }
 
 /// Whether there are several `edges`, and no two have the same first vertex.
@@ -202,9 +205,14 @@ bool has_distinct_first_column(std::vector<Edge> edges) {
 /// Whether `comment` is a header of 3 columns whose first is named `#` or is an index. Other text may begin
 /// with the name of an index, so the names of the vertices must follow it.
 bool is_commented_index_header(std::string_view comment) {
+  // A name and a number are metadata. Two numbers are the default column names of pandas.
+  const auto starts_with_digit = [](const std::string& cell) {
+    return std::isdigit(static_cast<unsigned char>(cell[0])) != 0;
+  };
   const std::vector<std::string> cells = split_column_names(comment, ",;\t");
   const std::vector<std::string> names = list_column_names(comment.substr(1));
-  return (cells.size() == 3 && cells[0].ends_with('#')) ||
+  return (cells.size() == 3 && cells[0].ends_with('#') &&
+          starts_with_digit(cells[1]) == starts_with_digit(cells[2])) ||
          (names.size() == 3 && is_index_name(names[0]) && !are_matrix_names(names) &&
           (is_second_vertex_name(names[2]) || are_paired_names(names[1], names[2])));
 }

@@ -203,8 +203,9 @@ TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {
 }
 
 TEST(Parsers, RefuseRowNumbersUnderUnknownColumnNames) {
-  for (const char* text : {"Nr,Von,Nach\n0,101,102\n1,101,103\n2,102,103\n",
-                           "ligne debut fin\n7 101 102\n2 101 103\n40 102 103\n"}) {
+  for (const char* text :
+       {"Nr,Von,Nach\n0,101,102\n1,101,103\n2,102,103\n", "n,i,j\n0,101,102\n1,101,103\n",
+        "no,target,source\n0,101,102\n1,101,103\n", "ligne debut fin\n7 101 102\n2 101 103\n40 102 103\n"}) {
     EXPECT_THAT(std::bind_front(normalize_graph, text),
                 ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
         << text;
@@ -223,7 +224,7 @@ TEST(Parsers, RefuseAnIndexNameInACommentOrInSingleQuotes) {
         << header;
   }
   for (const std::string comment :
-       {"# edge list format\n", "# source,target,weight\n", "# row col v\n", "#\n"}) {
+       {"# edge list format\n", "# source,target,weight\n", "# row col v\n", "#\tvertices:\t4\n", "#\n"}) {
     EXPECT_EQ(clique::parse_graph(comment + rows), clique::parse_graph(rows)) << comment;
   }
 }
