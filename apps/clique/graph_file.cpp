@@ -147,7 +147,7 @@ bool is_second_vertex_name(std::string_view name) {
   for (const std::string_view suffix : {"id", "node", "vertex"}) {
     name.remove_suffix(name.ends_with(suffix) ? suffix.size() : 0);
   }
-  constexpr std::array names{"target", "to", "dst", "destination", "v", "node2", "vertex2"};
+  constexpr std::array names{"target", "to", "dst", "dest", "destination", "v", "node2", "vertex2"};
   return std::ranges::find(names, name) != names.end();
 }
 
@@ -221,7 +221,7 @@ bool is_commented_index_header(std::string_view comment) {
 void reject_commented_index_header(std::string_view preamble) {
   for (std::size_t line_number = 1; !preamble.empty(); ++line_number) {
     const std::string_view line = take_line(preamble);
-    const std::size_t start = line.find('#');
+    const std::size_t start = line.find_first_of("#%");
     if (start != std::string_view::npos && is_commented_index_header(line.substr(start))) {
       throw_index_column_error(line_number);
     }

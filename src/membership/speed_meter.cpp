@@ -17,6 +17,8 @@ constexpr int scarce_cpu_sample_count = 18;
 constexpr Duration min_scarce_cpu_wait = SpeedMeter::min_slow_echo_time / 2;
 /// After such a sample, no link test starts for this many samples.
 constexpr int suppressed_link_test_sample_count = 3;
+/// An overload of more samples must not hide a slow link.
+constexpr int max_overload_sample_count = 45;
 
 /// A link with less traffic in a sample is not in use, or has an outage, which is the failure detector's job.
 constexpr std::uint64_t min_traffic_bytes = std::uint64_t{32} << 10U;
@@ -104,7 +106,12 @@ std::optional<SpeedSample> SpeedMeter::poll(const std::function<std::vector<Node
     next_cpu_test_time_ = now + scarce_cpu_sample_count * interval;
   }
   if (usage.network_thread.runnable >= min_scarce_cpu_wait) {
-    next_link_test_time_ = now + suppressed_link_test_sample_count * interval;
+    if (now > overload_end_time_) {
+      overload_start_time_ = now;
+    }
+    overload_end_time_ = now + suppressed_link_test_sample_count * interval;
+    next_link_test_time_ =
+        std::min(overload_end_time_, overload_start_time_ + max_overload_sample_count * interval);
   }
   small_echo_.reset();
   const bool has_traffic = usage.sent_bytes + usage.received_bytes >= min_traffic_bytes;

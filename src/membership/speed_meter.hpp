@@ -43,7 +43,7 @@ class SpeedMeter {
   void start_cpu_test();
 
   /// If a test is running, probes its peers and adds one of `peers`, since echoes can be lost and peers can
-  /// fail. Starts no test if the network thread has recently waited for a CPU.
+  /// fail. Starts no test if the network thread has recently begun to wait for a CPU.
   void start_link_test(std::vector<NodeId> peers);
 
   /// While `are_paused`, start_link_test() only ends a running test.
@@ -75,6 +75,8 @@ class SpeedMeter {
   Time frequent_tick_end_time_{};
   Time next_cpu_test_time_{};
   Time next_link_test_time_{};
+  Time overload_start_time_{};
+  Time overload_end_time_{};
   Duration stall_time_{};  ///< The sum of the delays of all ticks.
   Reading sample_start_;
   std::optional<Echoes> small_echo_;

@@ -317,7 +317,7 @@ TEST_P(SlowNode, R51NodesThatLackCpuTimeAddNoTestLoad) {
 }
 
 TEST_P(SlowNode, R171NodesThatWaitForACpuStartNoLinkTest) {
-  start_run_with_traffic(6, 15s);
+  start_run_with_traffic(6, 25s);
   const auto run_with_cpu_waits = [this](Duration duration) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
       for (Process* process : get_cluster().get_live_processes()) {
@@ -328,10 +328,11 @@ TEST_P(SlowNode, R171NodesThatWaitForACpuStartNoLinkTest) {
   };
   run_with_cpu_waits(1s);
   const std::uint64_t test_count = count_branch("link_test_started");
-  get_faults().limit_links(get_cluster().get_live_processes(), 15s, 0.5e6);
-  run_with_cpu_waits(4s);
+  get_faults().limit_links(get_cluster().get_live_processes(), 20s, 0.5e6);
+  run_with_cpu_waits(12s);
   EXPECT_EQ(count_branch("link_test_started"), test_count);
-  wait_until([&] { return count_branch("link_test_started") > test_count; });
+  run_with_cpu_waits(7s);
+  EXPECT_GT(count_branch("link_test_started"), test_count);
   expect_fencing_count(0);
 }
 

@@ -217,7 +217,7 @@ TEST(Parsers, RefuseRowNumbersUnderUnknownColumnNames) {
 TEST(Parsers, RefuseAnIndexNameInACommentOrInSingleQuotes) {
   const std::string rows = "0,11,12\n1,11,13\n0,12,13\n";
   for (const std::string header : {"# id,source,target\n", "#id,source,target\n", "#,source,target\n",
-                                   "# index u v\n", "'id','source','target'\n"}) {
+                                   "# index u v\n", "% id,src,dest\n", "'id','source','target'\n"}) {
     const std::string preamble = "# export\r\n" + header;
     EXPECT_THAT(std::bind_front(normalize_graph, preamble + rows),
                 ThrowsMessage<InputError>(HasSubstr("line 2: the lines below have 3 fields")))
