@@ -6,3 +6,4 @@
 - **Cause.** Commit 8f4a60a caused it, according to the code; it was not bisected. If R141 defers a client's request whose trial has started, `HomeService::try_request` blocks
   the later requests for its shard until the reservations of the other shards end.
 - **Attempts.** No fix was tried. 8f4a60a is kept, because the livelock was worse: the client got no reply, and in some runs no task completed.
+- **Test.** `ClientJournals.DeferredClientRequestDelaysNoTask`, an expected failure. Its control is `SlowUpdatesOfOtherShardsDelayNoTask`.

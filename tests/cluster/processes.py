@@ -71,7 +71,7 @@ class Process:
         has_option = "run" in self.command and name in self.command[:-1]
         return self.command[self.command.index(name) + 1] if has_option else None
 
-    def set_session_cpu_weight(self, session_count: int) -> None:
+    def set_session_cpu_weight(self, session_count: float) -> None:
         """Give the session the CPU weight of `session_count` sessions. Needs autogroups and CAP_SYS_NICE."""
         nice_value = max(-20, -round(math.log(session_count, CPU_WEIGHT_RATIO_PER_NICE_LEVEL)))
 

@@ -90,14 +90,44 @@ class ClientJournals : public Scenario {
     wait_until([&] { return get_view().recovery.saved_snapshot > previous; });
   }
 
-  /// Creates the counters and `record_count` records of 1 MiB, and saves a snapshot.
-  void create_large_records(int record_count) {
+  /// Creates the counters and `record_count` records of `witness_size` bytes, and saves a snapshot.
+  void create_large_records(int record_count, std::size_t witness_size = std::size_t{1} << 20U) {
     create_counters();
     AsyncCaller creator(get_objects().get_client());
-    start_record_updates(creator, record_count, 0, std::size_t{1} << 20U);
+    start_record_updates(creator, record_count, 0, witness_size);
     wait_until([&] { return creator.count_acknowledged_calls() == record_count; }, 30s);
     wait_until([&] { return !get_view().recovery.has_running_snapshot(); });
     save_snapshot();
+  }
+
+  /// Returns whether a task reads a small record within 2 s, while a client's updates of large records on
+  /// other shards are suspended. With `has_small_update`, an update of the small record precedes those.
+  bool read_beside_slow_updates(bool has_small_update) {
+    constexpr int record_count = 4;
+    get_settings().job.object_shard_count = 64;
+    start_run(1, 600s);
+    const RecordReference small_record("small");
+    AsyncCaller client(get_objects().get_client());
+    std::ignore = small_record.update_async(client, 1, "x");
+    create_large_records(record_count, std::size_t{12} << 20U);
+    ModelExecutor& executor = get_coordinator().get_executor();
+    executor.set_suspended(true);
+    if (has_small_update) {
+      std::ignore = small_record.update_async(client, 0, "x");
+    }
+    get_cluster().run_for(100ms);
+    // This job follows the trial of the small update, and precedes the others.
+    executor.post_job([&executor] { executor.set_suspended(true); });
+    start_record_updates(client, record_count, 0, 1);
+    get_cluster().run_for(100ms);
+    executor.set_suspended(false);
+    get_cluster().run_for(100ms);
+    AsyncCaller task(get_coordinator());
+    std::ignore = small_record.read_async(task);
+    const bool is_read = get_cluster().run_until([&] { return task.count_acknowledged_calls() == 1; }, 2s);
+    executor.set_suspended(false);
+    wait_until([&] { return task.count_acknowledged_calls() == 1; });
+    return is_read;
   }
 
   void reclaim_all_on_slow_storage() {
@@ -376,6 +406,14 @@ TEST_P(ClientJournals, R141TrialsOfTasksStarveNoClient) {
   }
   ASSERT_EQ(client.count_acknowledged_calls(), record_count);
   wait_until([&] { return task.count_acknowledged_calls() >= record_count; });
+}
+
+TEST_P(ClientJournals, SlowUpdatesOfOtherShardsDelayNoTask) {
+  EXPECT_TRUE(read_beside_slow_updates(false));
+}
+
+TEST_P(ClientJournals, DeferredClientRequestDelaysNoTask) {
+  expect_known_issue(!read_beside_slow_updates(true), "a request that R141 defers blocks its shard");
 }
 
 TEST_P(ClientJournals, R135ClientWaitsForTheBackupsOfRestoredShards) {

@@ -162,6 +162,25 @@ class KnownDelays : public Scenario {
     get_faults().crash_processes({replicas.at(1), replicas.at(2)}, CloseMode::silent);
     return finish_run();
   }
+
+  /// Eight nodes get links of `bytes_per_second`, and a client inserts 4 MiB. Returns the share of
+  /// the capacity of those links that their echoes take in the next 10 s.
+  double measure_echo_share(double bytes_per_second) {
+    constexpr Duration duration = 10s;
+    start_run(8, 30s);
+    const ProcessList nodes = get_cluster().get_live_processes();
+    get_faults().limit_links(nodes, 25s, bytes_per_second);
+    insert_values(64, std::size_t{64} << 10U);
+    const auto byte_count = std::make_shared<std::size_t>();
+    get_cluster().get_network().add_interceptor([byte_count](const Packet& packet) {
+      if (packet.get_type() == MessageType::echo_request || packet.get_type() == MessageType::echo_reply) {
+        *byte_count += packet.message.size();
+      }
+    });
+    get_cluster().run_for(duration);
+    return static_cast<double>(*byte_count) /
+           (static_cast<double>(nodes.size()) * bytes_per_second * to_seconds(duration));
+  }
 };
 
 TEST_P(KnownDelays, ReturnAfterTheRepairOfALinkStallsNoOperation) {
@@ -253,6 +272,17 @@ TEST_P(KnownDelays, CrashesAfterTheReplacementOfAnEvictedReplicaLoseNoShard) {
 TEST_P(KnownDelays, ReplicaThatWasEvictedFirstRevivesItsShard) {
   expect_known_issue(crash_replicas_after_eviction(0s) == RunStatus::lost,
                      "the evicted replica may lack committed entries, so the job restarts");
+}
+
+TEST_P(KnownDelays, LinkTestsDoNotSaturateFastLinks) {
+  EXPECT_LE(measure_echo_share(100e6), 0.01);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
+TEST_P(KnownDelays, LinkTestsDoNotSaturateSlowLinks) {
+  const double echo_share = measure_echo_share(6.25e6);
+  ASSERT_EQ(finish_run(), RunStatus::finished);
+  expect_known_issue(echo_share > 0.25, "link tests delay each other, and each slow one starts more");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownDelays, get_scenario_seeds());

@@ -39,6 +39,29 @@ def test_burst_of_joiners_on_one_cpu_gets_work_within_2_s(cluster):
     assert_promise(delay_s <= 2, f"the slowest joiner starts its first task after {delay_s:.1f} s")
 
 
+@mark_known_issue("the handover of each leaver takes CPU time", False)
+def test_burst_of_leavers_on_a_loaded_cpu_exits_within_the_notice(cluster):
+    cluster.program = "synthetic-search"
+    cluster.command_prefix = get_single_cpu_prefix()
+    cluster.start_busy_nodes(3, "--task-count", 10**9, "--task-ns", 10**8, "--sleep")
+    leavers = []
+    for _ in range(10 if HAS_TRIGGER else 1):
+        leavers += cluster.start_nodes(4, worker_count=1)
+        poll_condition(lambda: all(node.read_events("first_task") for node in leavers[-4:]), 1)
+    # Low CPU weights stand for the load of further leavers, which would starve concurrent tests.
+    for node in leavers:
+        node.set_session_cpu_weight(1 / 64 if HAS_TRIGGER else 1)
+    for _ in range(4):
+        cluster.start_process(sys.executable, "-c", "while True: pass")
+    cluster.signal_nodes(leavers, signal.SIGTERM)
+    poll_condition(lambda: not any(node.is_running() for node in leavers), NOTICE_S)
+    late_count = sum(node.get_exit_code() != 0 for node in leavers)
+    for node in leavers:
+        if node.is_running():
+            node.set_session_cpu_weight(1)
+    assert_promise(late_count == 0, f"{late_count} of {len(leavers)} leavers miss their notice")
+
+
 @mark_known_issue("a handover on links that keyed spawns saturate outlasts the notice", False)
 def test_nodes_with_many_keys_leave_within_their_notice_on_slow_links(cluster, network):
     cluster.program = "closure-benchmark"
