@@ -41,9 +41,10 @@ def list_events(cluster, event_name):
 
 
 def get_single_cpu_prefix():
-    """Return a command prefix that confines the load of a test to one CPU."""
+    """Return a command prefix that confines the load of a test to one CPU, which differs between workers."""
     cpus = sorted(os.sched_getaffinity(0))
-    return ["taskset", "--cpu-list", str(cpus[os.getpid() % len(cpus)])]
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    return ["taskset", "--cpu-list", str(cpus[worker_index % len(cpus)])]
 
 
 def select_typed_search(cluster, search_name):
