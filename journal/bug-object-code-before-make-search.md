@@ -9,5 +9,5 @@
 - **Not chosen.** A member that delays its operations would stall their callers and the final snapshot.
 - **Cost.** Only for such programs, whether or not they read a static variable. A joiner replaces no leaver during its `make_search`: if all members leave, it resumes from their final
   snapshot, which a job with `--seed` members lacks. A `--seed` joiner can miss the end of the job. The first joiners start `make_search` after the founder's. A joiner that crashes in
-  `make_search` does not itself fail the job. The founder's `make_search` counts toward the timeouts of clients and `--seed` joiners.
+  `make_search` does not itself fail the job. The founder's `make_search` counts toward the timeouts of clients and tools.
 - **Test.** `test_search_construction.py`, `FailureDetection.JoinerIsAdmittedOnlyAfterItsSearchConstruction`, `Program.DetectsUserCodeInTheOperationsOfObjects`.

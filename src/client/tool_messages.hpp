@@ -29,6 +29,7 @@ enum class ToolMessageType : std::uint8_t {
   memory_alert,
   crash_report,
   result_request,
+  construction_notice,
 };
 
 struct ToolHeader {

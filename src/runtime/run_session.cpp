@@ -17,6 +17,7 @@
 namespace lifeline::detail {
 namespace {
 
+constexpr Duration search_wait_interval = std::chrono::milliseconds(250);
 constexpr Duration close_timeout = std::chrono::milliseconds(250);
 /// For the copies of a large result that tools have asked for: 10 MB/s.
 constexpr Duration close_timeout_per_result_byte = std::chrono::nanoseconds(100);
@@ -36,6 +37,13 @@ std::size_t choose_bulk_thread_count() {
   const std::size_t cpu_count = get_allowed_cpus().size();
   return cpu_count < 2 ? 0 : std::clamp<std::size_t>(cpu_count / 4, 2, max_thread_count);
 }
+
+/// R168: answers the SummaryRequest of a joiner, if a `make_search` delays the membership of the sender.
+struct ConstructionNotice {
+  static constexpr ToolMessageType type = ToolMessageType::construction_notice;
+  /// Since that `make_search` was last known to run. It grows in a cycle of joiners, so they time out.
+  Duration age{};
+};
 
 SessionEnd::Reason get_end_reason(ExitReason reason) {
   switch (reason) {
@@ -183,10 +191,35 @@ bool RunSession::wait_for_search(const JobDefinition& job, const RestoredState& 
       if (is_leave_requested() || get_interrupt_count() > 0) {
         return false;
       }
-      wait_for_notification(never);
+      search_wait_deadline_ = get_monotonic_time() + search_wait_interval;
+      loop_.run_handlers();
+      search_wait_deadline_.reset();
     }
   }
   return true;
+}
+
+Time RunSession::poll_search_wait(Time deadline) {
+  if (get_monotonic_time() < deadline && context_->get_search_constructor().is_running() &&
+      !is_leave_requested() && get_interrupt_count() == 0) {
+    transport_.flush();
+    return deadline;
+  }
+  loop_.stop_running();
+  return never;
+}
+
+void RunSession::send_construction_notice(const Address& joiner) {
+  const Time now = get_monotonic_time();
+  if (context_->get_search_constructor().is_running()) {
+    construction_time_ = now;
+  }
+  if (construction_time_ != Time{}) {
+    transport_.send(joiner,
+                    encode(ToolHeader{.type = ConstructionNotice::type},
+                           ConstructionNotice{.age = now - construction_time_}),
+                    Lane::control);
+  }
 }
 
 void RunSession::found_run(JobDefinition job, RestoredState state) {
@@ -298,7 +331,14 @@ void RunSession::on_message(const Address& source, BytesView message) {
       on_contact_reply(source, decode<std::optional<RunSummary>>(decoder.get_remainder()));
     } else if (header.type == ToolMessageType::memory_alert) {
       memory_alerts_.on_alert(decode<MemoryAlert>(decoder.get_remainder()));
+    } else if (header.type == ConstructionNotice::type) {
+      const Duration age = decode<ConstructionNotice>(decoder.get_remainder()).age;
+      construction_time_ = std::max(construction_time_, get_monotonic_time() - age);
     } else {
+      if (header.type == ToolMessageType::summary_request && last_node_id_ == NodeId::none &&
+          !is_client_address(source)) {
+        send_construction_notice(source);
+      }
       tool_server_.on_request(source, header, decoder.get_remainder());
     }
   } catch (const DecodeError& error) {
@@ -434,6 +474,9 @@ void RunSession::watch_start(const std::optional<RunContacts>& contacts, Time no
 }
 
 Time RunSession::poll() {
+  if (search_wait_deadline_) {
+    return poll_search_wait(*search_wait_deadline_);
+  }
   if (end_) {
     return is_lingering_ ? poll_lingering_node() : never;
   }
@@ -566,7 +609,8 @@ Time RunSession::poll_joining(Time now) {
   const bool is_token_rejected =
       prober_.is_token_rejected() &&
       (!directory_agent_ || liveness_.was_refreshed_after(first_token_rejection_time_));
-  if (const Time progress_time = node_.get_download_progress_time(); progress_time != Time{}) {
+  if (const Time progress_time = std::max(node_.get_download_progress_time(), construction_time_);
+      progress_time != Time{}) {
     options_.join_deadline =
         std::max(options_.join_deadline, progress_time + context_->get_settings().join_timeout);
   }

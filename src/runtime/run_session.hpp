@@ -125,6 +125,8 @@ class RunSession final : private Environment {
   void watch_liveness(const DirectoryObservation& observation, Time now);
   void watch_start(const std::optional<RunContacts>& contacts, Time now);
   Time poll();
+  Time poll_search_wait(Time deadline);
+  void send_construction_notice(const Address& joiner);
   Time poll_lingering_node();
   void update_result_duty();
   void poll_signals();
@@ -156,8 +158,11 @@ class RunSession final : private Environment {
   std::optional<RunContacts> outage_contacts_;  ///< See RunLiveness::record_quorum_loss.
   StartWatch start_watch_{options_.failed_start_count, options_.is_established};
   Time first_token_rejection_time_ = never;
-  std::optional<RunLock> run_lock_;      ///< Present with `directory_agent_`.
-  std::optional<Address> found_member_;  ///< Has answered, and is not yet asked for admission.
+  std::optional<RunLock> run_lock_;           ///< Present with `directory_agent_`.
+  std::optional<Address> found_member_;       ///< Has answered, and is not yet asked for admission.
+  std::optional<Time> search_wait_deadline_;  ///< Set while wait_for_search() runs the event loop.
+  Time construction_time_{};  ///< The latest time at which this process is known to have awaited a
+                              ///< `make_search`.
   NodeId last_node_id_ = NodeId::none;
   Epoch identity_epoch_ = 0;  ///< Of the latest publish_membership().
   Epoch published_epoch_ = 0;

@@ -20,6 +20,7 @@ class SearchConstructor {
   bool poll_construction();
 
   [[nodiscard]] bool is_pending() const { return has_started_ && !is_complete_; }
+  [[nodiscard]] bool is_running() const { return has_started_ && !has_job_ended_; }
 
   /// Returns the message of an exception of `make_search`, once poll_construction() has returned true.
   [[nodiscard]] std::optional<std::string> get_exception_message() const {

@@ -21,10 +21,10 @@ def start_idle_founder(cluster):
     return founder
 
 
-def start_blocked_node(cluster, *arguments):
+def start_blocked_node(cluster, *arguments, worker_count=1):
     """Return a node whose `make_search` waits for the removal of the file `block`."""
     (cluster.directory / "block").touch()
-    node = cluster.start_node("--default-problem", *arguments, worker_count=1)
+    node = cluster.start_node("--default-problem", *arguments, worker_count=worker_count)
     wait_until((cluster.directory / f"constructing-{node.pid}").exists, "the start of make_search")
     return node
 
@@ -92,3 +92,34 @@ def test_node_without_user_object_code_joins_during_its_make_search(cluster, mon
     (cluster.directory / "block").unlink()
     cluster.wait_for_tasks([joiner])
     cluster.kill_processes()
+
+
+def start_seeded_node(cluster, seed, *arguments):
+    options = ["--seed", seed, "--token-file", cluster.job_directory / "token", "--join-timeout-s", 4]
+    options += ["--job-dir", f"private-{len(cluster.nodes)}"]
+    return cluster.start_node(*options, *arguments, worker_count=0)
+
+
+def test_make_search_of_the_founder_extends_the_join_timeout_of_a_chain_of_seeds(cluster):
+    nodes = [start_blocked_node(cluster, worker_count=0)]
+    for _ in range(2):
+        nodes.append(start_seeded_node(cluster, nodes[-1].get_address()))
+    time.sleep(6)
+    assert all(node.is_running() for node in nodes)
+    (cluster.directory / "block").unlink()
+    cluster.wait_for_members(nodes)
+    cluster.start_node(worker_count=1)
+    assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
+
+
+def test_joiners_that_seed_each_other_time_out_after_the_crash_of_a_constructing_founder(cluster):
+    founder = start_blocked_node(cluster)
+    founder_address = founder.get_address()
+    second_address = founder_address.replace("127.0.0.1", "127.0.0.2")
+    first = start_seeded_node(cluster, founder_address, "--seed", second_address)
+    second = start_seeded_node(cluster, first.get_address(), "--listen", second_address)
+    time.sleep(6)
+    assert first.is_running() and second.is_running()
+    cluster.kill_nodes([founder])
+    first.assert_exit_code(1)
+    second.assert_exit_code(1)
