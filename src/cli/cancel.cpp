@@ -55,6 +55,8 @@ JobEnd stop_members(JobClient& client, const JobOptions& job) {
       client.ask_any_member(CancelRequest{.cause = cancel_cause}, attempt_timeout);
     } catch (const MembersExitedError&) {
       return RunEnd{};
+    } catch (const RunStartingError&) {
+      return RunEnd{};
     } catch (const JobUnreachableError&) {
       if (!job.location.directory || get_monotonic_time() >= deadline) {
         throw;

@@ -71,6 +71,7 @@ void JobClient::read_directory() {
   }
   DirectoryState& state = *read_state;
   pending_restart_.reset();
+  is_run_starting_ = state.contacts && state.contacts->addresses.empty();
   // An answer is right whichever run finds it, but the failure of a superseded run ends nothing.
   if (const auto* result = end_ ? std::get_if<ResultDocument>(&*end_) : nullptr;
       result == nullptr || (result->state != RunState::finished && state.run_number > run_number_)) {
@@ -174,6 +175,10 @@ void JobClient::throw_unreachable(const std::vector<Address>& contacts) const {
         fmt::format("no member of the job answers, and {}", directory_follower_->get_error()));
   }
   const bool is_copy = directory_follower_ && directory_follower_->is_unverified_copy();
+  if (is_run_starting_ && !is_copy) {
+    throw RunStartingError(
+        "the job has no member yet: its founder has not finished loading a snapshot or running make_search");
+  }
   if (contacts.empty() && !is_copy) {
     throw JobUnreachableError(
         fmt::format("no job has started in {}", location_.directory->get_path().string()));

@@ -46,6 +46,12 @@ class MembersExitedError : public JobUnreachableError {
   using JobUnreachableError::JobUnreachableError;
 };
 
+/// The latest run is claimed, and its contact file names no member yet.
+class RunStartingError : public JobUnreachableError {
+ public:
+  using JobUnreachableError::JobUnreachableError;
+};
+
 /// The client's stop token was triggered.
 class ClientStoppedError : public std::exception {};
 
@@ -145,6 +151,7 @@ class JobClient {
   std::string last_failure_;
   std::optional<JobEnd> end_;
   std::optional<RunEnd> pending_restart_;
+  bool is_run_starting_ = false;  ///< See RunStartingError.
 };
 
 }  // namespace lifeline::detail

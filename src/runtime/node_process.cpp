@@ -331,16 +331,28 @@ class NodeProcess {
                                              .failed_start_count = failed_start_count_,
                                              .lease = job.settings.lease,
                                              .superseded_voters = list_superseded_voters(job.run_number)});
-    if (!session->wait_for_search(job, point.state)) {
+    if (!session->wait_for_search(job, point.state, [&] { return is_superseded(job.run_number); })) {
       session.reset();
-      directory_.write_run_end(
-          job.run_number, {.kind = RunEndKind::vacated, .cause = "its founder has left during make_search"});
+      if (!is_superseded(job.run_number)) {
+        directory_.write_run_end(job.run_number, {.kind = RunEndKind::vacated,
+                                                  .cause = "its founder has left during make_search"});
+      }
       return;
     }
     if (job.run_number > 1) {
       report_restart(job.run_number, previous_run_end, point.description);
     }
     session->found_run(std::move(job), std::move(point.state));
+  }
+
+  /// Whether the directory holds a result or a run after `run_number`.
+  [[nodiscard]] bool is_superseded(std::uint32_t run_number) const {
+    try {
+      const DirectoryState state = directory_.read_unchecked_state();
+      return state.result || state.run_number > run_number;
+    } catch (const std::system_error&) {
+      return false;  // The outage may end before `make_search` does.
+    }
   }
 
   NextStep found_private_run() {

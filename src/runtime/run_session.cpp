@@ -180,7 +180,8 @@ std::function<bool()> RunSession::make_construction_poller() const {
   return [context = context_] { return context->get_search_constructor().poll_construction(); };
 }
 
-bool RunSession::wait_for_search(const JobDefinition& job, const RestoredState& state) {
+bool RunSession::wait_for_search(const JobDefinition& job, const RestoredState& state,
+                                 const std::function<bool()>& is_superseded) {
   if (const std::function<bool()> poll_construction = make_construction_poller()) {
     // With this view, a crash in `make_search` can fail the job.
     View view;
@@ -188,7 +189,7 @@ bool RunSession::wait_for_search(const JobDefinition& job, const RestoredState& 
     publish_membership(std::make_shared<const View>(std::move(view)), job);
     application_.load_problem(job.problem.get_view());
     while (!poll_construction()) {
-      if (is_leave_requested() || get_interrupt_count() > 0) {
+      if (is_leave_requested() || get_interrupt_count() > 0 || is_superseded()) {
         return false;
       }
       search_wait_deadline_ = get_monotonic_time() + search_wait_interval;

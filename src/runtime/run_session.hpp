@@ -80,8 +80,10 @@ class RunSession final : private Environment {
   /// Starts to listen. Throws ArgumentError if that fails.
   RunSession(NodeContext& context, SessionOptions options);
 
-  /// R168: precedes found_run() in a process that has not been a member. Returns false after a signal.
-  bool wait_for_search(const JobDefinition& job, const RestoredState& state);
+  /// R168: precedes found_run() in a process that has not been a member. Returns false after a signal,
+  /// or once `is_superseded`, which it calls periodically, returns true.
+  bool wait_for_search(const JobDefinition& job, const RestoredState& state,
+                       const std::function<bool()>& is_superseded);
   void found_run(JobDefinition job, RestoredState state);
 
   /// Joins the run unless found_run() was called, and serves it until the session's end is known.

@@ -123,3 +123,18 @@ def test_joiners_that_seed_each_other_time_out_after_the_crash_of_a_constructing
     cluster.kill_nodes([founder])
     first.assert_exit_code(1)
     second.assert_exit_code(1)
+
+
+def test_cancel_ends_a_job_during_the_make_search_of_its_founder(cluster):
+    founder = start_blocked_node(cluster)
+    wait_until(
+        lambda: "no member yet" in cluster.run_tool("status", "--timeout-s", 0.1).read_stderr(),
+        "the status of a starting run",
+    )
+    cluster.run_tool("cancel").assert_exit_code(0)
+    founder.assert_exit_code(1)
+    assert cluster.read_result()["state"] == "cancelled"
+    (cluster.directory / "block").unlink()
+    cluster.run_tool("restart").assert_exit_code(0)
+    cluster.start_node(worker_count=1).assert_exit_code(0)
+    assert cluster.read_result()["result"] == EXPECTED_RESULT
