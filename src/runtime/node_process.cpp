@@ -136,6 +136,14 @@ class NodeProcess {
         join_deadline_ += get_monotonic_time() - now;
         return std::nullopt;
       }
+      // R168: a surviving member has its search, and would have to wait for that of this process.
+      if (context_.get_search_constructor().is_running() &&
+          (!state.run_end || state.run_end->kind == RunEndKind::restarting)) {
+        dead_run_number_ = 0;  // A silent run may recover before `make_search` ends.
+        wait_for_notification(get_monotonic_time() + directory_backoff_.take_delay());
+        join_deadline_ = std::max(join_deadline_, get_monotonic_time() + settings_.join_timeout);
+        return std::nullopt;
+      }
       return claim_next_run(state);
     }
     if (state.contacts && !state.contacts->addresses.empty()) {

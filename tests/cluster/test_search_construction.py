@@ -138,3 +138,29 @@ def test_cancel_ends_a_job_during_the_make_search_of_its_founder(cluster):
     cluster.run_tool("restart").assert_exit_code(0)
     cluster.start_node(worker_count=1).assert_exit_code(0)
     assert cluster.read_result()["result"] == EXPECTED_RESULT
+
+
+def test_joiners_in_make_search_leave_the_restart_to_a_survivor(cluster):
+    members = cluster.start_nodes(3, "--default-problem", "--recovery-timeout-s", 5, worker_count=0)
+    cluster.wait_for_stable_members(members)
+    survivor = next(node for node in members if not node.read_events("founded"))
+    joiner = start_blocked_node(cluster)
+    # The pause lets the joiner find the run dead before the survivor does.
+    cluster.signal_nodes([survivor], signal.SIGSTOP)
+    cluster.kill_nodes([node for node in members if node is not survivor])
+    time.sleep(9)
+    cluster.signal_nodes([survivor], signal.SIGCONT)
+    survivor.wait_for_event("founded")
+    (cluster.directory / "block").unlink()
+    joiner.assert_exit_code(0)
+    assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
+
+
+def test_joiner_restarts_the_job_whose_members_crash_during_its_make_search(cluster):
+    founder = start_idle_founder(cluster)
+    joiner = start_blocked_node(cluster, "--join-timeout-s", 4)
+    cluster.kill_nodes([founder])
+    time.sleep(7)
+    (cluster.directory / "block").unlink()
+    joiner.assert_exit_code(0)
+    assert cluster.read_result()["result"] == EXPECTED_RESULT
