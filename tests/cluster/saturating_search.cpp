@@ -34,9 +34,24 @@ struct SaturatingProblem {
     using Count = lifeline::GlobalRef<lifeline::Accumulator<SaturatingCount>>;
     static constexpr int accumulator_count = 64;
 
+    int leaf_count = 0;
+
     [[nodiscard]] static Task make_root() { return 0; }
 
-    static void execute(Task /*task*/, lifeline::Context<Search>& context) {
+    /// A `task` above 0 is the leaf count of a subtree, which only takes time.
+    void execute(Task task, lifeline::Context<Search>& context) const {
+      if (task > 1) {
+        context.spawn(task / 2);
+        context.spawn(task - (task / 2));
+        return;
+      }
+      if (task == 1) {
+        std::this_thread::sleep_for(5ms);
+        return;
+      }
+      if (leaf_count > 0) {
+        context.spawn(Task{leaf_count});
+      }
       for (int index = 0; index < accumulator_count; ++index) {
         Count("count", index).add(context, SaturatingCount{1});
       }
@@ -51,8 +66,16 @@ struct SaturatingProblem {
     }
   };
 
+  int leaf_count = 0;
+  int construction_ms = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("--leaf-count", "Number of tasks that take 5 ms", leaf_count);
+    arguments.add("--construction-ms", "Duration of make_search", construction_ms);
+  }
+
   /// Creates the file `constructing-PID`, waits while the file `block` exists, and throws if `throw` does.
-  [[nodiscard]] static Search make_search() {
+  [[nodiscard]] Search make_search() const {
     std::ofstream("constructing-" + std::to_string(::getpid())) << '\n';
     while (std::filesystem::exists("block")) {
       std::this_thread::sleep_for(5ms);
@@ -60,8 +83,9 @@ struct SaturatingProblem {
     if (std::filesystem::exists("throw")) {
       throw std::runtime_error("the file `throw` exists");
     }
+    std::this_thread::sleep_for(std::chrono::milliseconds(construction_ms));
     SaturatingCount::max_value = 1;
-    return {};
+    return {.leaf_count = leaf_count};
   }
 };
 

@@ -1,0 +1,62 @@
+"""R168: a node whose objects run user code is no member during its `make_search`."""
+
+import signal
+
+import pytest
+from known_issue import HAS_TRIGGER, assert_promise, mark_known_issue, poll_condition
+
+from processes import wait_until
+
+
+@pytest.fixture(autouse=True)
+def select_search(cluster):
+    cluster.program = "saturating-search"
+
+
+def start_constructing_node(cluster, *arguments):
+    """Return a node in `make_search`, or without the trigger a member."""
+    if HAS_TRIGGER:
+        (cluster.directory / "block").touch()
+    node = cluster.start_node(*arguments, worker_count=0)
+    wait_until((cluster.directory / f"constructing-{node.pid}").exists, "the start of make_search")
+    if not HAS_TRIGGER:
+        node.wait_for_event("joined")
+    return node
+
+
+@mark_known_issue("a joiner in make_search takes no replica, and --seed members have no snapshot", True)
+def test_seed_joiner_in_make_search_replaces_all_members(cluster):
+    founder = cluster.start_node("--default-problem", worker_count=0)
+    options = ["--seed", founder.get_address(), "--token-file", cluster.job_directory / "token"]
+    members = [founder, cluster.start_node(*options, "--job-dir", "member", worker_count=0)]
+    cluster.wait_for_stable_members(members)
+    start_constructing_node(cluster, *options, "--job-dir", "joiner")
+    cluster.signal_nodes(members, signal.SIGTERM)
+    for member in members:
+        member.wait_for_exit()
+    exit_codes = [member.get_exit_code() for member in members]
+    cluster.kill_processes()
+    assert_promise(exit_codes == [0, 0], f"the job has stopped, with the exit codes {exit_codes}")
+
+
+@mark_known_issue("a new process claims the run before it starts make_search", True)
+def test_node_that_starts_after_the_crashes_delays_no_restart(cluster):
+    members = cluster.start_nodes(3, "--default-problem", "--recovery-timeout-s", 2, worker_count=0)
+    cluster.wait_for_stable_members(members)
+    survivor = members[0]
+    cluster.signal_nodes([survivor], signal.SIGSTOP)
+    join_count = len(survivor.read_events("joined"))
+    cluster.kill_nodes(members[1:])
+    start_constructing_node(cluster)
+    cluster.signal_nodes([survivor], signal.SIGCONT)
+    has_joined = poll_condition(lambda: len(survivor.read_events("joined")) > join_count, 10)
+    cluster.kill_processes()
+    assert_promise(has_joined, "the survivor has no run after 10 s")
+
+
+@mark_known_issue("the founder completes the search during the make_search of the joiners", False)
+def test_check_injects_a_crash_after_a_slow_make_search(cluster):
+    arguments = ["--construction-ms", 3000 if HAS_TRIGGER else 0, "--leaf-count", 1000]
+    process = cluster.run_process(cluster.program, "check", "--trials", 1, *arguments, timeout_s=120)
+    assert process.get_exit_code() == 0 or "INCONCLUSIVE" in process.read_stdout(), process.read_stderr()
+    assert_promise(process.get_exit_code() == 0, "check has injected no crash")
