@@ -80,8 +80,10 @@ class RunSession final : private Environment {
   /// Starts to listen. Throws ArgumentError if that fails.
   RunSession(NodeContext& context, SessionOptions options);
 
-  /// R168: precedes found_run() in a process that has not been a member. Returns false after a signal.
-  bool wait_for_search(const JobDefinition& job, const RestoredState& state);
+  /// R168: precedes found_run() in a process that has not been a member. Returns false after a signal,
+  /// or once `is_superseded`, which it calls periodically, returns true.
+  bool wait_for_search(const JobDefinition& job, const RestoredState& state,
+                       const std::function<bool()>& is_superseded);
   void found_run(JobDefinition job, RestoredState state);
 
   /// Joins the run unless found_run() was called, and serves it until the session's end is known.
@@ -125,6 +127,8 @@ class RunSession final : private Environment {
   void watch_liveness(const DirectoryObservation& observation, Time now);
   void watch_start(const std::optional<RunContacts>& contacts, Time now);
   Time poll();
+  Time poll_search_wait(Time deadline);
+  void send_construction_notice(const Address& joiner);
   Time poll_lingering_node();
   void update_result_duty();
   void poll_signals();
@@ -156,8 +160,11 @@ class RunSession final : private Environment {
   std::optional<RunContacts> outage_contacts_;  ///< See RunLiveness::record_quorum_loss.
   StartWatch start_watch_{options_.failed_start_count, options_.is_established};
   Time first_token_rejection_time_ = never;
-  std::optional<RunLock> run_lock_;      ///< Present with `directory_agent_`.
-  std::optional<Address> found_member_;  ///< Has answered, and is not yet asked for admission.
+  std::optional<RunLock> run_lock_;           ///< Present with `directory_agent_`.
+  std::optional<Address> found_member_;       ///< Has answered, and is not yet asked for admission.
+  std::optional<Time> search_wait_deadline_;  ///< Set while wait_for_search() runs the event loop.
+  Time construction_time_{};  ///< The latest time at which this process is known to have awaited a
+                              ///< `make_search`.
   NodeId last_node_id_ = NodeId::none;
   Epoch identity_epoch_ = 0;  ///< Of the latest publish_membership().
   Epoch published_epoch_ = 0;

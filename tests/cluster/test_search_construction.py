@@ -21,10 +21,10 @@ def start_idle_founder(cluster):
     return founder
 
 
-def start_blocked_node(cluster, *arguments):
+def start_blocked_node(cluster, *arguments, worker_count=1):
     """Return a node whose `make_search` waits for the removal of the file `block`."""
     (cluster.directory / "block").touch()
-    node = cluster.start_node("--default-problem", *arguments, worker_count=1)
+    node = cluster.start_node("--default-problem", *arguments, worker_count=worker_count)
     wait_until((cluster.directory / f"constructing-{node.pid}").exists, "the start of make_search")
     return node
 
@@ -92,3 +92,75 @@ def test_node_without_user_object_code_joins_during_its_make_search(cluster, mon
     (cluster.directory / "block").unlink()
     cluster.wait_for_tasks([joiner])
     cluster.kill_processes()
+
+
+def start_seeded_node(cluster, seed, *arguments):
+    options = ["--seed", seed, "--token-file", cluster.job_directory / "token", "--join-timeout-s", 4]
+    options += ["--job-dir", f"private-{len(cluster.nodes)}"]
+    return cluster.start_node(*options, *arguments, worker_count=0)
+
+
+def test_make_search_of_the_founder_extends_the_join_timeout_of_a_chain_of_seeds(cluster):
+    nodes = [start_blocked_node(cluster, worker_count=0)]
+    for _ in range(2):
+        nodes.append(start_seeded_node(cluster, nodes[-1].get_address()))
+    time.sleep(6)
+    assert all(node.is_running() for node in nodes)
+    (cluster.directory / "block").unlink()
+    cluster.wait_for_members(nodes)
+    cluster.start_node(worker_count=1)
+    assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
+
+
+def test_joiners_that_seed_each_other_time_out_after_the_crash_of_a_constructing_founder(cluster):
+    founder = start_blocked_node(cluster)
+    founder_address = founder.get_address()
+    second_address = founder_address.replace("127.0.0.1", "127.0.0.2")
+    first = start_seeded_node(cluster, founder_address, "--seed", second_address)
+    second = start_seeded_node(cluster, first.get_address(), "--listen", second_address)
+    time.sleep(6)
+    assert first.is_running() and second.is_running()
+    cluster.kill_nodes([founder])
+    first.assert_exit_code(1)
+    second.assert_exit_code(1)
+
+
+def test_cancel_ends_a_job_during_the_make_search_of_its_founder(cluster):
+    founder = start_blocked_node(cluster)
+    wait_until(
+        lambda: "no member yet" in cluster.run_tool("status", "--timeout-s", 0.1).read_stderr(),
+        "the status of a starting run",
+    )
+    cluster.run_tool("cancel").assert_exit_code(0)
+    founder.assert_exit_code(1)
+    assert cluster.read_result()["state"] == "cancelled"
+    (cluster.directory / "block").unlink()
+    cluster.run_tool("restart").assert_exit_code(0)
+    cluster.start_node(worker_count=1).assert_exit_code(0)
+    assert cluster.read_result()["result"] == EXPECTED_RESULT
+
+
+def test_joiners_in_make_search_leave_the_restart_to_a_survivor(cluster):
+    members = cluster.start_nodes(3, "--default-problem", "--recovery-timeout-s", 5, worker_count=0)
+    cluster.wait_for_stable_members(members)
+    survivor = next(node for node in members if not node.read_events("founded"))
+    joiner = start_blocked_node(cluster)
+    # The pause lets the joiner find the run dead before the survivor does.
+    cluster.signal_nodes([survivor], signal.SIGSTOP)
+    cluster.kill_nodes([node for node in members if node is not survivor])
+    time.sleep(9)
+    cluster.signal_nodes([survivor], signal.SIGCONT)
+    survivor.wait_for_event("founded")
+    (cluster.directory / "block").unlink()
+    joiner.assert_exit_code(0)
+    assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
+
+
+def test_joiner_restarts_the_job_whose_members_crash_during_its_make_search(cluster):
+    founder = start_idle_founder(cluster)
+    joiner = start_blocked_node(cluster, "--join-timeout-s", 4)
+    cluster.kill_nodes([founder])
+    time.sleep(7)
+    (cluster.directory / "block").unlink()
+    joiner.assert_exit_code(0)
+    assert cluster.read_result()["result"] == EXPECTED_RESULT
