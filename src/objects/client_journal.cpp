@@ -183,11 +183,21 @@ void ClientJournal::record_operation(ObjectStore& store, const Operation& operat
 // An operand that creates its object depends on no initial state.
 std::optional<SnapshotId> ClientJournal::find_creation_snapshot(const ObjectStore& store,
                                                                 const Operation& operation) const {
-  const auto creation = operation.opcode == Opcode::combine ? job_updates_.find(get_bucket_key(operation.key))
-                                                            : job_updates_.end();
-  return creation != job_updates_.end() && store.has_object(operation.key)
-             ? std::optional(creation->second.snapshot)
-             : std::nullopt;
+  if (operation.opcode != Opcode::combine) {
+    return std::nullopt;
+  }
+  std::optional<SnapshotId> snapshot;
+  if (const auto bucket = job_updates_.find(get_bucket_key(operation.key)); bucket != job_updates_.end()) {
+    snapshot = bucket->second.snapshot;
+  }
+  if (const auto entry = steps_.find(get_journal_key(operation)); entry != steps_.end()) {
+    for (const Step& step : entry->second) {
+      if (step.opcode == Opcode::create) {
+        snapshot = std::max(snapshot.value_or(0), step.snapshot);
+      }
+    }
+  }
+  return snapshot && store.has_object(operation.key) ? snapshot : std::nullopt;
 }
 
 // R91: a client reaches a chosen home only through the shard of the name (R86), and so must the next run.
@@ -226,18 +236,21 @@ void ClientJournal::record_job_operation(const Operation& operation, CallStatus 
   }
   // Only the replay of a `combine` can create an object without its initial state.
   const bool has_combine = find_operation(operation.type, Opcode::combine) != nullptr;
-  Step step{.snapshot = position.snapshot, .opcode = Opcode::write, .is_job_update = true};
-  if (has_combine) {
-    job_updates_[get_bucket_key(operation.key)] = step;
-  }
   const bool is_replayable = operation.set_up_step != 0 ? position.phase_index == 0 : has_combine;
+  bool is_kept = false;
   if (is_replayable && operation.opcode == Opcode::create && operation.key.group == 0 &&
       operation.argument.size() <= max_creation_size && job_updates_.size() <= max_creation_count) {
-    step.min_phase_index = position.phase_index;
-    step.opcode = Opcode::create;
-    step.type = operation.type;
-    step.bytes = operation.argument;
-    job_updates_.try_emplace(get_journal_key(operation), std::move(step));
+    Step step{.snapshot = position.snapshot,
+              .min_phase_index = position.phase_index,
+              .opcode = Opcode::create,
+              .type = operation.type,
+              .is_job_update = true,
+              .bytes = Bytes(operation.argument)};
+    is_kept = job_updates_.try_emplace(get_journal_key(operation), std::move(step)).second;
+  }
+  if (has_combine && !is_kept) {
+    job_updates_[get_bucket_key(operation.key)] = {
+        .snapshot = position.snapshot, .opcode = Opcode::write, .is_job_update = true};
   }
 }
 

@@ -100,8 +100,8 @@ class ClientJournal {
   static bool replay_step(const ObjectKey& key, const Step& step, bool is_same_round, ObjectStore& store);
 
   std::map<ObjectKey, std::vector<Step>> steps_;
-  /// The latest creation by a task or by set-up code in each bucket of objects with `combine`, and the states
-  /// of some objects.
+  /// Some creations by tasks or by set-up code, and the latest other one in each bucket of objects with
+  /// `combine`.
   std::map<ObjectKey, Step> job_updates_;
   SnapshotId first_snapshot_ = 0;  ///< The journal has every operation since the capture of this one.
   std::uint64_t step_count_ = 0;

@@ -307,6 +307,20 @@ TEST_F(ClientJournalTest, RestoresAnAccumulatorThatATaskOfTheSnapshotsRoundHasCr
   EXPECT_EQ(sum_.read(reader_), 105);
 }
 
+TEST_F(ClientJournalTest, RestoresAddsBesideAnAccumulatorThatATaskHasCreated) {
+  sum_.create(task_, 100);
+  constexpr int sum_count = 2000;
+  for (int index = 0; index < sum_count; ++index) {
+    const GlobalRef<Accumulator<std::int64_t>> other("other", index);
+    other.add(task_, 1);
+    other.add(client_, 5);
+  }
+  ASSERT_TRUE(replay_journal());
+  for (int index = 0; index < sum_count; ++index) {
+    EXPECT_EQ(GlobalRef<Accumulator<std::int64_t>>("other", index).read(reader_), 5);
+  }
+}
+
 TEST_F(ClientJournalTest, RestoresTheLastOfManyAccumulatorsThatTasksHaveCreated) {
   create_objects<Accumulator<std::int64_t>>();
   sum_.create(task_, 100);
