@@ -20,6 +20,8 @@ void JoinRelay::on_join_request(const Sender& sender, JoinRequest request) {
     if (const JobDefinition& job = context_.get_job(); request.lacks_search) {
       answer.problem =
           job.problem_id ? ValueHandle{.id = job.problem_id} : ValueHandle{.inline_bytes = job.problem};
+      answer.search_fingerprint = view.recovery.search_fingerprint;
+      answer.search_files = view.recovery.search_files;
     }
     messenger_.reply(sender, answer);
   } else if (view.has_ended() || view.find_process(request.process.nonce) != nullptr) {

@@ -117,6 +117,8 @@ void Joiner::on_message(const Address& source, BytesView message) {
       value_source_ = source;
       if (request_.lacks_search) {
         problem_ = std::move(answer->problem);
+        search_fingerprint_ = answer->search_fingerprint;
+        search_files_ = std::move(answer->search_files);
       }
     }
   } else if (header.type == MessageType::join_refusal) {

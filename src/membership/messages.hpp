@@ -33,7 +33,9 @@ struct JoinValues {
   static constexpr Lane lane = Lane::control;
   std::uint64_t phase_index = 0;
   std::set<ValueId> values;
-  std::optional<ValueHandle> problem;  ///< Set if the request has `lacks_search`.
+  std::optional<ValueHandle> problem;               ///< Set if the request has `lacks_search`.
+  std::optional<std::uint64_t> search_fingerprint;  ///< That of the view, if `problem` is set.
+  SearchFiles search_files;
 };
 
 struct JoinRefusal {

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <stdexcept>
+
 #include "objects/object_names.hpp"
 
 #include "topology/copy_order.hpp"
@@ -76,6 +78,14 @@ void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState s
   if (state.search_fingerprint.program == job_->fingerprints.program) {
     view.recovery.search_fingerprint = state.search_fingerprint.search;
     view.recovery.search_files = std::move(state.search_fingerprint.files);
+  }
+  // R168: the comparison precedes the load of the shards, and the first joiner finds a fingerprint.
+  if (SearchAgreement* const agreement = dependencies_.search_agreement) {
+    if (auto fingerprint =
+            agreement->set_job_fingerprint(view.recovery.search_fingerprint, view.recovery.search_files)) {
+      view.recovery.search_fingerprint = fingerprint->hash;
+      view.recovery.search_files = std::move(fingerprint->files);
+    }
   }
   start_member(dependencies_.view_factory->adopt_view(std::move(view)));
 }
@@ -253,9 +263,16 @@ void Node::Lifecycle::poll_search_construction(Joiner& joiner) {
   if (const std::optional<SharedBytes> problem = problem_.find_bytes()) {
     dependencies_.application->load_problem(problem->get_view());
     construction_poll_time_ = get_time();
-    if (dependencies_.poll_search_construction()) {
-      joiner.on_search_constructed();
+    if (!dependencies_.poll_search_construction()) {
+      return;
     }
+    if (SearchAgreement* const agreement = dependencies_.search_agreement) {
+      agreement->set_job_fingerprint(joiner.get_search_fingerprint(), joiner.get_search_files());
+      if (agreement->get_refusal()) {
+        return;  // The agreement has requested the leave.
+      }
+    }
+    joiner.on_search_constructed();
   }
 }
 

@@ -44,15 +44,23 @@ std::optional<std::string> find_difference(const SearchFingerprint& own, const S
 
 }  // namespace
 
-void SearchAgreement::wait_for_agreement(const SearchFingerprint& fingerprint) {
+void SearchAgreement::set_own_fingerprint(SearchFingerprint fingerprint) {
+  const std::scoped_lock lock(mutex_);
+  own_fingerprint_ = std::move(fingerprint);
+  compare_fingerprints();
+}
+
+void SearchAgreement::wait_for_agreement() {
   std::unique_lock lock(mutex_);
-  own_fingerprint_ = fingerprint;
-  is_compared_ = false;
-  const auto is_agreed = [&] { return job_fingerprint_ && !find_difference(fingerprint, *job_fingerprint_); };
-  if (!is_agreed()) {
+  if (!is_agreed_) {
     callbacks_.wake_network_thread();
-    condition_.wait(lock, is_agreed);
+    condition_.wait(lock, [this] { return is_agreed_; });
   }
+}
+
+bool SearchAgreement::is_agreed() const {
+  const std::scoped_lock lock(mutex_);
+  return is_agreed_;
 }
 
 std::optional<SearchFingerprint> SearchAgreement::set_job_fingerprint(std::optional<std::uint64_t> hash,
@@ -60,24 +68,33 @@ std::optional<SearchFingerprint> SearchAgreement::set_job_fingerprint(std::optio
   const std::scoped_lock lock(mutex_);
   if (!hash) {
     job_fingerprint_.reset();
+    is_agreed_ = false;
     return own_fingerprint_;
   }
   if (!job_fingerprint_ || job_fingerprint_->hash != *hash || job_fingerprint_->files != files) {
     job_fingerprint_ = {.hash = *hash, .files = files};
-    is_compared_ = false;
-    condition_.notify_all();
-  }
-  if (own_fingerprint_ && !refusal_ && !std::exchange(is_compared_, true)) {
-    if (const std::optional<std::string> difference = find_difference(*own_fingerprint_, *job_fingerprint_)) {
-      refusal_ = fmt::format(
-          "refused: this node computes differently from the job: {}. Derive the data in `validate` and keep "
-          "it in the problem, so that all nodes receive one copy. If the difference cannot affect the "
-          "result, return only what can from a member `get_derived_data()`",
-          *difference);
-      callbacks_.leave_job();
-    }
+    compare_fingerprints();
   }
   return std::nullopt;
+}
+
+/// Requires a lock on `mutex_`.
+void SearchAgreement::compare_fingerprints() {
+  if (!own_fingerprint_ || !job_fingerprint_) {
+    return;
+  }
+  const std::optional<std::string> difference = find_difference(*own_fingerprint_, *job_fingerprint_);
+  is_agreed_ = !difference;
+  if (!difference) {
+    condition_.notify_all();
+  } else if (!refusal_) {
+    refusal_ = fmt::format(
+        "refused: this node computes differently from the job: {}. Derive the data in `validate` and keep "
+        "it in the problem, so that all nodes receive one copy. If the difference cannot affect the "
+        "result, return only what can from a member `get_derived_data()`",
+        *difference);
+    callbacks_.leave_job();
+  }
 }
 
 std::optional<std::string> SearchAgreement::get_refusal() const {

@@ -27,8 +27,11 @@ class SearchAgreement {
 
   explicit SearchAgreement(Callbacks callbacks) : callbacks_(std::move(callbacks)) {}
 
+  void set_own_fingerprint(SearchFingerprint fingerprint);
+
   /// For threads that run user code. Never returns if the job has another fingerprint.
-  void wait_for_agreement(const SearchFingerprint& fingerprint);
+  void wait_for_agreement();
+  [[nodiscard]] bool is_agreed() const;
 
   /// Takes the fingerprint of the current view. If that has none, returns the one to report, if any.
   std::optional<SearchFingerprint> set_job_fingerprint(std::optional<std::uint64_t> hash,
@@ -38,12 +41,14 @@ class SearchAgreement {
   [[nodiscard]] std::optional<std::string> get_refusal() const;
 
  private:
+  void compare_fingerprints();
+
   Callbacks callbacks_;
   mutable std::mutex mutex_;
   std::condition_variable condition_;
   std::optional<SearchFingerprint> own_fingerprint_;
   std::optional<SearchFingerprint> job_fingerprint_;
-  bool is_compared_ = false;  ///< Each poll of the network thread calls set_job_fingerprint().
+  bool is_agreed_ = false;
   std::optional<std::string> refusal_;
 };
 

@@ -7,7 +7,6 @@
 #include <cfenv>
 #include <cstring>
 #include <functional>
-#include <mutex>
 #include <utility>
 
 #include "lifeline/detail/derived_data.hpp"
@@ -24,40 +23,34 @@ constexpr std::size_t max_zeroed_stack_size = std::size_t{1} << 20U;
 
 // NOLINTBEGIN(*-avoid-non-const-global-variables): properties of the process.
 std::atomic<bool> has_static_rounding = false;
-std::atomic<SearchAgreement*> required_agreement = nullptr;
+std::atomic<bool> is_agreement_required = false;
 // NOLINTEND(*-avoid-non-const-global-variables)
 
 bool has_thread_rounded() {
   return std::fetestexcept(FE_INEXACT) != 0;
 }
 
-/// The files of the search that this process has constructed last. Never destroyed, like the agreement.
-struct RecordedFiles {
-  std::mutex mutex;
-  SearchFiles files;
-};
-
-RecordedFiles& get_recorded_files() {
-  static auto* const files = new RecordedFiles;
-  return *files;
+SearchAgreement& get_search_agreement() {
+  // Never destroyed, because threads may wait for it until the process exits.
+  static auto* const agreement =
+      new SearchAgreement({.wake_network_thread = send_notification, .leave_job = request_leave});
+  return *agreement;
 }
 
 }  // namespace
 
 SearchAgreement& require_search_agreement() {
-  // Never destroyed, because threads may wait for it until the process exits.
-  static auto* const agreement =
-      new SearchAgreement({.wake_network_thread = send_notification, .leave_job = request_leave});
-  required_agreement = agreement;
-  return *agreement;
+  is_agreement_required = true;
+  return get_search_agreement();
+}
+
+bool is_search_fingerprint_verified(std::uint64_t fingerprint) {
+  return !is_agreement_required || fingerprint == 0 || get_search_agreement().is_agreed();
 }
 
 void verify_search_fingerprint(std::uint64_t fingerprint) {
-  if (SearchAgreement* const agreement = required_agreement; agreement != nullptr && fingerprint != 0) {
-    std::unique_lock lock(get_recorded_files().mutex);
-    const SearchFingerprint own_fingerprint{.hash = fingerprint, .files = get_recorded_files().files};
-    lock.unlock();
-    agreement->wait_for_agreement(own_fingerprint);
+  if (!is_search_fingerprint_verified(fingerprint)) {
+    get_search_agreement().wait_for_agreement();
   }
 }
 
@@ -93,10 +86,12 @@ std::uint64_t DerivedDataHasher::finish_hash() const {
   // Only a value that cannot be listed can hide an external input.
   ExternalInputHashes inputs = has_opaque_value_ ? hash_recorded_inputs() : ExternalInputHashes{};
   stop_input_recording();
-  const std::scoped_lock lock(get_recorded_files().mutex);
-  get_recorded_files().files = std::move(inputs.files);
   // The first is not 0, so that a node without any variable takes part in the agreement.
-  return has_opaque_value_ ? hash_pair(data_hash, inputs.variables) : data_hash;
+  std::uint64_t hash = has_opaque_value_ ? hash_pair(data_hash, inputs.variables) : data_hash;
+  if (hash != 0) {
+    get_search_agreement().set_own_fingerprint({.hash = hash, .files = std::move(inputs.files)});
+  }
+  return hash;
 }
 
 }  // namespace lifeline::detail

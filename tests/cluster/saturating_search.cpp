@@ -6,6 +6,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <lifeline/lifeline.hpp>
@@ -33,6 +34,7 @@ struct SaturatingProblem {
     using Result = Integer;
     using Count = lifeline::GlobalRef<lifeline::Accumulator<SaturatingCount>>;
     static constexpr int accumulator_count = 64;
+    Integer max_value;
 
     [[nodiscard]] static Task make_root() { return 0; }
 
@@ -60,8 +62,9 @@ struct SaturatingProblem {
     if (std::filesystem::exists("throw")) {
       throw std::runtime_error("the file `throw` exists");
     }
-    SaturatingCount::max_value = 1;
-    return {};
+    const char* const text = std::getenv("MAX_VALUE");  // NOLINT(concurrency-mt-unsafe)
+    SaturatingCount::max_value = text != nullptr ? std::stoull(text) : 1;
+    return {SaturatingCount::max_value};
   }
 };
 

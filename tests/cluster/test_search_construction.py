@@ -92,3 +92,24 @@ def test_node_without_user_object_code_joins_during_its_make_search(cluster, mon
     (cluster.directory / "block").unlink()
     cluster.wait_for_tasks([joiner])
     cluster.kill_processes()
+
+
+def start_node_with_max_value(cluster, max_value, worker_count):
+    cluster.command_prefix = ["/usr/bin/env", f"MAX_VALUE={max_value}"]
+    node = cluster.start_node("--default-problem", worker_count=worker_count)
+    cluster.command_prefix = []
+    return node
+
+
+def assert_refused_before_membership(node):
+    node.assert_exit_code(1)
+    assert "refused: this node computes differently from the job" in node.read_stderr()
+    assert not node.read_events("joined")
+
+
+@pytest.mark.parametrize("worker_count", [0, 1])
+def test_joiner_with_other_derived_data_is_never_admitted(cluster, worker_count):
+    start_node_with_max_value(cluster, 2, worker_count=0).wait_for_event("joined")
+    assert_refused_before_membership(start_node_with_max_value(cluster, 0, worker_count))
+    start_node_with_max_value(cluster, 2, worker_count=1)
+    assert cluster.wait_for_result()["result"] == EXPECTED_RESULT

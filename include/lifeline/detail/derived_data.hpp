@@ -20,6 +20,9 @@ void record_static_rounding();
 /// another.
 void verify_search_fingerprint(std::uint64_t fingerprint);
 
+/// Whether verify_search_fingerprint() would return without waiting.
+[[nodiscard]] bool is_search_fingerprint_verified(std::uint64_t fingerprint);
+
 /// Spans the construction of a search, on one thread.
 class DerivedDataHasher {
  public:
@@ -27,7 +30,10 @@ class DerivedDataHasher {
   /// that `make_search` leaves uninitialized in a search of `search_size` bytes are equal on all nodes.
   DerivedDataHasher(BytesView problem, std::size_t search_size);
 
-  void add_word(std::uint64_t word) { hash_ = mix_hash(hash_ + 1, word); }
+  void add_word(std::uint64_t word) {
+    hash_ = mix_hash(hash_ + 1, word);
+    has_word_ = true;
+  }
   void add_bytes(BytesView bytes);
 
   /// For a value whose contents cannot be listed.
@@ -36,12 +42,14 @@ class DerivedDataHasher {
   void add_declaration() { has_declaration_ = true; }
   void add_pointer(const volatile void* pointer);
 
-  /// Returns 0 if the process has derived nothing that may differ between machines.
+  /// Returns 0 if the process has derived nothing that may differ between machines. Any other value becomes
+  /// the fingerprint that the node compares with the job's.
   [[nodiscard]] std::uint64_t finish_hash() const;
 
  private:
   BytesView problem_;
   std::uint64_t hash_ = 0;
+  bool has_word_ = false;
   bool has_opaque_value_ = false;
   bool has_declaration_ = false;
 };
