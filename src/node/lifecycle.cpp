@@ -86,6 +86,9 @@ void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState s
       view.recovery.search_fingerprint = fingerprint->hash;
       view.recovery.search_files = std::move(fingerprint->files);
     }
+    if (agreement->get_refusal()) {
+      throw std::runtime_error("the founder's search fingerprint differs from the job's");
+    }
   }
   start_member(dependencies_.view_factory->adopt_view(std::move(view)));
 }

@@ -113,3 +113,15 @@ def test_joiner_with_other_derived_data_is_never_admitted(cluster, worker_count)
     assert_refused_before_membership(start_node_with_max_value(cluster, 0, worker_count))
     start_node_with_max_value(cluster, 2, worker_count=1)
     assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
+
+
+def test_founder_with_other_derived_data_loads_no_snapshot(cluster):
+    founder = start_node_with_max_value(cluster, 2, worker_count=0)
+    founder.wait_for_event("joined")
+    founder.send_signal(signal.SIGINT)
+    founder.assert_exit_code(75)
+    assert_refused_before_membership(start_node_with_max_value(cluster, 0, worker_count=1))
+    node = start_node_with_max_value(cluster, 2, worker_count=1)
+    node.assert_exit_code(0)
+    assert "from snapshot" in node.read_stderr()
+    assert cluster.read_result()["result"] == EXPECTED_RESULT

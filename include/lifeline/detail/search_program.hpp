@@ -247,11 +247,11 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
 
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override {
     std::unique_ptr<ResultAccumulator> accumulator = std::make_unique<SearchAccumulator<Result>>();
-    if (HasMakeSearch<Problem> && !BuiltinResult<Result> && !has_searches_) {
+    if (HasMakeSearch<Problem> && !BuiltinResult<Result> && !has_verified_searches()) {
       const auto self = this->shared_from_this();
-      accumulator = make_deferring_accumulator(std::move(accumulator),
-                                               {.has_search = [self] { return self->has_searches_.load(); },
-                                                .construct_search = [self] { self->get_searches(); }});
+      accumulator = make_deferring_accumulator(
+          std::move(accumulator), {.has_search = [self] { return self->has_verified_searches(); },
+                                   .construct_search = [self] { self->get_searches(); }});
     }
     return make_background_accumulator(std::move(accumulator));
   }
@@ -271,9 +271,8 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     const bool may_report = [&]<typename... Search>(std::variant<Search...>*) {
       return (SearchPhases<Search>::finishes_with_report(phase) || ...);
     }(static_cast<Searches*>(nullptr));
-    // Acquire: pairs with the store in get_searches(), which then neither runs nor waits for `make_search`.
-    if (has_searches_.load(std::memory_order_acquire) && !may_report &&
-        result.size() < min_large_result_size && !is_result_list(result.get_view())) {
+    if (has_verified_searches() && !may_report && result.size() < min_large_result_size &&
+        !is_result_list(result.get_view())) {
       return Program::start_finishing_phase(phase, result);
     }
     return start_finishing_parts(phase, {result});
@@ -381,6 +380,12 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     } else {
       searches_.emplace(std::move(problem));
     }
+  }
+
+  [[nodiscard]] bool has_verified_searches() const {
+    // Acquire: pairs with the store in get_searches(), which then neither runs nor waits for `make_search`.
+    return has_searches_.load(std::memory_order_acquire) &&
+           is_search_fingerprint_verified(search_fingerprint_);
   }
 
   /// May wait for the network thread.

@@ -1,7 +1,9 @@
+#include <cstdlib>
 #include <thread>
 
 #include "../known_issue.hpp"
 #include "../workers/pool_driver.hpp"
+#include "program/derived_data.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -105,6 +107,36 @@ TEST(Program, PassesResultsOnWithoutCombiningThemBeforeMakeSearch) {
   EXPECT_EQ(copy->encode_result(), encode_text_result("abc"));
   original->merge(encode_text_result("e"));
   EXPECT_EQ(original->encode_result(), encode_text_result("abe"));
+}
+
+struct FingerprintedProblem {
+  struct Search : TruncatingProblem::Search {
+    static std::size_t get_derived_data() { return TruncatingProblem::max_length; }
+  };
+
+  static Search make_search() { return {TruncatingProblem::make_search()}; }
+};
+
+/// Merges two results in a node process, and exits with 0 if they were combined, and otherwise with 1. The
+/// job's fingerprint is that of the node plus `hash_offset`, if that is set.
+[[noreturn]] void exit_after_merges(std::optional<std::uint64_t> hash_offset) {
+  SearchAgreement& agreement = require_search_agreement();
+  const auto program = load_program(FingerprintedProblem());
+  program->construct_search();
+  if (const auto fingerprint = agreement.set_job_fingerprint({}, {}); fingerprint && hash_offset) {
+    agreement.set_job_fingerprint(fingerprint->hash + *hash_offset, fingerprint->files);
+  }
+  const auto accumulator = program->make_accumulator();
+  accumulator->merge(encode_text_result("a"));
+  accumulator->merge(encode_text_result("b"));
+  std::_Exit(is_result_list(accumulator->encode_result()) ? 1 : 0);
+}
+
+TEST(ProgramDeathTest, CombinesResultsOnlyAfterTheFingerprintHasMatched) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(exit_after_merges(0), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(exit_after_merges(1), testing::ExitedWithCode(1), "");
+  EXPECT_EXIT(exit_after_merges(std::nullopt), testing::ExitedWithCode(1), "");
 }
 
 constexpr std::size_t large_text_size = std::size_t{2} << 20U;
