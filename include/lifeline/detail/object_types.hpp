@@ -159,7 +159,13 @@ bool register_state_decoder(const ObjectType& type, StateDecoder decoder) noexce
 template <typename T>
 concept HasCustomDecoding = is_user_encoding(get_encoding<T>()) || requires { typename T::key_type; };
 
-/// Whether `Operation` may call an `apply`, a `combine`, a serializer or a key comparison of the program.
+/// Whether the program may define the `operator<` of T itself, as opposed to that of its elements.
+template <typename T>
+concept MayHaveUserOrdering =
+    !(std::is_arithmetic_v<T> || is_builtin_value<T> || is_specialization<T, std::pair> ||
+      is_specialization<T, std::tuple> || is_specialization<T, std::vector>);
+
+/// Whether `Operation` may call an `apply`, a `combine`, a serializer or a comparison of the program.
 template <typename Kind, typename State, typename Operation>
 consteval bool may_run_user_code() {
   constexpr Opcode opcode = get_opcode<Operation>();
@@ -167,7 +173,9 @@ consteval bool may_run_user_code() {
     return !BuiltinResult<State>;  // An Accumulator. The library combines a Record.
   } else {
     return opcode >= Opcode::first_user_opcode || contains_type<State>([]<typename Part>() {
-             return !is_builtin_value<Part> && HasCustomDecoding<Part>;
+             constexpr bool compares_values = opcode == Opcode::update_min || opcode == Opcode::update_max;
+             return (!is_builtin_value<Part> && HasCustomDecoding<Part>) ||
+                    (compares_values && MayHaveUserOrdering<Part>);
            });
   }
 }

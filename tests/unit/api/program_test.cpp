@@ -234,6 +234,23 @@ struct SerializedWitness {
 template <typename Kind, typename State = Kind>
 constexpr bool has_user_combine = may_run_user_code<Kind, State, CombineOperation<State>>();
 
+template <typename T, Opcode Code = Opcode::update_min>
+constexpr bool has_user_comparison = may_run_user_code<Register<T>, T, ArithmeticOperation<T, Code>>();
+
+TEST(Program, DetectsUserComparisonsInTheUpdatesOfRegisters) {
+  struct State {
+    int index;
+  };
+  EXPECT_TRUE(has_user_comparison<State>);
+  EXPECT_TRUE((has_user_comparison<State, Opcode::update_max>));
+  EXPECT_TRUE((has_user_comparison<std::pair<int, State>>));
+  EXPECT_TRUE(has_user_comparison<std::vector<State>>);
+  EXPECT_FALSE(has_user_comparison<std::int64_t>);
+  EXPECT_FALSE((has_user_comparison<double, Opcode::update_max>));
+  EXPECT_FALSE(has_user_comparison<std::string>);
+  EXPECT_FALSE((has_user_comparison<std::pair<double, std::vector<int>>>));
+}
+
 TEST(Program, DetectsUserCodeInTheOperationsOfObjects) {
   using UserResult = TruncatingProblem::Search::Result;
   EXPECT_TRUE((may_run_user_code<UserResult, UserResult, AppendCharacter>()));
