@@ -88,6 +88,9 @@ std::uint64_t DerivedDataHasher::finish_hash() const {
   stop_input_recording();
   // The first is not 0, so that a node without any variable takes part in the agreement.
   std::uint64_t hash = has_opaque_value_ ? hash_pair(data_hash, inputs.variables) : data_hash;
+  if (hash == 0 && has_word_) {
+    hash = 1;  // add_word() maps any sequence of ones to 0.
+  }
   if (hash != 0) {
     get_search_agreement().set_own_fingerprint({.hash = hash, .files = std::move(inputs.files)});
   }

@@ -125,3 +125,9 @@ def test_founder_with_other_derived_data_loads_no_snapshot(cluster):
     node.assert_exit_code(0)
     assert "from snapshot" in node.read_stderr()
     assert cluster.read_result()["result"] == EXPECTED_RESULT
+
+
+def test_search_whose_only_value_is_1_is_compared(cluster):
+    start_node_with_max_value(cluster, 1, worker_count=0).wait_for_event("joined")
+    assert_refused_before_membership(start_node_with_max_value(cluster, 0, worker_count=1))
+    cluster.kill_processes()
