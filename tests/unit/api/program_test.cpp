@@ -110,11 +110,16 @@ TEST(Program, PassesResultsOnWithoutCombiningThemBeforeMakeSearch) {
 }
 
 struct FingerprintedProblem {
-  struct Search : TruncatingProblem::Search {
-    static std::size_t get_derived_data() { return TruncatingProblem::max_length; }
+  struct Search {
+    using Task = int;
+    using Result = TruncatingProblem::Search::Result;
+
+    static Task make_root() { return 0; }
+    static void execute(Task /*task*/, Context<Search>& /*context*/) {}
+    static std::size_t get_derived_data() { return 3; }
   };
 
-  static Search make_search() { return {TruncatingProblem::make_search()}; }
+  static Search make_search() { return {}; }
 };
 
 /// Merges two results in a node process, and exits with 0 if they were combined, and otherwise with 1. The
