@@ -6,6 +6,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <lifeline/lifeline.hpp>
@@ -33,13 +34,15 @@ struct SaturatingProblem {
     using Result = Integer;
     using Count = lifeline::GlobalRef<lifeline::Accumulator<SaturatingCount>>;
     static constexpr int accumulator_count = 64;
+    Integer max_value;
 
-    int leaf_count = 0;
+    /// Static, so that `max_value` is the only value in the search's fingerprint.
+    static inline int leaf_count = 0;
 
     [[nodiscard]] static Task make_root() { return 0; }
 
     /// A `task` above 0 is the leaf count of a subtree, which only takes time.
-    void execute(Task task, lifeline::Context<Search>& context) const {
+    static void execute(Task task, lifeline::Context<Search>& context) {
       if (task > 1) {
         context.spawn(task / 2);
         context.spawn(task - (task / 2));
@@ -84,8 +87,10 @@ struct SaturatingProblem {
       throw std::runtime_error("the file `throw` exists");
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(construction_ms));
-    SaturatingCount::max_value = 1;
-    return {.leaf_count = leaf_count};
+    Search::leaf_count = leaf_count;
+    const char* const text = std::getenv("MAX_VALUE");  // NOLINT(concurrency-mt-unsafe)
+    SaturatingCount::max_value = text != nullptr ? std::stoull(text) : 1;
+    return {SaturatingCount::max_value};
   }
 };
 

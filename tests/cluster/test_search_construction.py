@@ -164,3 +164,42 @@ def test_joiner_restarts_the_job_whose_members_crash_during_its_make_search(clus
     (cluster.directory / "block").unlink()
     joiner.assert_exit_code(0)
     assert cluster.read_result()["result"] == EXPECTED_RESULT
+
+
+def start_node_with_max_value(cluster, max_value, worker_count):
+    cluster.command_prefix = ["/usr/bin/env", f"MAX_VALUE={max_value}"]
+    node = cluster.start_node("--default-problem", worker_count=worker_count)
+    cluster.command_prefix = []
+    return node
+
+
+def assert_refused_before_membership(node):
+    node.assert_exit_code(1)
+    assert "refused: this node computes differently from the job" in node.read_stderr()
+    assert not node.read_events("joined")
+
+
+@pytest.mark.parametrize("worker_count", [0, 1])
+def test_joiner_with_other_derived_data_is_never_admitted(cluster, worker_count):
+    start_node_with_max_value(cluster, 2, worker_count=0).wait_for_event("joined")
+    assert_refused_before_membership(start_node_with_max_value(cluster, 0, worker_count))
+    start_node_with_max_value(cluster, 2, worker_count=1)
+    assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
+
+
+def test_founder_with_other_derived_data_loads_no_snapshot(cluster):
+    founder = start_node_with_max_value(cluster, 2, worker_count=0)
+    founder.wait_for_event("joined")
+    founder.send_signal(signal.SIGINT)
+    founder.assert_exit_code(75)
+    assert_refused_before_membership(start_node_with_max_value(cluster, 0, worker_count=1))
+    node = start_node_with_max_value(cluster, 2, worker_count=1)
+    node.assert_exit_code(0)
+    assert "from snapshot" in node.read_stderr()
+    assert cluster.read_result()["result"] == EXPECTED_RESULT
+
+
+def test_search_whose_only_value_is_1_is_compared(cluster):
+    start_node_with_max_value(cluster, 1, worker_count=0).wait_for_event("joined")
+    assert_refused_before_membership(start_node_with_max_value(cluster, 0, worker_count=1))
+    cluster.kill_processes()

@@ -1,7 +1,9 @@
+#include <cstdlib>
 #include <thread>
 
 #include "../known_issue.hpp"
 #include "../workers/pool_driver.hpp"
+#include "program/derived_data.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -107,6 +109,41 @@ TEST(Program, PassesResultsOnWithoutCombiningThemBeforeMakeSearch) {
   EXPECT_EQ(original->encode_result(), encode_text_result("abe"));
 }
 
+struct FingerprintedProblem {
+  struct Search {
+    using Task = int;
+    using Result = TruncatingProblem::Search::Result;
+
+    static Task make_root() { return 0; }
+    static void execute(Task /*task*/, Context<Search>& /*context*/) {}
+    static std::size_t get_derived_data() { return 3; }
+  };
+
+  static Search make_search() { return {}; }
+};
+
+/// Merges two results in a node process, and exits with 0 if they were combined, and otherwise with 1. The
+/// job's fingerprint is that of the node plus `hash_offset`, if that is set.
+[[noreturn]] void exit_after_merges(std::optional<std::uint64_t> hash_offset) {
+  SearchAgreement& agreement = require_search_agreement();
+  const auto program = load_program(FingerprintedProblem());
+  program->construct_search();
+  if (const auto fingerprint = agreement.set_job_fingerprint({}, {}); fingerprint && hash_offset) {
+    agreement.set_job_fingerprint(fingerprint->hash + *hash_offset, fingerprint->files);
+  }
+  const auto accumulator = program->make_accumulator();
+  accumulator->merge(encode_text_result("a"));
+  accumulator->merge(encode_text_result("b"));
+  std::_Exit(is_result_list(accumulator->encode_result()) ? 1 : 0);
+}
+
+TEST(ProgramDeathTest, CombinesResultsOnlyAfterTheFingerprintHasMatched) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(exit_after_merges(0), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(exit_after_merges(1), testing::ExitedWithCode(1), "");
+  EXPECT_EXIT(exit_after_merges(std::nullopt), testing::ExitedWithCode(1), "");
+}
+
 constexpr std::size_t large_text_size = std::size_t{2} << 20U;
 
 /// Returns the encoding of "a" and `delta_count` large results while `make_search` is blocked. Expects that
@@ -201,6 +238,23 @@ struct SerializedWitness {
 
 template <typename Kind, typename State = Kind>
 constexpr bool has_user_combine = may_run_user_code<Kind, State, CombineOperation<State>>();
+
+template <typename T, Opcode Code = Opcode::update_min>
+constexpr bool has_user_comparison = may_run_user_code<Register<T>, T, ArithmeticOperation<T, Code>>();
+
+TEST(Program, DetectsUserComparisonsInTheUpdatesOfRegisters) {
+  struct State {
+    int index;
+  };
+  EXPECT_TRUE(has_user_comparison<State>);
+  EXPECT_TRUE((has_user_comparison<State, Opcode::update_max>));
+  EXPECT_TRUE((has_user_comparison<std::pair<int, State>>));
+  EXPECT_TRUE(has_user_comparison<std::vector<State>>);
+  EXPECT_FALSE(has_user_comparison<std::int64_t>);
+  EXPECT_FALSE((has_user_comparison<double, Opcode::update_max>));
+  EXPECT_FALSE(has_user_comparison<std::string>);
+  EXPECT_FALSE((has_user_comparison<std::pair<double, std::vector<int>>>));
+}
 
 TEST(Program, DetectsUserCodeInTheOperationsOfObjects) {
   using UserResult = TruncatingProblem::Search::Result;
