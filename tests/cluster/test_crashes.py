@@ -109,7 +109,8 @@ def test_missed_leave_deadline_is_a_crash(cluster, search):
 
 
 def test_leave_and_crash_while_workers_are_inside_long_tasks(cluster, search):
-    leaving_node, victim, staying_node, *nodes = search.start_job(6)
+    # The final task can block a third worker of `staying_node`.
+    leaving_node, victim, staying_node, *nodes = search.start_job(6, worker_count=4)
     start_time = time.monotonic()
     for node in (leaving_node, victim, staying_node):
         search.start_long_tasks(node, 2)
