@@ -152,3 +152,18 @@ Another model, which wrote none of them, judged the changes from 58bb214 to 6276
 | The users of `expect_known_issue` | They share that function. | As strict. `RepeatsTheReadOfAFloatingPointField` and `FirstUsageReportsMove...` are stricter, since they fail once their bug is fixed. `BusyWritersStarveNoUpdate` checks `is_done` once, which never reverts. |
 | `RefuseRowNumbersUnderUnknownColumnNames`, `test_accumulator_that_depends_on_make_search_is_exact` | They are ordinary tests. | Stricter: the same inputs must now pass. Repeated row numbers are a new expected failure. |
 | `R152EvictedLeavers...`, `R155SilentPrimary...`, `R19CaptureOutlives...`, `test_job_with_seed_members_restarts...` | They use shared helpers. | As strict: the same faults, limits and assertions. |
+
+## Seventh review
+
+Another model, which wrote none of them, judged the changes from e184d1a to d1d8096. It ran the cluster tests of the first and third rows, and judged the rest by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_leave_and_crash_while_workers_are_inside_long_tasks` | Four workers per node, instead of three | As strict: the same faults, limit and assertions. The old test was wrong: it required progress from a node whose three workers it could all block. It failed when the final task started on the staying node, and when the crash moved it there. The new one passed with that task on each of the three nodes. By reading, no other cluster test requires progress from a node that the final task can leave without a free worker. |
+| `R171NodesThatWaitForACpuStartNoLinkTest` | The CPU waits never end. It allows no link test for 12 s, instead of 4 s, and requires one in the next 7 s. | Stricter for the postponement and its bound. **Weaker** for the end of an overload: no test requires that link tests resume after the waits stop. |
+| The tests of `saturating-search` | Its search has a field, and therefore a fingerprint. | The same assertions. **Weaker** in coverage: they no longer run R168 with a search that has no fingerprint. |
+| `DepartedHome.FailsTheCallOfAClient` | Its router is a client's. | As strict for clients. The old test used a task's router, so it required the bug. `SendsTheCallOfATaskToThePool` now covers that case. |
+| `RepeatsTheReadOfAFloatingPointField` | It is an ordinary test. | Stricter: the value must be exact. A large accumulator is a new expected failure. |
+| `RefuseRowNumbersUnderUnknownColumnNames`, `RefuseAnIndexNameInAComment...` | More inputs | Stricter. |
+| The users of `bind_home`, `create_large_records` and `set_session_cpu_weight` | The current phase index, a size parameter, and a type annotation | As strict: the earlier callers get the same values. |
+| The users of `get_single_cpu_prefix` | The pytest worker's index selects the CPU, instead of the pid. | As strict: each test's load still has one CPU. |
