@@ -160,8 +160,8 @@ Another model, which wrote none of them, judged the changes from e184d1a to d1d8
 | Test | Change | Verdict |
 |---|---|---|
 | `test_leave_and_crash_while_workers_are_inside_long_tasks` | Four workers per node, instead of three | As strict: the same faults, limit and assertions. The old test was wrong: it required progress from a node whose three workers it could all block. It failed when the final task started on the staying node, and when the crash moved it there. The new one passed with that task on each of the three nodes. By reading, no other cluster test requires progress from a node that the final task can leave without a free worker. |
-| `R171NodesThatWaitForACpuStartNoLinkTest` | The CPU waits never end. It allows no link test for 12 s, instead of 4 s, and requires one in the next 7 s. | Stricter for the postponement and its bound. **Weaker** for the end of an overload: no test requires that link tests resume after the waits stop. |
-| The tests of `saturating-search` | Its search has a field, and therefore a fingerprint. | The same assertions. **Weaker** in coverage: they no longer run R168 with a search that has no fingerprint. |
+| `R171NodesThatWaitForACpuStartNoLinkTest` | The CPU waits never end. It allows no link test for 12 s, instead of 4 s, and requires one in the next 7 s. | Stricter for the postponement and its bound. **Weaker** for the end of an overload: no test requires that link tests resume after the waits stop. Restored as `R171LinkTestsResumeAfterTheWaitsForACpu`. |
+| The tests of `saturating-search` | Its search has a field, and therefore a fingerprint. | The same assertions. **Weaker** in coverage: they no longer run R168 with a search that has no fingerprint. Restored for the test of exactness, as `fieldless-saturating-search`. |
 | `DepartedHome.FailsTheCallOfAClient` | Its router is a client's. | As strict for clients. The old test used a task's router, so it required the bug. `SendsTheCallOfATaskToThePool` now covers that case. |
 | `RepeatsTheReadOfAFloatingPointField` | It is an ordinary test. | Stricter: the value must be exact. A large accumulator is a new expected failure. |
 | `RefuseRowNumbersUnderUnknownColumnNames`, `RefuseAnIndexNameInAComment...` | More inputs | Stricter. |

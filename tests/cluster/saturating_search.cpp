@@ -34,7 +34,11 @@ struct SaturatingProblem {
     using Result = Integer;
     using Count = lifeline::GlobalRef<lifeline::Accumulator<SaturatingCount>>;
     static constexpr int accumulator_count = 64;
-    Integer max_value;
+#ifdef OMIT_SEARCH_FIELDS
+    static inline Integer max_value = 0;
+#else
+    Integer max_value = 0;
+#endif
 
     /// Static, so that `max_value` is the only value in the search's fingerprint.
     static inline int leaf_count = 0;
@@ -90,7 +94,9 @@ struct SaturatingProblem {
     Search::leaf_count = leaf_count;
     const char* const text = std::getenv("MAX_VALUE");  // NOLINT(concurrency-mt-unsafe)
     SaturatingCount::max_value = text != nullptr ? std::stoull(text) : 1;
-    return {SaturatingCount::max_value};
+    Search search;
+    search.max_value = SaturatingCount::max_value;  // NOLINT(readability-static-accessed-through-instance)
+    return search;
   }
 };
 

@@ -29,7 +29,9 @@ def start_blocked_node(cluster, *arguments, worker_count=1):
     return node
 
 
-def test_accumulator_that_depends_on_make_search_is_exact(cluster):
+@pytest.mark.parametrize("program", ["saturating-search", "fieldless-saturating-search"])
+def test_accumulator_that_depends_on_make_search_is_exact(cluster, program):
+    cluster.program = program
     start_idle_founder(cluster)
     cluster.start_node(worker_count=1)
     assert cluster.wait_for_result()["result"] == EXPECTED_RESULT

@@ -316,23 +316,34 @@ TEST_P(SlowNode, R51NodesThatLackCpuTimeAddNoTestLoad) {
   expect_fencing_count(0);
 }
 
+void run_with_cpu_waits(Cluster& cluster, Duration duration) {
+  for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+    for (Process* process : cluster.get_live_processes()) {
+      process->add_network_thread_wait(50ms);
+    }
+    cluster.run_for(100ms);
+  }
+}
+
 TEST_P(SlowNode, R171NodesThatWaitForACpuStartNoLinkTest) {
   start_run_with_traffic(6, 25s);
-  const auto run_with_cpu_waits = [this](Duration duration) {
-    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
-      for (Process* process : get_cluster().get_live_processes()) {
-        process->add_network_thread_wait(50ms);
-      }
-      get_cluster().run_for(100ms);
-    }
-  };
-  run_with_cpu_waits(1s);
+  run_with_cpu_waits(get_cluster(), 1s);
   const std::uint64_t test_count = count_branch("link_test_started");
   get_faults().limit_links(get_cluster().get_live_processes(), 20s, 0.5e6);
-  run_with_cpu_waits(12s);
+  run_with_cpu_waits(get_cluster(), 12s);
   EXPECT_EQ(count_branch("link_test_started"), test_count);
-  run_with_cpu_waits(7s);
+  run_with_cpu_waits(get_cluster(), 7s);
   EXPECT_GT(count_branch("link_test_started"), test_count);
+  expect_fencing_count(0);
+}
+
+TEST_P(SlowNode, R171LinkTestsResumeAfterTheWaitsForACpu) {
+  start_run_with_traffic(6, 15s);
+  run_with_cpu_waits(get_cluster(), 1s);
+  get_faults().limit_links(get_cluster().get_live_processes(), 15s, 0.5e6);
+  run_with_cpu_waits(get_cluster(), 4s);
+  const std::uint64_t test_count = count_branch("link_test_started");
+  wait_until([&] { return count_branch("link_test_started") > test_count; }, 4s);
   expect_fencing_count(0);
 }
 
