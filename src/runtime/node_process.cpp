@@ -200,6 +200,12 @@ class NodeProcess {
                : std::nullopt;
   }
 
+  /// R168: during `make_search` the verdict on one run repeats, and must not increase the start timeout.
+  void mark_run_dead(std::uint32_t run_number, bool has_start_failed) {
+    failed_start_count_ += has_start_failed && !context_.get_search_constructor().is_running() ? 1 : 0;
+    dead_run_number_ = run_number;
+  }
+
   /// The run's founder has not yet written its files, or they are damaged.
   NextStep wait_for_founder(const DirectoryState& state, Time read_time) {
     if (std::exchange(awaited_run_number_, state.run_number) != state.run_number) {
@@ -209,8 +215,7 @@ class NodeProcess {
     const bool is_starting = get_start_timeout(state.contacts, failed_start_count_).has_value();
     if (is_starting ? awaited_run_liveness_.has_start_failed(failed_start_count_)
                     : awaited_run_liveness_.is_dead(true, {})) {
-      failed_start_count_ += is_starting ? 1 : 0;
-      dead_run_number_ = state.run_number;
+      mark_run_dead(state.run_number, is_starting);
       return std::nullopt;
     }
     if (awaited_run_liveness_.needs_write_test()) {
@@ -471,8 +476,7 @@ class NodeProcess {
         if (RecoveryFiles(directory_).has_unsaved_client_operations(run_number)) {
           marked_run_number_ = run_number;
         } else {
-          failed_start_count_ += end.reason == SessionEnd::Reason::start_failed ? 1 : 0;
-          dead_run_number_ = run_number;
+          mark_run_dead(run_number, end.reason == SessionEnd::Reason::start_failed);
         }
         break;
       case SessionEnd::Reason::run_silent:

@@ -168,6 +168,19 @@ def test_joiner_restarts_the_job_whose_members_crash_during_its_make_search(clus
     assert cluster.read_result()["result"] == EXPECTED_RESULT
 
 
+def test_make_search_does_not_increase_the_start_timeout_of_a_silent_founder(cluster):
+    founder = start_idle_founder(cluster)
+    joiner = start_blocked_node(cluster)
+    cluster.signal_nodes([founder], signal.SIGSTOP)
+    time.sleep(25)  # After timeouts of 3, 6 and 12 s, the next would be 24 s.
+    (cluster.directory / "block").unlink()
+    start_time = time.monotonic()
+    joiner.wait_for_event("founded")
+    assert time.monotonic() - start_time < 12
+    assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
+    cluster.kill_processes()
+
+
 def start_node_with_max_value(cluster, max_value, worker_count):
     cluster.command_prefix = ["/usr/bin/env", f"MAX_VALUE={max_value}"]
     node = cluster.start_node("--default-problem", worker_count=worker_count)

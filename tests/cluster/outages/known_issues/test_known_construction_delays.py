@@ -60,3 +60,21 @@ def test_check_injects_a_crash_after_a_slow_make_search(cluster):
     process = cluster.run_process(cluster.program, "check", "--trials", 1, *arguments, timeout_s=120)
     assert process.get_exit_code() == 0 or "INCONCLUSIVE" in process.read_stdout(), process.read_stderr()
     assert_promise(process.get_exit_code() == 0, "check has injected no crash")
+
+
+@mark_known_issue("a joiner in make_search is in no view, and has no shared result file", False)
+def test_seed_joiner_in_make_search_learns_the_result(cluster):
+    founder = cluster.start_node("--default-problem", worker_count=0)
+    options = ["--seed", founder.get_address(), "--token-file", cluster.job_directory / "token"]
+    founder.wait_for_event("joined")
+    joiner = start_constructing_node(cluster, *options, "--job-dir", "joiner")
+    # The pause extends the joiner's make_search beyond that of the node with workers.
+    paused_nodes = [joiner] if HAS_TRIGGER else []
+    cluster.signal_nodes(paused_nodes, signal.SIGSTOP)
+    (cluster.directory / "block").unlink(missing_ok=True)
+    for node in (cluster.start_node(worker_count=1), founder):
+        node.assert_exit_code(0)
+    joiner.send_signal(signal.SIGCONT)
+    has_result = poll_condition(lambda: joiner.get_exit_code() == 0, 5)
+    cluster.kill_processes()
+    assert_promise(has_result, "the joiner has no result after 5 s")
