@@ -9,6 +9,10 @@ INSTALL_PACKAGES ?= yes
 PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
 # The outage tests mostly wait for timeouts, and their tasks sleep.
 OUTAGE_JOBS ?= $(shell echo $$(( $(JOBS) / 2 + 2 )))
+# These run alone, because the CPU time of concurrent tests would count as lost efficiency.
+EFFICIENCY_TESTS = tests/cluster/outages/test_promise_check.py
+# PYTEST_FLAGS may select none of them.
+PYTEST_NO_TESTS_EXIT_CODE = 5
 CTEST_FLAGS ?=
 PYTEST_FLAGS ?=
 
@@ -32,7 +36,9 @@ test: build-tests
 	ctest --preset $(PRESET) --parallel $(JOBS) $(CTEST_FLAGS)
 	$(PYTHON) -m pytest -ra --numprocesses $(PYTEST_JOBS) $(PYTEST_FLAGS) tests/cluster \
 	  --ignore tests/cluster/outages
-	$(PYTHON) -m pytest -ra --numprocesses $(OUTAGE_JOBS) $(PYTEST_FLAGS) tests/cluster/outages
+	$(PYTHON) -m pytest -ra --numprocesses $(OUTAGE_JOBS) $(PYTEST_FLAGS) tests/cluster/outages \
+	  --ignore $(EFFICIENCY_TESTS)
+	$(PYTHON) -m pytest -ra $(PYTEST_FLAGS) $(EFFICIENCY_TESTS) || test $$? -eq $(PYTEST_NO_TESTS_EXIT_CODE)
 
 test-installation: packages-ci build-tests
 	$(PYTHON) -m pytest -ra tests/installation
