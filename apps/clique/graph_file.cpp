@@ -193,7 +193,8 @@ bool has_vertex_names_first(const std::vector<std::string>& names) {
       std::ranges::any_of(std::array{"source", "from", "src"},
                           [&](std::string_view prefix) { return names[0].starts_with(prefix); });
   const bool are_consecutive = are_paired_names(names[0], names[1]) && names[0].back() + 1 == names[1].back();
-  return is_weight_name(names.back()) || has_source_first || are_consecutive || are_matrix_names(names);
+  return is_weight_name(names.back()) || (has_source_first && is_second_vertex_name(names[1])) ||
+         are_consecutive || are_matrix_names(names);
 }
 
 /// Whether there are several `edges`, and no two have the same first vertex.
@@ -221,9 +222,11 @@ bool is_commented_index_header(std::string_view comment) {
 void reject_commented_index_header(std::string_view preamble) {
   for (std::size_t line_number = 1; !preamble.empty(); ++line_number) {
     const std::string_view line = take_line(preamble);
-    const std::size_t start = line.find_first_of("#%");
-    if (start != std::string_view::npos && is_commented_index_header(line.substr(start))) {
-      throw_index_column_error(line_number);
+    for (const char marker : {'#', '%'}) {
+      const std::size_t start = line.find(marker);
+      if (start != std::string_view::npos && is_commented_index_header(line.substr(start))) {
+        throw_index_column_error(line_number);
+      }
     }
   }
 }

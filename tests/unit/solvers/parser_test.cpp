@@ -205,7 +205,8 @@ TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {
 TEST(Parsers, RefuseRowNumbersUnderUnknownColumnNames) {
   for (const char* text :
        {"Nr,Von,Nach\n0,101,102\n1,101,103\n2,102,103\n", "n,i,j\n0,101,102\n1,101,103\n",
-        "no,target,source\n0,101,102\n1,101,103\n", "ligne debut fin\n7 101 102\n2 101 103\n40 102 103\n"}) {
+        "no,target,source\n0,101,102\n1,101,103\n", "source_line,parent,child\n0,101,102\n1,101,103\n",
+        "ligne debut fin\n7 101 102\n2 101 103\n40 102 103\n"}) {
     EXPECT_THAT(std::bind_front(normalize_graph, text),
                 ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
         << text;
@@ -216,8 +217,9 @@ TEST(Parsers, RefuseRowNumbersUnderUnknownColumnNames) {
 
 TEST(Parsers, RefuseAnIndexNameInACommentOrInSingleQuotes) {
   const std::string rows = "0,11,12\n1,11,13\n0,12,13\n";
-  for (const std::string header : {"# id,source,target\n", "#id,source,target\n", "#,source,target\n",
-                                   "# index u v\n", "% id,src,dest\n", "'id','source','target'\n"}) {
+  for (const std::string header :
+       {"# id,source,target\n", "#id,source,target\n", "#,source,target\n", "# index u v\n",
+        "% # id,source,target\n", "% id,src,dest\n", "'id','source','target'\n"}) {
     const std::string preamble = "# export\r\n" + header;
     EXPECT_THAT(std::bind_front(normalize_graph, preamble + rows),
                 ThrowsMessage<InputError>(HasSubstr("line 2: the lines below have 3 fields")))
