@@ -1,5 +1,5 @@
 if(NOT LIFELINE_GIT_URL)
-  find_package(lifeline 0.3 REQUIRED)
+  find_package(lifeline 0.4 REQUIRED)
 endif()
 
 add_executable(n_queens ${N_QUEENS_SOURCE} other_versions.cpp)
