@@ -6,16 +6,22 @@ from pathlib import Path
 
 import pytest
 
+from object_job import ObjectJob
 from record_sample_snapshot import PROGRAM, has_every_feature
+from saved_job import Project
 from snapshot_format import read_snapshot
 
 ARCHIVE_NAMES = ["version-1.tar.gz", "version-2.tar.gz", "version-3.tar.gz"]
 LEAF_COUNT = 2000
 
 
+def unpack_archive(cluster, name):
+    shutil.unpack_archive(Path(__file__).parent / "snapshots" / name, cluster.directory)
+
+
 @pytest.fixture(name="snapshot_directory", params=ARCHIVE_NAMES)
 def unpack_sample(cluster, request):
-    shutil.unpack_archive(Path(__file__).parent / "snapshots" / request.param, cluster.directory)
+    unpack_archive(cluster, request.param)
     (snapshot_directory,) = cluster.job_directory.glob("run-1/snapshot-*")
     return snapshot_directory
 
@@ -70,7 +76,7 @@ def test_start_from_the_root_tasks_is_distinguishable(cluster, snapshot_director
 
 
 def test_snapshot_of_version_1_with_ambiguous_types_is_refused_and_kept(cluster):
-    shutil.unpack_archive(Path(__file__).parent / "snapshots" / "version-1.tar.gz", cluster.directory)
+    unpack_archive(cluster, "version-1.tar.gz")
     cluster.run_tool("restart", "--accept-build", "--timeout-s", 0.1).assert_exit_code(0)
     options = ["--nodes", 2, "--workers", 1, "--job-dir", cluster.job_directory]
     process = cluster.run_process("lifeline-ambiguous-search", "run", *options)
@@ -78,6 +84,48 @@ def test_snapshot_of_version_1_with_ambiguous_types_is_refused_and_kept(cluster)
     for text in ["ambiguous_snapshot", "TopK<unsigned int, 3ul, std::less", "3ul, std::greater"]:
         assert text in process.read_stderr()
     assert resume_job(cluster, 1)["first_round"] == make_round_result(0, 100, LEAF_COUNT)
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize(
+    ("sample", "update_count", "has_loss"),
+    [("journals", 2, False), ("root-journals", 1, False), ("replay", 1, False), ("marker", 1, True)],
+)
+def test_job_of_release_0_3_keeps_the_stored_updates_of_clients(
+    cluster, monkeypatch, sample, update_count, has_loss
+):
+    """In each update, a client added I to `x/I` and 1000 to `counter`. From `x/90`, the home is chosen.
+
+    journals       A snapshot, the replay file with the first update, and the journals with the second.
+    root-journals  Journals, and no snapshot.
+    replay         A snapshot, and the replay file of a killed run.
+    marker         A snapshot with the first update. Only a marker remains of the second.
+    """
+    unpack_archive(cluster, f"version-3-{sample}.tar.gz")
+    restart = cluster.run_tool("restart", "--accept-build", "--timeout-s", 0.1)
+    restart.assert_exit_code(0)
+    assert ("some client journals are missing" in restart.read_stderr()) == has_loss
+    job = ObjectJob(cluster)
+    monkeypatch.setenv("LIFELINE_SAMPLE_RECORDING", "1")  # The job then outlasts the reads.
+    reads = [{"op": "read", "name": f"x/{index}"} for index in range(100)]
+    for client_options in [["--monitor"], []]:  # The first run saves nothing.
+        nodes = [cluster.start_node(worker_count=1, program=PROGRAM)]
+        cluster.wait_for_members(nodes)
+        replies = job.run_client(reads, *client_options)
+        assert [reply.get("value") for reply in replies] == [update_count * index for index in range(100)]
+        cluster.kill_nodes(nodes)
+    monkeypatch.delenv("LIFELINE_SAMPLE_RECORDING")
+    result = resume_job(cluster, 2)
+    assert result["counter"] == 42 + 1000 * update_count
+    assert result["total"] == sum(range(2 * LEAF_COUNT))
+    assert result["journal"] == ["first", "0", "2000"]
+
+
+def test_job_of_release_0_3_completes_its_solution_file(cluster):
+    unpack_archive(cluster, "version-3-solutions.tar.gz")
+    project = Project(cluster, cluster.directory / "project")
+    project.run_tool("restart", "--accept-build").assert_exit_code(0)
+    project.assert_resumed(*project.get_arguments())
 
 
 UPGRADE_PROGRAM = "lifeline-upgrade-search"
@@ -98,7 +146,7 @@ def resume_upgrade_sample(cluster):
 
 @pytest.fixture(name="upgrade_sample")
 def unpack_upgrade_sample(cluster):
-    shutil.unpack_archive(Path(__file__).parent / "snapshots" / "version-1-upgrade.tar.gz", cluster.directory)
+    unpack_archive(cluster, "version-1-upgrade.tar.gz")
 
 
 @pytest.mark.usefixtures("upgrade_sample")
