@@ -52,7 +52,10 @@ JobEnd stop_members(JobClient& client, const JobOptions& job) {
         throw std::runtime_error(
             fmt::format("the job has not ended within --timeout-s {:g}", to_seconds(job.timeout)));
       }
-      client.ask_any_member(CancelRequest{.cause = cancel_cause}, attempt_timeout);
+      // Slow storage must not keep the job from ending within the timeout.
+      const bool awaits_snapshot = get_monotonic_time() < deadline - job.timeout / 2;
+      client.ask_any_member(CancelRequest{.cause = cancel_cause, .awaits_snapshot = awaits_snapshot},
+                            attempt_timeout);
     } catch (const MembersExitedError&) {
       return RunEnd{};
     } catch (const RunStartingError&) {

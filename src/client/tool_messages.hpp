@@ -107,6 +107,7 @@ struct CancelRequest {
   using Reply = Acknowledgement;
 
   std::string cause;
+  bool awaits_snapshot = false;  ///< The job first tries to save a final snapshot.
 };
 
 /// Starts a snapshot unless the run has started one with this id already.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "membership/search_file.hpp"
 #include "wire/types.hpp"
@@ -16,7 +17,12 @@ using SnapshotId = std::uint64_t;
 
 struct Suspension {
   std::string cause;
-  bool may_continue = false;  ///< Nodes that were not told to leave resume the job at once.
+  bool may_continue = false;     ///< Nodes that were not told to leave resume the job at once.
+  bool is_cancellation = false;  ///< The job ends as cancelled, also if no final snapshot can be saved.
+
+  /// R123: an interrupt replaces the request of the leavers, which can be withdrawn. A cancellation replaces
+  /// both.
+  [[nodiscard]] std::pair<bool, bool> get_priority() const { return {is_cancellation, !may_continue}; }
 
   friend bool operator==(const Suspension&, const Suspension&) = default;
 };
@@ -58,8 +64,7 @@ struct RecoveryState {
     overdue_snapshot = std::max(overdue_snapshot, other.overdue_snapshot);
     requested_marker = std::max(requested_marker, other.requested_marker);
     synced_marker = std::max(synced_marker, other.synced_marker);
-    // R123: an interrupt replaces the request of the leavers, which can be withdrawn.
-    if (!suspension || (suspension->may_continue && other.suspension && !other.suspension->may_continue)) {
+    if (!suspension || (other.suspension && other.suspension->get_priority() > suspension->get_priority())) {
       suspension = other.suspension;
     }
     if (!search_fingerprint) {

@@ -64,6 +64,11 @@ void Node::request_end(RunState state, std::string cause) {
   }
 }
 
+void Node::request_cancellation(std::string cause) {
+  lifecycle_->add_recovery_request(
+      {.suspension = Suspension{.cause = std::move(cause), .is_cancellation = true}});
+}
+
 std::optional<SnapshotId> Node::request_snapshot() {
   return lifecycle_->member_ ? std::optional(lifecycle_->member_->request_snapshot()) : std::nullopt;
 }

@@ -120,6 +120,8 @@ class Node {
 
   /// Asks the coordinator to end the run as `failed`, `cancelled` or, after a final snapshot, `suspended`.
   void request_end(RunState state, std::string cause);
+  /// Like request_end with `cancelled`, but after one attempt to save a final snapshot.
+  void request_cancellation(std::string cause);
 
   /// Asks for a snapshot, and returns its id; nothing while this node is not a member. View::recovery shows
   /// when it has settled.

@@ -66,7 +66,11 @@ void ToolServer::on_request(const Address& source, const ToolHeader& header, Byt
       }
       return send_reply(source, header.request_id, Acknowledgement{});
     case ToolMessageType::cancel_request:
-      node_->request_end(RunState::cancelled, decode<CancelRequest>(body).cause);
+      if (auto request = decode<CancelRequest>(body); request.awaits_snapshot) {
+        node_->request_cancellation(std::move(request.cause));
+      } else {
+        node_->request_end(RunState::cancelled, std::move(request.cause));
+      }
       return send_reply(source, header.request_id, Acknowledgement{});
     case ToolMessageType::crash_report:
       crash_tally_->on_report(decode<CrashReport>(body));

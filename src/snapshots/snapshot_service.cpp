@@ -174,6 +174,10 @@ void SnapshotService::poll_running_snapshot() {
 void SnapshotService::poll_schedule() {
   const View& view = context_.get_view();
   const RecoveryState& recovery = view.recovery;
+  if (recovery.suspension && recovery.suspension->is_cancellation &&
+      (!can_save_ || recovery.is_snapshot_failing())) {
+    return end_suspended_run(*recovery.suspension);
+  }
   const bool may_wait = !recovery.suspension || recovery.suspension->may_continue;
   if (view.has_final_snapshot() && view.snapshot_origin.has_finishing_leaver && can_save_ && may_wait) {
     // R32: the final snapshot did not wait for the running tasks, so one more saves those that have finished.
@@ -202,9 +206,10 @@ void SnapshotService::poll_schedule() {
 
 void SnapshotService::end_suspended_run(const Suspension& suspension) {
   if (!coordinator_.has_outcome()) {
-    coordinator_.propose_outcome({.state = RunState::suspended,
-                                  .text = SharedBytes(suspension.cause),
-                                  .may_continue = suspension.may_continue});
+    coordinator_.propose_outcome(
+        {.state = suspension.is_cancellation ? RunState::cancelled : RunState::suspended,
+         .text = SharedBytes(suspension.cause),
+         .may_continue = suspension.may_continue});
   }
 }
 
