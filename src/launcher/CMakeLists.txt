@@ -6,6 +6,7 @@ lifeline_add_layer(launcher
     job_monitors.cpp
     launcher.cpp
     libc_overrides.cpp
+    node_command.cpp
     problem_options.cpp
     problem_source.cpp
     program_main.cpp

@@ -8,7 +8,6 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <spawn.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <threads.h>
@@ -18,15 +17,11 @@
 #include <cerrno>
 #include <csignal>
 #include <cstdarg>
-#include <cstdio>
 #include <cstdlib>
-#include <cstring>
 #include <memory>
 #include <new>
-#include <string_view>
 
 #include "os/crash_handler.hpp"
-#include "program/external_inputs.hpp"
 #include "wire/thread_reserve.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name): the names
@@ -71,18 +66,6 @@ using ExecFunction = int(const char*, char* const*, char* const*);
 /// static executable, and before their initialization.
 ExecFunction* const library_execve = find_library_function<ExecFunction>("execve");
 ExecFunction* const library_execvpe = find_library_function<ExecFunction>("execvpe");
-const auto library_access = find_library_function<int(const char*, int)>("access");
-[[maybe_unused]] const auto library_stat = find_library_function<int(const char*, struct stat*)>("stat");
-[[maybe_unused]] const auto library_stat64 =
-    find_library_function<int(const char*, struct stat64*)>("stat64");
-
-/// Returns `result`, which is that of a lookup of `path`.
-int record_lookup(const char* path, int result) {
-  if (result != 0) {
-    record_failed_lookup(path, "r");
-  }
-  return result;
-}
 
 /// Calls `execute` with the null-terminated arguments of execl(), and leaves `list` behind them. It allocates
 /// nothing, since it runs in the child of a fork().
@@ -107,14 +90,12 @@ struct ThreadStart {
   void* (*function)(void*);
   void* argument;
   const TaskOrigin* origin;
-  InputRecording* recording;
 };
 
 void* run_thread(void* start_pointer) {
   const ThreadStart start = *std::unique_ptr<ThreadStart>(static_cast<ThreadStart*>(start_pointer));
   const SignalStack signal_stack;
   get_thread_role().origin = start.origin;
-  inherit_input_recording(start.recording);
   return start.function(start.argument);
 }
 
@@ -259,8 +240,7 @@ extern "C" {
   static const auto create_thread = &__pthread_create_2_1 != nullptr
                                         ? &__pthread_create_2_1
                                         : find_library_function<decltype(pthread_create)>("pthread_create");
-  auto* const start =
-      new (std::nothrow) ThreadStart{function, argument, get_thread_role().origin, find_input_recording()};
+  auto* const start = new (std::nothrow) ThreadStart{function, argument, get_thread_role().origin};
   if (start == nullptr) {
     return EAGAIN;
   }
@@ -272,59 +252,6 @@ extern "C" {
     delete start;
   }
   return error;
-}
-
-/// Shows which files `make_search` reads, also with a std::ifstream.
-[[gnu::weak]] FILE* fopen64(const char* path, const char* mode) {
-  static const auto open_file = find_library_function<FILE*(const char*, const char*)>("fopen64");
-  FILE* const file = (open_file != nullptr ? open_file : _IO_fopen)(path, mode);
-  if (file != nullptr) {
-    record_opened_file(path, mode, ::fileno(file));
-  } else {
-    record_failed_lookup(path, mode);
-  }
-  return file;
-}
-
-#ifndef __USE_FILE_OFFSET64  // That makes it another name of fopen64().
-[[gnu::weak]] FILE* fopen(const char* path, const char* mode) {
-  return ::fopen64(path, mode);
-}
-#endif
-
-/// These show which files `make_search` misses, also with std::filesystem::exists().
-[[gnu::weak]] int access(const char* path, int mode) noexcept {
-  const int result =
-      library_access != nullptr ? library_access(path, mode) : ::faccessat(AT_FDCWD, path, mode, 0);
-  return mode == F_OK || mode == R_OK ? record_lookup(path, result) : result;
-}
-
-#if __GLIBC_PREREQ(2, 33)  // Earlier versions define stat() in their header.
-[[gnu::weak]] int stat64(const char* path, struct stat64* status) noexcept {
-  return record_lookup(path, library_stat64 != nullptr ? library_stat64(path, status)
-                                                       : ::fstatat64(AT_FDCWD, path, status, 0));
-}
-
-#ifndef __USE_FILE_OFFSET64  // That makes it another name of stat64().
-[[gnu::weak]] int stat(const char* path, struct stat* status) noexcept {
-  return record_lookup(
-      path, library_stat != nullptr ? library_stat(path, status) : ::fstatat(AT_FDCWD, path, status, 0));
-}
-#endif
-#endif
-
-/// Shows which variables `make_search` reads. An allocator calls this during its initialization, so it cannot
-/// look up the original.
-[[gnu::weak]] char* getenv(const char* name) noexcept {
-  const std::string_view expected_name(name);
-  for (char** entry = environ; entry != nullptr && *entry != nullptr && !expected_name.empty(); ++entry) {
-    if (std::strncmp(*entry, name, expected_name.size()) == 0 && (*entry)[expected_name.size()] == '=') {
-      char* const value = *entry + expected_name.size() + 1;
-      record_environment_variable(expected_name, value);
-      return value;
-    }
-  }
-  return nullptr;
 }
 
 /// The original makes the whole process ignore SIGINT while it waits. Ctrl-C would then kill only the

@@ -8,6 +8,7 @@
 #include "launcher/crash_printer.hpp"
 #include "launcher/launcher.hpp"
 #include "launcher/libc_overrides.hpp"
+#include "launcher/node_command.hpp"
 #include "launcher/problem_options.hpp"
 #include "launcher/problem_source.hpp"
 #include "launcher/replay.hpp"
@@ -22,7 +23,6 @@
 #include "os/program_fingerprint.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
-#include "runtime/node_process.hpp"
 #include "storage/job_directory.hpp"
 #include "storage/recorded_settings.hpp"
 #include "storage/solution_file.hpp"
@@ -136,8 +136,7 @@ class ProgramCommands {
         node_.given_options.insert(option);
       }
     }
-    mark_network_thread();
-    run_node_process(program_, node_, start_time_);
+    return run_node_command(program_, node_, start_time_);
   }
 
  private:

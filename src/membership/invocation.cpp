@@ -85,4 +85,20 @@ std::optional<std::string> describe_mismatch(const Fingerprints& job, const Fing
   return std::nullopt;
 }
 
+std::optional<std::string> describe_search_mismatch(std::optional<std::uint64_t> job_fingerprint,
+                                                    std::optional<std::uint64_t> process_fingerprint) {
+  if (!job_fingerprint || !process_fingerprint || job_fingerprint == process_fingerprint) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "refused: this node computes differently from the job: its derived data and mathematical functions "
+      "have "
+      "the fingerprint {:016x}, and those of the job have {:016x}. A file or an environment variable that "
+      "`make_search` reads may differ, or it may leave a field or an element uninitialized. Functions such "
+      "as "
+      "`sin` and `exp` round differently on other processors and with other versions of libm. See "
+      "\"Derived data\" in docs/api.md",
+      *process_fingerprint, *job_fingerprint);
+}
+
 }  // namespace lifeline::detail

@@ -40,4 +40,9 @@ std::string format_job_id(JobId job_id);
 /// Returns what keeps `process` from joining `job`, if anything does.
 std::optional<std::string> describe_mismatch(const Fingerprints& job, const Fingerprints& process);
 
+/// R168: like describe_mismatch(), for Application::get_search_fingerprint(). A process without one matches,
+/// because it has to fail the job with the exception of its `make_search`.
+std::optional<std::string> describe_search_mismatch(std::optional<std::uint64_t> job_fingerprint,
+                                                    std::optional<std::uint64_t> process_fingerprint);
+
 }  // namespace lifeline::detail

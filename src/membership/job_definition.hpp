@@ -119,6 +119,8 @@ struct JobDefinition {
   /// not nonces.
   std::vector<std::uint64_t> run_nonces;
   SolutionLocation solutions;
+  /// R168: Application::get_search_fingerprint() of the founder. A process with another is never admitted.
+  std::optional<std::uint64_t> search_fingerprint;
 
   /// Returns 0 if the nonce of run `number` is unknown.
   [[nodiscard]] std::uint64_t get_run_nonce(std::uint32_t number) const {

@@ -11,7 +11,11 @@ JoinRelay::JoinRelay(MemberContext& context, Messenger& messenger, Reporter& rep
 
 void JoinRelay::on_join_request(const Sender& sender, JoinRequest request) {
   const View& view = context_.get_view();
-  if (auto cause = describe_mismatch(context_.get_job().fingerprints, request.fingerprints)) {
+  std::optional<std::string> cause = describe_mismatch(context_.get_job().fingerprints, request.fingerprints);
+  if (!cause && !view.has_ended()) {
+    cause = describe_search_mismatch(context_.get_job().search_fingerprint, request.search_fingerprint);
+  }
+  if (cause) {
     messenger_.reply(sender, JoinRefusal{.nonce = request.process.nonce, .cause = std::move(*cause)});
   } else if (std::set<ValueId> values = list_join_values(context_.get_job(), view, request);
              !std::ranges::includes(request.held_values, values) ||
@@ -20,8 +24,6 @@ void JoinRelay::on_join_request(const Sender& sender, JoinRequest request) {
     if (const JobDefinition& job = context_.get_job(); request.lacks_search) {
       answer.problem =
           job.problem_id ? ValueHandle{.id = job.problem_id} : ValueHandle{.inline_bytes = job.problem};
-      answer.search_fingerprint = view.recovery.search_fingerprint;
-      answer.search_files = view.recovery.search_files;
     }
     messenger_.reply(sender, answer);
   } else if (view.has_ended() || view.find_process(request.process.nonce) != nullptr) {

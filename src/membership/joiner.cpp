@@ -81,9 +81,10 @@ void Joiner::set_held_values(std::set<ValueId> values) {
   }
 }
 
-void Joiner::on_search_constructed() {
+void Joiner::on_search_constructed(std::optional<std::uint64_t> search_fingerprint) {
   problem_.reset();
   request_.lacks_search = false;
+  request_.search_fingerprint = search_fingerprint;
   request_.first_phase_index.reset();  // That phase may have ended long ago.
   send_request(value_source_);
 }
@@ -117,8 +118,6 @@ void Joiner::on_message(const Address& source, BytesView message) {
       value_source_ = source;
       if (request_.lacks_search) {
         problem_ = std::move(answer->problem);
-        search_fingerprint_ = answer->search_fingerprint;
-        search_files_ = std::move(answer->search_files);
       }
     }
   } else if (header.type == MessageType::join_refusal) {

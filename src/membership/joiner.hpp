@@ -41,9 +41,7 @@ class Joiner {
 
   /// R168: set from the first answer to a request with `lacks_search` until on_search_constructed().
   [[nodiscard]] const std::optional<ValueHandle>& get_problem() const { return problem_; }
-  [[nodiscard]] std::optional<std::uint64_t> get_search_fingerprint() const { return search_fingerprint_; }
-  [[nodiscard]] const SearchFiles& get_search_files() const { return search_files_; }
-  void on_search_constructed();
+  void on_search_constructed(std::optional<std::uint64_t> search_fingerprint);
 
   /// Returns the time of the next call.
   Time poll();
@@ -79,8 +77,6 @@ class Joiner {
   std::set<ValueId> required_values_;
   Address value_source_;
   std::optional<ValueHandle> problem_;
-  std::optional<std::uint64_t> search_fingerprint_;  ///< The job's, from the answer that has set `problem_`.
-  SearchFiles search_files_;
   std::size_t request_count_ = 0;
   std::size_t refused_connection_count_ = 0;
   std::size_t consecutive_refusal_count_ = 0;

@@ -25,6 +25,7 @@ struct JoinRequest {
   /// so it cannot admit the process again after an eviction.
   bool is_admitted = false;
   bool lacks_search = false;  ///< R168: the request asks for the problem, and starts no join.
+  std::optional<std::uint64_t> search_fingerprint;  ///< See JobDefinition.
 };
 
 /// Answers the JoinRequest of a process that must download a large value or construct its search first.
@@ -33,9 +34,7 @@ struct JoinValues {
   static constexpr Lane lane = Lane::control;
   std::uint64_t phase_index = 0;
   std::set<ValueId> values;
-  std::optional<ValueHandle> problem;               ///< Set if the request has `lacks_search`.
-  std::optional<std::uint64_t> search_fingerprint;  ///< That of the view, if `problem` is set.
-  SearchFiles search_files;
+  std::optional<ValueHandle> problem;  ///< Set if the request has `lacks_search`.
 };
 
 struct JoinRefusal {

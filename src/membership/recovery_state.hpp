@@ -6,7 +6,6 @@
 #include <set>
 #include <string>
 
-#include "membership/search_file.hpp"
 #include "wire/types.hpp"
 
 namespace lifeline::detail {
@@ -43,9 +42,6 @@ struct RecoveryState {
   std::optional<Suspension> suspension;
   /// The processes that a task has crashed.
   std::set<ProcessNonce> crashed_processes;
-  /// Of the data that each node derives from the problem. No task runs on a node that has another.
-  std::optional<std::uint64_t> search_fingerprint;
-  SearchFiles search_files;  ///< Of the member that has reported `search_fingerprint`.
 
   [[nodiscard]] bool has_running_snapshot() const { return started_snapshot > settled_snapshot; }
   [[nodiscard]] bool is_snapshot_failing() const { return settled_snapshot > saved_snapshot; }
@@ -61,10 +57,6 @@ struct RecoveryState {
     // R123: an interrupt replaces the request of the leavers, which can be withdrawn.
     if (!suspension || (suspension->may_continue && other.suspension && !other.suspension->may_continue)) {
       suspension = other.suspension;
-    }
-    if (!search_fingerprint) {
-      search_fingerprint = other.search_fingerprint;
-      search_files = other.search_files;
     }
     crashed_processes.insert(other.crashed_processes.begin(), other.crashed_processes.end());
   }

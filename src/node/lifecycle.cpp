@@ -74,22 +74,6 @@ void Node::Lifecycle::found_run(RunId run_id, JobDefinition job, RestoredState s
   view.starting_shard = state.starting_shard;
   view.phase = state.phase;
   view.recovery.crashed_processes = std::move(state.crashed_processes);
-  // Another build may hold the same data in another form.
-  if (state.search_fingerprint.program == job_->fingerprints.program) {
-    view.recovery.search_fingerprint = state.search_fingerprint.search;
-    view.recovery.search_files = std::move(state.search_fingerprint.files);
-  }
-  // R168: the comparison precedes the load of the shards, and the first joiner finds a fingerprint.
-  if (SearchAgreement* const agreement = dependencies_.search_agreement) {
-    if (auto fingerprint =
-            agreement->set_job_fingerprint(view.recovery.search_fingerprint, view.recovery.search_files)) {
-      view.recovery.search_fingerprint = fingerprint->hash;
-      view.recovery.search_files = std::move(fingerprint->files);
-    }
-    if (agreement->get_refusal()) {
-      throw std::runtime_error("the founder's search fingerprint differs from the job's");
-    }
-  }
   start_member(dependencies_.view_factory->adopt_view(std::move(view)));
 }
 
@@ -113,7 +97,6 @@ void Node::Lifecycle::start_member(ViewPointer view) {
     return;
   }
   last_id_ = last_view_->find_process(options_.process.nonce)->id;
-  agree_on_search(*last_view_);
   const auto is_in_sync = [this](ShardId id) {
     const ShardConfig* shard = last_view_->find_shard(id);
     return shard != nullptr && shard->has_replica(last_id_);
@@ -180,19 +163,6 @@ Time Node::Lifecycle::get_admission_deadline(const Joiner& joiner) const {
   }
   const Time deadline = leave_start_time_ + std::min(admission_timeout, options_.leave_timeout);
   return joiner.awaits_decision() ? std::max(deadline, get_finish_deadline()) : deadline;
-}
-
-bool Node::Lifecycle::agree_on_search(const View& view) {
-  if (dependencies_.search_agreement == nullptr) {
-    return false;
-  }
-  const std::optional<SearchFingerprint> fingerprint = dependencies_.search_agreement->set_job_fingerprint(
-      view.recovery.search_fingerprint, view.recovery.search_files);
-  if (!fingerprint || (requests_.recovery && requests_.recovery->search_fingerprint)) {
-    return false;
-  }
-  add_recovery_request({.search_fingerprint = fingerprint->hash, .search_files = fingerprint->files});
-  return true;
 }
 
 Time Node::Lifecycle::poll_joiner(Joiner& joiner) {
@@ -266,16 +236,9 @@ void Node::Lifecycle::poll_search_construction(Joiner& joiner) {
   if (const std::optional<SharedBytes> problem = problem_.find_bytes()) {
     dependencies_.application->load_problem(problem->get_view());
     construction_poll_time_ = get_time();
-    if (!dependencies_.poll_search_construction()) {
-      return;
+    if (dependencies_.poll_search_construction()) {
+      joiner.on_search_constructed(dependencies_.application->get_search_fingerprint());
     }
-    if (SearchAgreement* const agreement = dependencies_.search_agreement) {
-      agreement->set_job_fingerprint(joiner.get_search_fingerprint(), joiner.get_search_files());
-      if (agreement->get_refusal()) {
-        return;  // The agreement has requested the leave.
-      }
-    }
-    joiner.on_search_constructed();
   }
 }
 
@@ -306,9 +269,6 @@ Time Node::Lifecycle::poll_member(MemberStack& member) {
   if (membership.get_detector().is_quorum_lost()) {
     finish_run(ExitReason::quorum_lost, "quorum_lost: no majority of the voters is reachable");
     return never;
-  }
-  if (agree_on_search(view)) {
-    return now;
   }
   if (!view.is_vacating && requests_.recovery) {
     requests_.recovery->withdraw_leaver_suspension();  // A straggler would repeat it after its next join.

@@ -23,8 +23,6 @@ class Node::Lifecycle {
   void load_job(JobDefinition job);
   void start_member(ViewPointer view);
   void add_recovery_request(const RecoveryState& request);
-  /// Returns whether it has added a request.
-  bool agree_on_search(const View& view);
   void begin_leave();
   Time poll_joiner(Joiner& joiner);
   Time poll_join_values(Joiner& joiner);

@@ -9,7 +9,6 @@
 #include "membership/job_definition.hpp"
 #include "membership/view.hpp"
 #include "node/result_duty.hpp"
-#include "node/search_agreement.hpp"
 #include "replication/replica.hpp"
 #include "snapshots/snapshot_store.hpp"
 #include "tasks/solution_store.hpp"
@@ -41,7 +40,6 @@ struct NodeDependencies {
   TimelineObserver* timeline_observer = nullptr;  ///< May be null.
   std::shared_ptr<ObjectGateway> object_gateway;  ///< May be null if the workers use no objects.
   SolutionStore* solution_store = nullptr;        ///< May be null.
-  SearchAgreement* search_agreement = nullptr;    ///< May be null.
   /// R168: a joiner calls this after Application::load_problem(), and asks for admission once it returns
   /// true. May be empty.
   std::function<bool()> poll_search_construction;

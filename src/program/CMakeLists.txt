@@ -2,9 +2,7 @@ lifeline_add_layer(program
   SOURCES
     arguments.cpp
     background_accumulator.cpp
-    deferring_accumulator.cpp
     derived_data.cpp
-    external_inputs.cpp
     input_file.cpp
     json.cpp
     local_keys.cpp

@@ -70,6 +70,22 @@ std::optional<std::string> find_input_file_change() {
   }
 }
 
+/// A process that is no member takes the job from its directory, so that a crash in `make_search` can fail
+/// it.
+FailureReporter::Membership complete_membership(FailureReporter::Membership membership,
+                                                const JobDirectory& directory) {
+  if (membership.view || membership.run_number == 0) {
+    return membership;
+  }
+  if (const std::optional<JobDescription> description = directory.read_description()) {
+    membership.view = std::make_shared<const View>();
+    membership.job = {.fingerprints = description->fingerprints,
+                      .start_unix_time_ns = description->start_unix_time_ns,
+                      .run_number = membership.run_number};
+  }
+  return membership;
+}
+
 void send_report(const FailureReporter::Membership& membership, const CrashReport& report,
                  bool is_network_thread_alive) {
   const View& view = *membership.view;
@@ -156,7 +172,7 @@ void FailureReporter::report_crash(const Crash& crash) {
     }
     return;
   }
-  const Membership membership = get_membership();
+  const Membership membership = complete_membership(get_membership(), context_->get_directory());
   // A read beyond the end of a truncated input file raises SIGBUS, and other contents can cause any crash.
   if (std::optional<std::string> cause = membership.view ? find_input_file_change() : std::nullopt) {
     fail_job(crash, membership, std::move(*cause));

@@ -19,6 +19,9 @@ class GuardedApplication final : public Application {
   explicit GuardedApplication(Application& application) : application_(&application) {}
 
   void load_problem(BytesView problem) override { application_->load_problem(problem); }
+  [[nodiscard]] std::optional<std::uint64_t> get_search_fingerprint() const override {
+    return application_->get_search_fingerprint();
+  }
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override;
   [[nodiscard]] bool is_input_shared(std::uint64_t phase_index) const override {
     return application_->is_input_shared(phase_index);

@@ -4,17 +4,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstdio>
-#include <cstdlib>
 #include <future>
 #include <system_error>
 #include <utility>
 
-#include "os/descendants.hpp"
-#include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
-#include "program/derived_data.hpp"
 #include "runtime/result_watcher.hpp"
 #include "runtime/run_session.hpp"
 #include "runtime/run_storage.hpp"
@@ -32,17 +27,6 @@ using namespace std::chrono_literals;
 
 /// Empty means: go through start-up again.
 using NextStep = std::optional<ExitCode>;
-
-/// A task that reads from a stream holds its lock. If it reads from a child, killing that releases the lock.
-void flush_streams() {
-  constexpr Duration timeout = 1s;
-  std::fflush(stdout);
-  kill_current_descendants();
-  std::packaged_task<void()> flush_all([] { std::fflush(nullptr); });
-  const std::future<void> completion = flush_all.get_future();
-  std::thread(std::move(flush_all)).detach();
-  completion.wait_for(timeout);
-}
 
 /// Returns the error of a job that a start from `point` would only crash again.
 std::optional<std::string> find_repeated_failure(const JobDirectory& directory, const RestartPoint& point) {
@@ -72,12 +56,12 @@ struct ObservedResult {
 
 class NodeProcess {
  public:
-  NodeProcess(std::shared_ptr<Program> program, NodeSettings settings, Time start_time)
-      : context_(std::move(program), std::move(settings), start_time),
+  explicit NodeProcess(NodeContext& context)
+      : context_(context),
         settings_(context_.get_settings()),
         directory_(context_.get_directory()),
         seeds_(settings_.seeds),
-        join_deadline_(start_time + settings_.join_timeout) {}
+        remaining_join_time_(settings_.join_timeout) {}
 
   ExitCode run_until_exit() {
     ExitCode exit_code = ExitCode::failure;
@@ -93,9 +77,6 @@ class NodeProcess {
       exit_code = report_error(error.what(), ExitCode::bad_input);
     } catch (const std::exception& error) {
       exit_code = report_error(error.what(), ExitCode::failure);
-    }
-    if (const std::optional<std::string> refusal = require_search_agreement().get_refusal()) {
-      exit_code = report_error(*refusal, ExitCode::failure);
     }
     context_.get_log().flush_lines();
     return exit_code;
@@ -121,28 +102,28 @@ class NodeProcess {
     if (state.description) {
       context_.set_problem_fingerprint(state.description->fingerprints.problem);
     }
-    map_input_files(state.description ? state.description->fingerprints.mapped_files
-                                      : std::vector<MappedFileInfo>());
+    context_.map_input_files(state.description ? state.description->fingerprints.mapped_files
+                                               : std::vector<MappedFileInfo>());
     if (is_private_founder_) {
       return found_private_run();
     }
     if (!settings_.has_shared_directory()) {
+      start_search_construction(state);
       return join_run(
           {.token = *settings_.token, .job_id = context_.get_fingerprints().job_id, .contacts = seeds_});
     }
     if (state.run_number == 0 || state.run_end || state.run_number == dead_run_number_) {
       if (const Time now = get_monotonic_time(); now < earliest_claim_time_) {
         wait_for_notification(std::min(now + directory_backoff_.take_delay(), earliest_claim_time_));
-        join_deadline_ += get_monotonic_time() - now;
         return std::nullopt;
       }
       // R168: a surviving member has its search, and would have to wait for that of this process.
-      if (context_.get_search_constructor().is_running() &&
-          (!state.run_end || state.run_end->kind == RunEndKind::restarting)) {
-        dead_run_number_ = 0;  // A silent run may recover before `make_search` ends.
-        wait_for_notification(get_monotonic_time() + directory_backoff_.take_delay());
-        join_deadline_ = std::max(join_deadline_, get_monotonic_time() + settings_.join_timeout);
-        return std::nullopt;
+      if (state.run_number > 0 && (!state.run_end || state.run_end->kind == RunEndKind::restarting)) {
+        start_search_construction(state);
+        if (!wait_for_search()) {
+          dead_run_number_ = 0;  // A silent run may recover before `make_search` ends.
+          return std::nullopt;
+        }
       }
       return claim_next_run(state);
     }
@@ -162,6 +143,7 @@ class NodeProcess {
              .lease = std::chrono::milliseconds(state.contacts->lease_ms)});
       }
     }
+    start_search_construction(state);
     return wait_for_founder(state, read_time);
   }
 
@@ -170,11 +152,33 @@ class NodeProcess {
     return observed_run && observed_run->first == run_number ? observed_run->second : RunLiveness{};
   }
 
-  /// The time for which the files are read does not count toward the join timeout.
-  void map_input_files(const std::vector<MappedFileInfo>& files) {
-    const Time start_time = get_monotonic_time();
-    context_.map_input_files(files);
-    join_deadline_ += get_monotonic_time() - start_time;
+  /// Starts `make_search` if the problem is available without a member, so that the first nodes of a run
+  /// construct their searches concurrently.
+  void start_search_construction(const DirectoryState& state) {
+    if (context_.get_search_constructor().has_started()) {
+      return;
+    }
+    const std::optional<Bytes> stored_problem =
+        !settings_.problem && state.description
+            ? directory_.read_problem(state.description->fingerprints.problem)
+            : std::nullopt;
+    if (const std::optional<Bytes>& problem = settings_.problem ? settings_.problem : stored_problem) {
+      context_.get_failure_reporter().set_membership(
+          {.run_number = settings_.has_shared_directory() ? state.run_number : 0,
+           .nonce = ProcessNonce{generate_nonce()}});
+      context_.get_program().load_problem(*problem);
+      context_.get_search_constructor().start_construction();
+    }
+  }
+
+  /// Returns false if `make_search` still runs after `search_wait_interval`.
+  bool wait_for_search() {
+    const SearchConstructor& constructor = context_.get_search_constructor();
+    const Time deadline = get_monotonic_time() + search_wait_interval;
+    while (constructor.is_running() && get_monotonic_time() < deadline) {
+      wait_for_notification(deadline);
+    }
+    return !constructor.is_running();
   }
 
   NextStep find_reason_to_exit(const DirectoryState& state) {
@@ -226,20 +230,22 @@ class NodeProcess {
     }
     // A founder without addresses is loading a snapshot.
     if (awaited_run_liveness_.is_silent() || (state.contacts && state.contacts->addresses.empty())) {
-      join_deadline_ =
-          get_extended_join_deadline(join_deadline_, get_monotonic_time(), settings_.join_timeout);
+      const Time now = get_monotonic_time();
+      remaining_join_time_ =
+          get_extended_join_deadline(now + remaining_join_time_, now, settings_.join_timeout) - now;
     }
     return wait_for_directory(state.contacts ? "has no token" : "has no contact file");
   }
 
   NextStep wait_for_directory(std::string_view cause) {
-    const Time now = get_monotonic_time();
-    if (now >= join_deadline_) {
+    if (remaining_join_time_ <= Duration{}) {
       return report_join_timeout(fmt::format("after --join-timeout-s {:g}, {} {}",
                                              to_seconds(settings_.join_timeout),
                                              directory_.get_path().string(), cause));
     }
-    wait_for_notification(std::min(now + directory_backoff_.take_delay(), join_deadline_));
+    const Time start_time = get_monotonic_time();
+    wait_for_notification(start_time + std::min(directory_backoff_.take_delay(), remaining_join_time_));
+    remaining_join_time_ -= get_monotonic_time() - start_time;
     return std::nullopt;
   }
 
@@ -383,7 +389,7 @@ class NodeProcess {
 
   NextStep join_run(SessionOptions options) {
     const std::uint32_t run_number = options.run_number;
-    options.join_deadline = join_deadline_;
+    options.remaining_join_time = remaining_join_time_;
     options.previous_address = address_;
     options.failed_start_count = failed_start_count_;
     options.superseded_voters = list_superseded_voters(run_number);
@@ -414,14 +420,14 @@ class NodeProcess {
     if (has_run_journals && end.reason == SessionEnd::Reason::superseded) {
       earliest_claim_time_ = get_monotonic_time() + client_journal_timeout;
     }
-    join_deadline_ = std::max(join_deadline_, end.join_deadline);
+    remaining_join_time_ = end.remaining_join_time;
     if (end.last_node_id != NodeId::none) {
       context_.get_workers().stop();
       statistics_ = end.statistics;
       served_job_ = end.job;
       served_view_ = end.view;
       address_ = session.get_address();
-      join_deadline_ = get_monotonic_time() + settings_.join_timeout;
+      remaining_join_time_ = settings_.join_timeout;
     }
     if (end.view) {
       context_.bind_to_job(end.job);
@@ -493,7 +499,7 @@ class NodeProcess {
         observed_run_ = {run_number, end.liveness};
         break;
       case SessionEnd::Reason::lacks_input_files:
-        map_input_files(end.summary.mapped_files);
+        context_.map_input_files(end.summary.mapped_files);
         [[fallthrough]];
       case SessionEnd::Reason::superseded:
         seeds_.insert(seeds_.end(), end.summary.contacts.begin(), end.summary.contacts.end());
@@ -665,12 +671,14 @@ class NodeProcess {
     return exit_code;
   }
 
-  NodeContext context_;
+  NodeContext& context_;
   const NodeSettings& settings_;
   const JobDirectory& directory_;
   std::mt19937_64 random_generator_{generate_random_number()};
   std::vector<Address> seeds_;
-  Time join_deadline_;
+  /// Only waiting for the job consumes it: the sleep of wait_for_directory(), and a running session. Access
+  /// to the job directory, input files and `make_search` do not.
+  Duration remaining_join_time_;
   Time earliest_claim_time_{};
   DirectoryBackoff directory_backoff_ = make_directory_backoff();
   std::uint32_t dead_run_number_ = 0;
@@ -694,16 +702,8 @@ class NodeProcess {
 
 }  // namespace
 
-void run_node_process(std::shared_ptr<Program> program, NodeSettings settings, Time start_time) {
-  mark_runtime_thread();
-  adopt_orphans();
-  get_release_time();  // The child processes that have ended by now delay nothing.
-  NodeProcess process(std::move(program), std::move(settings), start_time);
-  // After the workers have started, since threads inherit it. They keep every CPU of the node busy.
-  request_short_time_slice();
-  const ExitCode exit_code = process.run_until_exit();
-  flush_streams();
-  exit_process(to_number(exit_code));
+ExitCode run_node_process(NodeContext& context) {
+  return NodeProcess(context).run_until_exit();
 }
 
 }  // namespace lifeline::detail

@@ -1,14 +1,12 @@
 #pragma once
 
-#include <memory>
-
-#include "lifeline/detail/program.hpp"
-#include "runtime/node_settings.hpp"
+#include "os/exit_code.hpp"
+#include "runtime/node_context.hpp"
 
 namespace lifeline::detail {
 
-/// Runs `APP node` and ends the process, without waiting for running tasks. `start_time` is the monotonic
-/// time at which the process started. Requires install_signal_handlers().
-[[noreturn]] void run_node_process(std::shared_ptr<Program> program, NodeSettings settings, Time start_time);
+/// Founds or joins the runs of a job until the node has to exit. Does not wait for running tasks. Requires
+/// install_signal_handlers().
+ExitCode run_node_process(NodeContext& context);
 
 }  // namespace lifeline::detail

@@ -10,14 +10,12 @@
 #include "os/memory.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
-#include "program/derived_data.hpp"
 #include "program/mapped_files.hpp"
 #include "runtime/listen_address.hpp"
 
 namespace lifeline::detail {
 namespace {
 
-constexpr Duration search_wait_interval = std::chrono::milliseconds(250);
 constexpr Duration close_timeout = std::chrono::milliseconds(250);
 /// For the copies of a large result that tools have asked for: 10 MB/s.
 constexpr Duration close_timeout_per_result_byte = std::chrono::nanoseconds(100);
@@ -93,8 +91,8 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
              .timeline_observer = &context.get_timeline_recorder(),
              .object_gateway = context.get_object_gateway(),
              .solution_store = &context.get_solution_store(),
-             .search_agreement = &require_search_agreement(),
-             .poll_search_construction = make_construction_poller()}),
+             .poll_search_construction =
+                 [&context] { return context.get_search_constructor().poll_construction(); }}),
       tool_server_(node_, transport_, context, crash_tally_, nonce_),
       memory_alerts_(node_, transport_, context, options_.run_number, nonce_),
       prober_(
@@ -173,29 +171,20 @@ NodeOptions RunSession::make_node_options() const {
           .join_timeout = settings.join_timeout};
 }
 
-std::function<bool()> RunSession::make_construction_poller() const {
-  if (!context_->get_program().needs_search_for_objects()) {
-    return {};
-  }
-  return [context = context_] { return context->get_search_constructor().poll_construction(); };
-}
-
 bool RunSession::wait_for_search(const JobDefinition& job, const RestoredState& state,
                                  const std::function<bool()>& is_superseded) {
-  if (const std::function<bool()> poll_construction = make_construction_poller()) {
-    // With this view, a crash in `make_search` can fail the job.
-    View view;
-    view.recovery.crashed_processes = state.crashed_processes;
-    publish_membership(std::make_shared<const View>(std::move(view)), job);
-    application_.load_problem(job.problem.get_view());
-    while (!poll_construction()) {
-      if (is_leave_requested() || get_interrupt_count() > 0 || is_superseded()) {
-        return false;
-      }
-      search_wait_deadline_ = get_monotonic_time() + search_wait_interval;
-      loop_.run_handlers();
-      search_wait_deadline_.reset();
+  // With this view, a crash in `make_search` can fail the job.
+  View view;
+  view.recovery.crashed_processes = state.crashed_processes;
+  publish_membership(std::make_shared<const View>(std::move(view)), job);
+  application_.load_problem(job.problem.get_view());
+  while (!context_->get_search_constructor().poll_construction()) {
+    if (is_leave_requested() || get_interrupt_count() > 0 || is_superseded()) {
+      return false;
     }
+    search_wait_deadline_ = get_monotonic_time() + search_wait_interval;
+    loop_.run_handlers();
+    search_wait_deadline_.reset();
   }
   return true;
 }
@@ -224,6 +213,16 @@ void RunSession::send_construction_notice(const Address& joiner) {
 }
 
 void RunSession::found_run(JobDefinition job, RestoredState state) {
+  job.search_fingerprint = application_.get_search_fingerprint();
+  // R168. Another build may hold the same data in another form.
+  if (const SavedSearchFingerprint& saved = state.search_fingerprint;
+      saved.program == job.fingerprints.program) {
+    if (const std::optional<std::string> cause =
+            describe_search_mismatch(saved.search, job.search_fingerprint)) {
+      throw std::runtime_error(*cause);
+    }
+    job.search_fingerprint = saved.search ? saved.search : job.search_fingerprint;
+  }
   has_started_node_ = true;
   node_.found_run(RunId{generate_nonce()}, std::move(job), std::move(state));
   update_identity();
@@ -231,6 +230,9 @@ void RunSession::found_run(JobDefinition job, RestoredState state) {
 }
 
 SessionEnd RunSession::run_node() {
+  if (options_.remaining_join_time) {
+    join_deadline_ = get_monotonic_time() + *options_.remaining_join_time;
+  }
   try {
     loop_.run_handlers();
   } catch (const UserCodeError& error) {
@@ -448,8 +450,7 @@ void RunSession::watch_liveness(const DirectoryObservation& observation, Time no
     prober_.set_contacts(contacts->addresses);
   }
   if (liveness_.is_silent()) {
-    options_.join_deadline =
-        get_extended_join_deadline(options_.join_deadline, now, context_->get_settings().join_timeout);
+    join_deadline_ = get_extended_join_deadline(join_deadline_, now, context_->get_settings().join_timeout);
   }
   if (liveness_.is_dead(prober_.are_all_contacts_absent(), context_->get_settings().job.recovery_timeout)) {
     end_session(prober_.are_all_contacts_absent() ? SessionEnd::Reason::run_dead
@@ -612,10 +613,9 @@ Time RunSession::poll_joining(Time now) {
       (!directory_agent_ || liveness_.was_refreshed_after(first_token_rejection_time_));
   if (const Time progress_time = std::max(node_.get_download_progress_time(), construction_time_);
       progress_time != Time{}) {
-    options_.join_deadline =
-        std::max(options_.join_deadline, progress_time + context_->get_settings().join_timeout);
+    join_deadline_ = std::max(join_deadline_, progress_time + context_->get_settings().join_timeout);
   }
-  const Time deadline = last_node_id_ != NodeId::none ? never : options_.join_deadline;
+  const Time deadline = last_node_id_ != NodeId::none ? never : join_deadline_;
   const bool has_been_reachable = last_node_id_ != NodeId::none || options_.previous_address;
   if (!directory_agent_ && last_node_id_ != NodeId::none &&
       !std::exchange(has_contacts_of_last_view_, true)) {
@@ -654,7 +654,8 @@ void RunSession::end_session(SessionEnd::Reason reason, std::string cause) {
             .view = node_.get_view(),
             .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{},
             .liveness = reason == SessionEnd::Reason::join_interrupted ? liveness_ : RunLiveness{},
-            .join_deadline = options_.contacts.empty() ? Time{} : options_.join_deadline};
+            .remaining_join_time =
+                options_.remaining_join_time ? join_deadline_ - get_monotonic_time() : Duration{}};
     if (reason == SessionEnd::Reason::quorum_lost) {
       end_->liveness.record_quorum_loss(outage_contacts_);
     }

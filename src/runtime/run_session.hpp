@@ -29,15 +29,15 @@ struct SessionOptions {
   std::uint32_t run_number = 0;  ///< In the shared job directory; 0 without one.
   std::string token;
   JobId job_id;  ///< If it is unknown, the session takes that of the first member that answers.
-  bool is_original_directory = false;  ///< See the function of that name.
-  std::vector<Address> contacts;       ///< Empty for a founder.
-  Time join_deadline = never;
-  std::optional<Address> previous_address;  ///< Set if the process has been a member of a run.
-  unsigned failed_start_count = 0;          ///< See get_start_timeout.
-  bool is_established = false;              ///< The run is known to be past its start. See StartWatch.
-  bool has_restart_marker = false;          ///< Then the run is not given up before its full timeout.
-  RunLiveness liveness;                     ///< What an earlier session has observed of this run.
-  std::optional<Duration> lease;            ///< Of the run, if the contact file names it.
+  bool is_original_directory = false;           ///< See the function of that name.
+  std::vector<Address> contacts;                ///< Empty for a founder.
+  std::optional<Duration> remaining_join_time;  ///< Counts from run_node(). Empty for a founder.
+  std::optional<Address> previous_address;      ///< Set if the process has been a member of a run.
+  unsigned failed_start_count = 0;              ///< See get_start_timeout.
+  bool is_established = false;                  ///< The run is known to be past its start. See StartWatch.
+  bool has_restart_marker = false;              ///< Then the run is not given up before its full timeout.
+  RunLiveness liveness;                         ///< What an earlier session has observed of this run.
+  std::optional<Duration> lease;                ///< Of the run, if the contact file names it.
   /// The voters without the job directory of an earlier run that this process has left before its end.
   std::vector<Address> superseded_voters;
 };
@@ -69,7 +69,7 @@ struct SessionEnd {
   JobDefinition job;
   RunSummary summary;
   RunLiveness liveness;
-  Time join_deadline{};  ///< The timeout starts again while the run is silent.
+  Duration remaining_join_time{};  ///< The timeout starts again while the run is silent.
 };
 
 /// One process's part in one run: a protocol Node wired to the network, the workers, the signals and the job
@@ -114,7 +114,6 @@ class RunSession final : private Environment {
 
   TransportCallbacks make_transport_callbacks();
   [[nodiscard]] NodeOptions make_node_options() const;
-  [[nodiscard]] std::function<bool()> make_construction_poller() const;
   [[nodiscard]] NodeStatistics collect_statistics() const;
   void on_message(const Address& source, BytesView message);
   void on_connection_refused(const Address& address);
@@ -160,8 +159,9 @@ class RunSession final : private Environment {
   std::optional<RunContacts> outage_contacts_;  ///< See RunLiveness::record_quorum_loss.
   StartWatch start_watch_{options_.failed_start_count, options_.is_established};
   Time first_token_rejection_time_ = never;
-  std::optional<RunLock> run_lock_;           ///< Present with `directory_agent_`.
-  std::optional<Address> found_member_;       ///< Has answered, and is not yet asked for admission.
+  std::optional<RunLock> run_lock_;      ///< Present with `directory_agent_`.
+  std::optional<Address> found_member_;  ///< Has answered, and is not yet asked for admission.
+  Time join_deadline_ = never;
   std::optional<Time> search_wait_deadline_;  ///< Set while wait_for_search() runs the event loop.
   Time construction_time_{};  ///< The latest time at which this process is known to have awaited a
                               ///< `make_search`.

@@ -12,10 +12,14 @@
 
 namespace lifeline::detail {
 
-bool SearchConstructor::poll_construction() {
+void SearchConstructor::start_construction() {
   if (!std::exchange(has_started_, true)) {
     get_thread_pool().post_job([this] { construct_search(); });
   }
+}
+
+bool SearchConstructor::poll_construction() {
+  start_construction();
   is_complete_ |= has_job_ended_ && !is_leave_requested() && get_interrupt_count() == 0;
   return is_complete_;
 }

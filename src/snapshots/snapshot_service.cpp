@@ -236,8 +236,7 @@ void SnapshotService::on_wave_complete(const Query& query, Summary shards) {
        .deleted_totals = origin.deleted_totals,
        .starting_shard = origin.starting_shard,
        .shards = std::move(shards),
-       .search_fingerprint = {view.recovery.search_fingerprint, context_.get_job().fingerprints.program,
-                              view.recovery.search_files},
+       .search_fingerprint = {context_.get_job().search_fingerprint, context_.get_job().fingerprints.program},
        .member_memory = origin.member_memory});
   context_.wake_at(context_.get_time());
 }

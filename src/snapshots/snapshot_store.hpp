@@ -6,7 +6,6 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "lifeline/detail/key_version.hpp"
-#include "membership/search_file.hpp"
 #include "replication/shard_machine.hpp"
 #include "snapshots/client_record.hpp"
 
@@ -34,20 +33,10 @@ struct SavedShard {
   ShardId parent = ShardId::none;
 };
 
-/// RecoveryState::search_fingerprint, and the build that computed it.
+/// JobDefinition::search_fingerprint, and the build that computed it.
 struct SavedSearchFingerprint {
   std::optional<std::uint64_t> search;
   std::string program;
-  SearchFiles files;  ///< Not encoded here, because it has its own record in the manifest's file.
-
-  void encode(Encoder& encoder) const {
-    encoder.write(search);
-    encoder.write(program);
-  }
-  void decode(Decoder& decoder) {
-    decoder.read_into(search);
-    decoder.read_into(program);
-  }
 };
 
 /// Written last. A snapshot without a manifest does not exist.

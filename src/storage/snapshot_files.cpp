@@ -87,11 +87,8 @@ void write_manifest_file(const fs::path& snapshot_path, const SnapshotManifest& 
     }
   }
   sync_path(snapshot_path);
-  std::vector<Bytes> records{problem_fingerprint, encode(manifest), encode(get_unix_time_ns()),
-                             encode(served_key_version.load())};
-  if (!manifest.search_fingerprint.files.empty()) {
-    records.push_back(encode(manifest.search_fingerprint.files));
-  }
+  const std::vector<Bytes> records{problem_fingerprint, encode(manifest), encode(get_unix_time_ns()),
+                                   encode(served_key_version.load())};
   replace_file(snapshot_path / manifest_name, encode_record_file(records), {.is_durable = true});
   sync_path(snapshot_path);
 }
@@ -105,8 +102,8 @@ std::optional<SnapshotReader> SnapshotReader::open_snapshot(const fs::path& snap
   reader.path_ = snapshot_path;
   parse_file(manifest_name, [&] {
     const auto [version, records] = decode_record_file(*file);
-    const bool has_search_files = version == 3 && records.size() == 5;
-    if (records.size() != version + 1 && !has_search_files) {  // Each version has added a record.
+    const bool has_search_files = version == 3 && records.size() == 5;  // That record is ignored.
+    if (records.size() != version + 1 && !has_search_files) {           // Each version has added a record.
       throw DecodeError(fmt::format("the file has {} records", records.size()));
     }
     reader.problem_fingerprint_ = records[0];
@@ -120,9 +117,6 @@ std::optional<SnapshotReader> SnapshotReader::open_snapshot(const fs::path& snap
     }
     if (version >= 3) {
       reader.key_version_ = decode<KeyVersion>(records[3]);
-    }
-    if (has_search_files) {
-      reader.manifest_.search_fingerprint.files = decode<SearchFiles>(records[4]);
     }
   });
   return reader;

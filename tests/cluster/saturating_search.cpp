@@ -1,5 +1,4 @@
-// A search whose objects run user code. R168 applies to a whole executable, so no other search shares this
-// one. All control files are in the working directory.
+// A search whose objects run user code. All control files are in the working directory.
 #include <unistd.h>
 
 #include <algorithm>
@@ -81,7 +80,8 @@ struct SaturatingProblem {
     arguments.add("--construction-ms", "Duration of make_search", construction_ms);
   }
 
-  /// Creates the file `constructing-PID`, waits while the file `block` exists, and throws if `throw` does.
+  /// Creates the file `constructing-PID`, waits while the file `block` exists, and fails if `throw` or
+  /// `abort` does.
   [[nodiscard]] Search make_search() const {
     std::ofstream("constructing-" + std::to_string(::getpid())) << '\n';
     while (std::filesystem::exists("block")) {
@@ -89,6 +89,9 @@ struct SaturatingProblem {
     }
     if (std::filesystem::exists("throw")) {
       throw std::runtime_error("the file `throw` exists");
+    }
+    if (std::filesystem::exists("abort")) {
+      std::abort();
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(construction_ms));
     Search::leaf_count = leaf_count;

@@ -1,4 +1,4 @@
-"""R168: a node whose objects run user code becomes a member only after its `make_search`."""
+"""R168: a node becomes a member only after its `make_search`."""
 
 import signal
 import time
@@ -84,16 +84,21 @@ def test_crashes_of_three_founders_in_make_search_fail_the_job(cluster):
     assert "task_crashed" in cluster.wait_for_result()["error"]
 
 
-def test_node_without_user_object_code_joins_during_its_make_search(cluster, monkeypatch):
-    cluster.program = "typed-searches"
-    monkeypatch.setenv("SEARCH_NAME", "partial_array")
-    cluster.start_busy_nodes(1, "--default-problem", worker_count=1)
-    (cluster.directory / "block").touch()
+def test_crashes_of_three_joiners_in_make_search_fail_the_job(cluster):
+    founder = start_idle_founder(cluster)
+    (cluster.directory / "abort").touch()
+    cluster.start_nodes(3)
+    assert "task_crashed" in cluster.wait_for_result()["error"]
+    founder.assert_exit_code(1)
+
+
+def test_first_nodes_run_make_search_concurrently(cluster):
+    founder = start_blocked_node(cluster)
     joiner = cluster.start_node(worker_count=1)
-    joiner.wait_for_event("joined")
+    wait_until((cluster.directory / f"constructing-{joiner.pid}").exists, "the start of make_search")
+    assert not founder.read_events("joined")
     (cluster.directory / "block").unlink()
-    cluster.wait_for_tasks([joiner])
-    cluster.kill_processes()
+    cluster.assert_finished(EXPECTED_RESULT)
 
 
 def start_seeded_node(cluster, seed, *arguments):
@@ -156,6 +161,19 @@ def test_joiners_in_make_search_leave_the_restart_to_a_survivor(cluster):
     (cluster.directory / "block").unlink()
     joiner.assert_exit_code(0)
     assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
+
+
+def test_node_that_starts_after_the_crashes_delays_no_restart(cluster):
+    members = cluster.start_nodes(3, "--default-problem", "--recovery-timeout-s", 2, worker_count=0)
+    cluster.wait_for_stable_members(members)
+    survivor = members[0]
+    cluster.signal_nodes([survivor], signal.SIGSTOP)
+    join_count = len(survivor.read_events("joined"))
+    cluster.kill_nodes(members[1:])
+    start_blocked_node(cluster)
+    cluster.signal_nodes([survivor], signal.SIGCONT)
+    wait_until(lambda: len(survivor.read_events("joined")) > join_count, "the survivor's next run")
+    cluster.kill_processes()
 
 
 def test_joiner_restarts_the_job_whose_members_crash_during_its_make_search(cluster):

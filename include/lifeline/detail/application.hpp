@@ -81,6 +81,10 @@ class Application {
   /// Receives the job's encoded problem, before any other call. Later calls repeat the same bytes.
   virtual void load_problem(BytesView problem) = 0;
 
+  /// Returns the hash of what this process has derived from the problem. Empty unless `make_search` has
+  /// returned.
+  [[nodiscard]] virtual std::optional<std::uint64_t> get_search_fingerprint() const { return std::nullopt; }
+
   [[nodiscard]] virtual std::unique_ptr<ResultAccumulator> make_accumulator() const = 0;
 
   /// False if the phase consists of one task, and finish_phase() does not read its input. Only the node that

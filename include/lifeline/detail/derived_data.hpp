@@ -16,13 +16,6 @@ namespace lifeline::detail {
 /// Records whether static initializers, or `main` so far, have rounded a floating-point number.
 void record_static_rounding();
 
-/// In a node process, returns once the job has this `fingerprint` from DerivedDataHasher, and never if it has
-/// another.
-void verify_search_fingerprint(std::uint64_t fingerprint);
-
-/// Whether verify_search_fingerprint() would return without waiting.
-[[nodiscard]] bool is_search_fingerprint_verified(std::uint64_t fingerprint);
-
 /// Spans the construction of a search, on one thread.
 class DerivedDataHasher {
  public:
@@ -42,8 +35,7 @@ class DerivedDataHasher {
   void add_declaration() { has_declaration_ = true; }
   void add_pointer(const volatile void* pointer);
 
-  /// Returns 0 if the process has derived nothing that may differ between machines. Any other value becomes
-  /// the fingerprint that the node compares with the job's.
+  /// Returns the fingerprint that the node compares with the job's.
   [[nodiscard]] std::uint64_t finish_hash() const;
 
  private:

@@ -9,7 +9,6 @@
 #include <type_traits>
 #include <utility>
 
-#include "lifeline/detail/builtin_result.hpp"
 #include "lifeline/detail/codec.hpp"
 #include "lifeline/detail/json.hpp"
 #include "lifeline/detail/state_traits.hpp"
@@ -156,36 +155,8 @@ class TypedDecodedState final : public DecodedState {
 using StateDecoder = std::unique_ptr<DecodedState> (*)(BytesView state);
 bool register_state_decoder(const ObjectType& type, StateDecoder decoder) noexcept;
 
-template <typename T>
-concept HasCustomDecoding = is_user_encoding(get_encoding<T>()) || requires { typename T::key_type; };
-
-/// Whether the program may define the `operator<` of T itself, as opposed to that of its elements.
-template <typename T>
-concept MayHaveUserOrdering =
-    !(std::is_arithmetic_v<T> || is_builtin_value<T> || is_specialization<T, std::pair> ||
-      is_specialization<T, std::tuple> || is_specialization<T, std::vector>);
-
-/// Whether `Operation` may call an `apply`, a `combine`, a serializer or a comparison of the program.
-template <typename Kind, typename State, typename Operation>
-consteval bool may_run_user_code() {
-  constexpr Opcode opcode = get_opcode<Operation>();
-  if constexpr (opcode == Opcode::combine && !std::is_same_v<Kind, State>) {
-    return !BuiltinResult<State>;  // An Accumulator. The library combines a Record.
-  } else {
-    return opcode >= Opcode::first_user_opcode || contains_type<State>([]<typename Part>() {
-             constexpr bool compares_values = opcode == Opcode::update_min || opcode == Opcode::update_max;
-             return (!is_builtin_value<Part> && HasCustomDecoding<Part>) ||
-                    (compares_values && MayHaveUserOrdering<Part>);
-           });
-  }
-}
-
-/// Whether may_run_user_code() holds for a registered operation. Changes only during static initialization.
-inline bool has_user_object_code = false;  // NOLINT(*-avoid-non-const-global-variables)
-
 template <typename Kind, typename State, typename Operation>
 bool register_typed_operation() noexcept {
-  has_user_object_code |= may_run_user_code<Kind, State, Operation>();
   if constexpr (get_opcode<Operation>() == Opcode::combine) {
     register_state_decoder(get_object_type<Kind>(), [](BytesView state) -> std::unique_ptr<DecodedState> {
       return std::make_unique<TypedDecodedState<State, Operation>>(state);

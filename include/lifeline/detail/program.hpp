@@ -233,10 +233,7 @@ class Program : public Application {
   /// Whether the search stops at any solution that is good enough, so that its `value` depends on timing.
   [[nodiscard]] virtual bool stops_at_target() const { return false; }
 
-  /// R168: whether the home of an object can run user code that reads the variables of `make_search`.
-  [[nodiscard]] virtual bool needs_search_for_objects() const { return false; }
-
-  /// Runs `make_search` unless the search exists. Propagates its exceptions.
+  /// Runs `make_search` unless it has run. Propagates its exception, also in later calls.
   virtual void construct_search() const {}
 
   /// Whether describe_arguments() includes `solutions_option`.

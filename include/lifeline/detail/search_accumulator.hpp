@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <functional>
 #include <memory>
 #include <vector>
 
@@ -14,17 +13,6 @@ namespace lifeline::detail {
 /// pool, and delay no heartbeat or steal. The start_encoding() of `accumulator` must return a ready value.
 std::unique_ptr<ResultAccumulator> make_background_accumulator(
     std::unique_ptr<ResultAccumulator> accumulator);
-
-/// Both functions are thread-safe.
-struct SearchConstruction {
-  std::function<bool()> has_search;
-  std::function<void()> construct_search;  ///< Runs `make_search`, or waits for it.
-};
-
-/// Wraps `accumulator` so that it merges nothing before `make_search`, which may set variables that `combine`
-/// reads. Until then its encoding is a list of the partial results, so that copies and snapshots do not wait.
-std::unique_ptr<ResultAccumulator> make_deferring_accumulator(std::unique_ptr<ResultAccumulator> accumulator,
-                                                              SearchConstruction construction);
 
 template <typename Result>
 class SearchAccumulator final : public ResultAccumulator {

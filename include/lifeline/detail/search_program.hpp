@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <exception>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -14,7 +15,6 @@
 #include <span>
 #include <string>
 
-#include "lifeline/detail/builtin_result.hpp"
 #include "lifeline/detail/derived_data.hpp"
 #include "lifeline/detail/json.hpp"
 #include "lifeline/detail/object_types.hpp"
@@ -237,23 +237,17 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
         get_searches());
   }
 
-  [[nodiscard]] bool needs_search_for_objects() const override {
-    return HasMakeSearch<Problem> && has_user_object_code;
-  }
   void construct_search() const override { get_searches(); }
+
+  [[nodiscard]] std::optional<std::uint64_t> get_search_fingerprint() const override {
+    return has_searches() ? std::optional(search_fingerprint_) : std::nullopt;
+  }
 
   [[nodiscard]] bool can_emit_solutions() const override { return emits_solutions; }
   [[nodiscard]] std::string get_solution_path() const override { return solution_path_; }
 
   [[nodiscard]] std::unique_ptr<ResultAccumulator> make_accumulator() const override {
-    std::unique_ptr<ResultAccumulator> accumulator = std::make_unique<SearchAccumulator<Result>>();
-    if (HasMakeSearch<Problem> && !BuiltinResult<Result> && !has_verified_searches()) {
-      const auto self = this->shared_from_this();
-      accumulator = make_deferring_accumulator(
-          std::move(accumulator), {.has_search = [self] { return self->has_verified_searches(); },
-                                   .construct_search = [self] { self->get_searches(); }});
-    }
-    return make_background_accumulator(std::move(accumulator));
+    return make_background_accumulator(std::make_unique<SearchAccumulator<Result>>());
   }
 
   [[nodiscard]] bool is_input_shared(std::uint64_t phase_index) const override {
@@ -271,7 +265,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     const bool may_report = [&]<typename... Search>(std::variant<Search...>*) {
       return (SearchPhases<Search>::finishes_with_report(phase) || ...);
     }(static_cast<Searches*>(nullptr));
-    if (has_verified_searches() && !may_report && result.size() < min_large_result_size &&
+    if (has_searches() && !may_report && result.size() < min_large_result_size &&
         !is_result_list(result.get_view())) {
       return Program::start_finishing_phase(phase, result);
     }
@@ -281,7 +275,6 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   [[nodiscard]] PendingValue<PhaseOutcome> start_finishing_parts(
       const Phase& phase, std::vector<SharedBytes> parts) const override {
     return compute_in_background([self = this->shared_from_this(), phase, parts = std::move(parts)] {
-      static_cast<void>(self->get_verified_searches());
       std::vector<BytesView> views(parts.size());
       std::ranges::transform(parts, views.begin(), &SharedBytes::get_view);
       return self->finish_phase_from_parts(phase, views);
@@ -314,7 +307,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
           return std::make_unique<SearchBag<Search>>(search, this->template get_round<Search>(phase),
                                                      get_result_identity(), service, !solution_path_.empty());
         },
-        get_verified_searches());
+        get_searches());
   }
 
  private:
@@ -356,21 +349,31 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     return result_identity_;
   }
 
-  /// The first caller, normally a worker, constructs the search.
+  /// The first caller constructs the search. After an exception, a second attempt would bypass R168.
   const Searches& get_searches() const {
     const std::scoped_lock lock(search_mutex_);
-    if (!searches_) {
-      auto problem = decode<Problem>(encoded_problem_.value().get_view());
-      DerivedDataHasher hasher({reinterpret_cast<const char*>(&problem_), sizeof(problem_)},
-                               sizeof(Searches));
-      construct_searches(std::move(problem));
-      if constexpr (HasMakeSearch<Problem> || DeclaresDerivedData<Problem>) {
-        hash_derived_data(hasher, *searches_);
+    if (!has_searches() && !construction_error_) {
+      try {
+        construct_and_hash_searches();
+      } catch (const std::exception&) {
+        construction_error_ = std::current_exception();
       }
-      search_fingerprint_ = hasher.finish_hash();
-      has_searches_.store(true, std::memory_order_release);
+    }
+    if (construction_error_) {
+      std::rethrow_exception(construction_error_);
     }
     return *searches_;
+  }
+
+  void construct_and_hash_searches() const {
+    auto problem = decode<Problem>(encoded_problem_.value().get_view());
+    DerivedDataHasher hasher({reinterpret_cast<const char*>(&problem_), sizeof(problem_)}, sizeof(Searches));
+    construct_searches(std::move(problem));
+    if constexpr (HasMakeSearch<Problem> || DeclaresDerivedData<Problem>) {
+      hash_derived_data(hasher, *searches_);
+    }
+    search_fingerprint_ = hasher.finish_hash();
+    has_searches_.store(true, std::memory_order_release);
   }
 
   /// Not inlined, so that its temporaries are in the part of the stack that DerivedDataHasher has zeroed.
@@ -382,17 +385,9 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     }
   }
 
-  [[nodiscard]] bool has_verified_searches() const {
-    // Acquire: pairs with the store in get_searches(), which then neither runs nor waits for `make_search`.
-    return has_searches_.load(std::memory_order_acquire) &&
-           is_search_fingerprint_verified(search_fingerprint_);
-  }
-
-  /// May wait for the network thread.
-  const Searches& get_verified_searches() const {
-    const Searches& searches = get_searches();
-    verify_search_fingerprint(search_fingerprint_);
-    return searches;
+  [[nodiscard]] bool has_searches() const {
+    // Acquire: pairs with the store after the construction, which publishes `search_fingerprint_`.
+    return has_searches_.load(std::memory_order_acquire);
   }
 
   /// The workers share one decoded copy, because a round may hold large tables.
@@ -414,6 +409,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
   mutable std::optional<Searches> searches_;
   mutable std::atomic<bool> has_searches_ = false;
   mutable std::uint64_t search_fingerprint_ = 0;
+  mutable std::exception_ptr construction_error_;
   mutable std::mutex round_mutex_;
   mutable SharedBytes round_input_;
   mutable std::shared_ptr<const void> round_;

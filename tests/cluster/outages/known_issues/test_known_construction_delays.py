@@ -1,4 +1,4 @@
-"""R168: a node whose objects run user code is no member during its `make_search`."""
+"""R168: a node is no member during its `make_search`."""
 
 import signal
 
@@ -37,21 +37,6 @@ def test_seed_joiner_in_make_search_replaces_all_members(cluster):
     exit_codes = [member.get_exit_code() for member in members]
     cluster.kill_processes()
     assert_promise(exit_codes == [0, 0], f"the job has stopped, with the exit codes {exit_codes}")
-
-
-@mark_known_issue("a new process claims the run before it starts make_search", True)
-def test_node_that_starts_after_the_crashes_delays_no_restart(cluster):
-    members = cluster.start_nodes(3, "--default-problem", "--recovery-timeout-s", 2, worker_count=0)
-    cluster.wait_for_stable_members(members)
-    survivor = members[0]
-    cluster.signal_nodes([survivor], signal.SIGSTOP)
-    join_count = len(survivor.read_events("joined"))
-    cluster.kill_nodes(members[1:])
-    start_constructing_node(cluster)
-    cluster.signal_nodes([survivor], signal.SIGCONT)
-    has_joined = poll_condition(lambda: len(survivor.read_events("joined")) > join_count, 10)
-    cluster.kill_processes()
-    assert_promise(has_joined, "the survivor has no run after 10 s")
 
 
 @mark_known_issue("the founder completes the search during the make_search of the joiners", False)

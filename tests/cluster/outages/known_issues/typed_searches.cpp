@@ -1,23 +1,17 @@
 // The searches of the known issues that depend on a type: of the result, the search, the bag or the skeleton.
 // The environment variable SEARCH_NAME selects one. All control files are in the working directory.
-#include <sys/file.h>
-#include <sys/stat.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <chrono>
 #include <cstdint>
-#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
-#include <future>
 #include <lifeline/lifeline.hpp>
 #include <lifeline/skeletons.hpp>
 #include <map>
-#include <memory>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -98,168 +92,6 @@ struct BlockedReport {
   }
 };
 
-/// Adds a private field for each of 2^16 leaves: the number in the variable WEIGHT, or in a file `weight*`.
-class PrivateWeight {
- public:
-  using Task = Integer;  ///< The height of the subtree.
-  using Result = Integer;
-
-  PrivateWeight() : weights_{1} {
-    // NOLINTBEGIN(concurrency-mt-unsafe): no thread changes the environment.
-    for (const char* const name : {"TMPDIR", "SLURM_JOB_ID"}) {
-      scratch_path_ += std::getenv(name) != nullptr ? std::getenv(name) : "";
-    }
-    if (const char* const text = std::getenv("WEIGHT")) {
-      weights_.front() = std::stoull(text);
-    } else {
-      load_weight();
-    }
-    if (std::ifstream("weight.temporary") >> weights_.front()) {
-      std::filesystem::remove("weight.temporary");
-    }
-    // NOLINTEND(concurrency-mt-unsafe)
-    subtract_costs();
-    load_cache("weight.filled");
-    load_cache("weight.reloaded");
-    load_cache("weight.reloaded");
-    if (Integer cost = 0; std::ifstream("consumed_cost") >> cost) {
-      weights_.front() -= cost;
-      std::ofstream("consumed_cost") << "consumed";
-    }
-    read_appended_files();
-    for (std::string name = "part_"; std::filesystem::exists("part_") && name.size() < 200; name += 'x') {
-      subtract_cost(name.c_str());
-    }
-    for (int index = 1; index <= 3; ++index) {
-      subtract_cost(("cost_" + std::to_string(index)).c_str());
-    }
-    if (std::filesystem::exists("optional_cost")) {
-      subtract_cost("optional_cost");
-    }
-    if (::access("accessible_cost", R_OK) == 0) {
-      subtract_cost("accessible_cost");
-    }
-    // With _FILE_OFFSET_BITS=64, stat() is this function.
-    if (struct stat64 status{}; ::stat64("stat_cost", &status) == 0) {
-      subtract_cost("stat_cost");
-    }
-    read_listed_files();
-    std::fstream("empty_log", std::ios::in | std::ios::out | std::ios::ate) << ::getpid() << '\n';
-    lock_twice("weight.lock");
-    if (std::filesystem::exists("large")) {
-      fork_during_read("large");
-    }
-  }
-
-  [[nodiscard]] static Task make_root() { return 16; }
-
-  void execute(Task task, lifeline::Context<PrivateWeight>& context) const {
-    if (task > 0) {
-      context.spawn(task - 1);
-      return context.spawn(task - 1);
-    }
-    std::this_thread::sleep_for(std::filesystem::exists("accelerate") ? 0ms : 10ms);
-    context.add(weights_.front());
-  }
-
- private:
-  /// With the variable CACHE_PATH, a node that finds no number there or below `shared` renames a new cache to
-  /// that path.
-  void load_weight() {
-    const char* const cache_path = std::getenv("CACHE_PATH");  // NOLINT(concurrency-mt-unsafe)
-    const bool is_cached =
-        cache_path != nullptr && (std::ifstream(std::string("shared/") + cache_path) >> weights_.front() ||
-                                  std::ifstream(cache_path) >> weights_.front());
-    if (!is_cached || std::filesystem::exists("read_input")) {
-      std::ifstream("weight") >> weights_.front();
-    }
-    if (cache_path != nullptr && !is_cached) {
-      std::ofstream("new_cache") << weights_.front() << " cached";
-      std::filesystem::rename("new_cache", cache_path);
-    }
-  }
-
-  /// Reads the files `listed_*`, and opens the files `prefetched_*` on another thread.
-  void read_listed_files() {
-    for (const auto& entry : std::filesystem::directory_iterator(".")) {
-      const std::string name = entry.path().filename();
-      if (name.starts_with("listed_")) {
-        subtract_cost(name.c_str());
-      } else if (name.starts_with("prefetched_")) {
-        std::async(std::launch::async, [&] { std::ifstream(name).close(); }).get();
-      }
-    }
-  }
-
-  /// Opens an input and a log with the mode `a+`.
-  void read_appended_files() {
-    constexpr auto mode = std::ios::in | std::ios::app;
-    if (Integer cost = 0; std::fstream("appended_cost", mode) >> cost) {
-      weights_.front() -= cost;
-    }
-    std::fstream("appended_log", mode) << ::getpid() << '\n';
-  }
-
-  /// Reads `cost`, `threaded_cost` on another thread, and then the files `packed_cost_*` through one
-  /// temporary file.
-  void subtract_costs() {
-    subtract_cost("cost");
-    if (std::filesystem::exists("threaded_cost")) {
-      std::async(std::launch::async, [this] { subtract_cost("threaded_cost"); }).get();
-    }
-    for (const char* const name : {"packed_cost_a", "packed_cost_b"}) {
-      if (std::error_code error; std::filesystem::copy_file(
-              name, "unpacked", std::filesystem::copy_options::overwrite_existing, error)) {
-        subtract_cost("unpacked");
-      }
-    }
-  }
-
-  void subtract_cost(const char* path) {
-    if (Integer cost = 0; std::ifstream(path) >> cost) {
-      weights_.front() -= cost;
-    }
-  }
-
-  /// The first node that finds the file empty fills it.
-  void load_cache(const char* path) {
-    if (std::ifstream file(path); file && !(file >> weights_.front())) {
-      std::ofstream(path) << weights_.front();
-    }
-  }
-
-  /// The child processes open a file while another thread of their parent opens `path`.
-  static void fork_during_read(const char* path) {
-    const auto reader = std::async(std::launch::async, [path] { std::ifstream(path).close(); });
-    while (reader.wait_for(1ms) != std::future_status::ready) {
-      const pid_t child = ::fork();
-      if (child == 0) {
-        std::ofstream("child-output").close();
-        ::execlp("true", "true", nullptr);  // NOLINT(*-vararg)
-        std::abort();
-      }
-      ::waitpid(child, nullptr, 0);
-    }
-  }
-
-  /// Only closing the file releases the first lock.
-  static void lock_twice(const char* path) {
-    for (int index = 0; index < 2; ++index) {
-      const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path, "r"), std::fclose);
-      if (file && ::flock(::fileno(file.get()), LOCK_EX | LOCK_NB) != 0) {
-        throw std::runtime_error("the closed file is still locked");
-      }
-    }
-  }
-
-  std::vector<Integer> weights_;
-  std::string scratch_path_;
-};
-
-struct PrivateWeightProblem {
-  [[nodiscard]] static PrivateWeight make_search() { return {}; }
-};
-
 /// No task reads the second element. With the file `indeterminate`, it differs between processes, as an
 /// uninitialized one does.
 struct PartialArrayProblem {
@@ -281,11 +113,7 @@ struct PartialArrayProblem {
     }
   };
 
-  /// Waits while the file `block` exists.
   [[nodiscard]] static Search make_search() {
-    while (std::filesystem::exists("block")) {
-      std::this_thread::sleep_for(5ms);
-    }
     return {{1, static_cast<Integer>(std::filesystem::exists("indeterminate") ? ::getpid() : 0)}};
   }
 };
@@ -487,15 +315,10 @@ int run_search(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   const std::map<std::string, int (*)(int, char**)> searches{
-      {"slow_combine", run_search<SlowCombine>},
-      {"blocked_report", run_search<BlockedReport>},
-      {"private_weight", run_search<PrivateWeightProblem>},
-      {"range_count", run_search<RangeCount>},
-      {"keyed_chain", run_search<KeyedChain>},
-      {"deep_chain", run_search<DeepChain>},
-      {"wide_root", run_search<WideRoot>},
-      {"throwing_leaves", run_search<ThrowingLeaves>},
-      {"partial_array", run_search<PartialArrayProblem>},
+      {"slow_combine", run_search<SlowCombine>},       {"blocked_report", run_search<BlockedReport>},
+      {"range_count", run_search<RangeCount>},         {"keyed_chain", run_search<KeyedChain>},
+      {"deep_chain", run_search<DeepChain>},           {"wide_root", run_search<WideRoot>},
+      {"throwing_leaves", run_search<ThrowingLeaves>}, {"partial_array", run_search<PartialArrayProblem>},
   };
   const char* const name = std::getenv("SEARCH_NAME");
   return searches.at(name != nullptr ? name : "")(argc, argv);
