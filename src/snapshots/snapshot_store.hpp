@@ -7,6 +7,7 @@
 #include "lifeline/detail/codec.hpp"
 #include "lifeline/detail/key_version.hpp"
 #include "membership/search_file.hpp"
+#include "replication/client_log.hpp"
 #include "replication/shard_machine.hpp"
 #include "snapshots/client_record.hpp"
 
@@ -82,6 +83,7 @@ RestoredState make_restored_state(std::uint32_t run_number, const SnapshotManife
 struct LoadEvent {
   enum class Kind : std::uint8_t {
     piece,
+    records,
     end,     ///< The shard is complete and intact.
     damage,  ///< The founder of the next run will verify this shard before it chooses the snapshot.
     error,
@@ -89,7 +91,8 @@ struct LoadEvent {
 
   Kind kind = Kind::piece;
   Bytes bytes;                         ///< The piece, or the cause of a failure.
-  std::vector<SavedJournal> journals;  ///< With `end`: those that the shard must replay.
+  std::vector<ClientLogRecord> records;
+  std::vector<SavedJournal> journals;  ///< With `end`: those of release 0.3.0 that the shard must replay.
 };
 
 struct StoreCompletion {
@@ -126,17 +129,17 @@ class SnapshotStore {
   /// Publishes the snapshot, and deletes those that are no longer needed.
   virtual void write_manifest(SnapshotManifest manifest) = 0;
 
-  /// Syncs a restart marker, and then fails if a later run exists (R13).
-  virtual void write_marker(SnapshotId snapshot) = 0;
+  /// Syncs a marker which states that the run answers clients without the log after the start of `snapshot`,
+  /// and then fails if a later run exists (R13).
+  virtual void write_unlogged_marker(SnapshotId snapshot) = 0;
 
-  /// Stores `record` with the journals of `captures`, in place of the one that its writer has stored since
-  /// `snapshot` started. A failure has no completion, because the restart marker covers it (R89).
-  virtual void write_client_record(SnapshotId snapshot, ClientRecord record, JournalCaptures captures) = 0;
+  [[nodiscard]] virtual ClientLog& get_client_log() = 0;
 
   virtual std::vector<StoreCompletion> take_completions() = 0;
 
-  /// Starts to read a shard, and cancels the previous load. Its events are pieces, and then one of another
-  /// kind.
+  /// Starts to read a shard, and cancels the previous load. Its events are pieces, then records, and then one
+  /// of another kind. The records are those of `shard` in the logs of the snapshot's run, in order of number.
+  /// They may have duplicates and gaps, and include records that the snapshot covers.
   virtual void begin_load(const RestoredSnapshot& snapshot, ShardId shard) = 0;
   virtual std::optional<LoadEvent> take_load_event() = 0;
 };
