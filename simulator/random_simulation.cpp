@@ -141,10 +141,13 @@ void trace_plan(const Cluster& cluster, const RandomPlan& plan) {
 /// One run of a random job.
 class RandomRun {
  public:
-  RandomRun(RandomPlan plan, JobDirectory& directory, const RandomSimulationOptions& options)
+  RandomRun(RandomPlan plan, JobDirectory& directory, std::shared_ptr<JobClients> clients,
+            const RandomSimulationOptions& options)
       : plan_(std::move(plan)),
         simulation_(plan_.cluster, directory,
-                    {.respects_budget = plan_.respects_budget, .checks_losses = options.has_overlaps}),
+                    {.respects_budget = plan_.respects_budget,
+                     .checks_losses = options.has_overlaps,
+                     .clients = std::move(clients)}),
         faults_(simulation_.get_cluster(), simulation_.get_faults(), plan_.mix),
         has_overlaps_(options.has_overlaps) {
     trace_plan(simulation_.get_cluster(), plan_);
@@ -227,6 +230,7 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   workload.solution_period =
       has_solutions ? 1 + (workload.get_all_tasks().get_size() / max_solution_count) : 0;
   const auto solution_files = has_solutions ? std::make_shared<ModelSolutionFiles>() : nullptr;
+  const auto clients = std::make_shared<JobClients>();
   const auto make_run = [&](JobDirectory& directory) {
     plan.cluster.workload = workload;
     plan.cluster.solution_files = solution_files;
@@ -234,7 +238,7 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     plan.cluster.job.min_split_bytes = seed % 7 < 3 ? 0 : plan.cluster.job.min_split_bytes;
     plan.cluster.trace_level = options.trace_level;
     plan.respects_budget = plan.respects_budget && !options.has_overlaps;
-    return std::make_unique<RandomRun>(std::exchange(plan, draw_plan(random)), directory, options);
+    return std::make_unique<RandomRun>(std::exchange(plan, draw_plan(random)), directory, clients, options);
   };
   if (seed % large_output_seed_period == 0) {
     workload.input_padding_size = workload.result_padding_size = large_output_size;

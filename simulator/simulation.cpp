@@ -25,7 +25,8 @@ Simulation::Simulation(ClusterSettings settings, JobDirectory& directory, Simula
     cluster_.add_observer(shard_checker_);
   }
   if (cluster_.get_settings().workload.uses_objects) {
-    cluster_.add_observer(object_checker_.emplace(cluster_, faults_.get_budget()));
+    cluster_.add_observer(
+        object_checker_.emplace(cluster_, faults_.get_budget(), std::move(options.clients)));
   }
   cluster_.add_observer(faults_);
   if (!cluster_.get_settings().tree) {

@@ -30,6 +30,8 @@ struct SimulationOptions {
   bool checks_deadlines = true;
   /// LossChecker assumes that a handover takes far less than a lease.
   bool checks_losses = false;
+  /// Pass the same ones to all runs of a job.
+  std::shared_ptr<JobClients> clients = std::make_shared<JobClients>();
 };
 
 /// One run: a cluster with its fault injector and all checkers. Whatever advances the time throws

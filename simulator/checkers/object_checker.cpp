@@ -8,11 +8,12 @@ namespace {
 
 using Kind = HistoryEntry::Kind;
 
-constexpr std::size_t max_history_size = 4000;
+constexpr std::size_t max_call_count = 4000;  ///< In one run.
 constexpr Duration max_client_wait = 30s;
 
-/// Within one wait of a client. The second saves the tasks that leavers have finished during the first.
-constexpr std::ptrdiff_t max_final_snapshot_count = 2;
+/// Within one wait of a client. Its session, the batches before its own, a `bind` and a split can each need
+/// the running snapshot and the next.
+constexpr std::ptrdiff_t max_snapshot_count = 12;
 
 /// Reads objects from the replicas that are in sync in a view. It stands in for a client.
 class ReplicaReader final : public CallExecutor {
@@ -55,17 +56,61 @@ class ReplicaReader final : public CallExecutor {
   bool is_complete_ = true;
 };
 
+/// The leading digits are the run number.
+std::int64_t get_history_time(const JobClients& job) {
+  return (job.cluster->get_time() + (10'000s * job.cluster->get_directory().get_run_count())).count();
+}
+
+/// A restart undoes the operations of tasks that follow its snapshot, so they become unanswered ones.
+void begin_next_run(JobClients& job, bool accepts_loss) {
+  for (const std::size_t index : std::exchange(job.task_indices, {})) {
+    job.history[index].reply_ns = HistoryEntry::no_reply;
+  }
+  job.reply_count = 0;
+  if (accepts_loss) {
+    ++job.name_seed;
+    job.first_checked_index = job.history.size();
+    job.last_values = job.max_acknowledged_values = {};
+  }
+}
+
+void record_reply(JobClients& job, std::size_t index, const Call& call, bool is_task) {
+  HistoryEntry& entry = job.history[index];
+  if (index < job.first_checked_index) {
+    return;
+  }
+  if (call.status == CallStatus::ok) {
+    entry.observed = entry.kind == Kind::write ? 0 : decode<std::int64_t>(call.result);
+    entry.reply_ns = get_history_time(job);
+    job.last_values.at(entry.object) = entry.get_resulting_value();
+    std::int64_t& max_value = job.max_acknowledged_values.at(entry.object);
+    max_value = is_task ? max_value : std::max(max_value, entry.get_resulting_value());
+    ++job.reply_count;
+  } else if (call.status == CallStatus::not_found) {
+    // Equivalent to a read of the initial value, which is stale if an update has completed.
+    entry = {.object = entry.object, .invocation_ns = entry.invocation_ns, .reply_ns = get_history_time(job)};
+  } else if (call.status == CallStatus::unknown_session) {
+    job.has_lost_session = true;
+  }
+}
+
 }  // namespace
 
-ObjectChecker::ObjectChecker(Cluster& cluster, const FaultBudget& budget)
-    : cluster_(&cluster), budget_(&budget) {
-  clients_.emplace_back(cluster);
-  clients_.emplace_back(cluster);
+ObjectChecker::ObjectChecker(Cluster& cluster, const FaultBudget& budget, std::shared_ptr<JobClients> job)
+    : cluster_(&cluster), budget_(&budget), job_(std::move(job)) {
+  job_->cluster = &cluster;
+  begin_next_run(*job_, cluster.get_directory().needs_restart_command());
+  for (ModelClient& client : job_->clients) {
+    client.attach_to_run(cluster);
+  }
+  while (job_->clients.size() < 2) {
+    job_->name_seed = cluster.get_settings().seed;
+    job_->clients.emplace_back(cluster);
+  }
 }
 
 CallPointer ObjectChecker::make_integer_call(std::uint32_t index, Opcode opcode, Bytes argument) const {
-  // Each run has its own integers, since a restart may take back what clients did.
-  const ObjectAddress address = make_address(encode(index, cluster_->get_settings().seed));
+  const ObjectAddress address = make_address(encode(index, job_->name_seed));
   return make_call({.address = address}, get_type_id<Register<std::int64_t>>(), opcode, std::move(argument));
 }
 
@@ -84,11 +129,11 @@ CallPointer ObjectChecker::make_recorded_call(bool is_task) {
   const auto object = random.draw_integer<std::uint32_t>(0, object_count - 1);
   Kind kind = is_task ? random.draw_element({Kind::read, Kind::update_max})
                       : random.draw_element({Kind::read, Kind::fetch_add, Kind::compare_exchange});
-  std::int64_t operand = kind == Kind::fetch_add ? 1 : last_values_.at(object) + 1;
+  std::int64_t operand = kind == Kind::fetch_add ? 1 : job_->last_values.at(object) + 1;
   if (is_overwritten_object(object) && kind != Kind::read) {
     kind = kind == Kind::fetch_add ? Kind::write : Kind::update_min;
     // The low bits make the operand unique.
-    operand = (random.draw_integer<std::int64_t>(0, 1000) << 32U) + std::ssize(history_) + 1;
+    operand = (random.draw_integer<std::int64_t>(0, 1000) << 32U) + std::ssize(job_->history) + 1;
   }
   const Opcode opcode =
       std::array{Opcode::read,  Opcode::fetch_add, Opcode::update_max, Opcode::compare_exchange,
@@ -97,32 +142,25 @@ CallPointer ObjectChecker::make_recorded_call(bool is_task) {
   CallPointer call = make_integer_call(
       object, opcode,
       kind == Kind::compare_exchange ? encode(encode(operand - 1), operand) : encode(operand));
-  call->on_done = [this, index = history_.size()](const Call& completed) {
-    HistoryEntry& entry = history_[index];
-    if (completed.status == CallStatus::ok) {
-      entry.observed = entry.kind == Kind::write ? 0 : decode<std::int64_t>(completed.result);
-      entry.reply_ns = cluster_->get_time().count();
-      last_values_.at(entry.object) = entry.get_resulting_value();
-      ++reply_count_;
-    } else if (completed.status == CallStatus::not_found) {
-      // Equivalent to a read of the initial value, which is stale if an update has completed.
-      entry = {.object = entry.object,
-               .invocation_ns = entry.invocation_ns,
-               .reply_ns = cluster_->get_time().count()};
-    }
+  call->on_done = [job = job_.get(), index = job_->history.size(), is_task](const Call& completed) {
+    record_reply(*job, index, completed, is_task);
   };
-  history_.push_back(
-      {.object = object, .kind = kind, .operand = operand, .invocation_ns = cluster_->get_time().count()});
+  if (is_task) {
+    job_->task_indices.push_back(job_->history.size());
+  }
+  ++call_count_;
+  job_->history.push_back(
+      {.object = object, .kind = kind, .operand = operand, .invocation_ns = get_history_time(*job_)});
   return call;
 }
 
 void ObjectChecker::start_operations() {
   Random& random = cluster_->get_random();
   const std::vector<Process*>& processes = cluster_->get_live_processes();
-  if (history_.size() < max_history_size && !processes.empty()) {
+  if (call_count_ < max_call_count && !processes.empty()) {
     CallPointer call = make_recorded_call(false);
     client_calls_.emplace_back(cluster_->get_time(), call);
-    clients_[random.draw_bits() % clients_.size()].submit_call(std::move(call));
+    job_->clients[random.draw_bits() % job_->clients.size()].submit_call(std::move(call));
     Process& process = *processes[random.draw_bits() % processes.size()];
     if (process.get_state() == ProcessState::running &&
         process.get_workers().get_load().busy_worker_count > 0) {
@@ -143,23 +181,21 @@ void ObjectChecker::check_client_progress() {
   }
   const Time start_time = std::max(
       {client_calls_.front().first, budget_->get_last_fault_end_time(), cluster_->get_load_end_time()});
-  // R20: clients wait for a final snapshot. Only the disk operations of the first few count, so one that
-  // hangs or is repeated without end is caught.
-  const auto final_snapshot_count = std::ranges::count_if(
-      final_start_times_, [start_time](const auto& entry) { return entry.second > start_time; });
-  if (cluster_->get_latest_view().snapshot_origin.is_final &&
-      final_snapshot_count <= max_final_snapshot_count) {
-    final_write_time_ = std::min(cluster_->get_directory().get_busy_end_time(), cluster_->get_time());
+  // Clients wait for snapshots. Only the disk operations of the first few count, so one that hangs or is
+  // repeated without end is caught.
+  JobDirectory& directory = cluster_->get_directory();
+  const auto snapshot_count = std::ranges::count_if(
+      save_times_, [start_time](const auto& entry) { return entry.second > start_time; });
+  if (snapshot_count <= max_snapshot_count) {
+    disk_wait_time_ = std::min(directory.get_busy_end_time(), cluster_->get_time());
   }
-  check_property(cluster_->get_time() - max_client_wait < std::max(start_time, final_write_time_),
+  check_property(cluster_->get_time() - max_client_wait < std::max(start_time, disk_wait_time_),
                  "client liveness", "an operation from {:.6f} s is unanswered",
                  to_seconds(client_calls_.front().first));
 }
 
 void ObjectChecker::on_view(const View& view) {
-  if (view.snapshot_origin.is_final) {
-    final_start_times_.try_emplace(view.recovery.started_snapshot, cluster_->get_time());
-  }
+  save_times_.try_emplace(view.recovery.saved_snapshot, cluster_->get_time());
   if (view.outcome.state == RunState::finished) {
     check_final_objects(view);
   }
@@ -177,6 +213,15 @@ void ObjectChecker::check_final_objects(const View& view) const {
   std::vector<std::optional<std::int64_t>> best_results;
   for (const ModelOptimization& optimization : ModelReferences().optimizations) {
     best_results.push_back(optimization.best_result.read(reader).value);
+  }
+  for (std::uint32_t index = 0; index < object_count && !is_overwritten_object(index); ++index) {
+    const CallPointer call = make_integer_call(index, Opcode::read);
+    reader.start_call(call, false);
+    const std::int64_t acknowledged_value = job_->max_acknowledged_values.at(index);
+    check_property(
+        !reader.is_complete() || acknowledged_value == 0 ||
+            (call->status == CallStatus::ok && decode<std::int64_t>(call->result) >= acknowledged_value),
+        "durability", "integer {} ends below {}, which a client has seen", index, acknowledged_value);
   }
   if (!reader.is_complete()) {
     return;
@@ -197,7 +242,9 @@ void ObjectChecker::check_final_objects(const View& view) const {
 }
 
 void ObjectChecker::check_history() const {
-  const std::optional<std::string> violation = find_linearizability_violation(history_);
+  const std::optional<std::string> violation = find_linearizability_violation(
+      {job_->history.begin() + static_cast<std::ptrdiff_t>(job_->first_checked_index), job_->history.end()});
+  check_property(!job_->has_lost_session, "durability", "a call has failed with unknown_session");
   check_property(!violation, "linearizability", "{}", violation.value_or(""));
 }
 

@@ -10,13 +10,31 @@
 
 namespace lifeline::detail::simulator {
 
-/// Makes clients and tasks operate on a few integers, and checks promise 3 on their history. When the job
-/// finishes, checks that the accumulators hold every task once, and that no bound has outlived its witness.
-class ObjectChecker final : public Observer {
- public:
+/// The clients of a job, and what they were told. They outlive its runs.
+struct JobClients {
   static constexpr std::uint32_t object_count = 8;
 
-  ObjectChecker(Cluster& cluster, const FaultBudget& budget);
+  std::deque<ModelClient> clients;
+  std::vector<HistoryEntry> history;
+  std::vector<std::size_t> task_indices;  ///< Of the entries of the latest run's tasks.
+  std::size_t first_checked_index = 0;  ///< Earlier entries precede an accepted loss, and use other integers.
+  std::uint64_t name_seed = 0;          ///< Of the integers.
+  std::array<std::int64_t, object_count> last_values{};
+  std::array<std::int64_t, object_count> max_acknowledged_values{};  ///< By clients.
+  Cluster* cluster = nullptr;                                        ///< Of the latest run.
+  std::uint64_t reply_count = 0;                                     ///< In the latest run.
+  bool has_lost_session = false;
+};
+
+/// Makes clients and tasks operate on a few integers, and checks promise 3 on their history, across runs.
+/// When the job finishes, checks that the accumulators hold every task once, and that no bound has outlived
+/// its witness.
+class ObjectChecker final : public Observer {
+ public:
+  static constexpr std::uint32_t object_count = JobClients::object_count;
+
+  /// Requires that the run has not started.
+  ObjectChecker(Cluster& cluster, const FaultBudget& budget, std::shared_ptr<JobClients> job);
 
   /// Creates the integers, the odd ones with `home` if it is given, and starts operations about every
   /// `interval`.
@@ -27,8 +45,8 @@ class ObjectChecker final : public Observer {
   /// Throws CheckFailure.
   void check_history() const;
 
-  [[nodiscard]] std::uint64_t get_reply_count() const { return reply_count_; }
-  ModelClient& get_client() { return clients_.front(); }
+  [[nodiscard]] std::uint64_t get_reply_count() const { return job_->reply_count; }
+  ModelClient& get_client() { return job_->clients.front(); }
 
   /// Returns a call of the integer with this index.
   [[nodiscard]] CallPointer make_integer_call(std::uint32_t index, Opcode opcode, Bytes argument = {}) const;
@@ -41,14 +59,12 @@ class ObjectChecker final : public Observer {
 
   Cluster* cluster_;
   const FaultBudget* budget_;
-  std::deque<ModelClient> clients_;
+  std::shared_ptr<JobClients> job_;
   Duration interval_{};
-  std::vector<HistoryEntry> history_;
+  std::size_t call_count_ = 0;
   std::deque<std::pair<Time, CallPointer>> client_calls_;  ///< With their start times, oldest first.
-  std::map<SnapshotId, Time> final_start_times_;
-  Time final_write_time_{};  ///< The latest time at which a disk worked during a final snapshot.
-  std::array<std::int64_t, object_count> last_values_{};
-  std::uint64_t reply_count_ = 0;
+  std::map<SnapshotId, Time> save_times_;
+  Time disk_wait_time_{};  ///< The latest time at which the disk explained the wait of a client.
 };
 
 }  // namespace lifeline::detail::simulator

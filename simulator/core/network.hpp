@@ -92,6 +92,9 @@ class Network {
   [[nodiscard]] const Address& get_address(EndpointIndex endpoint) const {
     return endpoints_[endpoint].address;
   }
+  [[nodiscard]] bool has_endpoint(const Address& address) const {
+    return endpoint_by_address_.contains(address);
+  }
   [[nodiscard]] EndpointIndex get_endpoint(const Address& address) const;
 
   void send_packet(Packet packet);

@@ -27,9 +27,8 @@ Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
         cluster_->get_events().schedule_after(0s, [this] { apply_input([](Node& /*node*/) {}); });
       }),
       workers_(make_workers()),
-      store_(
-          cluster.get_directory(), cluster.get_events(), cluster.get_random(),
-          [this] { apply_input([](Node& /*node*/) {}); }, [this] { executor_.run_jobs(); }),
+      store_(cluster.get_directory(), cluster.get_events(), cluster.get_random(),
+             [this] { apply_input([](Node& /*node*/) {}); }),
       solution_store_(
           cluster.get_settings().solution_files.get(), cluster.get_events(), cluster.get_random(),
           [this](const ModelSolutionStore::Step& step) { apply_input([step](Node& /*node*/) { step(); }); }) {
@@ -160,9 +159,6 @@ void Process::terminate(ProcessState final_state, CloseMode mode) {
   state_ = final_state;
   history_.end_time = cluster_->get_time();
   history_.exit = node_->get_exit();
-  if (final_state == ProcessState::exited) {
-    node_->save_client_journals();
-  }
   cluster_->trace(this, "{}{}", final_state == ProcessState::crashed ? "crashed" : "exited",
                   history_.exit ? ": " + describe_exit(*history_.exit) : "");
   cluster_->get_network().close_endpoint(get_endpoint(), mode);

@@ -2,9 +2,15 @@
 
 namespace lifeline::detail::simulator {
 
-ModelClient::ModelClient(Cluster& cluster)
-    : cluster_(&cluster), endpoint_(cluster.get_network().add_endpoint()) {
+void ModelClient::attach_to_run(Cluster& cluster) {
+  const bool has_earlier_run = std::exchange(cluster_, &cluster) != nullptr;
+  endpoint_ = cluster.get_network().add_endpoint();
   cluster.get_network().bind_endpoint(endpoint_, *this);
+  clock_offset_ = poll_time_;
+  timer_time_ = never;
+  if (has_earlier_run) {
+    poll_session();
+  }
 }
 
 void ModelClient::submit_call(CallPointer call) {
@@ -14,6 +20,9 @@ void ModelClient::submit_call(CallPointer call) {
 
 void ModelClient::send(const Address& address, Bytes message, Lane lane) {
   Network& network = cluster_->get_network();
+  if (!network.has_endpoint(address)) {
+    return;  // The address is from an earlier run.
+  }
   network.send_packet({.source = endpoint_,
                        .destination = network.get_endpoint(address),
                        .lane = lane,
@@ -31,6 +40,7 @@ void ModelClient::on_connection_lost(EndpointIndex peer) {
 }
 
 void ModelClient::poll_session() {
+  poll_time_ = get_time();
   if (session_.get_silence_start() < get_time() - 50ms) {
     // As the job directory would.
     for (const Process* process : cluster_->get_live_processes()) {
@@ -39,7 +49,7 @@ void ModelClient::poll_session() {
   }
   if (const Time wake_time = std::max(session_.poll(), get_time() + 1us); wake_time < timer_time_) {
     timer_time_ = wake_time;
-    cluster_->get_events().schedule_at(wake_time, [this, wake_time] {
+    cluster_->get_events().schedule_at(wake_time - clock_offset_, [this, wake_time] {
       if (timer_time_ == wake_time) {
         timer_time_ = never;
         poll_session();

@@ -8,13 +8,16 @@ namespace lifeline::detail::simulator {
 /// An external client: the production ClientSession on an endpoint of the simulated network.
 class ModelClient final : private Environment, private NetworkListener {
  public:
-  explicit ModelClient(Cluster& cluster);
+  explicit ModelClient(Cluster& cluster) { attach_to_run(cluster); }
+
+  /// Moves the client, with its pending calls, to another run. The time of the previous one must stand still.
+  void attach_to_run(Cluster& cluster);
 
   void submit_call(CallPointer call);
   [[nodiscard]] EndpointIndex get_endpoint() const { return endpoint_; }
 
  private:
-  [[nodiscard]] Time get_time() const override { return cluster_->get_time(); }
+  [[nodiscard]] Time get_time() const override { return clock_offset_ + cluster_->get_time(); }
   void send(const Address& address, Bytes message, Lane lane) override;
   void log_event(std::string_view /*event*/, std::string_view /*detail*/) override {}
   void on_packet(const Packet& packet) override;
@@ -22,8 +25,10 @@ class ModelClient final : private Environment, private NetworkListener {
   void on_connection_refused(EndpointIndex peer) override { on_connection_lost(peer); }
   void poll_session();
 
-  Cluster* cluster_;
-  EndpointIndex endpoint_;
+  Cluster* cluster_ = nullptr;
+  EndpointIndex endpoint_ = 0;
+  Duration clock_offset_{};  ///< The time of each run starts at 0.
+  Time poll_time_{};
   ClientSession session_{*this, false};
   Time timer_time_ = never;
 };

@@ -15,27 +15,29 @@ constexpr Duration max_queue_duration = 20ms;
 std::uint32_t JobDirectory::begin_run() {
   busy_end_time_ = {};
   sections_.clear();
+  const bool accepts_loss = needs_restart_command();
   if (std::exchange(has_found_damage_, false)) {
     latest_snapshot_ = std::exchange(previous_snapshot_, {});
     damaged_shard_ = ShardId::none;
   }
   latest_snapshot_id_ = 0;
   marker_.reset();
-  client_records_.clear();
+  latest_snapshot_.state.snapshot.is_loss_accepted |= accepts_loss;
   return ++run_count_;
 }
 
-bool JobDirectory::adopt_client_journals() {
-  return append_journals(latest_snapshot_.replay, list_client_records(), latest_snapshot_id_,
-                         latest_snapshot_.state);
+bool JobDirectory::needs_restart_command() const {
+  const RestoredSnapshot& previous = previous_snapshot_.state.snapshot;
+  const auto needs_later_snapshot = [&](const StoredRecord& stored) {
+    return std::pair(stored.run_number, stored.record.required_snapshot) >
+           std::pair(previous.run_number, previous.id);
+  };
+  return has_found_damage_ ? std::ranges::any_of(records_, needs_later_snapshot)
+                           : marker_ >= latest_snapshot_id_;
 }
 
 RestoredState JobDirectory::make_start_state() const {
-  RestoredState state = latest_snapshot_.state;
-  if (const std::uint32_t count = latest_snapshot_.replay.base_shard_count; count > 0) {
-    enable_replay(state, count);
-  }
-  return state;
+  return latest_snapshot_.state;
 }
 
 void JobDirectory::store_shard(const StoreCompletion& shard, std::vector<Bytes> pieces) {
@@ -58,18 +60,30 @@ void JobDirectory::store_manifest(const SnapshotManifest& manifest) {
   sections_.erase(sections_.begin(), sections_.upper_bound(manifest.id));
   previous_snapshot_ = std::exchange(latest_snapshot_, std::move(snapshot));
   latest_snapshot_id_ = manifest.id;
+  std::erase_if(records_, [&previous = previous_snapshot_.state.snapshot](const StoredRecord& stored) {
+    return std::pair(stored.run_number, stored.record.covering_snapshot) <=
+           std::pair(previous.run_number, previous.id);
+  });
   if (on_snapshot_) {
     on_snapshot_(latest_snapshot_);
   }
 }
 
-std::vector<ClientRecord> JobDirectory::list_client_records() const {
-  std::vector<ClientRecord> records;
-  for (const auto& [name, record] : client_records_) {
-    if (name.first >= latest_snapshot_id_) {
-      records.push_back(record);
+void JobDirectory::store_record(std::uint32_t run_number, ClientLogRecord record,
+                                std::uint32_t first_reading_run) {
+  records_.push_back(
+      {.run_number = run_number, .first_reading_run = first_reading_run, .record = std::move(record)});
+}
+
+std::vector<ClientLogRecord> JobDirectory::list_records(std::uint32_t run_number, ShardId shard) const {
+  std::vector<ClientLogRecord> records;
+  for (const StoredRecord& stored : records_) {
+    if (stored.run_number == run_number && stored.record.shard == shard &&
+        stored.first_reading_run <= run_count_) {
+      records.push_back(stored.record);
     }
   }
+  std::ranges::stable_sort(records, {}, &ClientLogRecord::number);
   return records;
 }
 
@@ -79,6 +93,53 @@ std::uint64_t JobDirectory::get_latest_snapshot_size() const {
     size += piece.size();
   }
   return size;
+}
+
+std::uint64_t ModelClientLog::append_records(std::vector<ClientLogRecord> records) {
+  const bool was_idle = unsynced_records_.empty();
+  const std::uint32_t run_number = directory_->get_run_count();
+  for (ClientLogRecord& record : records) {
+    if (random_->draw_boolean(0.5)) {
+      directory_->store_record(run_number, record, run_number + random_->draw_element({1U, 1U, 2U}));
+    }
+    unsynced_records_.push_back(std::move(record));
+  }
+  if (was_idle) {
+    start_sync();
+  }
+  return durable_count_ + unsynced_records_.size();
+}
+
+void ModelClientLog::start_sync() {
+  if (unsynced_records_.empty()) {
+    return;
+  }
+  const DiskConditions& conditions = directory_->get_conditions();
+  Duration duration = random_->draw_log_uniform_duration(100us, conditions.maximum_write_time);
+  for (const ClientLogRecord& record : unsynced_records_) {
+    duration += from_seconds(static_cast<double>(record.payload.size()) / conditions.log_bytes_per_second);
+  }
+  directory_->record_operation(events_->get_time() + duration);
+  events_->schedule_after(duration,
+                          [this, record_count = unsynced_records_.size()] { finish_sync(record_count); });
+}
+
+void ModelClientLog::finish_sync(std::size_t record_count) {
+  if (is_shut_down_) {
+    return;
+  }
+  const DiskConditions& conditions = directory_->get_conditions();
+  if (conditions.fails_log_writes || random_->draw_boolean(conditions.failure_probability)) {
+    return start_sync();
+  }
+  const std::uint32_t run_number = directory_->get_run_count();
+  for (durable_count_ += record_count; record_count > 0; --record_count, unsynced_records_.pop_front()) {
+    if (!conditions.skips_log_syncs) {
+      directory_->store_record(run_number, std::move(unsynced_records_.front()), run_number + 1);
+    }
+  }
+  start_sync();
+  wake_node_();
 }
 
 void ModelStore::begin_shard(const ShardHeader& header, NodeId writer) {
@@ -128,16 +189,9 @@ void ModelStore::write_manifest(SnapshotManifest manifest) {
               [this, manifest] { directory_->store_manifest(manifest); });
 }
 
-void ModelStore::write_marker(SnapshotId snapshot) {
+void ModelStore::write_unlogged_marker(SnapshotId snapshot) {
   start_write({.kind = StoreCompletion::Kind::marker, .snapshot = snapshot},
               [this, snapshot] { directory_->store_marker(snapshot); });
-}
-
-// The record has a thread of its own, and its process waits for it.
-void ModelStore::write_client_record(SnapshotId snapshot, ClientRecord record, JournalCaptures captures) {
-  run_pending_jobs_();
-  read_journals(captures, record);
-  directory_->store_client_record(snapshot, std::move(record));
 }
 
 void ModelStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
@@ -151,16 +205,18 @@ void ModelStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
     load_events_.emplace_back(events_->get_time(), LoadEvent{.kind = LoadEvent::Kind::error});
     return;
   }
-  if (shard < snapshot.first_empty_shard.value_or(ShardId::none)) {
-    for (const Bytes& piece : stored.pieces.at(shard)) {
-      load_events_.emplace_back(occupy_disk(get_transfer_time(piece)), LoadEvent{.bytes = piece});
+  for (const Bytes& piece : stored.pieces.at(shard)) {
+    load_events_.emplace_back(occupy_disk(get_transfer_time(piece)), LoadEvent{.bytes = piece});
+  }
+  for (ClientLogRecord& record : directory_->list_records(snapshot.run_number, shard)) {
+    if (load_events_.back().second.records.empty() || random_->draw_boolean(0.1)) {
+      load_events_.emplace_back(occupy_disk(10us), LoadEvent{.kind = LoadEvent::Kind::records});
     }
+    load_events_.back().second.records.push_back(std::move(record));
   }
   const bool is_damaged = shard == directory_->get_damaged_shard();
   load_events_.emplace_back(draw_completion_time(),
                             LoadEvent{.kind = is_damaged ? LoadEvent::Kind::damage : LoadEvent::Kind::end});
-  std::ranges::copy_if(stored.replay.journals, std::back_inserter(load_events_.back().second.journals),
-                       [shard](const SavedJournal& journal) { return journal.shard == shard; });
   for (const auto& [time, event] : load_events_) {
     events_->schedule_at(time, wake_node_);
   }

@@ -16,15 +16,17 @@ struct DiskConditions {
   Duration maximum_write_time = 5ms;  ///< Each write lasts a random time up to this.
   double failure_probability = 0;
   bool fails_shard_writes = false;
+  bool fails_log_writes = false;
   double congestion_probability = 0;  ///< That the store is congested after a piece.
   double bytes_per_second = 1e9;      ///< For each node.
-  bool loses_loads = false;           ///< A defect for mutation tests: no load ever delivers an event.
+  double log_bytes_per_second = 1e9;
+  bool skips_log_syncs = false;  ///< A defect for mutation tests.
+  bool loses_loads = false;      ///< A defect for mutation tests: no load ever delivers an event.
 };
 
 struct StoredSnapshot {
   RestoredState state;
   std::map<ShardId, std::vector<Bytes>> pieces;
-  JournalReplay replay;
 };
 
 /// The durable content of the job directory. It outlives the runs.
@@ -48,16 +50,18 @@ class JobDirectory {
   void store_shard(const StoreCompletion& shard, std::vector<Bytes> pieces);
   void store_manifest(const SnapshotManifest& manifest);
   void store_marker(SnapshotId snapshot) { marker_ = std::max(marker_, std::optional(snapshot)); }
-  void store_client_record(SnapshotId snapshot, ClientRecord record) {
-    const ProcessNonce writer = record.writer;
-    client_records_[{snapshot, writer}] = std::move(record);
-  }
 
-  /// Returns those of the current run since the start of its latest snapshot.
-  [[nodiscard]] std::vector<ClientRecord> list_client_records() const;
+  /// The runs from `first_reading_run` on find `record` in the log of run `run_number`.
+  void store_record(std::uint32_t run_number, ClientLogRecord record, std::uint32_t first_reading_run);
 
-  /// Makes the next run replay the client journals of the current one, and returns whether they are complete.
-  bool adopt_client_journals();
+  /// Returns what the current run finds in the log of run `run_number`, in order of number.
+  [[nodiscard]] std::vector<ClientLogRecord> list_records(std::uint32_t run_number, ShardId shard) const;
+
+  /// Whether the next run may take back replies, so that a real one would need `lifeline restart`: clients
+  /// were answered without the log, or depend on a snapshot that is damaged.
+  [[nodiscard]] bool needs_restart_command() const;
+
+  [[nodiscard]] std::uint32_t get_run_count() const { return run_count_; }
 
   /// Has no shards if no run has completed a snapshot.
   [[nodiscard]] const StoredSnapshot& read_latest_snapshot() const { return latest_snapshot_; }
@@ -79,6 +83,12 @@ class JobDirectory {
  private:
   using SectionKey = std::tuple<ShardId, NodeId, std::uint64_t>;  ///< The shard, the writer and the offset.
 
+  struct StoredRecord {
+    std::uint32_t run_number = 0;
+    std::uint32_t first_reading_run = 0;
+    ClientLogRecord record;
+  };
+
   DiskConditions conditions_;
   SnapshotHandler on_snapshot_;
   std::uint32_t run_count_ = 0;
@@ -89,21 +99,44 @@ class JobDirectory {
   bool has_found_damage_ = false;
   SnapshotId latest_snapshot_id_ = 0;
   std::optional<SnapshotId> marker_;
-  std::map<std::pair<SnapshotId, ProcessNonce>, ClientRecord> client_records_;
+  std::vector<StoredRecord> records_;
   Time busy_end_time_{};
+};
+
+/// One process's client log, with group commit. Of the records that are not synced, a random subset reaches
+/// the disk, and some do so only after the next run has read the log.
+class ModelClientLog final : public ClientLog {
+ public:
+  ModelClientLog(JobDirectory& directory, EventQueue& events, Random& random, std::function<void()> wake_node)
+      : directory_(&directory), events_(&events), random_(&random), wake_node_(std::move(wake_node)) {}
+
+  std::uint64_t append_records(std::vector<ClientLogRecord> records) override;
+  [[nodiscard]] std::uint64_t get_durable_count() const override { return durable_count_; }
+  void shut_down() { is_shut_down_ = true; }
+
+ private:
+  void start_sync();
+  void finish_sync(std::size_t record_count);
+
+  JobDirectory* directory_;
+  EventQueue* events_;
+  Random* random_;
+  std::function<void()> wake_node_;
+  std::deque<ClientLogRecord> unsynced_records_;  ///< A sync is running unless this is empty.
+  std::uint64_t durable_count_ = 0;
+  bool is_shut_down_ = false;
 };
 
 /// One process's access to the job directory. Writes complete in order, after a random time, and may fail. A
 /// failed write, and one that a crash interrupts, may still have reached the disk.
 class ModelStore final : public SnapshotStore {
  public:
-  ModelStore(JobDirectory& directory, EventQueue& events, Random& random, std::function<void()> wake_node,
-             std::function<void()> run_pending_jobs)
+  ModelStore(JobDirectory& directory, EventQueue& events, Random& random, std::function<void()> wake_node)
       : directory_(&directory),
         events_(&events),
         random_(&random),
         wake_node_(std::move(wake_node)),
-        run_pending_jobs_(std::move(run_pending_jobs)) {}
+        client_log_(directory, events, random, wake_node_) {}
 
   void begin_shard(const ShardHeader& header, NodeId writer) override;
   void append_piece(Bytes piece) override;
@@ -112,14 +145,17 @@ class ModelStore final : public SnapshotStore {
   [[nodiscard]] std::uint64_t get_progress_count() const override { return progress_count_; }
   [[nodiscard]] bool is_congested() const override { return is_congested_; }
   void write_manifest(SnapshotManifest manifest) override;
-  void write_marker(SnapshotId snapshot) override;
-  void write_client_record(SnapshotId snapshot, ClientRecord record, JournalCaptures captures) override;
+  void write_unlogged_marker(SnapshotId snapshot) override;
+  [[nodiscard]] ClientLog& get_client_log() override { return client_log_; }
   std::vector<StoreCompletion> take_completions() override { return std::exchange(completions_, {}); }
   void begin_load(const RestoredSnapshot& snapshot, ShardId shard) override;
   std::optional<LoadEvent> take_load_event() override;
 
   /// The process has ended.
-  void shut_down() { is_shut_down_ = true; }
+  void shut_down() {
+    is_shut_down_ = true;
+    client_log_.shut_down();
+  }
 
  private:
   Time draw_completion_time();
@@ -131,7 +167,7 @@ class ModelStore final : public SnapshotStore {
   EventQueue* events_;
   Random* random_;
   std::function<void()> wake_node_;
-  std::function<void()> run_pending_jobs_;  ///< Of the executor, which makes the captures ready.
+  ModelClientLog client_log_;
   StoreCompletion shard_;
   std::vector<Bytes> pieces_;
   std::vector<std::pair<StoreCompletion, std::vector<Bytes>>> unsynced_shards_;

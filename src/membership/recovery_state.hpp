@@ -36,7 +36,7 @@ struct RecoveryState {
   SnapshotId saved_snapshot = 0;
   SnapshotFailure failure;          ///< The latest one. It is current if `settled_snapshot > saved_snapshot`.
   SnapshotId overdue_snapshot = 0;  ///< A leaver has too little time left to wait for snapshots up to this.
-  /// A restart marker k states that external clients were answered after the capture of snapshot k.
+  /// R206: marker k states that clients were answered without the log after the capture of snapshot k.
   std::optional<SnapshotId> requested_marker;
   std::optional<SnapshotId> synced_marker;
   /// The run ends once a final snapshot is saved.

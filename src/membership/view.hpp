@@ -176,8 +176,9 @@ struct RestoredSnapshot {
   std::uint32_t shard_count = 0;
   MemoryLimits member_memory;  ///< Of the members that held its shards.
   std::uint64_t phase_index = 0;
-  /// R88: set if the run replays client journals. The snapshot lacks the shards from this id on.
+  /// Set if the run replays client journals of release 0.3.0. The snapshot lacks the shards from this id on.
   std::optional<ShardId> first_empty_shard;
+  bool is_loss_accepted = false;  ///< `lifeline restart` has accepted that replies to clients are taken back.
 };
 
 /// The difference between two consecutive views: the value that one Paxos instance decides.

@@ -121,8 +121,8 @@ void Node::Lifecycle::start_member(ViewPointer view) {
   if (last_view_->epoch > 1 && std::ranges::any_of(std::views::keys(replicas_), is_in_sync)) {
     environment_.trace_branch("frozen_replica_resumed");
   }
-  member_ = std::make_unique<MemberStack>(dependencies_, *job_, replicas_, client_recorder_, values_,
-                                          last_id_, std::move(last_view_), random_());
+  member_ = std::make_unique<MemberStack>(dependencies_, *job_, replicas_, values_, last_id_,
+                                          std::move(last_view_), random_());
   join_values_.clear();
   if (suspects_broken_link_) {
     member_->get_membership().get_detector().disable_first_contact_allowance();
@@ -343,9 +343,6 @@ Time Node::Lifecycle::poll_leave() {
   // R58: a silent node may be delaying the handover, and must be evicted well within the notice.
   if (now >= overdue_time) {
     detector.announce_overdue_leave(std::max(options_.leave_timeout / 3, JobSettings().lease));
-  }
-  if (now >= probe_time) {
-    client_recorder_.stop_replies();
   }
   // R52: the staying replicas complete the remaining copies. An exit is detected at once, and a kill may not
   // be.

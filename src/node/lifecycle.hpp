@@ -52,7 +52,6 @@ class Node::Lifecycle {
   Value problem_;
   std::vector<Value> join_values_;  ///< What a process that is not a member holds besides the problem.
   ReplicaStore replicas_;
-  ClientRecorder client_recorder_{replicas_, dependencies_.snapshot_store};
   std::unique_ptr<Joiner> joiner_;
   std::unique_ptr<MemberStack> member_;
   ViewPointer last_view_;  ///< Valid while `member_` is null.

@@ -39,10 +39,9 @@ PauseCause find_pause_cause(const View& view, const SolutionService& solutions, 
 }  // namespace
 
 MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefinition& job,
-                         ReplicaStore& replicas, ClientRecorder& client_recorder, ProcessValues& values,
-                         NodeId self, ViewPointer view, std::uint64_t random_seed)
+                         ReplicaStore& replicas, ProcessValues& values, NodeId self, ViewPointer view,
+                         std::uint64_t random_seed)
     : workers_(*dependencies.workers),
-      client_recorder_(client_recorder),
       context_(*dependencies.environment, job, self, std::move(view), random_seed),
       messenger_(context_),
       planner_(job.settings.replica_count, job.settings.object_shard_count),
@@ -59,11 +58,11 @@ MemberStack::MemberStack(const NodeDependencies& dependencies, const JobDefiniti
                  dependencies.snapshot_store),
       loader_(context_, replicas, make_machine_factory(dependencies, values), dependencies.snapshot_store),
       solutions_(context_, replication_, dependencies.solution_store),
-      objects_(context_, messenger_, membership_.get_detector(), replication_, values_,
-               *dependencies.object_gateway,
-               [this] {
-                 return client_recorder_.permits_reply() && snapshots_.get_marker().permits_client_reply();
-               }),
+      objects_(
+          context_, messenger_, membership_.get_detector(), replication_, values_,
+          *dependencies.object_gateway,
+          dependencies.snapshot_store != nullptr ? &dependencies.snapshot_store->get_client_log() : nullptr,
+          [this] { return snapshots_.get_marker().permits_reply(); }),
       flusher_(context_, replication_, objects_),
       keys_(context_, messenger_, membership_.get_detector(), replication_, workers_),
       tasks_(context_, messenger_, replication_, replicas, workers_, solutions_, objects_, phase_values_,
@@ -93,7 +92,6 @@ Neighborhood MemberStack::on_view() {
   snapshots_.on_view(tree);
   loader_.on_view();
   objects_.on_view(tree);
-  client_recorder_.on_view(context_);
   keys_.on_view();
   tasks_.on_view();
   thief_.on_view();
@@ -184,6 +182,7 @@ void MemberStack::poll_layers(Report report) {
     membership_.poll({});
     values_.poll();
     result_handover_.poll();
+    objects_.release_last_replies(result_handover_.is_stored());
     return;
   }
   replication_.process_commits();

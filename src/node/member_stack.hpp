@@ -7,7 +7,6 @@
 #include "keys/key_service.hpp"
 #include "membership/membership.hpp"
 #include "membership/straggler_detector.hpp"
-#include "node/client_recorder.hpp"
 #include "node/node.hpp"
 #include "node/pool_splitter.hpp"
 #include "node/result_handover.hpp"
@@ -26,8 +25,7 @@ namespace lifeline::detail {
 class MemberStack {
  public:
   MemberStack(const NodeDependencies& dependencies, const JobDefinition& job, ReplicaStore& replicas,
-              ClientRecorder& client_recorder, ProcessValues& values, NodeId self, ViewPointer view,
-              std::uint64_t random_seed);
+              ProcessValues& values, NodeId self, ViewPointer view, std::uint64_t random_seed);
 
   void on_message(const Address& source, BytesView message);
   void on_connection_closed(const Address& address);
@@ -79,7 +77,6 @@ class MemberStack {
   void poll_speed(Report& report);
 
   Workers& workers_;
-  ClientRecorder& client_recorder_;
   MemberContext context_;
   Messenger messenger_;
   Planner planner_;

@@ -42,13 +42,6 @@ void Node::leave_run() {
   lifecycle_->begin_leave();
 }
 
-bool Node::save_client_journals() {
-  if (const ViewPointer view = get_view(); !lifecycle_->exit_ && !(view && view->has_ended())) {
-    lifecycle_->exit_ = NodeExit{.reason = ExitReason::left};
-  }
-  return lifecycle_->client_recorder_.save_journals();
-}
-
 void Node::cancel_rejoin_delay() {
   if (lifecycle_->joiner_) {
     lifecycle_->joiner_->cancel_first_delay();

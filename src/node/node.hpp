@@ -111,10 +111,6 @@ class Node {
   /// Announces a leave. Repeated calls change nothing.
   void leave_run();
 
-  /// For an owner that is about to destroy this node: starts to write its client journals (R88), and returns
-  /// false if no restart can need them. Unless the run has ended, the node exits.
-  bool save_client_journals();
-
   /// Makes a node that waits before it joins again, as a straggler does for minutes, join now.
   void cancel_rejoin_delay();
 

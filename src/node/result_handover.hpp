@@ -45,6 +45,7 @@ class ResultHandover {
 
   /// The owner has seen the outcome in the job directory if `is_stored`, and has given up otherwise.
   void end_duty(bool is_stored) { is_stored_ = is_stored; }
+  [[nodiscard]] bool is_stored() const { return is_stored_.value_or(false); }
 
   /// Whether this node may exit, as of the latest poll.
   [[nodiscard]] bool is_complete() const { return is_complete_; }

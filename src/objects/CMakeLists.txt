@@ -2,7 +2,7 @@ lifeline_add_layer(objects
   SOURCES
     bound_spreader.cpp
     call_router.cpp
-    client_journal.cpp
+    client_log_writer.cpp
     client_session.cpp
     confirmation_log.cpp
     constant.cpp
@@ -13,6 +13,7 @@ lifeline_add_layer(objects
     deferred_updates.cpp
     gateway.cpp
     home_service.cpp
+    journal_replay.cpp
     majority_guard.cpp
     node_bound.cpp
     node_caches.cpp
@@ -34,10 +35,12 @@ lifeline_add_layer(objects
     packed_updates.cpp
     provisional_update.cpp
     read_batcher.cpp
+    reply_gate.cpp
     request_stream.cpp
     rollback_access.cpp
     routing_table.cpp
     sequential_access.cpp
+    shard_log.cpp
     state_traits.cpp
     type_registry.cpp
     update_combiner.cpp

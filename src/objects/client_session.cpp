@@ -72,14 +72,13 @@ void ClientSession::on_routes(const MessageHeader& header, ClientRoutes routes) 
   if (routes.run_number < run_number_) {
     return;
   }
-  if (header.run_id != run_id_) {
-    if (!router_.get_routes().routes.empty()) {
-      router_.fail_calls(CallStatus::unknown_session, "the job has started a new run");
-    }
+  const bool is_new_run = header.run_id != run_id_;
+  if (is_new_run) {
+    stalled_primaries_.clear();
     run_id_ = header.run_id;
     run_number_ = routes.run_number;
     epoch_ = 0;
-    has_job_ended_ = false;
+    has_job_ended_ = has_run_stopped_ = false;
   }
   if (header.epoch < epoch_) {
     return;
@@ -88,7 +87,7 @@ void ClientSession::on_routes(const MessageHeader& header, ClientRoutes routes) 
   if (std::exchange(epoch_, header.epoch) != header.epoch) {
     lease_ = routes.lease;
     router_.set_lease(routes.lease);
-    router_.set_routes(std::move(routes.table));
+    is_new_run ? router_.begin_run(std::move(routes.table)) : router_.set_routes(std::move(routes.table));
   }
   add_contacts(routes.contacts);
   for (const NodeId node : routes.unknown_nodes) {
@@ -96,7 +95,7 @@ void ClientSession::on_routes(const MessageHeader& header, ClientRoutes routes) 
   }
   if (routes.state != RunState::running && routes.state != RunState::lost) {
     has_job_ended_ = routes.state != RunState::suspended;
-    router_.fail_calls(CallStatus::job_ended);
+    has_run_stopped_ = true;
   }
 }
 
@@ -106,6 +105,25 @@ void ClientSession::on_connection_failure(const Address& address) {
     contacts_.push_back(address);
   }
   has_new_need_ = true;
+  for (const Route& route : router_.get_routes().routes) {
+    if (has_run_stopped_ && route.address == address) {
+      router_.fail_calls_to(route.primary, CallStatus::job_ended, {});
+    }
+  }
+}
+
+// R204: a primary sends the replies that the result or a final snapshot has made durable, and then exits.
+void ClientSession::fail_calls_of_stopped_run() {
+  router_.fail_calls_to(NodeId::none, CallStatus::job_ended, {});
+  for (const auto& [node, primary] : stalled_primaries_) {
+    if (primary.silence_start != never && environment_.get_time() - primary.silence_start >= lease_) {
+      router_.fail_calls_to(node, CallStatus::job_ended, {});
+    }
+  }
+  if (!router_.has_unresolved_batch()) {
+    has_run_stopped_ = false;
+    router_.fail_calls(CallStatus::job_ended);
+  }
 }
 
 void ClientSession::fail_calls(CallStatus status, BytesView detail) {
@@ -177,6 +195,9 @@ void ClientSession::request_routes() {
 
 Time ClientSession::poll() {
   const Time now = environment_.get_time();
+  if (has_run_stopped_) {
+    fail_calls_of_stopped_run();
+  }
   for (auto& [node, primary] : stalled_primaries_) {
     primary.is_stalled = false;
   }

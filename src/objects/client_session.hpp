@@ -59,6 +59,7 @@ class ClientSession final : private RequestSender {
   void on_routes(const MessageHeader& header, ClientRoutes routes);
   void send_client_request(const Address& address, ClientRequest request);
   void request_routes();
+  void fail_calls_of_stopped_run();
 
   Environment& environment_;
   bool is_monitor_;
@@ -68,6 +69,7 @@ class ClientSession final : private RequestSender {
   std::uint32_t run_number_ = 0;
   Epoch epoch_ = 0;
   bool has_job_ended_ = false;
+  bool has_run_stopped_ = false;  ///< No run follows by itself, and the pending calls have yet to fail.
   std::map<NodeId, StalledPrimary> stalled_primaries_;
   bool has_new_need_ = false;
   Time route_request_time_{};

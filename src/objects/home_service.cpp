@@ -13,8 +13,6 @@ namespace {
 // Senders repeat what these limits drop.
 constexpr std::size_t max_request_byte_count = std::size_t{256} << 20U;
 constexpr std::size_t max_held_byte_count = std::size_t{16} << 20U;
-constexpr std::size_t max_client_reply_count = 4096;
-constexpr std::size_t max_client_reply_byte_count = std::size_t{64} << 20U;
 
 /// This many expiry intervals outlast the replacement of a silent primary.
 constexpr int max_failed_interval_count = 4 / expiry_interval_lease_count;
@@ -23,19 +21,35 @@ std::size_t get_size(const ObjectRequest& request) {
   return 1024 + request.operations.size();
 }
 
-/// Returns whether `request` needs a trial, or nothing if it is malformed.
-std::optional<bool> inspect_request(const ObjectRequest& request) {
-  bool has_user_code = false;
+bool is_command(const ObjectRequest& request) {
+  return request.kind != ObjectRequest::Kind::read_only && request.kind != ObjectRequest::Kind::probe;
+}
+
+struct RequestProperties {
+  bool needs_trial = false;
+  std::uint32_t max_home_index = 0;
+};
+
+/// Returns nothing if `request` is malformed.
+std::optional<RequestProperties> inspect_request(const ObjectRequest& request) {
+  RequestProperties properties;
   try {
-    visit_operations(request.operations.get_view(),
-                     [&](const Operation& operation) { has_user_code |= needs_trial(operation.opcode); });
+    visit_operations(request.operations.get_view(), [&](const Operation& operation) {
+      properties.needs_trial |=
+          needs_trial(operation.opcode) && request.kind == ObjectRequest::Kind::in_session;
+      if (operation.opcode == Opcode::bind) {
+        properties.max_home_index =
+            std::max(properties.max_home_index, decode<std::uint32_t>(operation.argument));
+      }
+    });
   } catch (const DecodeError&) {
     return std::nullopt;
   }
-  if (request.kind >= ObjectRequest::Kind::expire_sessions || !request.failed_indices.empty()) {
+  if (request.kind >= ObjectRequest::Kind::expire_sessions || !request.failed_indices.empty() ||
+      request.client) {
     return std::nullopt;
   }
-  return has_user_code && request.kind == ObjectRequest::Kind::in_session;
+  return properties;
 }
 
 /// Closes the sessions of departed nodes too, so that the session count follows the member count at any rate
@@ -57,23 +71,6 @@ bool lacks_backups(const View& view, std::size_t replica_count) {
   });
 }
 
-/// R136: a node must write its part within a notice, and each loader of the next run reads those of all
-/// nodes. A chosen home can hold all objects at any node count, so these shards share one largest part.
-std::uint64_t get_max_journal_bytes(const View& view, const RoutingTable& table, NodeId self,
-                                    std::size_t shard_count) {
-  constexpr std::uint64_t max_total_bytes = std::uint64_t{128} << 20U;
-  constexpr std::size_t min_part_count = 4;
-  const std::uint64_t total_bytes =
-      std::min(max_total_bytes, view.find_member(self)->process.memory_limit_bytes / 8);
-  const auto own_home_count = static_cast<std::uint64_t>(std::ranges::count_if(
-      table.home_shard_indices, [&](std::uint32_t index) { return table.routes[index].primary == self; }));
-  const std::uint64_t home_bytes = total_bytes / min_part_count * own_home_count /
-                                   std::max<std::size_t>(1, table.home_shard_indices.size());
-  return std::max<std::uint64_t>(
-      {piece_bytes, home_bytes,
-       total_bytes / std::max(min_part_count, std::min(view.members.size(), shard_count))});
-}
-
 }  // namespace
 
 // R78, R79: no snapshot could save the effect of a client's request, or none before its holders exit.
@@ -83,26 +80,21 @@ void HomeService::on_view() {
   const JobSettings& settings = context_.get_settings();
   are_clients_held_ = view.has_unloaded_shard() || view.is_vacating ||
                       (view.is_restoring && lacks_backups(view, settings.replica_count));
-  has_shared_directory_ = view.has_shared_directory();
-  max_journal_bytes_ = has_shared_directory_ ? get_max_journal_bytes(view, table_, context_.get_self(),
-                                                                     settings.object_shard_count)
-                                             : UINT64_MAX;
+  log_writer_.on_view(table_);
   pacer_.on_view(view, context_.get_self(), context_.get_time());
 }
 
 void HomeService::on_request(Requester requester, ObjectRequest request) {
-  const bool is_permitted = !requester.is_monitor || request.kind == ObjectRequest::Kind::read_only ||
-                            request.kind == ObjectRequest::Kind::probe;
-  const std::optional<bool> is_tried = inspect_request(request);
-  if (!is_permitted || !is_tried || request_byte_count_ >= max_request_byte_count ||
+  const bool is_permitted = !requester.is_monitor || !is_command(request);
+  const std::optional<RequestProperties> properties = inspect_request(request);
+  if (!is_permitted || !properties || request_byte_count_ >= max_request_byte_count ||
       pacer_.is_backlogged(request_byte_count_, request.operations.size(), context_.get_time())) {
     messenger_.count_rejection();
     return;
   }
-  request.is_journaled = requester.node == NodeId::none && !requester.is_monitor;
   request_byte_count_ += get_size(request);
   const std::uint64_t stream_hash =
-      request.is_journaled ? hash_pair(hash_bytes(requester.address), request.shard_index) : 0;
+      requester.needs_durable_replies() ? hash_pair(hash_bytes(requester.address), request.shard_index) : 0;
   std::uint64_t arrival_index = ++last_arrival_index_;
   if (const auto entry = dropped_arrival_indices_.find(stream_hash);
       entry != dropped_arrival_indices_.end() && request.kind != ObjectRequest::Kind::acknowledgement) {
@@ -114,9 +106,10 @@ void HomeService::on_request(Requester requester, ObjectRequest request) {
   requests_.insert(std::ranges::upper_bound(requests_, arrival_index, {}, &QueuedRequest::arrival_index),
                    {.requester = std::move(requester),
                     .request = std::move(request),
-                    .trial_id = *is_tried ? ++last_trial_id_ : 0,
+                    .trial_id = properties->needs_trial ? ++last_trial_id_ : 0,
                     .stream_hash = stream_hash,
-                    .arrival_index = arrival_index});
+                    .arrival_index = arrival_index,
+                    .max_home_index = properties->max_home_index});
 }
 
 // R140: the wait has no bound, so it must leave the queue to tasks.
@@ -137,7 +130,7 @@ HomeService::Admission HomeService::decide_admission(const QueuedRequest& queued
   if (!has_space) {
     dropped_arrival_indices_.try_emplace(queued.stream_hash, queued.arrival_index);
   }
-  // R156: the reply to a probe makes the client repeat its dropped requests.
+  // The reply to a probe makes the client repeat its dropped requests.
   return has_space && !are_clients_held_ ? Admission::answer : Admission::drop;
 }
 
@@ -150,19 +143,11 @@ bool HomeService::try_request(const QueuedRequest& queued) {
   if (requester.epoch > view.epoch || (view.snapshot_origin.is_final && !requester.is_monitor)) {
     return false;
   }
-  if (request.is_journaled && (are_clients_held_ || are_journals_full())) {
+  if (requester.needs_durable_replies() && (are_clients_held_ || log_writer_.is_congested())) {
     context_.trace_branch("client_request_held");
     if (const Admission admission = decide_admission(queued); admission != Admission::answer) {
       return admission == Admission::drop;
     }
-  } else if (request.is_journaled && journal_bytes_ + journal_growth_bytes_ >= max_journal_bytes_) {
-    context_.trace_branch("client_request_awaits_journal_size");
-    // R141: a task's later request would replace this trial, whose repetition would renew the reservation.
-    if (const auto entry = trials_.find(request.shard_index);
-        entry != trials_.end() && entry->second.id == queued.trial_id) {
-      tried_shard_indices_.insert(request.shard_index);
-    }
-    return false;
   }
   if (!is_client &&
       (request.phase_index != view.phase.index || view.find_member(requester.node) == nullptr)) {
@@ -184,12 +169,12 @@ bool HomeService::try_request(const QueuedRequest& queued) {
     pacer_.add_update(is_update ? request.operations.size() : 0, context_.get_time());
     ObjectRequest tried_request = request;
     tried_request.failed_indices = std::move(*failed_indices);
-    tried_request.started_snapshot = view.recovery.started_snapshot;
     tried_request.phase_index = view.phase.index;
-    tried_request.may_drop_journal = !has_shared_directory_;
-    execute_request(*primary, requester, tried_request);
-    if (request.is_journaled && get_object_machine(*primary).estimate_journal_growth() > 0) {
-      measure_journals();
+    if (requester.needs_durable_replies() && is_command(request)) {
+      tried_request.client = log_writer_.prepare_request(*primary, queued.max_home_index);
+      execute_client_request(*primary, requester.address, tried_request);
+    } else {
+      execute_request(*primary, requester, tried_request);
     }
   } else if (is_client) {
     messenger_.count_rejection();
@@ -224,14 +209,14 @@ std::optional<std::vector<std::uint32_t>> HomeService::poll_trial(Primary& prima
 
 void HomeService::execute_request(Primary& primary, const Requester& requester,
                                   const ObjectRequest& request) {
-  ObjectMachine& machine = get_object_machine(primary);
-  ObjectMachine::Result<std::optional<ObjectReply>> result;
+  ObjectMachine::Result<Execution> result;
   bool needs_confirmations = false;
   if (request.kind == ObjectRequest::Kind::probe) {
-    result = std::make_shared<std::optional<ObjectReply>>(
-        ObjectReply{.shard_index = request.shard_index, .request_id = request.request_id, .is_probe = true});
-  } else if (request.kind == ObjectRequest::Kind::read_only && !request.is_journaled) {
-    result = machine.execute_request(request);
+    result = std::make_shared<Execution>(Execution{.reply = ObjectReply{.shard_index = request.shard_index,
+                                                                        .request_id = request.request_id,
+                                                                        .is_probe = true}});
+  } else if (request.kind == ObjectRequest::Kind::read_only) {
+    result = get_object_machine(primary).execute_request(request);
     primary.count_request(request.operations.size());
     // A learner may have been promoted in a view that neither node knows, and the sender has not queried it.
     const ShardConfig& config = primary.get_config();
@@ -244,19 +229,40 @@ void HomeService::execute_request(Primary& primary, const Requester& requester,
       primary.append_entry({.kind = LogEntry::Kind::barrier}, Urgency::immediate);
     }
   } else {
-    machine.keep_next_reply();
-    primary.submit_command(request.kind == ObjectRequest::Kind::open_session
-                               ? encode_opening(request, requester.node, machine, context_.get_view())
-                               : encode(request),
-                           Urgency::immediate);
-    result = machine.take_reply();
+    result = submit_request(primary, request, requester.node);
   }
   primary.call_after_commit([this, requester, needs_confirmations, result = std::move(result)] {
-    if (std::optional<ObjectReply> reply = *result) {
+    if (std::optional<ObjectReply> reply = result->reply) {
       reply->needs_confirmations = needs_confirmations;
       send_reply(requester, std::move(*reply));
     }
   });
+}
+
+void HomeService::execute_client_request(Primary& primary, const Address& client,
+                                         const ObjectRequest& request) {
+  const View& view = context_.get_view();
+  primary.call_after_commit([this, client, shard = primary.get_config().id,
+                             execution = submit_request(primary, request, get_client_owner(view.run_id))] {
+    if (execution->record) {
+      log_writer_.queue_record(*execution->record);
+    }
+    if (execution->reply) {
+      reply_gate_.add_reply(client, *execution->reply,
+                            {.log_ticket = log_writer_.get_last_ticket(shard),
+                             .required_snapshot = execution->required_snapshot});
+    }
+  });
+}
+
+ObjectMachine::Result<Execution> HomeService::submit_request(Primary& primary, const ObjectRequest& request,
+                                                             NodeId owner) {
+  ObjectMachine& machine = get_object_machine(primary);
+  primary.submit_command(request.kind == ObjectRequest::Kind::open_session
+                             ? encode_opening(request, owner, machine, context_.get_view())
+                             : encode(request),
+                         Urgency::immediate);
+  return machine.take_execution();
 }
 
 void HomeService::send_reply(const Requester& requester, ObjectReply reply) {
@@ -264,50 +270,14 @@ void HomeService::send_reply(const Requester& requester, ObjectReply reply) {
     messenger_.send(requester.node, reply);
   } else if (requester.is_monitor) {
     messenger_.reply(Sender{.address = requester.address}, reply);
-  } else if (client_replies_.size() < max_client_reply_count &&
-             client_reply_byte_count_ < max_client_reply_byte_count) {
-    client_reply_byte_count_ += reply.results.size();
-    client_replies_.push_back({requester.address, std::move(reply), context_.get_time()});
-    release_client_replies();
+  } else {
+    reply_gate_.add_reply(requester.address, std::move(reply), {});
   }
-}
-
-/// Every reply to an external client, other than a monitor, leaves through this function.
-void HomeService::release_client_replies() {
-  for (; !client_replies_.empty(); client_replies_.pop_front()) {
-    const auto& [address, reply, commit_time] = client_replies_.front();
-    // A minority requests no marker, which would block the restart although no client was answered.
-    if (!majority_guard_.permits_reply(commit_time) || !hooks_.permits_client_reply() ||
-        !majority_guard_.has_directory_lease(commit_time)) {
-      return;
-    }
-    client_reply_byte_count_ -= reply.results.size();
-    messenger_.reply(Sender{.address = address}, reply);
-  }
-}
-
-// The largest state does not count, or each update of one large object would need a snapshot.
-// R141: nor does the largest reservation, or one slow operation would delay the clients of all shards.
-void HomeService::measure_journals() {
-  std::uint64_t max_state_bytes = 0;
-  std::uint64_t max_growth_bytes = 0;
-  journal_bytes_ = journal_growth_bytes_ = 0;
-  for (const Primary* primary : replication_.get_primaries(ShardKind::objects)) {
-    const ObjectMachine& machine = get_object_machine(*primary);
-    // In this order, a request that finishes meanwhile counts at least once.
-    const std::uint64_t growth_bytes = machine.estimate_journal_growth();
-    journal_growth_bytes_ += growth_bytes;
-    max_growth_bytes = std::max(max_growth_bytes, growth_bytes);
-    journal_bytes_ += machine.get_journal_bytes();
-    max_state_bytes = std::max(max_state_bytes, machine.get_max_journal_state_bytes());
-  }
-  journal_bytes_ -= std::min(journal_bytes_, max_state_bytes);
-  journal_growth_bytes_ -= max_growth_bytes;
 }
 
 std::optional<std::string> HomeService::poll() {
-  release_client_replies();
-  measure_journals();
+  log_writer_.poll();
+  reply_gate_.poll();
   tried_shard_indices_.clear();
   held_byte_count_ = 0;
   held_stream_hashes_.clear();
@@ -362,14 +332,18 @@ void HomeService::expire_sessions() {
   for (Primary* primary : replication_.get_primaries(ShardKind::objects)) {
     // A shard that has just arrived may have had an expiry on its previous primary.
     const bool is_settled = primary->get_config().term <= expiry_epoch_;
-    // A client that waits for a snapshot cannot renew its session.
-    if (!is_first && is_settled && !are_journals_full() && !context_.get_view().snapshot_origin.is_final &&
-        primary->is_serving() && get_object_machine(*primary).get_session_count() > 0) {
+    // A client whose requests wait cannot renew its session.
+    if (is_first || !is_settled || log_writer_.is_congested() ||
+        context_.get_view().snapshot_origin.is_final || !primary->is_serving()) {
+      continue;
+    }
+    log_writer_.release_records(*primary);
+    if (get_object_machine(*primary).get_session_count() > 0) {
       primary->submit_command(encode(ObjectRequest{.kind = ObjectRequest::Kind::expire_sessions}),
                               Urgency::deferred);
     }
   }
-  if (!needs_snapshot()) {
+  if (held_byte_count_ == 0) {
     dropped_arrival_indices_.clear();  // Those of exited clients would remain.
   }
   expiry_epoch_ = context_.get_view().epoch;

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <set>
 #include <vector>
 
-#include "objects/majority_guard.hpp"
 #include "objects/object_machine.hpp"
+#include "objects/reply_gate.hpp"
 #include "objects/update_pacer.hpp"
 #include "replication/poll_budget.hpp"
 #include "replication/replication.hpp"
@@ -20,26 +19,28 @@ struct Requester {
   Epoch epoch = 0;
   Address address;
   bool is_monitor = false;
+
+  [[nodiscard]] bool needs_durable_replies() const { return node == NodeId::none && !is_monitor; }
 };
 
 /// Executes requests on the object shards of which this node is primary, and replies after the commit.
 class HomeService {
  public:
   struct Hooks {
-    /// Whether the restart marker allows a reply to an external client.
-    std::function<bool()> permits_client_reply;
+    std::function<bool()> permits_unlogged_reply;  ///< See ReplyGate.
     std::function<void(const Address& client)> send_routes;
     std::function<void(std::uint64_t phase_index, std::vector<BoundUpdate>)> announce_bounds;
   };
 
   HomeService(MemberContext& context, Messenger& messenger, Replication& replication,
-              const RoutingTable& table, Hooks hooks)
+              const RoutingTable& table, ClientLog* log, Hooks hooks)
       : context_(context),
         messenger_(messenger),
         replication_(replication),
         table_(table),
         hooks_(std::move(hooks)),
-        majority_guard_(context, messenger) {}
+        log_writer_(context, log),
+        reply_gate_(context, messenger, log_writer_, hooks_.permits_unlogged_reply) {}
 
   void on_view();
 
@@ -53,8 +54,12 @@ class HomeService {
   /// acknowledged. One of them may fail (R47).
   [[nodiscard]] bool is_applying_earlier_terms() const { return is_applying_earlier_terms_; }
 
-  /// R136: whether, at the last poll, the client journals of the primaries had half of their limit.
-  [[nodiscard]] bool needs_snapshot() const { return journal_bytes_ >= max_journal_bytes_ / 2; }
+  /// Whether a snapshot should start before the end of the interval.
+  [[nodiscard]] bool needs_snapshot() const {
+    return reply_gate_.needs_snapshot() || log_writer_.needs_snapshot();
+  }
+
+  [[nodiscard]] ReplyGate& get_reply_gate() { return reply_gate_; }
 
   [[nodiscard]] std::uint64_t get_object_count() const;
   [[nodiscard]] std::optional<std::string> describe_provisional_read() const;
@@ -66,9 +71,10 @@ class HomeService {
   struct QueuedRequest {
     Requester requester;
     ObjectRequest request;
-    std::uint64_t trial_id = 0;       ///< Unique, or 0 if the request needs no trial.
-    std::uint64_t stream_hash = 0;    ///< Of a client's address and the shard index.
-    std::uint64_t arrival_index = 0;  ///< The sort key of `requests_`.
+    std::uint64_t trial_id = 0;        ///< Unique, or 0 if the request needs no trial.
+    std::uint64_t stream_hash = 0;     ///< Of a client's address and the shard index.
+    std::uint64_t arrival_index = 0;   ///< The sort key of `requests_`.
+    std::uint32_t max_home_index = 0;  ///< Of the request's `bind` operations.
   };
 
   enum class Admission : std::uint8_t { hold, drop, answer };
@@ -80,13 +86,6 @@ class HomeService {
     ObjectMachine::Trial trial;
   };
 
-  /// Committed. It waits for the restart marker and the MajorityGuard.
-  struct ClientReply {
-    Address address;
-    ObjectReply reply;
-    Time commit_time{};
-  };
-
   /// Returns false if the request must wait for a view, or for its primary to serve.
   bool try_request(const QueuedRequest& queued);
   /// For a client's request while clients must wait.
@@ -94,10 +93,10 @@ class HomeService {
   /// Returns ObjectRequest::failed_indices, or nothing while the trial runs.
   std::optional<std::vector<std::uint32_t>> poll_trial(Primary& primary, const QueuedRequest& queued);
   void execute_request(Primary& primary, const Requester& requester, const ObjectRequest& request);
+  void execute_client_request(Primary& primary, const Address& client, const ObjectRequest& request);
+  ObjectMachine::Result<Execution> submit_request(Primary& primary, const ObjectRequest& request,
+                                                  NodeId owner);
   void send_reply(const Requester& requester, ObjectReply reply);
-  void release_client_replies();
-  void measure_journals();
-  [[nodiscard]] bool are_journals_full() const { return journal_bytes_ >= max_journal_bytes_; }
   void release_set_up_steps(Primary& primary);
   void expire_sessions();
   /// Called once per expiry interval. Throws std::bad_alloc.
@@ -108,15 +107,12 @@ class HomeService {
   Replication& replication_;
   const RoutingTable& table_;
   Hooks hooks_;
-  MajorityGuard majority_guard_;
+  ClientLogWriter log_writer_;
+  ReplyGate reply_gate_;
   bool are_clients_held_ = false;
-  bool has_shared_directory_ = false;
-  std::uint64_t journal_bytes_ = 0;
-  std::uint64_t journal_growth_bytes_ = 0;  ///< Reserved for unfinished requests.
-  std::uint64_t max_journal_bytes_ = UINT64_MAX;
   std::vector<QueuedRequest> requests_;
   std::uint64_t last_arrival_index_ = 0;
-  /// R156: by `stream_hash`, the `arrival_index` of a dropped request, which the next batch inherits.
+  /// By `stream_hash`, the `arrival_index` of a dropped request, which the next batch inherits.
   std::map<std::uint64_t, std::uint64_t> dropped_arrival_indices_;
   std::vector<std::uint64_t> held_stream_hashes_;  ///< Of the batches that this poll has held.
   std::size_t request_byte_count_ = 0;
@@ -125,8 +121,6 @@ class HomeService {
   /// In this poll, their later requests wait behind one that is tried or paced.
   std::set<std::uint32_t> tried_shard_indices_;
   std::uint64_t last_trial_id_ = 0;
-  std::deque<ClientReply> client_replies_;
-  std::size_t client_reply_byte_count_ = 0;
   PollBudget budget_;
   UpdatePacer pacer_;
   bool is_applying_earlier_terms_ = false;

@@ -11,12 +11,31 @@
 namespace lifeline::detail {
 
 /// Assigned by a shard's log, from 1, so that no delayed request can reopen an expired session.
-/// The bits from `session_owner_shift` on hold the id of the member that opened it; 0 for a client.
+/// The bits from `session_owner_shift` on hold the id of the member that opened it, or get_client_owner().
 using SessionId = std::uint64_t;
 inline constexpr unsigned session_owner_shift = 40;
+inline constexpr std::uint32_t min_client_owner = 1U << 23U;
+
+/// A run that has lost sessions must not give their ids to other clients, so the ids depend on the run.
+inline NodeId get_client_owner(RunId run_id) {
+  return NodeId{min_client_owner + static_cast<std::uint32_t>(to_number(run_id) % min_client_owner)};
+}
+
+/// What the primary adds to the request of a client that is no monitor.
+struct LogContext {
+  ShardId shard = ShardId::none;
+  bool is_logged = true;
+  SnapshotId next_snapshot = 1;      ///< The first that has not started.
+  SnapshotId round_snapshot = 0;     ///< The first that starts in the current phase.
+  SnapshotId home_barrier = 0;       ///< The first with all homes to which the request binds a name.
+  std::uint64_t durable_number = 0;  ///< The shard's records up to this one are durable.
+};
+
+/// R207: as ObjectRequest::range_depth, asks for the results of a batch that was sent in an earlier run.
+inline constexpr std::uint32_t earlier_run_depth = UINT32_MAX;
 
 /// A batch of operations for one shard. Every kind but `read_only` and `probe` is a command of the shard's
-/// log, and so is a read with `is_journaled`. A `probe` has no operations. Its reply follows those to
+/// log. A `probe` has no operations. Its reply follows those to
 /// all earlier requests that the primary has received. An `acknowledgement` has neither operations nor a
 /// reply, and only states `lowest_outstanding`.
 struct ObjectRequest {
@@ -30,6 +49,7 @@ struct ObjectRequest {
     acknowledgement,
     expire_sessions,
     forward_updates,
+    release_records,      ///< Only states LogContext::durable_number.
     release_set_up_steps  ///< Of the phases before `phase_index`.
   };
 
@@ -47,10 +67,7 @@ struct ObjectRequest {
   SharedBytes operations;
   /// R83: set by the primary. The indices, in order, of the operations that could not allocate their memory.
   std::vector<std::uint32_t> failed_indices;
-  /// R88: these are set by the primary.
-  SnapshotId started_snapshot = 0;
-  bool is_journaled = false;      ///< The sender is a client, and no monitor.
-  bool may_drop_journal = false;  ///< R136: no snapshot can empty the journal.
+  std::optional<LogContext> client;
 };
 
 /// The primary puts this into the `operations` of an `open_session` command.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "objects/journal_replay.hpp"
 #include "objects/packed_updates.hpp"
 #include "replication/primary.hpp"
 #include "wire/invariant.hpp"
@@ -44,8 +45,8 @@ constexpr auto is_always_brief = [](const ObjectState& /*state*/) { return true;
 constexpr auto has_few_objects = [](const ObjectState& state) {
   return state.get_store().is_capture_brief();
 };
-constexpr auto has_small_journal = [](const ObjectState& state) {
-  return state.get_journal().get_memory_bytes() <= piece_bytes;
+constexpr auto has_few_stamps = [](const ObjectState& state) {
+  return state.get_store().get_stamps().get_memory_bytes() <= piece_bytes;
 };
 constexpr auto is_never_brief = [](const ObjectState& /*state*/) { return false; };
 
@@ -58,11 +59,10 @@ void ObjectMachine::Shared::publish_status() {
   const std::uint64_t capture_bytes = store.get_capture_bytes();
   content_bytes.store(capture_bytes + state.get_reply_bytes(), relaxed);
   overhead_bytes.store(store.get_memory_bytes() - std::min(capture_bytes, store.get_memory_bytes()) +
-                           state.get_journal().get_memory_bytes(),
+                           store.get_stamps().get_memory_bytes(),
                        relaxed);
   object_count.store(store.get_object_count(), relaxed);
-  journal_bytes.store(state.get_journal().get_step_bytes(), relaxed);
-  max_journal_state_bytes.store(state.get_journal().get_max_state_bytes(), relaxed);
+  has_kept_records.store(!state.get_log().get_kept_records().empty(), relaxed);
   large_set_up_phase_index.store(store.find_set_up_phase(min_large_set_up_bytes).value_or(UINT64_MAX),
                                  relaxed);
   session_count.store(state.get_session_count(), relaxed);
@@ -109,32 +109,23 @@ void ObjectMachine::apply_command(BytesView command, ChannelWriter& channels) {
   } else if (request.kind == ObjectRequest::Kind::release_set_up_steps) {
     released_phase_index_ = request.phase_index;
   }
-  const bool keeps_reply =
-      std::exchange(keeps_next_reply_, false) || request.kind != ObjectRequest::Kind::read_only;
-  const bool is_journaled = request.is_journaled;
-  reply_ = execute_request(std::move(request));
-  client_ticket_ = is_journaled ? strand_.get_last_ticket() : client_ticket_;
-  if (!keeps_reply) {
-    reply_.reset();
-  }
+  execution_ = execute_request(std::move(request));
 }
 
-ObjectMachine::Result<std::optional<ObjectReply>> ObjectMachine::execute_request(ObjectRequest request) {
-  auto reply = std::make_shared<std::optional<ObjectReply>>();
+ObjectMachine::Result<Execution> ObjectMachine::execute_request(ObjectRequest request) {
+  auto execution = std::make_shared<Execution>();
   run_operation([&](const ObjectState& state) { return state.is_brief_request(request); },
                 request.operations.size(),
-                [reply, request](Shared& shared) { *reply = shared.state.execute_request(request); });
-  return reply;
+                [execution, request](Shared& shared) { *execution = shared.state.execute_request(request); });
+  return execution;
 }
 
 ObjectMachine::Trial ObjectMachine::start_trial(ObjectRequest request) {
   auto indices = std::make_shared<std::vector<std::uint32_t>>();
   const std::size_t byte_count = request.operations.size();
-  const bool is_journaled = request.is_journaled;
   run_operation(is_never_brief, byte_count, [indices, request = std::move(request)](Shared& shared) {
     *indices = shared.state.run_trial(request);
   });
-  client_ticket_ = is_journaled ? strand_.get_last_ticket() : client_ticket_;
   return {.value = indices, .ticket = strand_.get_last_ticket()};
 }
 
@@ -160,11 +151,14 @@ std::unique_ptr<StateCapture> ObjectMachine::capture_state() const {
   return std::make_unique<PendingCapture>(source);
 }
 
-std::unique_ptr<StateCapture> ObjectMachine::capture_client_journal(bool follows_state) const {
+void ObjectMachine::apply_capture(SnapshotId snapshot) {
+  run_operation(is_always_brief, 0, [snapshot](Shared& shared) { shared.state.apply_capture(snapshot); });
+}
+
+std::unique_ptr<StateCapture> ObjectMachine::capture_run_state() const {
   const auto source = std::make_shared<PendingCapture::Source>();
-  run_operation(has_small_journal, 0, [source, follows_state](Shared& shared) {
-    ObjectState& state = shared.state;
-    source->capture = state.get_journal().capture_steps(follows_state ? &state.get_store() : nullptr);
+  run_operation(has_few_stamps, 0, [source](Shared& shared) {
+    source->capture = shared.state.capture_run_state();
     source->is_ready = true;
   });
   return std::make_unique<PendingCapture>(source);
@@ -175,15 +169,30 @@ ObjectMachine::Result<ReplayCounts> ObjectMachine::replay_client_journals(
   auto counts = std::make_shared<ReplayCounts>();
   run_operation(is_never_brief, 0, [counts, journals, phase_index](Shared& shared) {
     for (const SavedJournal& journal : journals) {
-      ClientJournal::replay_steps(journal, phase_index, shared.state.get_store(), *counts);
+      replay_journal(journal, phase_index, shared.state.get_store(), *counts);
     }
   });
   return counts;
 }
 
-void ObjectMachine::discard_client_steps_before(SnapshotId snapshot) {
-  run_operation(has_small_journal, 0,
-                [snapshot](Shared& shared) { shared.state.get_journal().discard_steps_before(snapshot); });
+void ObjectMachine::replay_records(const std::vector<ClientLogRecord>& records, SnapshotId snapshot,
+                                   const std::shared_ptr<std::uint64_t>& mismatch_count) {
+  std::size_t byte_count = 0;
+  for (const ClientLogRecord& record : records) {
+    byte_count += record.payload.size();
+  }
+  run_operation(is_never_brief, byte_count, [records, snapshot, mismatch_count](Shared& shared) {
+    for (const ClientLogRecord& record : records) {
+      *mismatch_count += shared.state.replay_record(record, snapshot) ? 0 : 1;
+    }
+  });
+}
+
+ObjectMachine::Result<std::deque<ClientLogRecord>> ObjectMachine::list_kept_records() {
+  auto records = std::make_shared<std::deque<ClientLogRecord>>();
+  run_operation(is_always_brief, 0,
+                [records](Shared& shared) { *records = shared.state.get_log().get_kept_records(); });
+  return records;
 }
 
 std::unique_ptr<ShardMachine> ObjectMachine::clone_range(HashRange range) {
@@ -191,8 +200,6 @@ std::unique_ptr<ShardMachine> ObjectMachine::clone_range(HashRange range) {
   run_operation(is_never_brief, 0, [target = child->shared_, range](Shared& shared) {
     target->state.get_store().clone_objects(shared.state.get_store());
     target->state.get_store().narrow_range(range);
-    target->state.get_journal() = shared.state.get_journal();
-    target->state.get_journal().narrow_range(range);
     target->publish_status();
   });
   child->strand_ = strand_.fork_strand();
@@ -200,10 +207,8 @@ std::unique_ptr<ShardMachine> ObjectMachine::clone_range(HashRange range) {
 }
 
 void ObjectMachine::narrow_range(HashRange range) {
-  run_operation(has_few_objects, 0, [range](Shared& shared) {
-    shared.state.get_store().narrow_range(range);
-    shared.state.get_journal().narrow_range(range);
-  });
+  run_operation(has_few_objects, 0,
+                [range](Shared& shared) { shared.state.get_store().narrow_range(range); });
 }
 
 // A piece has a bounded count of objects, and their states stay encoded.

@@ -31,21 +31,21 @@ class ObjectMachine final : public ShardMachine {
   [[nodiscard]] bool can_split() const override { return true; }
   [[nodiscard]] std::unique_ptr<ShardMachine> clone_range(HashRange range) override;
   void narrow_range(HashRange range) override;
-  [[nodiscard]] std::unique_ptr<StateCapture> capture_client_journal(bool follows_state) const override;
+  void apply_capture(SnapshotId snapshot) override;
+  [[nodiscard]] std::unique_ptr<StateCapture> capture_run_state() const override;
+  void replay_records(const std::vector<ClientLogRecord>& records, SnapshotId snapshot,
+                      const std::shared_ptr<std::uint64_t>& mismatch_count) override;
   Result<ReplayCounts> replay_client_journals(const std::vector<SavedJournal>& journals,
                                               std::uint64_t phase_index) override;
 
-  /// Requires that `snapshot` is saved.
-  void discard_client_steps_before(SnapshotId snapshot);
-
-  /// Makes the next command keep its reply even if it is a read, whose results a backup frees at once.
-  void keep_next_reply() { keeps_next_reply_ = true; }
+  /// Returns ShardLog::get_kept_records after the pending operations.
+  Result<std::deque<ClientLogRecord>> list_kept_records();
 
   /// Returns the result of ObjectState::execute_request for the last command.
-  Result<std::optional<ObjectReply>> take_reply() { return std::move(reply_); }
+  Result<Execution> take_execution() { return std::move(execution_); }
 
   /// A request that is not a command of the log must be of kind `read_only`.
-  Result<std::optional<ObjectReply>> execute_request(ObjectRequest request);
+  Result<Execution> execute_request(ObjectRequest request);
 
   /// `value` is valid once has_finished(ticket).
   template <typename Value>
@@ -71,13 +71,7 @@ class ObjectMachine final : public ShardMachine {
 
   [[nodiscard]] std::uint64_t get_object_count() const { return shared_->object_count; }
   [[nodiscard]] std::size_t get_session_count() const { return shared_->session_count; }
-  [[nodiscard]] std::uint64_t get_journal_bytes() const { return shared_->journal_bytes; }
-  [[nodiscard]] std::uint64_t get_max_journal_state_bytes() const { return shared_->max_journal_state_bytes; }
-  /// Estimates what the unfinished requests of clients can add to the journal: their operands, and the state
-  /// of every object. If the result is not 0, the end of those requests causes a poll.
-  [[nodiscard]] std::uint64_t estimate_journal_growth() const {
-    return strand_.has_finished(client_ticket_) ? 0 : get_content_bytes() + strand_.get_pending_bytes();
-  }
+  [[nodiscard]] bool has_kept_records() const { return shared_->has_kept_records; }
   [[nodiscard]] bool has_held_updates() const { return shared_->has_held_updates; }
   /// False once a `release_set_up_steps` command for `phase_index` is pending.
   [[nodiscard]] bool has_large_set_up_before(std::uint64_t phase_index) const {
@@ -101,11 +95,10 @@ class ObjectMachine final : public ShardMachine {
     std::atomic<std::uint64_t> content_bytes = 0;
     std::atomic<std::uint64_t> overhead_bytes = 0;
     std::atomic<std::uint64_t> object_count = 0;
-    std::atomic<std::uint64_t> journal_bytes = 0;
-    std::atomic<std::uint64_t> max_journal_state_bytes = 0;
     std::atomic<std::uint64_t> large_set_up_phase_index = UINT64_MAX;
     std::atomic<std::size_t> session_count = 0;
     std::atomic<bool> has_bound_updates = false;
+    std::atomic<bool> has_kept_records = false;
     std::atomic<bool> has_held_updates = false;
     std::atomic<bool> may_lack_update = false;
     std::atomic<bool> has_display_change = false;
@@ -122,11 +115,9 @@ class ObjectMachine final : public ShardMachine {
 
   std::shared_ptr<Shared> shared_;
   mutable Strand strand_;  ///< A capture is an operation too.
-  Result<std::optional<ObjectReply>> reply_;
-  bool keeps_next_reply_ = false;
+  Result<Execution> execution_;
   std::uint64_t released_phase_index_ = 0;
   Strand::Ticket bound_ticket_ = 0;    ///< Of the latest take_bound_updates().
-  Strand::Ticket client_ticket_ = 0;   ///< Of the latest journaled request, or its trial.
   Strand::Ticket display_ticket_ = 0;  ///< Of the latest update_display_value().
 };
 

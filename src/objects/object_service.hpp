@@ -18,8 +18,8 @@ namespace lifeline::detail {
 class ObjectService final : private RequestSender {
  public:
   ObjectService(MemberContext& context, Messenger& messenger, FailureDetector& detector,
-                Replication& replication, ValueService& values, ObjectGateway& gateway,
-                std::function<bool()> permits_client_reply);
+                Replication& replication, ValueService& values, ObjectGateway& gateway, ClientLog* client_log,
+                std::function<bool()> permits_unlogged_reply);
 
   /// Releases the workers that wait for a call. They must have been rolled back.
   ~ObjectService() override;
@@ -31,10 +31,13 @@ class ObjectService final : private RequestSender {
 
   /// Returns false unless `message` is one of an external client.
   bool on_client_message(const Address& source, BytesView message);
-  void on_connection_lost(const Address& address) { clients_.erase(address); }
+  void on_connection_lost(const Address& address);
 
   /// Adds what this layer needs from the coordinator to `report`. ReadBatcher describes `has_other_work`.
   void poll(Report& report, const std::function<bool()>& has_other_work);
+
+  /// Replaces poll() once the run has ended. `is_result_stored`: the job directory has this run's outcome.
+  void release_last_replies(bool is_result_stored);
 
   /// R38: while the workers run chunks that another node may repeat without a rollback of this one, their
   /// provisional updates stay here. The calls behind one wait too, which keeps their order.

@@ -7,11 +7,13 @@
 
 #include "objects/packed_updates.hpp"
 #include "objects/request_stream.hpp"
+#include "wire/hash.hpp"
 
 namespace lifeline::detail {
 namespace {
 
-constexpr std::uint32_t format_version = 1;
+/// In version 2, the count of log records follows the CaptureHeader.
+constexpr std::uint32_t format_version = 2;
 
 constexpr int max_idle_interval_count = session_lease_count / expiry_interval_lease_count;
 static_assert(max_idle_interval_count < UINT8_MAX);
@@ -81,6 +83,25 @@ SharedBytes make_partial_results(BytesView results) {
   return SharedBytes(encode(OperationResult{CallStatus::reply_full}).append(results));
 }
 
+/// The last of `results` starts at `last_offset`.
+BatchResults make_batch_results(Bytes results, std::size_t last_offset, const BatchExtent& extent) {
+  const SharedBytes prefix = extent.is_last_result_kept
+                                 ? SharedBytes()
+                                 : make_partial_results(BytesView(results).substr(0, last_offset));
+  const SharedBytes sent =
+      extent.is_partial ? make_partial_results(results) : SharedBytes(std::move(results));
+  return {.sent = sent, .kept = extent.is_last_result_kept ? sent : prefix, .extent = extent};
+}
+
+LoggedRequest make_logged_batch(const ObjectRequest& request, const BatchResults& results) {
+  return {.session = request.session,
+          .lowest_outstanding = request.lowest_outstanding,
+          .extent = results.extent,
+          .failed_indices = request.failed_indices,
+          .reply_hash = hash_bytes(results.sent.get_view()),
+          .operations = results.extent.result_count > 0 ? request.operations : SharedBytes()};
+}
+
 /// R81: whether the next batch of `session` was sent before its sender knew that it must repeat operations.
 bool follows_partial_reply(const ObjectState::Session& session, const ObjectRequest& request) {
   return request.lowest_outstanding < request.sequence && !session.replies.empty() &&
@@ -93,29 +114,32 @@ template <typename Predicate>
 void ObjectState::close_sessions(const Predicate& is_closed) {
   std::erase_if(sessions_, [&](const auto& entry) {
     const bool is_erased = is_closed(entry.first, entry.second);
-    reply_bytes_ -= is_erased ? count_bytes(entry.second.replies) : 0;
+    if (is_erased) {
+      reply_bytes_ -= count_bytes(entry.second.replies);
+      log_.erase_session(entry.first);
+    }
     return is_erased;
   });
 }
 
-std::optional<ObjectReply> ObjectState::execute_request(const ObjectRequest& request) {
+Execution ObjectState::execute_request(const ObjectRequest& request) {
   if (store_.may_lack_update()) {  // R104: as a primary, this replica only fails the job.
-    return std::nullopt;
+    return {};
+  }
+  if (request.client) {
+    log_.release_records(request.client->durable_number);
   }
   switch (request.kind) {
     case ObjectRequest::Kind::read_only:
-      return make_reply(request, execute_batch(request).sent);
+      return {.reply = make_reply(request, execute_batch(request).sent)};
     case ObjectRequest::Kind::open_session:
       return open_session(request);
     case ObjectRequest::Kind::in_session:
       return apply_session_batch(request);
-    case ObjectRequest::Kind::probe:
-      break;
     case ObjectRequest::Kind::acknowledgement:
-      if (const auto entry = sessions_.find(request.session); entry != sessions_.end()) {
-        entry->second.idle_interval_count = 0;
-        release_replies(entry->second, request.lowest_outstanding);
-      }
+      return apply_acknowledgement(request);
+    case ObjectRequest::Kind::probe:
+    case ObjectRequest::Kind::release_records:
       break;
     case ObjectRequest::Kind::forward_updates:
       for (const auto& [home, batch] : decode<ForwardedUpdates>(request.operations.get_view())) {
@@ -123,21 +147,55 @@ std::optional<ObjectReply> ObjectState::execute_request(const ObjectRequest& req
       }
       break;
     case ObjectRequest::Kind::expire_sessions:
-      for (auto& [id, session] : sessions_) {
-        ++session.idle_interval_count;
-      }
-      close_sessions(
-          [is_full = reply_bytes_ >= max_kept_reply_bytes](SessionId /*id*/, const Session& session) {
-            const bool delays_updates = is_full && count_bytes(session.replies) >= large_reply_size;
-            return session.idle_interval_count >
-                   (delays_updates ? max_delaying_interval_count : max_idle_interval_count);
-          });
+      expire_sessions();
       break;
     case ObjectRequest::Kind::release_set_up_steps:
       store_.advance_set_up_phase(request.phase_index);
       break;
   }
-  return std::nullopt;
+  return {};
+}
+
+Execution ObjectState::make_execution(const ObjectRequest& request, std::optional<ObjectReply> reply,
+                                      const std::optional<LoggedRequest>& logged,
+                                      SnapshotId required_snapshot) {
+  Execution execution{.reply = std::move(reply)};
+  if (request.client) {
+    execution.record =
+        logged ? log_.append_request(*request.client, *logged, required_snapshot) : std::nullopt;
+    execution.required_snapshot = log_.get_required_snapshot(*request.client, request.session);
+  }
+  return execution;
+}
+
+bool ObjectState::replay_record(const ClientLogRecord& record, SnapshotId snapshot) {
+  if (record.number != log_.get_record_count() + 1 || record.barrier > snapshot) {
+    return true;
+  }
+  log_.set_record_count(record.number);
+  const auto request = decode<LoggedRequest>(record.payload.get_view());
+  Session& session = sessions_[request.session];
+  session.idle_interval_count = 0;
+  release_replies(session, request.lowest_outstanding);
+  last_session_ = std::max(last_session_, request.session % (SessionId{1} << session_owner_shift));
+  if (!request.extent) {
+    return true;
+  }
+  const BatchResults results = replay_batch(request, *request.extent);
+  keep_reply(session, results.kept);
+  return record.required_snapshot > snapshot || hash_bytes(results.sent.get_view()) == request.reply_hash;
+}
+
+// The log lacks expiries, so a replay may keep a session for longer.
+void ObjectState::expire_sessions() {
+  for (auto& [id, session] : sessions_) {
+    ++session.idle_interval_count;
+  }
+  close_sessions([is_full = reply_bytes_ >= max_kept_reply_bytes](SessionId /*id*/, const Session& session) {
+    const bool delays_updates = is_full && count_bytes(session.replies) >= large_reply_size;
+    return session.idle_interval_count >
+           (delays_updates ? max_delaying_interval_count : max_idle_interval_count);
+  });
 }
 
 bool ObjectState::is_brief_request(const ObjectRequest& request) const {
@@ -146,43 +204,70 @@ bool ObjectState::is_brief_request(const ObjectRequest& request) const {
           store_.is_brief_batch(request.operations.get_view()));
 }
 
-ObjectReply ObjectState::open_session(const ObjectRequest& request) {
+Execution ObjectState::open_session(const ObjectRequest& request) {
   const auto opening = decode<SessionOpening>(request.operations.get_view());
   if (!opening.members.empty()) {
     close_sessions([&](SessionId id, const Session& /*session*/) {
       const NodeId owner{static_cast<std::uint32_t>(id >> session_owner_shift)};
-      return owner != NodeId::none && !std::ranges::binary_search(opening.members, owner);
+      return owner != NodeId::none && to_number(owner) < min_client_owner &&
+             !std::ranges::binary_search(opening.members, owner);
     });
   }
   const SessionId session = (SessionId{to_number(opening.owner)} << session_owner_shift) | ++last_session_;
   sessions_[session] = {};
-  return make_reply(request, SharedBytes(encode(session)));
+  return make_execution(request, make_reply(request, SharedBytes(encode(session))),
+                        LoggedRequest{.session = session});
 }
 
-std::optional<ObjectReply> ObjectState::apply_session_batch(const ObjectRequest& request) {
+Execution ObjectState::apply_session_batch(const ObjectRequest& request) {
   const auto entry = sessions_.find(request.session);
-  if (entry == sessions_.end()) {
+  // After `lifeline restart`, a session may lack batches that its client has seen answered.
+  if (entry == sessions_.end() || request.lowest_outstanding > entry->second.last_sequence + 1) {
     ObjectReply reply = make_reply(request, {});
     reply.is_session_unknown = true;
-    return reply;
+    return make_execution(request, std::move(reply));
   }
   Session& session = entry->second;
-  std::vector<SharedBytes>& replies = session.replies;
+  const std::vector<SharedBytes>& replies = session.replies;
   session.idle_interval_count = 0;
   if (request.sequence == session.last_sequence + 1) {
     release_replies(session, request.lowest_outstanding);
-    BatchResults results = follows_partial_reply(session, request)
-                               ? BatchResults{make_partial_results({}), make_partial_results({})}
-                               : execute_batch(request);
-    reply_bytes_ += replies.emplace_back(std::move(results.kept)).size();
-    ++session.last_sequence;
-    return make_reply(request, std::move(results.sent));
+    const BatchResults results = follows_partial_reply(session, request)
+                                     ? make_batch_results({}, 0, {.is_partial = true})
+                                     : execute_batch(request);
+    keep_reply(session, results.kept);
+    return make_execution(request, make_reply(request, results.sent),
+                          request.client ? std::optional(make_logged_batch(request, results)) : std::nullopt,
+                          results.required_snapshot);
   }
   if (request.sequence <= session.last_sequence &&
       session.last_sequence - request.sequence < replies.size()) {
-    return make_reply(request, replies[replies.size() - 1 - (session.last_sequence - request.sequence)]);
+    return make_execution(
+        request,
+        make_reply(request, replies[replies.size() - 1 - (session.last_sequence - request.sequence)]));
   }
-  return std::nullopt;
+  return {};
+}
+
+// A replay without the acknowledgements would keep every large reply. It needs no mere renewal.
+Execution ObjectState::apply_acknowledgement(const ObjectRequest& request) {
+  const auto entry = sessions_.find(request.session);
+  if (entry == sessions_.end()) {
+    return {};
+  }
+  entry->second.idle_interval_count = 0;
+  if (request.lowest_outstanding == 0) {
+    return {};
+  }
+  release_replies(entry->second, request.lowest_outstanding);
+  return make_execution(
+      request, std::nullopt,
+      LoggedRequest{.session = request.session, .lowest_outstanding = request.lowest_outstanding});
+}
+
+void ObjectState::keep_reply(Session& session, SharedBytes results) {
+  reply_bytes_ += session.replies.emplace_back(std::move(results)).size();
+  ++session.last_sequence;
 }
 
 void ObjectState::release_replies(Session& session, std::uint64_t sequence) {
@@ -195,62 +280,70 @@ void ObjectState::release_replies(Session& session, std::uint64_t sequence) {
   }
 }
 
-ObjectState::BatchResults ObjectState::execute_batch(const ObjectRequest& request) {
+OperationResult ObjectState::execute_operation(const ObjectRequest& request, Operation operation) {
+  if (request.kind == ObjectRequest::Kind::read_only) {
+    return store_.execute_unreplicated(operation, true);
+  }
+  if (operation.set_up_step != 0 && !request.client) {
+    return store_.execute_set_up_step(operation, request.phase_index);
+  }
+  operation.max_update_result_size = reply_bytes_ >= max_kept_reply_bytes ? large_reply_size : SIZE_MAX;
+  return request.client ? store_.execute_client_operation(operation) : store_.execute_operation(operation);
+}
+
+BatchResults ObjectState::execute_batch(const ObjectRequest& request) {
   if (request.range_depth != store_.get_range().depth) {
     return {};
   }
   const bool is_read_only = request.kind == ObjectRequest::Kind::read_only;
   const bool is_over_budget = !is_read_only && reply_bytes_ >= max_kept_read_bytes;
   Bytes results;
-  Encoder encoder(results);
-  std::optional<SharedBytes> kept_results;
-  bool is_partial = false;
-  std::uint32_t index = 0;
+  std::size_t last_offset = 0;
+  BatchExtent extent;
+  SnapshotId required_snapshot = 0;
   store_.prefetch_objects(request.operations.get_view());
-  const auto execute_operation = [&](Operation operation) {
-    operation.has_failed_trial = std::ranges::binary_search(request.failed_indices, index++);
-    OperationResult result;
-    if (is_read_only) {
-      result = store_.execute_unreplicated(operation, true);
-    } else if (operation.set_up_step != 0) {
-      result = store_.execute_set_up_step(operation, request.phase_index);
-    } else {
-      operation.max_update_result_size = reply_bytes_ >= max_kept_reply_bytes ? large_reply_size : SIZE_MAX;
-      result = store_.execute_operation(operation);
-    }
-    is_partial = result.status == CallStatus::reply_full;
-    if (!is_read_only && result.bytes.size() > large_reply_size &&
-        reply_bytes_ + results.size() + result.bytes.size() > max_kept_read_bytes &&
-        (operation.set_up_step != 0 || !store_.has_result_of_update())) {
-      kept_results = make_partial_results(results);
-    }
-    if (!is_partial) {
-      encoder.write(result);
-    }
-    return result.status;
-  };
-  const JournalPosition position{.snapshot = request.started_snapshot, .phase_index = request.phase_index};
-  visit_operations(request.operations.get_view(), [&](const Operation& operation) {
-    is_partial |=
-        kept_results.has_value() || results.size() >= (is_over_budget ? large_reply_size : max_reply_size);
-    if (is_partial) {
+  visit_operations(request.operations.get_view(), [&](Operation operation) {
+    extent.is_partial |=
+        !extent.is_last_result_kept || results.size() >= (is_over_budget ? large_reply_size : max_reply_size);
+    if (extent.is_partial) {
       return;
     }
-    if (request.is_journaled) {
-      journal_.record_operation(store_, operation, position, [&] { return execute_operation(operation); });
-      if (request.may_drop_journal) {
-        journal_.limit_memory(position.snapshot);
-      }
-    } else {
-      const bool is_new =
-          operation.set_up_step == 0 || store_.is_new_set_up_step(operation, request.phase_index);
-      if (const CallStatus status = execute_operation(operation); is_new && !is_read_only) {
-        journal_.record_job_operation(operation, status, position);
-      }
+    operation.has_failed_trial = std::ranges::binary_search(request.failed_indices, extent.result_count);
+    const OperationResult result = execute_operation(request, operation);
+    if (result.status == CallStatus::reply_full) {
+      extent.is_partial = true;
+      return;
+    }
+    extent.is_last_result_kept = is_read_only || result.bytes.size() <= large_reply_size ||
+                                 reply_bytes_ + results.size() + result.bytes.size() <= max_kept_read_bytes ||
+                                 (operation.set_up_step == 0 && store_.has_result_of_update());
+    ++extent.result_count;
+    last_offset = results.size();
+    Encoder(results).write(result);
+    if (request.client) {
+      required_snapshot = std::max(required_snapshot, find_required_snapshot(store_, operation, result,
+                                                                             request.client->round_snapshot));
     }
   });
-  const SharedBytes sent = is_partial ? make_partial_results(results) : SharedBytes(std::move(results));
-  return {.sent = sent, .kept = kept_results.value_or(sent)};
+  BatchResults batch = make_batch_results(std::move(results), last_offset, extent);
+  batch.required_snapshot = required_snapshot;
+  return batch;
+}
+
+// The range is not checked: the snapshot may lack a split that preceded the batch.
+BatchResults ObjectState::replay_batch(const LoggedRequest& request, const BatchExtent& extent) {
+  Bytes results;
+  std::size_t last_offset = 0;
+  std::uint32_t index = 0;
+  store_.prefetch_objects(request.operations.get_view());
+  visit_operations(request.operations.get_view(), [&](Operation operation) {
+    if (index < extent.result_count) {
+      operation.has_failed_trial = std::ranges::binary_search(request.failed_indices, index++);
+      last_offset = results.size();
+      Encoder(results).write(store_.execute_client_operation(operation));
+    }
+  });
+  return make_batch_results(std::move(results), last_offset, extent);
 }
 
 std::vector<std::uint32_t> ObjectState::run_trial(const ObjectRequest& request) const {
@@ -292,21 +385,29 @@ std::vector<std::uint32_t> ObjectState::run_trial(const ObjectRequest& request) 
   return failed_indices;
 }
 
+void ObjectState::apply_capture(SnapshotId snapshot) {
+  store_.get_stamps().on_capture(snapshot);
+  log_.on_capture(snapshot);
+}
+
 std::unique_ptr<StateCapture> ObjectState::capture_state() {
   return std::make_unique<ObjectStateCapture>(
-      encode(CaptureHeader{.last_session = last_session_, .session_count = sessions_.size()}),
+      encode(CaptureHeader{.last_session = last_session_, .session_count = sessions_.size()},
+             log_.get_record_count()),
       std::vector<SessionEntry>(sessions_.begin(), sessions_.end()), store_.capture_state());
 }
 
 void ObjectState::restore_piece(BytesView piece) {
-  if (journal_.restore_piece(piece, store_)) {
+  if (log_.restore_piece(piece, store_.get_stamps())) {
     return;
   }
   if (!unrestored_session_count_) {
-    const auto header = decode<CaptureHeader>(piece);
-    if (header.version != format_version) {
+    Decoder decoder(piece);
+    const auto header = decoder.read<CaptureHeader>();
+    if (header.version == 0 || header.version > format_version) {
       throw DecodeError("the object shard has an unknown format version");
     }
+    log_.set_record_count(header.version == 1 ? 0 : decoder.read<std::uint64_t>());
     last_session_ = header.last_session;
     unrestored_session_count_ = header.session_count;
   } else if (*unrestored_session_count_ > 0) {

@@ -146,7 +146,25 @@ void ObjectStore::modify_table(std::uint64_t group, const Function& modify) {
       is_hidden_group(group) ? table.get_size().object_count - previous_size.object_count : 0;
 }
 
+// No result for a client depends on the three excluded groups.
+std::optional<ObjectKey> ObjectStore::find_stamped_key(const ObjectKey& key) const {
+  if (!stamps_.is_recording() || is_client_operation_ || key.group == set_up_group ||
+      key.group == provisional_read_group || key.group == held_update_group) {
+    return std::nullopt;
+  }
+  return is_hidden_group(key.group) ? ObjectKey{.address = key.address} : key;
+}
+
 void ObjectStore::put_object(const ObjectKey& key, TypeId type, BytesView state, bool is_watched) {
+  if (const std::optional<ObjectKey> stamped_key = find_stamped_key(key)) {
+    if (const std::optional<StoredObject> object = find_object(key); !object || object->state != state) {
+      stamps_.record_change(*stamped_key, !object && !is_hidden_group(key.group));
+    }
+  }
+  put_equivalent_object(key, type, state, is_watched);
+}
+
+void ObjectStore::put_equivalent_object(const ObjectKey& key, TypeId type, BytesView state, bool is_watched) {
   has_display_change_ |= key.address.id_high == get_display_address().id_high;
   modify_table(key.group, [&](ObjectTable& table) {
     table.store_object({key.address.id_high, key.address.id_low, is_watched, type, state});
@@ -156,6 +174,9 @@ void ObjectStore::put_object(const ObjectKey& key, TypeId type, BytesView state,
 bool ObjectStore::remove_object(const ObjectKey& key) {
   if (!find_object(key)) {
     return false;
+  }
+  if (const std::optional<ObjectKey> stamped_key = find_stamped_key(key)) {
+    stamps_.record_change(*stamped_key, !is_hidden_group(key.group));
   }
   has_display_change_ |= key.address.id_high == get_display_address().id_high;
   modify_table(key.group, [&](ObjectTable& table) { table.erase_object(key.address); });
@@ -291,6 +312,14 @@ OperationResult ObjectStore::execute_operation(const Operation& operation, bool 
     result_ = "the exception is not derived from std::exception";
   }
   return {CallStatus::operation_failed, result_};
+}
+
+// The flag stays set after a std::bad_alloc, which ends the process.
+OperationResult ObjectStore::execute_client_operation(const Operation& operation) {
+  is_client_operation_ = true;
+  const OperationResult result = execute_operation(operation);
+  is_client_operation_ = false;
+  return result;
 }
 
 OperationResult ObjectStore::execute_unreplicated(const Operation& operation, bool is_read_only) {
@@ -433,6 +462,9 @@ OperationResult ObjectStore::bind_home(const Operation& operation, const StoredO
 
 void ObjectStore::destroy_group(std::uint64_t group) {
   if (auto entry = groups_.extract(group)) {
+    if (const std::optional<ObjectKey> stamped_key = find_stamped_key({.group = group})) {
+      stamps_.record_change(*stamped_key, true);
+    }
     size_.replace_part(entry.mapped().get_size(), {});
     hidden_object_count_ -= is_hidden_group(group) ? entry.mapped().get_size().object_count : 0;
     dispose_value(dispose_, std::move(entry.mapped()));

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "lifeline/detail/object_types.hpp"
+#include "objects/change_stamps.hpp"
 #include "objects/constant_references.hpp"
 #include "objects/object_table.hpp"
 #include "objects/provisional_update.hpp"
@@ -28,6 +29,12 @@ class ObjectStore {
   /// The result is valid until the next call. With `is_read_only`, the state does not change. Throws
   /// std::bad_alloc, which may affect one replica only and so cannot be a result.
   OperationResult execute_operation(const Operation& operation, bool is_read_only = false);
+
+  /// Like execute_operation(), but sets no stamp, because the client log holds `operation`.
+  OperationResult execute_client_operation(const Operation& operation);
+
+  [[nodiscard]] const ChangeStamps& get_stamps() const { return stamps_; }
+  [[nodiscard]] ChangeStamps& get_stamps() { return stamps_; }
 
   /// Whether the latest execute_operation() was an update whose large result a repetition would not give
   /// again.
@@ -81,10 +88,6 @@ class ObjectStore {
 
   /// Marks each value that a rolled-back task may have stored, in a store from a snapshot of version 1.
   void mark_version_1_values();
-
-  [[nodiscard]] bool has_object(const ObjectKey& key) const { return find_object(key).has_value(); }
-  /// Whether the state of `key` is too costly to read after each `add`. All replicas agree on it.
-  [[nodiscard]] bool has_large_state(const ObjectKey& key) const;
 
   [[nodiscard]] std::uint64_t get_object_count() const;
   /// Both are estimates.
@@ -149,6 +152,10 @@ class ObjectStore {
   template <typename Function>
   void modify_table(std::uint64_t group, const Function& modify);
   void put_object(const ObjectKey& key, TypeId type, BytesView state, bool is_watched = false);
+  /// Like put_object(), but sets no stamp. For a change that replicas make at different times.
+  void put_equivalent_object(const ObjectKey& key, TypeId type, BytesView state, bool is_watched = false);
+  /// Returns the object whose stamps a change of `key` must set, if any.
+  [[nodiscard]] std::optional<ObjectKey> find_stamped_key(const ObjectKey& key) const;
   /// Returns whether the object existed.
   bool remove_object(const ObjectKey& key);
   [[nodiscard]] bool is_brief_operation(const Operation& operation) const;
@@ -190,6 +197,8 @@ class ObjectStore {
   Disposer dispose_;
   Summary summary_;
   HashRange range_;
+  ChangeStamps stamps_;
+  bool is_client_operation_ = false;  ///< During execute_client_operation().
   std::map<std::uint64_t, ObjectTable> groups_;
   TableSize size_;  ///< Of all groups.
   std::uint64_t hidden_object_count_ = 0;

@@ -28,12 +28,6 @@ void ObjectStore::reset_budget(const ObjectAddress& address, TypeId type, std::s
   }
 }
 
-bool ObjectStore::has_large_state(const ObjectKey& key) const {
-  const std::optional<StoredObject> object = find_object(key);
-  return object && (object->state.size() >= min_decoded_size ||
-                    has_object({.address = key.address, .group = budget_group}));
-}
-
 CallStatus ObjectStore::combine_decoded(const Operation& operation, const StoredObject& object,
                                         std::uint64_t budget) {
   const ObjectKey key{.address = remove_home(operation.key.address)};
@@ -86,7 +80,7 @@ void ObjectStore::encode_accumulator(const ObjectAddress& address, DecodedAccumu
   const StoredObject object = find_object({.address = address}).value();
   accumulator.value = take_value(accumulator, object);
   const UserCodeScope scope;
-  put_object({.address = address}, object.type, accumulator.value->encode_state());
+  put_equivalent_object({.address = address}, object.type, accumulator.value->encode_state());
   accumulator.operands = {};
 }
 

@@ -80,7 +80,7 @@ void RequestStream::requeue_refused_calls(Time now, Duration retry_interval) {
 }
 
 std::uint64_t RequestStream::get_lowest_outstanding() const {
-  if (!refused_calls_.empty()) {
+  if (!refused_calls_.empty() && range_.depth != earlier_run_depth) {
     return 0;  // R81: the shard must keep the partial reply, because of which it refuses the later batches.
   }
   const auto batch =
@@ -260,6 +260,15 @@ void RequestStream::on_unknown_session(const StreamSettings& settings, const Res
   take_calls(calls, true);
   for (CallPointer& call : calls) {
     settings.is_client ? on_result(call, {CallStatus::unknown_session}) : push_call(std::move(call));
+  }
+}
+
+void RequestStream::begin_run() {
+  range_.depth = earlier_run_depth;
+  term_ = 0;
+  for (Batch& batch : batches_) {
+    batch.request.range_depth = earlier_run_depth;
+    batch.request.operations = {};
   }
 }
 

@@ -55,6 +55,15 @@ class RequestStream {
   [[nodiscard]] const HashRange& get_range() const { return range_; }
   [[nodiscard]] bool has_batch() const { return !batches_.empty(); }
 
+  /// Whether a shard may have executed a batch whose results are missing.
+  [[nodiscard]] bool has_unresolved_batch() const {
+    return !batches_.empty() && batches_.front().request.session != 0;
+  }
+
+  /// R207: the job has started another run. Until change_range(), the stream only asks for the results of its
+  /// unresolved batches.
+  void begin_run();
+
   /// Removes the calls, none of which has taken effect, in order. Requires that there is no batch.
   std::vector<CallPointer> change_range(HashRange range);
 

@@ -8,7 +8,8 @@ namespace lifeline::detail {
 /// One executed request. The snapshot ids are those of the run that has executed it. Log files store this.
 struct ClientLogRecord {
   ShardId shard = ShardId::none;
-  /// Counts the records of `shard` in one run, from 1. Several nodes may write the same record.
+  /// Counts the records of `shard` from 1. A run continues after those that it has replayed. Several nodes
+  /// may write the same record.
   std::uint64_t number = 0;
   /// This snapshot and all later ones hold the effect of the request, and do not need the record.
   SnapshotId covering_snapshot = 0;

@@ -39,11 +39,7 @@ class ChannelCapture {
     if (header_ || items_.empty()) {
       return std::exchange(header_, std::nullopt);
     }
-    Bytes piece;
-    for (; !items_.empty() && piece.size() < piece_bytes; items_.pop_front()) {
-      Encoder(piece).write(items_.front());
-    }
-    return piece;
+    return take_piece(items_);
   }
 
  private:
@@ -170,6 +166,7 @@ void Replica::apply_fork(const ChannelFork& fork) {
 
 void Replica::apply_capture(SnapshotId snapshot) {
   check_invariant(snapshot > held_capture_->record.snapshot, "a log has one capture for each snapshot");
+  machine_->apply_capture(snapshot);
   held_capture_->state.reset();
   held_capture_ = std::make_shared<HeldCapture>(
       HeldCapture{.record = {.snapshot = snapshot, .index = get_last_index(), .size = machine_->get_size()},
@@ -242,8 +239,8 @@ std::unique_ptr<StateCapture> Replica::capture_state() const {
 
 std::unique_ptr<StateCapture> Replica::capture_copy() const {
   std::unique_ptr<StateCapture> state = capture_state();
-  if (std::unique_ptr<StateCapture> journal = machine_->capture_client_journal(true)) {
-    return std::make_unique<ConcatenatedCapture>(std::move(state), std::move(journal));
+  if (std::unique_ptr<StateCapture> run_state = machine_->capture_run_state()) {
+    return std::make_unique<ConcatenatedCapture>(std::move(state), std::move(run_state));
   }
   return state;
 }

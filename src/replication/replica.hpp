@@ -85,7 +85,7 @@ class Replica final : private ChannelWriter {
 
   /// Captures the last index, the channels and the machine. There is at least one piece.
   [[nodiscard]] std::unique_ptr<StateCapture> capture_state() const;
-  /// Like capture_state(), and adds the client journal, which a learner needs too.
+  /// Like capture_state(), and adds ShardMachine::capture_run_state(), which a learner needs too.
   [[nodiscard]] std::unique_ptr<StateCapture> capture_copy() const;
   void restore_piece(BytesView piece);
 

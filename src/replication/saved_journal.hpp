@@ -1,4 +1,4 @@
-// What the layers below `objects` know about the client journal of an object shard (R88).
+// What the layers below `objects` know about the client journals that release 0.3.0 stored.
 #pragma once
 
 #include <vector>

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
 
+#include "lifeline/detail/codec.hpp"
 #include "membership/view.hpp"
+#include "replication/client_log.hpp"
 #include "replication/saved_journal.hpp"
 #include "wire/executor.hpp"
 
@@ -12,6 +15,16 @@ namespace lifeline::detail {
 
 /// The size at which a message of the replication layer, or a piece of a capture, is closed.
 inline constexpr std::size_t piece_bytes = std::size_t{256} << 10U;
+
+/// Removes the first of `items`, and returns them as one piece.
+template <typename Item>
+Bytes take_piece(std::deque<Item>& items) {
+  Bytes piece;
+  for (; !items.empty() && piece.size() < piece_bytes; items.pop_front()) {
+    Encoder(piece).write(items.front());
+  }
+  return piece;
+}
 
 /// The state of a shard at one log index. Later entries do not change it.
 class StateCapture {
@@ -93,12 +106,18 @@ class ShardMachine {
   /// pressure while too many are pending.
   [[nodiscard]] virtual Strand* find_strand() { return nullptr; }
 
-  // R88: the machine of an object shard overrides these.
+  // The machine of an object shard overrides these.
 
-  /// A learner gets these pieces after those of capture_state(), with `follows_state`. A snapshot lacks them.
-  [[nodiscard]] virtual std::unique_ptr<StateCapture> capture_client_journal(bool /*follows_state*/) const {
-    return nullptr;
-  }
+  /// The log has reached its capture for `snapshot`.
+  virtual void apply_capture(SnapshotId /*snapshot*/) {}
+
+  /// A learner gets these pieces after those of capture_state(). A snapshot lacks them.
+  [[nodiscard]] virtual std::unique_ptr<StateCapture> capture_run_state() const { return nullptr; }
+
+  /// R205: called after the last piece of `snapshot`, with the records in order of number. Once the strand
+  /// has finished, `mismatch_count` has grown by the replies that may have been sent and now differ.
+  virtual void replay_records(const std::vector<ClientLogRecord>& /*records*/, SnapshotId /*snapshot*/,
+                              const std::shared_ptr<std::uint64_t>& /*mismatch_count*/) {}
 
   /// Called after the last piece of a snapshot of phase `phase_index`. The result is valid once the strand
   /// has finished.

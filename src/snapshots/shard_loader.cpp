@@ -29,7 +29,7 @@ void ShardLoader::poll(Report& report) {
   }
   if (partial_replica_) {
     try {
-      replay_counts_ ? poll_replay() : continue_load();
+      has_read_shard_ ? finish_load() : continue_load();
     } catch (const DecodeError& error) {
       fail_load(RunState::suspended, fmt::format("cannot be decoded by this build ({})", error.what()));
     }
@@ -54,7 +54,9 @@ void ShardLoader::begin_next_load() {
     check_invariant(store_ != nullptr, "a loader shares the job directory");
     const View& view = context_.get_view();
     loading_shard_ = *next;
-    replay_counts_.reset();
+    has_read_shard_ = false;
+    mismatch_count_ = std::make_shared<std::uint64_t>();
+    journal_counts_.reset();
     partial_replica_ = std::make_unique<Replica>(make_machine_(view.get_shard(loading_shard_).kind));
     store_->begin_load(view.restored_snapshot, loading_shard_);
   }
@@ -62,9 +64,12 @@ void ShardLoader::begin_next_load() {
 
 // One poll decodes a bounded amount, so that the node keeps answering.
 void ShardLoader::continue_load() {
-  while (partial_replica_ && !replay_counts_) {
+  constexpr std::size_t max_pending_bytes = std::size_t{16} << 20U;
+  const RestoredSnapshot& snapshot = context_.get_view().restored_snapshot;
+  while (partial_replica_ && !has_read_shard_) {
     const std::optional<LoadEvent> event =
-        budget_.is_exhausted(context_) ? std::nullopt : store_->take_load_event();
+        budget_.is_exhausted(context_) || is_replay_pending(max_pending_bytes) ? std::nullopt
+                                                                               : store_->take_load_event();
     if (!event) {
       return;
     }
@@ -73,13 +78,17 @@ void ShardLoader::continue_load() {
       case LoadEvent::Kind::piece:
         partial_replica_->restore_piece(event->bytes);
         break;
+      case LoadEvent::Kind::records:
+        context_.trace_branch("client_log_replayed");
+        partial_replica_->get_machine().replay_records(event->records, snapshot.id, mismatch_count_);
+        break;
       case LoadEvent::Kind::end:
-        if (event->journals.empty()) {
-          replicas_[loading_shard_] = std::move(partial_replica_);
-        } else {
-          replay_counts_ = partial_replica_->get_machine().replay_client_journals(
-              event->journals, context_.get_view().restored_snapshot.phase_index);
+        if (!event->journals.empty()) {
+          journal_counts_ =
+              partial_replica_->get_machine().replay_client_journals(event->journals, snapshot.phase_index);
         }
+        has_read_shard_ = true;
+        finish_load();
         break;
       case LoadEvent::Kind::damage:
         fail_load(RunState::lost, fmt::format("is damaged ({})", event->bytes));
@@ -92,19 +101,34 @@ void ShardLoader::continue_load() {
   context_.wake_at(context_.get_time());
 }
 
-void ShardLoader::poll_replay() {
-  if (Strand& strand = *partial_replica_->get_machine().find_strand();
-      !strand.has_finished(strand.get_last_ticket())) {
+bool ShardLoader::is_replay_pending(std::size_t min_byte_count) const {
+  Strand* strand = partial_replica_->get_machine().find_strand();
+  return strand != nullptr && strand->get_pending_bytes() >= min_byte_count &&
+         !strand->has_finished(strand->get_last_ticket());
+}
+
+void ShardLoader::finish_load() {
+  if (is_replay_pending(0)) {
     return;
   }
-  context_.trace_branch("client_journal_replayed");
-  unreported_counts_.skipped_count += replay_counts_->skipped_count;
-  unreported_counts_.early_count += replay_counts_->early_count;
+  if (*mismatch_count_ > 0) {
+    const std::string cause = fmt::format(
+        "gives other results for {} logged requests than their clients may have received (replay_mismatch). "
+        "An operation of an object is not deterministic, or its code has changed",
+        *mismatch_count_);
+    if (!context_.get_view().restored_snapshot.is_loss_accepted) {
+      return fail_load(RunState::failed, cause + ". `lifeline restart` accepts the new results");
+    }
+    context_.get_environment().log_event("replay_warning", "the snapshot " + cause);
+  }
+  if (journal_counts_) {
+    unreported_counts_.skipped_count += journal_counts_->skipped_count;
+    unreported_counts_.early_count += journal_counts_->early_count;
+  }
   replicas_[loading_shard_] = std::move(partial_replica_);
   context_.wake_at(context_.get_time());
 }
 
-// R139
 void ShardLoader::report_replays() {
   const auto [skipped_count, early_count] = std::exchange(unreported_counts_, {});
   if (skipped_count > 0) {

@@ -34,7 +34,8 @@ class ShardLoader {
  private:
   void begin_next_load();
   void continue_load();
-  void poll_replay();
+  [[nodiscard]] bool is_replay_pending(std::size_t min_byte_count) const;
+  void finish_load();
   void report_replays();
   void fail_load(RunState state, std::string_view cause);
 
@@ -44,9 +45,10 @@ class ShardLoader {
   SnapshotStore* store_;
   std::vector<ShardId> assigned_shards_;  ///< Task shards first.
   ShardId loading_shard_ = ShardId::none;
-  std::unique_ptr<Replica> partial_replica_;  ///< Of `loading_shard_`. Null between loads.
-  std::shared_ptr<const ReplayCounts>
-      replay_counts_;  ///< Set while `partial_replica_` replays client journals.
+  std::unique_ptr<Replica> partial_replica_;            ///< Of `loading_shard_`. Null between loads.
+  bool has_read_shard_ = false;                         ///< Only the replay on the executor remains.
+  std::shared_ptr<std::uint64_t> mismatch_count_;       ///< See ShardMachine::replay_records.
+  std::shared_ptr<const ReplayCounts> journal_counts_;  ///< Null unless the shard has client journals.
   ReplayCounts unreported_counts_;
   PollBudget budget_;
   std::optional<EndRequest> end_request_;

@@ -7,7 +7,6 @@ namespace {
 
 /// A snapshot fails once a node's store has had work for this long without any progress.
 constexpr Duration store_stall_timeout = std::chrono::seconds(60);
-constexpr Duration marker_timeout = std::chrono::seconds(60);
 
 /// Whether the job directory holds the run's whole state. Requires that no snapshot is running.
 bool is_saved(const View& view) {
@@ -53,10 +52,6 @@ void SnapshotService::on_view(const TreePosition& position) {
     own_report_.failure = {};
     schedule_next_snapshot();
   }
-  if (recovery.synced_marker > last_recovery_.synced_marker) {
-    // The waiting clients must be answered before the next snapshot requires a new marker.
-    next_start_time_ = std::max(next_start_time_, now + settings.get_retry_interval());
-  }
   is_stopping_ = view.is_stopping();
   last_recovery_ = recovery;
 }
@@ -66,16 +61,17 @@ void SnapshotService::schedule_next_snapshot() {
   const Time now = context_.get_time();
   // On slow storage the interval stretches, so that snapshots run for at most half of the time.
   const Time earliest_time = now + (now - start_time_);
+  early_start_time_ = earliest_time;
   failure_count_ = context_.get_view().recovery.is_snapshot_failing() ? failure_count_ + 1 : 0;
   if (failure_count_ > 0) {
     const Duration retry_delay = settings.get_retry_interval() * (1 << std::min(failure_count_ - 1, 12U));
     next_start_time_ = std::min(next_start_time_, now + retry_delay);
+    early_start_time_ = std::max(earliest_time, now + std::min(retry_delay, settings.lease));
     if (is_stopping_) {
-      final_retry_time_ = std::max(earliest_time, now + std::min(retry_delay, settings.lease));
+      final_retry_time_ = early_start_time_;
     }
   }
   next_start_time_ = std::max(next_start_time_, earliest_time);
-  early_start_time_ = earliest_time;
 }
 
 SnapshotId SnapshotService::request_snapshot() {
@@ -83,11 +79,9 @@ SnapshotId SnapshotService::request_snapshot() {
   return own_report_.started_snapshot;
 }
 
-// The coordinator repeats a failed snapshot by itself.
 void SnapshotService::request_early_snapshot() {
   const RecoveryState& recovery = context_.get_view().recovery;
-  if (can_save_ && !is_stopping_ && !recovery.has_running_snapshot() && !recovery.is_snapshot_failing() &&
-      context_.is_due(early_start_time_)) {
+  if (can_save_ && !is_stopping_ && !recovery.has_running_snapshot() && context_.is_due(early_start_time_)) {
     context_.trace_branch("early_snapshot_requested");
     request_snapshot();
   }
@@ -192,10 +186,7 @@ void SnapshotService::poll_schedule() {
     }
     return;
   }
-  // A marker is written after the shards, so consecutive snapshots could outdate every marker.
-  const bool awaits_marker = recovery.requested_marker > recovery.synced_marker;
-  const Time periodic_time = next_start_time_ + (awaits_marker ? marker_timeout : Duration{});
-  if (view.is_evacuating() || context_.is_due(is_stopping_ ? final_retry_time_ : periodic_time)) {
+  if (view.is_evacuating() || context_.is_due(is_stopping_ ? final_retry_time_ : next_start_time_)) {
     request_snapshot();
   }
 }

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "membership/coordinator.hpp"
-#include "snapshots/restart_marker.hpp"
 #include "snapshots/shard_saver.hpp"
+#include "snapshots/unlogged_marker.hpp"
 #include "topology/tree_wave.hpp"
 
 namespace lifeline::detail {
@@ -34,13 +34,13 @@ class SnapshotService {
   /// id.
   SnapshotId request_snapshot();
 
-  /// R136: call it in each poll while a snapshot is needed before the end of the interval.
+  /// Call it in each poll while a snapshot is needed before the end of the interval.
   void request_early_snapshot();
 
   /// The time since the latest saved snapshot started, or since this node joined if that is shorter.
   [[nodiscard]] Duration get_snapshot_age() const { return context_.get_time() - saved_start_time_; }
 
-  [[nodiscard]] RestartMarker& get_marker() { return marker_; }
+  [[nodiscard]] UnloggedMarker& get_marker() { return marker_; }
 
   // The policy of the wave.
   std::optional<Summary> summarize_node(const Query& query);
@@ -61,7 +61,7 @@ class SnapshotService {
   Coordinator& coordinator_;
   SnapshotStore* store_;
   ShardSaver saver_;
-  RestartMarker marker_;
+  UnloggedMarker marker_;
   TreeWave<SnapshotService> wave_;
   RecoveryState own_report_;
   RecoveryState last_recovery_;       ///< Of the previous view.

@@ -9,7 +9,6 @@
 #include "membership/search_file.hpp"
 #include "replication/client_log.hpp"
 #include "replication/shard_machine.hpp"
-#include "snapshots/client_record.hpp"
 
 namespace lifeline::detail {
 
@@ -90,7 +89,7 @@ struct LoadEvent {
   };
 
   Kind kind = Kind::piece;
-  Bytes bytes;                         ///< The piece, or the cause of a failure.
+  Bytes bytes;  ///< The piece, or the cause of a failure.
   std::vector<ClientLogRecord> records;
   std::vector<SavedJournal> journals;  ///< With `end`: those of release 0.3.0 that the shard must replay.
 };

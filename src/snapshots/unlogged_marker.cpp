@@ -1,8 +1,8 @@
-#include "snapshots/restart_marker.hpp"
+#include "snapshots/unlogged_marker.hpp"
 
 namespace lifeline::detail {
 
-bool RestartMarker::permits_client_reply() {
+bool UnloggedMarker::permits_reply() {
   const RecoveryState& recovery = context_.get_view().recovery;
   if (recovery.synced_marker >= recovery.started_snapshot) {
     return true;
@@ -15,7 +15,7 @@ bool RestartMarker::permits_client_reply() {
   return false;
 }
 
-void RestartMarker::poll(RecoveryState& report) {
+void UnloggedMarker::poll(RecoveryState& report) {
   const View& view = context_.get_view();
   if (std::exchange(inspected_epoch_, view.epoch) != view.epoch) {
     const Member* writer = view.find_directory_holder();
@@ -37,16 +37,16 @@ void RestartMarker::poll(RecoveryState& report) {
   }
 }
 
-void RestartMarker::write_marker(SnapshotId snapshot) {
+void UnloggedMarker::write_marker(SnapshotId snapshot) {
   if (store_ == nullptr) {
     written_marker_ = snapshot;
   } else if (written_marker_ < snapshot && context_.is_due(next_write_time_)) {
     next_write_time_ = never;
-    store_->write_marker(snapshot);
+    store_->write_unlogged_marker(snapshot);
   }
 }
 
-void RestartMarker::on_completion(const StoreCompletion& completion) {
+void UnloggedMarker::on_completion(const StoreCompletion& completion) {
   next_write_time_ = {};
   if (completion.error) {
     context_.get_environment().log_event("marker_failed", *completion.error);

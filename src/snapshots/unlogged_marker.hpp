@@ -7,15 +7,16 @@
 
 namespace lifeline::detail {
 
-/// Keeps a restart from silently taking back what an external client wrote or read. A member requests a
-/// marker in the view, one member with the job directory syncs it, and a second view records that.
-class RestartMarker {
+/// R206: keeps a restart from silently taking back the replies that clients get without the log, while a
+/// member lacks the job directory. A member requests a marker in the view, one member with the directory
+/// syncs it, and a second view records that.
+class UnloggedMarker {
  public:
-  RestartMarker(MemberContext& context, SnapshotStore* store) : context_(context), store_(store) {}
+  UnloggedMarker(MemberContext& context, SnapshotStore* store) : context_(context), store_(store) {}
 
-  /// Returns whether an external client may be answered now. If not, requests the marker: ask again after the
-  /// next view.
-  bool permits_client_reply();
+  /// Returns whether an external client may be answered without the log. If not, requests the marker: ask
+  /// again after the next view.
+  bool permits_reply();
 
   void on_completion(const StoreCompletion& completion);
 
