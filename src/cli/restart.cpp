@@ -51,27 +51,12 @@ std::uint32_t claim_ended_run(const JobOptions& job, const DirectoryState& state
   return run_number;
 }
 
-/// R116: returns once no run before `run_number`, which has been claimed, can answer a client.
+/// R116: returns once no run before `run_number`, which has been claimed, can answer a client without the
+/// log.
 void wait_for_directory_leases(const JobDirectory& directory, std::uint32_t run_number) {
-  if (RecoveryFiles(directory).may_answer_clients(run_number)) {
-    const FounderHeartbeat heartbeat(directory, run_number);
+  if (RecoveryFiles(directory).may_answer_without_log(run_number)) {
     std::this_thread::sleep_for(directory_lease * 9 / 8);  // The members' clocks may be slower.
   }
-}
-
-/// R139: one member records the end of a run while the others may still be writing their journals. Returns
-/// whether the journals since `restart_point` are complete.
-bool wait_for_client_journals(const JobDirectory& directory, const DirectoryState& state,
-                              SnapshotName restart_point) {
-  const Time deadline = get_monotonic_time() + client_journal_timeout;
-  while (const std::optional<std::uint32_t> run = RecoveryFiles(directory).find_run_with_incomplete_journals(
-             state.description.value_or(JobDescription{.run_number = 0}), state.run_number, restart_point)) {
-    if (!directory.has_run_end(*run) || get_monotonic_time() >= deadline) {
-      return false;
-    }
-    std::this_thread::sleep_for(client_journal_timeout / 20);
-  }
-  return true;
 }
 
 /// Returns the earliest start whose loss the user accepts. That precedes the latest snapshot only after a
@@ -97,6 +82,24 @@ void check_job_can_reopen(const JobDirectory& directory, const DirectoryState& s
   }
 }
 
+JobDescription make_reopened_description(const JobDirectory& directory, const DirectoryState& state,
+                                         std::uint32_t run_number, const RestartOptions& options) {
+  JobDescription description = directory.read_description().value_or(
+      JobDescription{.fingerprints = {.problem = directory.find_problem_fingerprint(state)},
+                     .start_unix_time_ns = get_unix_time_ns(),
+                     .run_number = 0});
+  if (options.accepts_build) {
+    description.fingerprints.program.clear();
+  }
+  if (options.starts_from_root) {
+    description.run_number = run_number;
+    description.snapshots.clear();
+    description.first_log_index_run_number.reset();
+    description.first_marker_record_run_number.reset();
+  }
+  return description;
+}
+
 ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   if (!job.get_existing_location().directory) {
     throw ArgumentError("--job-dir is required, because a job restarts from its directory");
@@ -113,27 +116,22 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   }
   const SnapshotName restart_point =
       options.starts_from_root ? SnapshotName{} : find_accepted_point(directory, state);
-  const bool are_journals_complete =
-      options.starts_from_root || wait_for_client_journals(directory, state, restart_point);
   const std::uint32_t run_number = claim_ended_run(job, state, options);
+  std::optional<FounderHeartbeat> heartbeat;
+  if (run_number > state.run_number) {
+    heartbeat.emplace(directory, run_number);
+  }
   wait_for_directory_leases(directory, run_number);
   // R65: an earlier run may have stored its result until the claim.
   const DirectoryState claimed_state = directory.read_unchecked_state();
   check_job_can_reopen(directory, claimed_state);
-  RecoveryFiles(directory).write_waiver(run_number, restart_point);
+  const JobDescription description = make_reopened_description(directory, state, run_number, options);
+  const std::vector<std::string> warnings = RecoveryFiles(directory).approve_restart(
+      description, {.run_number = run_number,
+                    .snapshot = restart_point,
+                    .accepts_replay_mismatch =
+                        state.result && state.result->error.find("(replay_mismatch)") != std::string::npos});
   if (options.accepts_build || options.starts_from_root) {
-    JobDescription description = directory.read_description().value_or(
-        JobDescription{.fingerprints = {.problem = directory.find_problem_fingerprint(state)},
-                       .start_unix_time_ns = get_unix_time_ns(),
-                       .run_number = 0});
-    if (options.accepts_build) {
-      description.fingerprints.program.clear();
-    }
-    if (options.starts_from_root) {
-      description.run_number = run_number;
-      description.snapshots.clear();
-      description.first_marker_record_run_number.reset();
-    }
     directory.restrict_to_run(run_number).write_description(description);
   }
   directory.write_run_end(run_number,
@@ -143,8 +141,8 @@ ExitCode reopen_job(const JobOptions& job, const RestartOptions& options) {
   } else if (claimed_state.result) {
     directory.delete_result();
   }
-  if (!are_journals_complete) {
-    print_diagnostic(fmt::format("warning: {}", incomplete_journals_text));
+  for (const std::string& warning : warnings) {
+    print_diagnostic(fmt::format("warning: {}", warning));
   }
   print_output(fmt::format("the next node that starts on the job directory {}\n",
                            options.starts_from_root ? "starts from the root tasks" : "resumes the job"));

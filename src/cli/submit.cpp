@@ -85,8 +85,8 @@ bool may_need_stopped_nodes(const JobDirectory& directory) {
     }
   } catch (const JobUnreachableError&) {  // NOLINT(bugprone-empty-catch): the directory decides.
   }
-  // A restart repeats only tasks, unless a run has answered a client since its latest snapshot.
-  return RecoveryFiles(directory).may_answer_clients(directory.read_unchecked_state().run_number);
+  // A restart repeats only tasks, unless a run has answered a client without the log.
+  return RecoveryFiles(directory).may_answer_without_log(directory.read_unchecked_state().run_number);
 }
 
 class Submitter {

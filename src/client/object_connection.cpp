@@ -96,11 +96,16 @@ void ObjectConnection::read_directory() {
   if (directory_follower_->is_unverified_copy()) {
     last_failure_ = "no member writes to the job directory, which seems to be a copy";
   }
+  suspension_text_.reset();
   if (state.result) {
     session_.fail_calls(CallStatus::job_ended,
                         fmt::format("its state is {}", get_state_name(state.result->state)));
   } else if (state.run_end && state.run_end->kind != RunEndKind::restarting) {
-    session_.fail_calls(CallStatus::job_ended, fmt::format("it is suspended: {}", state.run_end->cause));
+    suspension_text_ = fmt::format("it is suspended: {}", state.run_end->cause);
+    // The replacements of the nodes that have left resume the job, and the calls continue there.
+    if (state.run_end->kind != RunEndKind::vacated || !session_.has_reached_job()) {
+      session_.fail_calls(CallStatus::job_ended, *suspension_text_);
+    }
   } else if (state.contacts) {
     session_.add_contacts(state.contacts->addresses);
     session_.on_listed_run(state.run_number);
@@ -144,7 +149,8 @@ void ObjectConnection::check_silence(Time now) {
     poll_directory(now);
   }
   if (now >= std::max(silence_start, busy_start_time_) + timeout_) {
-    session_.fail_calls(CallStatus::unreachable, last_failure_);
+    session_.fail_calls(suspension_text_ ? CallStatus::job_ended : CallStatus::unreachable,
+                        suspension_text_.value_or(last_failure_));
   }
   is_idle_ = session_.is_idle();
 }

@@ -53,6 +53,7 @@ class ObjectConnection final : private Environment {
   Time busy_start_time_{};
   Time directory_time_{};
   std::string last_failure_;
+  std::optional<std::string> suspension_text_;  ///< Set if the job directory last showed a suspended job.
   std::set<Address> rejecting_seeds_;
 };
 

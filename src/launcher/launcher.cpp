@@ -146,12 +146,6 @@ class Launcher {
     return settings_.is_ready_for_action(expander_.get_next_time(), pids);
   }
 
-  /// Unless the job has finished, the nodes may have to write their client journals.
-  [[nodiscard]] Duration get_exit_timeout() const {
-    const bool has_finished = outcome_.result && outcome_.result->state == RunState::finished;
-    return has_finished ? exit_timeout : exit_timeout + client_journal_timeout;
-  }
-
   /// Continues the paused nodes, since their `resume` actions no longer run.
   void stop_schedule(std::optional<Duration> kill_delay) {
     kill_time_ = std::min(kill_time_, kill_delay ? get_monotonic_time() + *kill_delay : never);
@@ -194,7 +188,7 @@ class Launcher {
     }
     poll_result();
     if (outcome_.result) {
-      stop_schedule(get_exit_timeout());
+      stop_schedule(exit_timeout);
       return;
     }
     if (!exits.empty()) {
@@ -231,7 +225,7 @@ class Launcher {
   void handle_remote_end() {
     if (std::optional<ResultDocument> result = relay_ != nullptr ? relay_->take_result() : std::nullopt) {
       adopt_remote_result(*result);
-      stop_schedule(get_exit_timeout());
+      stop_schedule(exit_timeout);
     }
     if (!remote_end_.valid() || remote_end_.wait_for(0s) != std::future_status::ready) {
       return;
@@ -243,7 +237,7 @@ class Launcher {
     } else if (const auto* result = end ? std::get_if<ResultDocument>(&*end) : nullptr) {
       adopt_remote_result(*result);
     }
-    stop_schedule(end ? get_exit_timeout() : settings_.node.join_timeout);
+    stop_schedule(end ? exit_timeout : settings_.node.join_timeout);
   }
 
   void adopt_remote_result(const ResultDocument& result) {
@@ -587,10 +581,10 @@ void keep_if_needed(const LauncherSettings& settings, TemporaryDirectory& tempor
     temporary_directory.keep_directory();
     print_diagnostic(fmt::format("the result is in {}", (directory.get_path() / "result.json").string()));
   } else if ((!state.result || state.result->state == RunState::failed) &&
-             (RecoveryFiles(directory).has_snapshot(state.run_number) || has_client_records(directory))) {
+             RecoveryFiles(directory).has_snapshot(state.run_number)) {
     temporary_directory.keep_directory();
     print_diagnostic(
-        fmt::format("the job has a snapshot or client journals; to resume it, run:\n  lifeline restart "
+        fmt::format("the job has a snapshot; to resume it, run:\n  lifeline restart "
                     "--job-dir {}\n  {}",
                     quote_for_shell(directory.get_path()), format_resume_command(settings, directory)));
   } else if ((!state.result || state.result->state == RunState::failed) && read_failure_record(directory)) {

@@ -24,7 +24,7 @@ Duration get_member_interval(const View& view) {
   return std::max<Duration>(5s, 25ms * view.members.size());
 }
 
-/// R116: the members that MajorityGuard queries, once the run has clients.
+/// R116: the members that MajorityGuard queries, once the run answers clients without the log.
 bool must_renew_directory_lease(const View& view, NodeId node) {
   const Member* holder = view.find_directory_holder();
   return view.recovery.requested_marker && (view.is_voter(node) || (holder != nullptr && holder->id == node));

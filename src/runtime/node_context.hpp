@@ -40,6 +40,7 @@ class NodeContext {
   TimelineRecorder& get_timeline_recorder() { return timeline_recorder_; }
   BackgroundThread& get_disk_thread() { return disk_thread_; }
   BackgroundThread& get_snapshot_thread() { return snapshot_thread_; }
+  BackgroundThread& get_client_log_thread() { return client_log_thread_; }
   BackgroundThread& get_lock_thread() { return lock_thread_; }
 
   /// Makes a node that was given no problem refuse to join any other than this one.
@@ -80,6 +81,7 @@ class NodeContext {
   BackgroundThread lock_thread_;
   std::atomic<NodeId> node_id_ = NodeId::none;
   std::atomic<Epoch> epoch_ = 0;
+  BackgroundThread client_log_thread_;
   FailureReporter failure_reporter_{*this};
   std::mutex input_file_mutex_;
   std::optional<std::string> input_file_failure_;

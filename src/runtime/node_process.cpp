@@ -75,6 +75,8 @@ class NodeProcess {
       exit_code = *step;
     } catch (const ArgumentError& error) {
       exit_code = report_error(error.what(), ExitCode::bad_input);
+    } catch (const InputError& error) {
+      exit_code = report_error(error.what(), ExitCode::bad_input);
     } catch (const std::exception& error) {
       exit_code = report_error(error.what(), ExitCode::failure);
     }
@@ -113,10 +115,6 @@ class NodeProcess {
           {.token = *settings_.token, .job_id = context_.get_fingerprints().job_id, .contacts = seeds_});
     }
     if (state.run_number == 0 || state.run_end || state.run_number == dead_run_number_) {
-      if (const Time now = get_monotonic_time(); now < earliest_claim_time_) {
-        wait_for_notification(std::min(now + directory_backoff_.take_delay(), earliest_claim_time_));
-        return std::nullopt;
-      }
       // R168: a surviving member has its search, and would have to wait for that of this process.
       if (state.run_number > 0 && (!state.run_end || state.run_end->kind == RunEndKind::restarting)) {
         start_search_construction(state);
@@ -138,7 +136,7 @@ class NodeProcess {
                  state.description && is_original_directory(directory_, *state.description),
              .contacts = state.contacts->addresses,
              .is_established = !state.contacts->start_age_ms || state.run_number == marked_run_number_,
-             .has_restart_marker = state.run_number == marked_run_number_,
+             .has_unlogged_replies = state.run_number == marked_run_number_,
              .liveness = take_liveness(state.run_number),
              .lease = std::chrono::milliseconds(state.contacts->lease_ms)});
       }
@@ -333,14 +331,14 @@ class NodeProcess {
       directory_.record_result(make_result_document(view, job, get_unix_time_ns()));
       return;
     }
-    if (point.loses_client_operations) {
+    if (point.loses_unlogged_replies) {
       directory_.write_run_end(job.run_number, point.has_detached_predecessor
                                                    ? make_detached_run_end(point.description)
                                                    : make_blocked_run_end(point.description));
       return;
     }
-    if (point.may_lack_client_updates) {
-      report_event("replay_warning", fmt::format("warning: {}", incomplete_journals_text));
+    for (const std::string& warning : point.loss_warnings) {
+      report_event("replay_warning", fmt::format("warning: {}", warning));
     }
     RecoveryFiles(directory_).record_start(std::move(description), job.run_number, point);
     session.emplace(context_, SessionOptions{.run_number = job.run_number,
@@ -357,6 +355,10 @@ class NodeProcess {
                                                   .cause = "its founder has left during make_search"});
       }
       return;
+    }
+    // R210: the previous run may have finished the job, and answered its clients, just before the claim.
+    if (job.run_number > 1 && is_superseded(job.run_number)) {
+      return session.reset();
     }
     if (job.run_number > 1) {
       report_restart(job.run_number, previous_run_end, point.description);
@@ -412,14 +414,6 @@ class NodeProcess {
 
   NextStep serve_run(RunSession& session, std::uint32_t run_number) {
     const SessionEnd end = session.run_node();
-    const bool is_saving_journals =
-        end.reason != SessionEnd::Reason::signal && session.save_client_journals();
-    // R139: the next run replays only the journals that the other members have written by its start.
-    const bool has_run_journals = is_saving_journals || (end.view && end.view->recovery.requested_marker >=
-                                                                         end.view->recovery.saved_snapshot);
-    if (has_run_journals && end.reason == SessionEnd::Reason::superseded) {
-      earliest_claim_time_ = get_monotonic_time() + client_journal_timeout;
-    }
     remaining_join_time_ = end.remaining_join_time;
     if (end.last_node_id != NodeId::none) {
       context_.get_workers().stop();
@@ -437,9 +431,6 @@ class NodeProcess {
     directory_backoff_ = make_directory_backoff();
     // The decision may wait for the disk, while other nodes wait for this one's last messages.
     std::future<NextStep> step = std::async(std::launch::async, [&] {
-      if (is_saving_journals) {
-        context_.get_disk_thread().wait_until_idle(client_journal_timeout);
-      }
       ResultExchange& exchange = session.get_result_exchange();
       try {
         return decide_next_step(end, run_number, exchange);
@@ -471,15 +462,16 @@ class NodeProcess {
       case SessionEnd::Reason::quorum_lost:
         // The run may be alive elsewhere. Start-up joins it if so, and otherwise founds the next.
         context_.log_event("quorum_lost", end.cause);
-        // A run that has answered clients can have no successor, so an earlier verdict gains nothing.
-        if (run_number != 0 && !RecoveryFiles(directory_).has_unsaved_client_operations(run_number)) {
+        // A run that has answered clients without the log can have no successor, so an earlier verdict gains
+        // nothing.
+        if (run_number != 0 && !RecoveryFiles(directory_).has_unlogged_replies(run_number)) {
           observed_run_ = {run_number, end.liveness};
         }
         return is_leave_requested() ? NextStep(report_error_unless_ended(end.cause, ExitCode::suspended))
                                     : std::nullopt;
       case SessionEnd::Reason::members_exited:
       case SessionEnd::Reason::start_failed:
-        if (RecoveryFiles(directory_).has_unsaved_client_operations(run_number)) {
+        if (RecoveryFiles(directory_).has_unlogged_replies(run_number)) {
           marked_run_number_ = run_number;
         } else {
           mark_run_dead(run_number, end.reason == SessionEnd::Reason::start_failed);
@@ -487,9 +479,9 @@ class NodeProcess {
         break;
       case SessionEnd::Reason::run_silent:
         // A successor could not start, and its directory would make the paused members discard their state.
-        if (RecoveryFiles(directory_).has_unsaved_client_operations(run_number)) {
-          return report_suspension(fmt::format("run {} does not answer, and {}", run_number,
-                                               make_blocked_run_end("an earlier state").cause));
+        if (RecoveryFiles(directory_).has_unlogged_replies(run_number)) {
+          wait_for_marked_run(run_number);
+          break;
         }
         [[fallthrough]];
       case SessionEnd::Reason::run_dead:
@@ -508,6 +500,15 @@ class NodeProcess {
         break;
     }
     return std::nullopt;
+  }
+
+  void wait_for_marked_run(std::uint32_t run_number) {
+    marked_run_number_ = run_number;
+    remaining_join_time_ = std::max(settings_.join_timeout, min_stale_timeout);
+    if (std::exchange(reported_silent_run_number_, run_number) != run_number) {
+      report_event("awaiting_run", fmt::format("waiting for run {}, which does not answer: {}", run_number,
+                                               make_blocked_run_end("an earlier state").cause));
+    }
   }
 
   NextStep adopt_reported_end(const RunSummary& summary) {
@@ -679,13 +680,13 @@ class NodeProcess {
   /// Only waiting for the job consumes it: the sleep of wait_for_directory(), and a running session. Access
   /// to the job directory, input files and `make_search` do not.
   Duration remaining_join_time_;
-  Time earliest_claim_time_{};
   DirectoryBackoff directory_backoff_ = make_directory_backoff();
   std::uint32_t dead_run_number_ = 0;
   std::uint32_t awaited_run_number_ = 0;
   RunLiveness awaited_run_liveness_;
   std::optional<std::pair<std::uint32_t, RunLiveness>> observed_run_;  ///< For the next session of that run.
-  std::uint32_t marked_run_number_ = 0;  ///< It has answered clients, so it gets the full recovery timeout.
+  std::uint32_t marked_run_number_ = 0;  ///< It has unlogged replies, so it gets the full recovery timeout.
+  std::uint32_t reported_silent_run_number_ = 0;
   unsigned failed_start_count_ = 0;
   bool has_read_directory_ = false;
   bool has_logged_end_ = false;

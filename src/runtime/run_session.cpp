@@ -79,7 +79,10 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
       address_(
           start_listening(transport_, context.get_settings(), options_.contacts, options_.previous_address)),
       snapshot_store_(context.get_directory(), options_.run_number, context.get_fingerprints().problem,
-                      context.get_snapshot_thread(), context.get_disk_thread()),
+                      {.snapshot_thread = &context.get_snapshot_thread(),
+                       .marker_thread = &context.get_disk_thread(),
+                       .log_thread = &context.get_client_log_thread()},
+                      make_log_callbacks()),
       nonce_(ProcessNonce{generate_nonce()}),
       application_(context.get_program()),
       node_(make_node_options(),
@@ -151,6 +154,17 @@ TransportCallbacks RunSession::make_transport_callbacks() {
               [this](const Address& address, const std::string& cause) {
                 prober_.on_unreachable(address, cause);
                 loop_.schedule_poll();
+              }};
+}
+
+DiskClientLog::Callbacks RunSession::make_log_callbacks() {
+  return {.get_node_id = [this] { return node_.get_id(); },
+          .report_error =
+              [context = context_](const std::optional<std::string>& error) {
+                context->log_event(error ? "client_log_failed" : "client_log_recovered", error.value_or(""));
+                context->get_log().write_diagnostic(
+                    error ? fmt::format("warning: clients wait until their log can be written: {}", *error)
+                          : "the client log is written again");
               }};
 }
 
@@ -383,7 +397,7 @@ void RunSession::on_contact_reply(const Address& source, const std::optional<Run
   }
 }
 
-/// A copy of the job directory names the live members and holds their token, but snapshots and markers that
+/// A copy of the job directory names the live members and holds their token, but snapshots and logs that
 /// are written to it are lost. So a node joins only after it has verified its directory.
 void RunSession::join_found_member() {
   if (run_lock_ && !run_lock_->is_verified()) {
@@ -455,7 +469,7 @@ void RunSession::watch_liveness(const DirectoryObservation& observation, Time no
   if (liveness_.is_dead(prober_.are_all_contacts_absent(), context_->get_settings().job.recovery_timeout)) {
     end_session(prober_.are_all_contacts_absent() ? SessionEnd::Reason::run_dead
                                                   : SessionEnd::Reason::run_silent);
-  } else if (!options_.has_restart_marker && prober_.are_all_contacts_absent() &&
+  } else if (!options_.has_unlogged_replies && prober_.are_all_contacts_absent() &&
              run_lock_->has_found_no_holder() && liveness_.have_members_exited()) {
     end_session(SessionEnd::Reason::members_exited);
   } else if (!options_.is_established && liveness_.has_start_failed(options_.failed_start_count)) {
@@ -653,6 +667,7 @@ void RunSession::end_session(SessionEnd::Reason reason, std::string cause) {
             .statistics = collect_statistics(),
             .view = node_.get_view(),
             .job = node_.get_job() != nullptr ? *node_.get_job() : JobDefinition{},
+            .has_logged_requests = snapshot_store_.get_client_log().has_records(),
             .liveness = reason == SessionEnd::Reason::join_interrupted ? liveness_ : RunLiveness{},
             .remaining_join_time =
                 options_.remaining_join_time ? join_deadline_ - get_monotonic_time() : Duration{}};

@@ -35,7 +35,7 @@ struct SessionOptions {
   std::optional<Address> previous_address;      ///< Set if the process has been a member of a run.
   unsigned failed_start_count = 0;              ///< See get_start_timeout.
   bool is_established = false;                  ///< The run is known to be past its start. See StartWatch.
-  bool has_restart_marker = false;              ///< Then the run is not given up before its full timeout.
+  bool has_unlogged_replies = false;            ///< Then the run is not given up before its full timeout.
   RunLiveness liveness;                         ///< What an earlier session has observed of this run.
   std::optional<Duration> lease;                ///< Of the run, if the contact file names it.
   /// The voters without the job directory of an earlier run that this process has left before its end.
@@ -68,6 +68,7 @@ struct SessionEnd {
   ViewPointer view;  ///< The latest one, if any.
   JobDefinition job;
   RunSummary summary;
+  bool has_logged_requests = false;  ///< The node may hold replies to clients.
   RunLiveness liveness;
   Duration remaining_join_time{};  ///< The timeout starts again while the run is silent.
 };
@@ -88,9 +89,6 @@ class RunSession final : private Environment {
 
   /// Joins the run unless found_run() was called, and serves it until the session's end is known.
   SessionEnd run_node();
-
-  /// Call it after run_node(). Returns whether the disk thread has client journals to write.
-  bool save_client_journals() { return node_.save_client_journals(); }
 
   /// Stays until the neighbors know how the run ended, if it did, and until another thread has completed the
   /// duty of get_result_exchange(), if the job has ended. Then delivers the queued messages and closes the
@@ -113,6 +111,7 @@ class RunSession final : private Environment {
   void log_event(std::string_view event, std::string_view detail) override;
 
   TransportCallbacks make_transport_callbacks();
+  DiskClientLog::Callbacks make_log_callbacks();
   [[nodiscard]] NodeOptions make_node_options() const;
   [[nodiscard]] NodeStatistics collect_statistics() const;
   void on_message(const Address& source, BytesView message);

@@ -55,13 +55,11 @@ void store_run_end(const JobDirectory& directory, std::uint32_t run_number, cons
   if (state.run_number != run_number || state.run_end) {
     return;
   }
-  // A run with members that lack the directory writes markers as a precaution. The last view shows that no
-  // client was answered. They stay if those members continue on their own.
-  if (!view.recovery.requested_marker &&
-      !(is_restarting(view) && find_private_founder(view) != NodeId::none)) {
-    RecoveryFiles(directory).delete_markers(run_number);
-  }
-  directory.write_run_end(run_number, make_run_end(view));
+  RunEnd end = make_run_end(view);
+  // Members that lack the directory may answer clients if they continue on their own.
+  end.are_all_replies_logged =
+      !view.recovery.requested_marker && !(is_restarting(view) && find_private_founder(view) != NodeId::none);
+  directory.write_run_end(run_number, end);
 }
 
 }  // namespace lifeline::detail

@@ -15,7 +15,7 @@ void StartWatch::on_view(const View& view, const JobSettings& settings, Time now
     start_time_ = observation_time_ = now;
     settings_ = settings;
   }
-  // No new run may take back an answer to a client, and members without the directory would not find it.
+  // No new run may take back an unlogged reply, and members without the directory would not find it.
   has_ended_ =
       view.recovery.requested_marker || !view.has_shared_directory() || get_tolerated_crash_count(view) > 0;
   needs_every_voter_ = view.voters.size() < 3;

@@ -1,7 +1,7 @@
 lifeline_add_layer(storage
   SOURCES
-    client_files.cpp
     directory_access.cpp
+    disk_client_log.cpp
     disk_shard_reader.cpp
     disk_snapshot_store.cpp
     failure_file.cpp
@@ -11,11 +11,16 @@ lifeline_add_layer(storage
     job_identity.cpp
     json_members.cpp
     key_version_choice.cpp
+    log_file.cpp
+    log_index.cpp
+    log_reader.cpp
     record_file.cpp
     recorded_settings.cpp
     recovery_files.cpp
+    restart_approval.cpp
     result_document.cpp
     run_end.cpp
+    run_fence.cpp
     run_liveness.cpp
     run_lock.cpp
     snapshot_catalog.cpp
@@ -27,5 +32,6 @@ lifeline_add_layer(storage
     solution_snapshot.cpp
     solution_takeover.cpp
     statistics_json.cpp
+    stored_journals.cpp
     timeline_file.cpp
   DEPENDS lifeline_node lifeline_os lifeline_transport lifeline_workers external_xxhash)

@@ -6,26 +6,43 @@
 
 #include "lifeline/detail/codec.hpp"
 #include "os/signals.hpp"
-#include "storage/client_files.hpp"
+#include "storage/replay_plan.hpp"
+#include "storage/snapshot_catalog.hpp"
 #include "storage/snapshot_files.hpp"
+#include "storage/value_file.hpp"
 
 namespace lifeline::detail {
 namespace {
 
 constexpr std::size_t max_queued_size = std::size_t{4} << 20U;
 
+std::size_t compute_event_size(const LoadEvent& event) {
+  std::size_t size = event.bytes.size();
+  for (const ClientLogRecord& record : event.records) {
+    size += sizeof(record) + record.payload.size();
+  }
+  return size;
+}
+
 }  // namespace
 
 class DiskShardReader::EventQueue {
  public:
-  /// Waits while the queue is full. Returns false once the load is cancelled.
+  /// Waits while the queue is full. Throws std::runtime_error once the load is cancelled.
+  void push_part(LoadEvent event) {
+    if (!push_event(std::move(event))) {
+      throw std::runtime_error("the load is cancelled");
+    }
+  }
+
+  /// The same, but returns false instead.
   bool push_event(LoadEvent event) {
     std::unique_lock lock(mutex_);
     has_room_.wait(lock, [this] { return is_cancelled_ || size_ < max_queued_size; });
     if (is_cancelled_) {
       return false;
     }
-    size_ += event.bytes.size();
+    size_ += compute_event_size(event);
     events_.push_back(std::move(event));
     if (events_.size() == 1) {
       send_notification();
@@ -40,7 +57,7 @@ class DiskShardReader::EventQueue {
     }
     LoadEvent event = std::move(events_.front());
     events_.pop_front();
-    size_ -= event.bytes.size();
+    size_ -= compute_event_size(event);
     has_room_.notify_one();
     return event;
   }
@@ -59,62 +76,72 @@ class DiskShardReader::EventQueue {
   bool is_cancelled_ = false;
 };
 
-/// Used on the reading thread only. It reads the manifest once.
+/// Used on the reading thread only. It reads the manifest and the replay plan once.
 class DiskShardReader::Source {
  public:
-  explicit Source(std::filesystem::path replay_path) : replay_path_(std::move(replay_path)) {}
+  Source(const JobDirectory& directory, std::uint32_t run_number)
+      : directory_(&directory), run_number_(run_number) {}
 
-  /// Returns the last event of shard `id` in a run that replays client journals.
-  LoadEvent read_journals(ShardId id) {
+  /// Pushes the pieces and the records, and returns the last event.
+  LoadEvent load_shard(const RestoredSnapshot& snapshot, ShardId id, EventQueue& events) {
+    const std::filesystem::path path =
+        SnapshotCatalog(*directory_).get_snapshot_path({snapshot.run_number, snapshot.id});
     try {
-      if (!replay_) {
-        replay_ = read_replay_file(replay_path_);
+      if (id < snapshot.first_empty_shard.value_or(ShardId::none)) {
+        read_pieces(path, id, events);
       }
-      if (!replay_) {
-        return {.kind = LoadEvent::Kind::error, .bytes = replay_path_.string() + " is missing or damaged"};
-      }
-      LoadEvent event{.kind = LoadEvent::Kind::end};
-      std::ranges::copy_if(replay_->replay.journals, std::back_inserter(event.journals),
-                           [id](const SavedJournal& journal) { return journal.shard == id; });
-      return event;
-    } catch (const std::exception& error) {
-      return {.kind = LoadEvent::Kind::error, .bytes = error.what()};
-    }
-  }
-
-  /// Pushes the pieces, and returns the last event.
-  LoadEvent read_shard(const std::filesystem::path& snapshot_path, ShardId id, EventQueue& events) {
-    try {
-      if (!reader_) {
-        reader_ = SnapshotReader::open_snapshot(snapshot_path);
-      }
-      if (!reader_) {
-        throw DecodeError("the manifest is missing");
-      }
-      reader_->read_shard(id, [&events](Bytes piece) {
-        if (!events.push_event({.kind = LoadEvent::Kind::piece, .bytes = std::move(piece)})) {
-          throw std::runtime_error("the load is cancelled");
-        }
-      });
-      return {.kind = LoadEvent::Kind::end};
+      return read_replay(snapshot, id, events);
     } catch (const DecodeError& error) {
       // If the mark exists, the founder has found this shard intact, and so would the next one.
-      return {
-          .kind = mark_suspect_shard(snapshot_path, id) ? LoadEvent::Kind::damage : LoadEvent::Kind::error,
-          .bytes = error.what()};
+      return {.kind = mark_suspect_shard(path, id) ? LoadEvent::Kind::damage : LoadEvent::Kind::error,
+              .bytes = error.what()};
     } catch (const std::exception& error) {
       return {.kind = LoadEvent::Kind::error, .bytes = error.what()};
     }
   }
 
  private:
+  void read_pieces(const std::filesystem::path& snapshot_path, ShardId id, EventQueue& events) {
+    if (!reader_) {
+      reader_ = SnapshotReader::open_snapshot(snapshot_path);
+    }
+    if (!reader_) {
+      throw DecodeError("the manifest is missing");
+    }
+    reader_->read_shard(id, [&events](Bytes piece) {
+      events.push_part({.kind = LoadEvent::Kind::piece, .bytes = std::move(piece)});
+    });
+  }
+
+  LoadEvent read_replay(const RestoredSnapshot& snapshot, ShardId id, EventQueue& events) {
+    if (!log_reader_) {
+      const std::filesystem::path path = directory_->get_run_path(run_number_) / replay_plan_name;
+      std::optional<ReplayPlan> plan = read_value_file<ReplayPlan>(path);
+      if (!plan) {
+        throw std::runtime_error(path.string() + " is missing or damaged");
+      }
+      journals_ = std::move(plan->journals);
+      log_reader_.emplace(directory_->get_run_path(snapshot.run_number), std::move(plan->log_sources));
+    }
+    log_reader_->read_records(id, [&events](std::vector<ClientLogRecord> records) {
+      events.push_part({.kind = LoadEvent::Kind::records, .records = std::move(records)});
+    });
+    LoadEvent event{.kind = LoadEvent::Kind::end};
+    std::ranges::copy_if(journals_, std::back_inserter(event.journals),
+                         [id](const SavedJournal& journal) { return journal.shard == id; });
+    return event;
+  }
+
+  const JobDirectory* directory_;
+  std::uint32_t run_number_;
   std::optional<SnapshotReader> reader_;
-  std::filesystem::path replay_path_;
-  std::optional<StoredReplay> replay_;
+  std::optional<ShardLogReader> log_reader_;
+  std::vector<SavedJournal> journals_;
 };
 
-DiskShardReader::DiskShardReader(BackgroundThread& thread, std::filesystem::path replay_path)
-    : thread_(&thread), source_(std::make_shared<Source>(std::move(replay_path))) {}
+DiskShardReader::DiskShardReader(BackgroundThread& thread, const JobDirectory& directory,
+                                 std::uint32_t run_number)
+    : thread_(&thread), source_(std::make_shared<Source>(directory, run_number)) {}
 
 DiskShardReader::~DiskShardReader() {
   cancel_load();
@@ -126,20 +153,12 @@ void DiskShardReader::cancel_load() {
   }
 }
 
-void DiskShardReader::begin_load(std::filesystem::path snapshot_path, ShardId shard,
-                                 std::optional<ShardId> first_empty_shard) {
+void DiskShardReader::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
   cancel_load();
   events_ = std::make_shared<EventQueue>();
-  thread_->post_operation(
-      [source = source_, events = events_, path = std::move(snapshot_path), shard, first_empty_shard] {
-        LoadEvent event = first_empty_shard && shard >= *first_empty_shard
-                              ? LoadEvent{.kind = LoadEvent::Kind::end}
-                              : source->read_shard(path, shard, *events);
-        if (first_empty_shard && event.kind == LoadEvent::Kind::end) {
-          event = source->read_journals(shard);
-        }
-        events->push_event(std::move(event));
-      });
+  thread_->post_operation([source = source_, events = events_, snapshot, shard] {
+    events->push_event(source->load_shard(snapshot, shard, *events));
+  });
 }
 
 std::optional<LoadEvent> DiskShardReader::take_event() {

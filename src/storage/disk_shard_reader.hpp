@@ -1,25 +1,24 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
 
 #include "os/background_thread.hpp"
 #include "snapshots/snapshot_store.hpp"
+#include "storage/job_directory.hpp"
 
 namespace lifeline::detail {
 
 /// Implements SnapshotStore::begin_load and take_load_event. `thread` reads and verifies a few megabytes
-/// ahead, and must live until the process exits.
+/// ahead. It and `directory` must live until the process exits.
 class DiskShardReader {
  public:
-  DiskShardReader(BackgroundThread& thread, std::filesystem::path replay_path);
+  DiskShardReader(BackgroundThread& thread, const JobDirectory& directory, std::uint32_t run_number);
   ~DiskShardReader();
   DiskShardReader(const DiskShardReader&) = delete;
   DiskShardReader& operator=(const DiskShardReader&) = delete;
 
-  /// `snapshot_path` must be the same in every call. RestoredSnapshot describes `first_empty_shard`.
-  void begin_load(std::filesystem::path snapshot_path, ShardId shard,
-                  std::optional<ShardId> first_empty_shard);
+  /// `snapshot` must be the same in every call.
+  void begin_load(const RestoredSnapshot& snapshot, ShardId shard);
   std::optional<LoadEvent> take_event();
 
  private:

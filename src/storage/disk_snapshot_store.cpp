@@ -7,13 +7,10 @@
 #include <atomic>
 #include <mutex>
 #include <system_error>
-#include <thread>
 
 #include "lifeline/detail/codec.hpp"
 #include "os/files.hpp"
 #include "os/signals.hpp"
-#include "os/system.hpp"
-#include "storage/client_files.hpp"
 #include "storage/record_file.hpp"
 #include "storage/snapshot_files.hpp"
 
@@ -26,9 +23,6 @@ constexpr std::size_t max_queued_piece_count = 16;
 /// The most that one sync flushes. It keeps slow storage distinguishable from stalled storage, and lets
 /// ended shards complete while later ones are written.
 constexpr std::uint64_t max_unsynced_size = std::uint64_t{8} << 20U;
-
-/// A record omits the journal of a shard whose pending operations take longer than this.
-constexpr Duration journal_capture_timeout = std::chrono::seconds(1);
 
 /// Returns the message of the exception that `operation` throws, if any.
 template <typename Operation>
@@ -106,35 +100,23 @@ class DiskSnapshotStore::Writer {
   }
 
   void write_manifest(const SnapshotManifest& manifest) {
-    add_completion({.kind = StoreCompletion::Kind::manifest,
-                    .snapshot = manifest.id,
-                    .error = capture_error([&] {
-                      check_run_is_own();
-                      files_.publish_snapshot(run_number_, manifest, problem_fingerprint_);
-                    })});
-  }
-
-  void write_marker(SnapshotId snapshot) {
-    add_completion({.kind = StoreCompletion::Kind::marker, .snapshot = snapshot, .error = capture_error([&] {
-                                                                                   check_run_is_own();
-                                                                                   files_.write_marker(
-                                                                                       run_number_, snapshot,
-                                                                                       problem_fingerprint_);
-                                                                                 })});
-  }
-
-  void write_client_record(SnapshotId snapshot, ClientRecord record, const JournalCaptures& captures) const {
-    const Time deadline = get_monotonic_time() + journal_capture_timeout;
-    for (const auto& [shard, capture] : captures) {
-      while (!capture->is_ready() && get_monotonic_time() < deadline) {
-        std::this_thread::sleep_for(std::chrono::milliseconds(1));
-      }
-    }
-    capture_error([&] {
-      read_journals(captures, record);
+    const std::optional<std::string> error = capture_error([&] {
       check_run_is_own();
-      write_client_record_file(*directory_, {run_number_, snapshot}, std::move(record));
+      files_.publish_snapshot(run_number_, manifest, problem_fingerprint_);
     });
+    add_completion({.kind = StoreCompletion::Kind::manifest, .snapshot = manifest.id, .error = error});
+    if (!error) {  // The next snapshot repeats a failed deletion.
+      capture_error(
+          [&] { first_log_run_number_ = files_.delete_covered_logs(run_number_, first_log_run_number_); });
+    }
+  }
+
+  void write_unlogged_marker(SnapshotId snapshot, NodeId writer) {
+    const std::optional<std::string> error = capture_error([&] {
+      check_run_is_own();
+      files_.write_unlogged_marker({run_number_, snapshot}, writer, problem_fingerprint_);
+    });
+    add_completion({.kind = StoreCompletion::Kind::marker, .snapshot = snapshot, .error = error});
   }
 
   std::vector<StoreCompletion> take_completions() {
@@ -221,6 +203,7 @@ class DiskSnapshotStore::Writer {
   std::mutex mutex_;
   std::vector<StoreCompletion> completions_;
 
+  std::uint32_t first_log_run_number_ = 1;  ///< The earlier runs have no logs left.
   std::filesystem::path path_;
   std::optional<FileDescriptor> file_;
   std::uint64_t size_ = 0;
@@ -233,13 +216,13 @@ class DiskSnapshotStore::Writer {
 };
 
 DiskSnapshotStore::DiskSnapshotStore(const JobDirectory& directory, std::uint32_t run_number,
-                                     std::string problem_fingerprint, BackgroundThread& snapshot_thread,
-                                     BackgroundThread& marker_thread)
+                                     std::string problem_fingerprint, StoreThreads threads,
+                                     DiskClientLog::Callbacks log_callbacks)
     : writer_(std::make_shared<Writer>(directory, run_number, std::move(problem_fingerprint))),
-      snapshot_thread_(&snapshot_thread),
-      marker_thread_(&marker_thread),
-      files_(directory),
-      reader_(snapshot_thread, get_replay_path(directory, run_number)) {}
+      snapshot_thread_(threads.snapshot_thread),
+      marker_thread_(threads.marker_thread),
+      client_log_(directory, run_number, *threads.log_thread, std::move(log_callbacks)),
+      reader_(*threads.snapshot_thread, directory, run_number) {}
 
 void DiskSnapshotStore::begin_shard(const ShardHeader& header, NodeId writer) {
   snapshot_thread_->post_operation([state = writer_, header, writer] { state->begin_shard(header, writer); });
@@ -276,21 +259,14 @@ void DiskSnapshotStore::write_manifest(SnapshotManifest manifest) {
       [writer = writer_, manifest = std::move(manifest)] { writer->write_manifest(manifest); });
 }
 
-void DiskSnapshotStore::write_marker(SnapshotId snapshot) {
-  marker_thread_->post_operation([writer = writer_, snapshot] { writer->write_marker(snapshot); });
-}
-
-void DiskSnapshotStore::write_client_record(SnapshotId snapshot, ClientRecord record,
-                                            JournalCaptures captures) {
-  marker_thread_->post_operation(
-      [writer = writer_, snapshot, record = std::move(record), captures = std::move(captures)] {
-        writer->write_client_record(snapshot, record, captures);
-      });
+void DiskSnapshotStore::write_unlogged_marker(SnapshotId snapshot) {
+  marker_thread_->post_operation([writer = writer_, snapshot, id = client_log_.get_writer_id()] {
+    writer->write_unlogged_marker(snapshot, id);
+  });
 }
 
 void DiskSnapshotStore::begin_load(const RestoredSnapshot& snapshot, ShardId shard) {
-  reader_.begin_load(files_.get_catalog().get_snapshot_path({snapshot.run_number, snapshot.id}), shard,
-                     snapshot.first_empty_shard);
+  reader_.begin_load(snapshot, shard);
 }
 
 std::vector<StoreCompletion> DiskSnapshotStore::take_completions() {

@@ -4,18 +4,25 @@
 
 #include "os/background_thread.hpp"
 #include "snapshots/snapshot_store.hpp"
+#include "storage/disk_client_log.hpp"
 #include "storage/disk_shard_reader.hpp"
 #include "storage/recovery_files.hpp"
 
 namespace lifeline::detail {
 
-/// Writes one run's snapshots and markers to the job directory. Markers have a thread of their own, so that a
-/// client never waits for a snapshot. The directory and the threads must live until the process exits, since
-/// the destructor does not wait for a write.
+/// Markers and the log have threads of their own, so that they never wait for a snapshot.
+struct StoreThreads {
+  BackgroundThread* snapshot_thread;
+  BackgroundThread* marker_thread;
+  BackgroundThread* log_thread;
+};
+
+/// Writes one run's snapshots, markers and client log to the job directory. The directory and the threads
+/// must live until the process exits, since the destructor does not wait for a write.
 class DiskSnapshotStore final : public SnapshotStore {
  public:
   DiskSnapshotStore(const JobDirectory& directory, std::uint32_t run_number, std::string problem_fingerprint,
-                    BackgroundThread& snapshot_thread, BackgroundThread& marker_thread);
+                    StoreThreads threads, DiskClientLog::Callbacks log_callbacks);
 
   void begin_shard(const ShardHeader& header, NodeId writer) override;
   void append_piece(Bytes piece) override;
@@ -24,8 +31,8 @@ class DiskSnapshotStore final : public SnapshotStore {
   [[nodiscard]] std::uint64_t get_progress_count() const override;
   [[nodiscard]] bool is_congested() const override;
   void write_manifest(SnapshotManifest manifest) override;
-  void write_marker(SnapshotId snapshot) override;
-  void write_client_record(SnapshotId snapshot, ClientRecord record, JournalCaptures captures) override;
+  void write_unlogged_marker(SnapshotId snapshot) override;
+  [[nodiscard]] DiskClientLog& get_client_log() override { return client_log_; }
   std::vector<StoreCompletion> take_completions() override;
   void begin_load(const RestoredSnapshot& snapshot, ShardId shard) override;
   std::optional<LoadEvent> take_load_event() override { return reader_.take_event(); }
@@ -36,7 +43,7 @@ class DiskSnapshotStore final : public SnapshotStore {
   std::shared_ptr<Writer> writer_;  ///< Shared with the queued operations.
   BackgroundThread* snapshot_thread_;
   BackgroundThread* marker_thread_;
-  RecoveryFiles files_;
+  DiskClientLog client_log_;
   DiskShardReader reader_;
 };
 

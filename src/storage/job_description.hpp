@@ -39,7 +39,9 @@ struct JobDescription {
   bool has_version_1_names = false;              ///< The job began with snapshot format 1.
   std::string directory_fingerprint;             ///< Of the directory for which the job id was assigned.
   std::map<std::string, std::int64_t> settings;  ///< See merge_job_options.
-  /// From this run on, each that has chosen its restart point has a marker or says that it has none (R66).
+  /// From this run on, each that has chosen its restart point has a log index (R211).
+  std::optional<std::uint32_t> first_log_index_run_number;
+  /// The first run whose files stored_journals.hpp may have to read.
   std::optional<std::uint32_t> first_marker_record_run_number;
   /// Of the job directory when run `run_number` started; 0 if unknown. Another one shows a transfer (R67).
   std::uint64_t directory_inode = 0;

@@ -66,7 +66,16 @@ NLOHMANN_JSON_SERIALIZE_ENUM(RunEndKind, {{RunEndKind::suspended, "suspended"},
                                           {RunEndKind::restarting, "restarting"},
                                           {RunEndKind::blocked, "blocked"},
                                           {RunEndKind::unreadable, "unreadable"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunEnd, kind, cause)
+
+void to_json(nlohmann::json& json, const RunEnd& end) {
+  json = {{"kind", end.kind}, {"cause", end.cause}, {"are_all_replies_logged", end.are_all_replies_logged}};
+}
+
+void from_json(const nlohmann::json& json, RunEnd& end) {
+  end = {.kind = json.at("kind"),
+         .cause = json.at("cause"),
+         .are_all_replies_logged = json.value("are_all_replies_logged", false)};
+}
 
 namespace {
 
@@ -556,6 +565,11 @@ void JobDirectory::write_contacts(std::uint32_t run_number, const RunContacts& c
 
 bool JobDirectory::has_run_end(std::uint32_t run_number) const {
   return has_shared_file(get_run_path(run_number) / run_end_name);
+}
+
+std::optional<RunEnd> JobDirectory::read_run_end(std::uint32_t run_number) const {
+  return has_run_end(run_number) ? read_record<RunEnd>(get_run_path(run_number) / run_end_name)
+                                 : std::nullopt;
 }
 
 void JobDirectory::write_run_end(std::uint32_t run_number, const RunEnd& run_end) const {

@@ -3,6 +3,7 @@
 //   token                 the job's secret, mode 0600
 //   job.json              see JobDescription
 //   problem-FINGERPRINT   the encoded problem
+//   epoch                 see run_fence.hpp
 //   run-N/nonce-NUMBER    empty; names the nonce of run N, and its members hold a lock on it
 //   run-N/contacts.json   a sample of the members of run N, rewritten every second
 //   run-N/end.json        present if run N has ended without ending the job
@@ -10,7 +11,7 @@
 //   result.json           present if the job has ended
 //   replaced-result.json  the damaged or foreign file that result.json has replaced; later ones get a suffix
 //
-// recovery_files.hpp lists the snapshots and markers.
+// recovery_files.hpp lists the snapshots and logs.
 //
 // The only synchronization is exclusive creation, with mkdir and link, and no file time is read. Both are
 // reliable on NFS. A damaged file counts as absent, unless that could lose work or an answer (R25).
@@ -164,6 +165,8 @@ class JobDirectory {
   [[nodiscard]] std::optional<RunContacts> read_contacts(std::uint32_t run_number) const;
   void write_contacts(std::uint32_t run_number, const RunContacts& contacts) const;
   [[nodiscard]] bool has_run_end(std::uint32_t run_number) const;
+  /// Returns nothing if the file is missing or damaged.
+  [[nodiscard]] std::optional<RunEnd> read_run_end(std::uint32_t run_number) const;
   void write_run_end(std::uint32_t run_number, const RunEnd& run_end) const;
 
   /// Returns nothing if the file is missing, is damaged, or belongs to another job than job.json.

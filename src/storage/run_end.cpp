@@ -51,11 +51,10 @@ bool is_restarting(const View& view) {
 }
 
 RunEnd make_blocked_run_end(std::string_view restart_point) {
-  return {
-      .kind = RunEndKind::blocked,
-      .cause = fmt::format("a restart from {} could take back values that external clients wrote or read; "
-                           "`lifeline restart` accepts that",
-                           restart_point)};
+  return {.kind = RunEndKind::blocked,
+          .cause = fmt::format("a restart from {} could take back values that external clients wrote or read "
+                               "while a node with --seed was a member; `lifeline restart` accepts that",
+                               restart_point)};
 }
 
 RunEnd make_detached_run_end(std::string_view restart_point) {

@@ -13,13 +13,14 @@ enum class RunEndKind : std::uint8_t {
   suspended,   ///< On request. The run's nodes exit, and a node that starts later resumes the job.
   vacated,     ///< The run has no staying member. Any node resumes the job.
   restarting,  ///< The staying members are founding the next run.
-  blocked,     ///< A new run would take back operations of external clients. It needs `lifeline restart`.
+  blocked,     ///< A new run would take back replies that have no log. It needs `lifeline restart`.
   unreadable,  ///< The founder could not read the saved work. A node that starts later tries again.
 };
 
 struct RunEnd {
   RunEndKind kind = RunEndKind::suspended;
   std::string cause;
+  bool are_all_replies_logged = false;  ///< Any marker in the run's log index was only a precaution.
 };
 
 /// Requires a view that has ended in a state that is not final.

@@ -184,6 +184,7 @@ SnapshotChoice SnapshotCatalog::choose_snapshot(const JobDescription& descriptio
     } catch (const DecodeError& error) {
       cause = error.what();
     }
+    choice.damaged_snapshots.push_back(*candidate);
     choice.lacks_listed_snapshot |= !has_shared_file(path);
     choice.warnings.push_back(fmt::format("{} is damaged ({}) and stays in {}", describe_snapshot(*candidate),
                                           cause, path.string()));

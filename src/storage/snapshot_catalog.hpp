@@ -18,9 +18,15 @@ struct SnapshotChoice {
   RestoredState state;
   /// For JobDescription::snapshots. The first is that of `state`; there is none for the root tasks.
   std::vector<SnapshotName> snapshots;
-  std::vector<std::string> warnings;           ///< One for each snapshot that was passed over.
-  bool lacks_listed_snapshot = false;          ///< The whole directory of one of those is missing.
-  std::vector<SnapshotName> failed_snapshots;  ///< Their run ended before it had completed them.
+  std::vector<std::string> warnings;            ///< One for each snapshot that was passed over.
+  std::vector<SnapshotName> damaged_snapshots;  ///< Those snapshots, latest first.
+  bool lacks_listed_snapshot = false;           ///< The whole directory of one of those is missing.
+  std::vector<SnapshotName> failed_snapshots;   ///< Their run ended before it had completed them.
+
+  /// Returns {} for the root tasks.
+  [[nodiscard]] SnapshotName get_origin() const {
+    return snapshots.empty() ? SnapshotName{} : snapshots.front();
+  }
 };
 
 std::string describe_snapshot(SnapshotName snapshot);

@@ -1,8 +1,6 @@
 #include "storage/snapshot_files.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <map>
 #include <system_error>
@@ -11,6 +9,7 @@
 #include "os/files.hpp"
 #include "os/system.hpp"
 #include "storage/record_file.hpp"
+#include "storage/section_reader.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -29,45 +28,6 @@ void parse_file(const fs::path& path, const Parse& parse) {
     throw DecodeError(fmt::format("{}: {}", path.filename().string(), error.what()));
   }
 }
-
-/// Reads a range of a file in order.
-class SectionReader {
- public:
-  SectionReader(fs::path path, std::uint64_t offset, std::uint64_t size)
-      : path_(std::move(path)), file_(path_, O_RDONLY), offset_(offset), remaining_size_(size) {}
-
-  [[nodiscard]] bool is_at_end() const { return remaining_size_ == 0; }
-
-  /// The result is valid until the next call.
-  BytesView read_bytes(std::uint64_t size) {
-    if (size > remaining_size_) {
-      throw DecodeError("a record exceeds its section");
-    }
-    buffer_.resize(std::max(buffer_.size(), size));
-    for (std::uint64_t read_size = 0; read_size < size;) {
-      const ssize_t count = ::pread(file_.get_number(), &buffer_[read_size], size - read_size,
-                                    static_cast<off_t>(offset_ + read_size));
-      if (count == 0) {
-        throw DecodeError("the file is truncated");
-      }
-      if (count < 0) {
-        throw std::system_error(errno, std::generic_category(),
-                                fmt::format("cannot read {}", path_.string()));
-      }
-      read_size += static_cast<std::uint64_t>(count);
-    }
-    offset_ += size;
-    remaining_size_ -= size;
-    return BytesView(buffer_).substr(0, size);
-  }
-
- private:
-  fs::path path_;
-  FileDescriptor file_;
-  std::uint64_t offset_;
-  std::uint64_t remaining_size_;
-  Bytes buffer_;
-};
 
 }  // namespace
 
@@ -103,7 +63,8 @@ std::optional<SnapshotReader> SnapshotReader::open_snapshot(const fs::path& snap
   parse_file(manifest_name, [&] {
     const auto [version, records] = decode_record_file(*file);
     const bool has_search_files = version == 3 && records.size() == 5;  // That record is ignored.
-    if (records.size() != version + 1 && !has_search_files) {           // Each version has added a record.
+    if (records.size() != std::min(version, 3U) + 1 &&
+        !has_search_files) {  // Versions 2 and 3 have added one.
       throw DecodeError(fmt::format("the file has {} records", records.size()));
     }
     reader.problem_fingerprint_ = records[0];

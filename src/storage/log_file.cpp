@@ -1,0 +1,83 @@
+#include "storage/log_file.hpp"
+
+#include <fcntl.h>
+
+#include "lifeline/detail/codec.hpp"
+#include "storage/section_reader.hpp"
+#include "wire/hash.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t size_field_size = 2 * sizeof(std::uint64_t);
+
+Bytes encode_size_field(std::uint64_t size) {
+  return encode(size, hash_bytes(encode(size)));
+}
+
+/// Returns 0 for a damaged field, which by itself loses no record.
+std::uint64_t decode_size_field(BytesView field) {
+  const auto size = Decoder(field).read<std::uint64_t>();
+  return field == encode_size_field(size) ? size : 0;
+}
+
+void visit_group(BytesView group, std::uint64_t end_offset, const LogRecordVisitor& visit_record) {
+  Decoder decoder(group);
+  while (const std::size_t remaining_size = decoder.get_remainder().size()) {
+    const auto record = decoder.read<ClientLogRecord>();
+    visit_record(record, end_offset - remaining_size, remaining_size - decoder.get_remainder().size());
+  }
+}
+
+}  // namespace
+
+// O_DSYNC flushes only the appended range. A sync of the file would also write the page of the size field.
+LogFileWriter::LogFileWriter(const fs::path& run_path, const LogFileName& name,
+                             const LogFileName& previous_name)
+    : synced_file_(run_path / format_log_file_name(name), O_WRONLY | O_CREAT | O_EXCL | O_DSYNC),
+      buffered_file_(run_path / format_log_file_name(name), O_WRONLY),
+      unwritten_header_(encode_size_field(0) + encoder_.encode_header()) {
+  const Bytes names = encode(name, previous_name);
+  unwritten_header_ += encoder_.encode_record_prefix(names) + names;
+}
+
+void LogFileWriter::append_group(std::span<const ClientLogRecord> records) {
+  Bytes group;
+  Encoder encoder(group);
+  for (const ClientLogRecord& record : records) {
+    encoder.write(record);
+  }
+  const Bytes prefix = std::exchange(unwritten_header_, {}) + encoder_.encode_record_prefix(group);
+  synced_file_.write_parts(size_, std::array<BytesView, 2>{prefix, group});
+  size_ += prefix.size() + group.size();
+}
+
+void LogFileWriter::confirm_size() const {
+  buffered_file_.write_range(0, encode_size_field(size_));
+}
+
+LogFileSummary scan_log_file(const fs::path& run_path, const LogFileName& name, std::uint64_t max_size,
+                             const LogRecordVisitor& visit_record) {
+  SectionReader reader(run_path / format_log_file_name(name), 0, max_size);
+  LogFileSummary summary;
+  try {
+    summary.confirmed_size = decode_size_field(reader.read_bytes(size_field_size));
+    RecordDecoder decoder([&reader](std::uint64_t size) { return reader.read_bytes(size); });
+    const auto names = decode<std::pair<LogFileName, LogFileName>>(decoder.read_record().value_or(""));
+    if (names.first != name) {
+      return summary;
+    }
+    summary.previous_name = names.second;
+    while (const std::optional<BytesView> group = decoder.read_record()) {
+      visit_group(*group, reader.get_offset(), visit_record);
+      summary.intact_size = reader.get_offset();
+    }
+  } catch (
+      const DecodeError&) {  // NOLINT(bugprone-empty-catch): a log has no trailer, so each scan ends here.
+  }
+  return summary;
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,112 @@
+#include "storage/log_reader.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "lifeline/detail/codec.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t max_batch_size = std::uint64_t{256} << 10U;
+
+/// Adds the file to `survey`, and returns its predecessor. A file that nothing names has served no reply, and
+/// may lack its header.
+std::optional<LogFileName> survey_file(const fs::path& run_path, const LogFileName& name, bool is_named,
+                                       LogSurvey& survey) {
+  const std::string relative_path = run_path.filename() / format_log_file_name(name);
+  std::set<ShardId> shards;
+  LogFileSummary summary;
+  try {
+    summary =
+        scan_log_file(run_path, name, UINT64_MAX,
+                      [&](const ClientLogRecord& record, std::uint64_t /*offset*/, std::uint64_t /*size*/) {
+                        shards.insert(record.shard);
+                        survey.required_snapshots.insert(record.required_snapshot);
+                      });
+  } catch (const std::system_error& error) {
+    if (!is_missing_file_error(error) || has_shared_file(run_path / format_log_file_name(name))) {
+      throw;
+    }
+    if (is_named) {
+      survey.defects.push_back(fmt::format("{} is missing", relative_path));
+    }
+    return std::nullopt;
+  }
+  if (summary.intact_size < summary.confirmed_size || (is_named && summary.intact_size == 0)) {
+    survey.defects.push_back(
+        fmt::format("{} is damaged or truncated after byte {}", relative_path, summary.intact_size));
+  }
+  for (const ShardId shard : shards) {
+    survey.sources[shard].push_back({.name = name, .size = summary.intact_size});
+  }
+  return summary.previous_name;
+}
+
+}  // namespace
+
+LogSurvey survey_logs(const fs::path& run_path, const LogIndex& index, SnapshotId snapshot) {
+  // A file's name is above that of its predecessor, so each file is visited after the one that names it.
+  std::map<LogFileName, bool, std::greater<>> is_named;
+  for (const LogFileName& name : list_log_files(run_path)) {
+    is_named[name] = false;
+  }
+  for (const LogFileName& name : index.latest_files) {
+    is_named[name] = true;
+  }
+  LogSurvey survey;
+  for (auto file = is_named.begin(); file != is_named.end() && file->first.covering_snapshot > snapshot;
+       ++file) {
+    if (const std::optional<LogFileName> previous_name =
+            survey_file(run_path, file->first, file->second, survey)) {
+      is_named[*previous_name] = true;
+    }
+  }
+  return survey;
+}
+
+void ShardLogReader::locate_records(const LogPrefix& prefix) {
+  const LogFileSummary summary =
+      scan_log_file(run_path_, prefix.name, prefix.size,
+                    [&](const ClientLogRecord& record, std::uint64_t offset, std::uint64_t size) {
+                      locations_[record.shard].push_back(
+                          {.number = record.number, .file = prefix.name, .offset = offset, .size = size});
+                    });
+  if (summary.intact_size != prefix.size) {
+    throw DecodeError(fmt::format("{} has changed after byte {} since this run began",
+                                  (run_path_ / format_log_file_name(prefix.name)).string(),
+                                  summary.intact_size));
+  }
+  scanned_files_.insert(prefix.name);
+}
+
+void ShardLogReader::read_records(ShardId shard,
+                                  const std::function<void(std::vector<ClientLogRecord>)>& consume_batch) {
+  for (const LogPrefix& prefix : sources_[shard]) {
+    if (!scanned_files_.contains(prefix.name)) {
+      locate_records(prefix);
+    }
+  }
+  std::vector<RecordLocation>& locations = locations_[shard];
+  std::ranges::stable_sort(locations, {}, &RecordLocation::number);
+  locations.erase(std::ranges::unique(locations, {}, &RecordLocation::number).begin(), locations.end());
+  for (auto location = locations.begin(); location != locations.end();) {
+    const LogFileName name = location->file;
+    const FileDescriptor file(run_path_ / format_log_file_name(name), O_RDONLY);
+    std::vector<ClientLogRecord> batch;
+    for (std::uint64_t size = 0;
+         location != locations.end() && location->file == name && size < max_batch_size; ++location) {
+      Bytes bytes(location->size, '\0');
+      file.read_range(location->offset, bytes);
+      batch.push_back(decode<ClientLogRecord>(bytes));
+      size += location->size;
+    }
+    consume_batch(std::move(batch));
+  }
+}
+
+}  // namespace lifeline::detail

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "replication/saved_journal.hpp"
+#include "storage/log_reader.hpp"
+
+namespace lifeline::detail {
+
+inline constexpr const char* replay_plan_name = "replay-plan";
+
+/// What the loaders of a run replay over its snapshot. The founder stores it in the run's directory. No other
+/// run reads it, so it is neither synced nor part of the snapshot format.
+struct ReplayPlan {
+  LogSources log_sources;
+  std::vector<SavedJournal> journals;
+};
+
+}  // namespace lifeline::detail
