@@ -182,7 +182,7 @@ void MemberStack::poll_layers(Report report) {
     membership_.poll({});
     values_.poll();
     result_handover_.poll();
-    objects_.release_last_replies(result_handover_.is_stored());
+    objects_.release_last_replies(result_handover_.has_final_result());
     return;
   }
   replication_.process_commits();

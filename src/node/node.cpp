@@ -177,9 +177,9 @@ ResultDuty Node::get_result_duty() const {
           .text = text};
 }
 
-void Node::end_result_duty(bool is_stored) {
+void Node::end_result_duty(bool is_stored, bool is_final) {
   if (lifecycle_->member_) {
-    lifecycle_->member_->get_result_handover().end_duty(is_stored);
+    lifecycle_->member_->get_result_handover().end_duty(is_stored, is_final);
   }
 }
 

@@ -164,7 +164,9 @@ class Node {
   /// its job directory or cannot get there, and then calls end_result_duty(). A member does not exit before
   /// that.
   [[nodiscard]] ResultDuty get_result_duty() const;
-  void end_result_duty(bool is_stored);
+  /// R210: `is_final` tells that the stored result is synced, is that of this run, and precedes any later
+  /// run.
+  void end_result_duty(bool is_stored, bool is_final = true);
 
   /// The node's replicas, frozen ones included, for checkers.
   [[nodiscard]] const ReplicaStore& get_replicas() const;

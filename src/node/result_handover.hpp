@@ -44,8 +44,11 @@ class ResultHandover {
   [[nodiscard]] const ResultDuty& get_duty() const { return duty_; }
 
   /// The owner has seen the outcome in the job directory if `is_stored`, and has given up otherwise.
-  void end_duty(bool is_stored) { is_stored_ = is_stored; }
-  [[nodiscard]] bool is_stored() const { return is_stored_.value_or(false); }
+  void end_duty(bool is_stored, bool is_final) {
+    is_stored_ = is_stored;
+    has_final_result_ = is_stored && is_final;
+  }
+  [[nodiscard]] bool has_final_result() const { return has_final_result_; }
 
   /// Whether this node may exit, as of the latest poll.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
@@ -78,6 +81,7 @@ class ResultHandover {
   Time write_deadline_ = never;
   ResultDuty duty_;
   std::optional<bool> is_stored_;
+  bool has_final_result_ = false;  ///< See Node::end_result_duty.
   bool is_complete_ = false;
   std::map<NodeId, Peer> peers_;
   std::map<NodeId, std::optional<ResultStatus>> sent_statuses_;  ///< By the node that has asked.

@@ -414,6 +414,7 @@ class NodeProcess {
 
   NextStep serve_run(RunSession& session, std::uint32_t run_number) {
     const SessionEnd end = session.run_node();
+    has_logged_requests_ = end.has_logged_requests;
     remaining_join_time_ = end.remaining_join_time;
     if (end.last_node_id != NodeId::none) {
       context_.get_workers().stop();
@@ -534,7 +535,8 @@ class NodeProcess {
     const std::optional<ResultDuty> duty = exchange.wait_for_duty(is_stored);
     if (!duty || is_stored()) {  // The turn of this node also comes when the writer exits.
       const std::optional<ResultDocument>& document = watcher.get_document();
-      exchange.complete_duty(true, document ? &*document : nullptr);
+      exchange.complete_duty(true, document ? &*document : nullptr,
+                             may_release_replies(document ? &*document : nullptr, run_number));
       return document ? report_result(*document) : ExitCode::success;
     }
     // An answer is right whichever run finds it, but the failure of a superseded run ends nothing.
@@ -553,11 +555,20 @@ class NodeProcess {
     return std::nullopt;
   }
 
+  /// `stored_result` is null if its trailer has shown that it is the result of run `run_number`.
+  [[nodiscard]] bool may_release_replies(const ResultDocument* stored_result,
+                                         std::uint32_t run_number) const {
+    const bool is_own_result = stored_result == nullptr || (stored_result->state == RunState::finished &&
+                                                            stored_result->run_number == run_number);
+    return has_logged_requests_ && is_own_result && confirm_result(directory_, run_number);
+  }
+
   /// `exchange` is null if the node of this process is gone.
   NextStep store_result(const ResultDocument& result, const JobDefinition& job, ResultExchange* exchange) {
-    const auto complete_duty = [exchange](bool is_stored, const ResultDocument& document) {
+    const auto complete_duty = [&](bool is_stored, const ResultDocument& document) {
       if (exchange != nullptr) {
-        exchange->complete_duty(is_stored, &document);
+        exchange->complete_duty(is_stored, &document,
+                                is_stored && may_release_replies(&document, job.run_number));
       }
     };
     context_.log_event("storing_result");
@@ -690,6 +701,7 @@ class NodeProcess {
   unsigned failed_start_count_ = 0;
   bool has_read_directory_ = false;
   bool has_logged_end_ = false;
+  bool has_logged_requests_ = false;  ///< In the latest session.
   std::optional<ObservedResult> observed_result_;
 
   // From the latest run of which this process was a member.

@@ -58,13 +58,13 @@ bool ResultExchange::has_tools() const {
   return has_tools_;
 }
 
-void ResultExchange::complete_duty(bool is_stored, const ResultDocument* document) {
+void ResultExchange::complete_duty(bool is_stored, const ResultDocument* document, bool is_final) {
   SharedBytes text = document != nullptr && (has_tools() || document->state == RunState::failed)
                          ? SharedBytes(document->text)
                          : SharedBytes();
   const std::scoped_lock lock(mutex_);
   if (!std::exchange(is_complete_, true)) {
-    completion_ = {.is_stored = is_stored, .document = std::move(text)};
+    completion_ = {.is_stored = is_stored, .is_final = is_final, .document = std::move(text)};
     send_notification();
   }
 }

@@ -16,7 +16,8 @@ class ResultExchange {
  public:
   struct Completion {
     bool is_stored = false;
-    SharedBytes document;  ///< For tools. Empty if there were none.
+    bool is_final = false;  ///< See Node::end_result_duty.
+    SharedBytes document;   ///< For tools. Empty if there were none.
   };
 
   // For the network thread.
@@ -33,7 +34,7 @@ class ResultExchange {
   std::optional<ResultDuty> wait_for_duty(const std::function<bool()>& is_stored);
   [[nodiscard]] bool has_tools() const;
   /// Only the first call has an effect. `document` may be null.
-  void complete_duty(bool is_stored, const ResultDocument* document = nullptr);
+  void complete_duty(bool is_stored, const ResultDocument* document = nullptr, bool is_final = false);
 
  private:
   mutable std::mutex mutex_;

@@ -584,7 +584,7 @@ void RunSession::update_result_duty() {
 
 Time RunSession::poll_lingering_node() {
   if (std::optional<ResultExchange::Completion> completion = result_exchange_.take_completion()) {
-    node_.end_result_duty(completion->is_stored);
+    node_.end_result_duty(completion->is_stored, completion->is_final);
     if (!completion->document.empty()) {
       tool_server_.publish_result(std::move(completion->document));
     }

@@ -50,6 +50,16 @@ FounderHeartbeat::FounderHeartbeat(const JobDirectory& directory, std::uint32_t 
         }
       }) {}
 
+bool confirm_result(const JobDirectory& directory, std::uint32_t run_number) {
+  try {
+    sync_path(directory.get_path());
+    directory.check_run_is_latest(run_number);
+    return true;
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 void store_run_end(const JobDirectory& directory, std::uint32_t run_number, const View& view, NodeId node) {
   const DirectoryState state = wait_for_stored_end(directory, run_number, get_storing_delay(view, node));
   if (state.run_number != run_number || state.run_end) {

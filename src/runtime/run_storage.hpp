@@ -21,6 +21,9 @@ class FounderHeartbeat {
   std::jthread thread_;
 };
 
+/// R210: syncs the name of result.json, and returns whether each later run will find it before it starts.
+bool confirm_result(const JobDirectory& directory, std::uint32_t run_number);
+
 /// Stores the end of a run that does not end its job, after giving the members that precede `node` time to do
 /// so.
 void store_run_end(const JobDirectory& directory, std::uint32_t run_number, const View& view, NodeId node);
