@@ -4,6 +4,8 @@
 import argparse
 import json
 import signal
+import statistics
+import subprocess
 import sys
 import tempfile
 import time
@@ -61,6 +63,38 @@ def measure_latency(job: ObjectJob) -> Document:
     return report
 
 
+def measure_saved_read(job: ObjectJob) -> Document:
+    """A client reads an accumulator that tasks update all the time, so each reply waits for a snapshot."""
+    job.cluster.program = "gated-search"
+    job.arguments = ["--default-problem", "--checkpoint-interval-ms", 50]
+    job.start_nodes(32)
+    latencies_ms = []
+    pipe = subprocess.PIPE
+    with subprocess.Popen(job.get_client_command(), stdin=pipe, stdout=pipe, text=True) as client:
+        assert client.stdout
+        for _ in range(30):
+            time.sleep(0.3)
+            start_time = time.monotonic()
+            print(json.dumps({"op": "read", "name": "attempts"}), file=client.stdin, flush=True)
+            assert json.loads(client.stdout.readline())["ok"]
+            latencies_ms.append(1000 * (time.monotonic() - start_time))
+    return {"median_ms": statistics.median(latencies_ms), "max_ms": max(latencies_ms)}
+
+
+def measure_resumption(job: ObjectJob) -> Document:
+    """Three nodes are killed with a million logged operations. One node replaces them."""
+    start_home(job, 3)
+    job.run_tool("drive", "--operations", 1_000_000, "--batch-size", 1024, "--batches", 8)
+    job.run_client([{"op": "create", "name": "x", "value": 1}])
+    job.cluster.kill_nodes(job.cluster.nodes)
+    start_time = time.time()
+    node = job.cluster.start_node(worker_count=1)
+    assert job.run_client([{"op": "read", "name": "x"}])[0]["value"] == 1
+    reply_seconds = time.time() - start_time
+    task_seconds = node.wait_for_event("first_task")["unix_time_ns"] / 1e9 - start_time
+    return {"first_task_seconds": task_seconds, "first_reply_seconds": reply_seconds}
+
+
 def measure_relocation(job: ObjectJob) -> Document:
     home = start_home(job, 6)
     job.start_load(1_000_000)
@@ -100,10 +134,10 @@ def run_search(job: ObjectJob, program: str, node_count: int, *arguments: object
 
 def measure_traffic(job: ObjectJob) -> Document:
     task_count = 200_000
-    statistics = run_search(job, "reference-traffic", 8, "--task-count", task_count)["statistics"]
+    totals = run_search(job, "reference-traffic", 8, "--task-count", task_count)["statistics"]
     return {
-        "efficiency": task_count * 276e-6 / statistics["granted_worker_seconds"],
-        "object_wait_share": statistics["object_wait_worker_seconds"] / statistics["granted_worker_seconds"],
+        "efficiency": task_count * 276e-6 / totals["granted_worker_seconds"],
+        "object_wait_share": totals["object_wait_worker_seconds"] / totals["granted_worker_seconds"],
     }
 
 
@@ -111,6 +145,8 @@ MEASUREMENTS: dict[str, Callable[[ObjectJob], Any]] = {
     "throughput": measure_throughput,
     "task_throughput": measure_task_throughput,
     "latency": measure_latency,
+    "saved_read": measure_saved_read,
+    "resumption": measure_resumption,
     "relocation": measure_relocation,
     "move_gibibyte": lambda job: measure_move(job, 16384, 65536),
     "move_million": lambda job: measure_move(job, 1_000_000, 1074),

@@ -30,6 +30,16 @@ bool is_affected_file(int descriptor) {
   return path.find(text == nullptr ? "/snapshot-" : text) != std::string::npos;
 }
 
+/// Returns false, and sets `errno`, while the disk is full.
+bool check_free_space() {
+  const char* path = ::secure_getenv("SLOW_STORAGE_FULL_PATH");
+  if (path == nullptr || ::access(path, F_OK) != 0) {
+    return true;
+  }
+  errno = ENOSPC;
+  return false;
+}
+
 void wait_for_transfer(std::size_t size) {
   thread_local Clock::time_point end_time;
   if (const char* rate = ::secure_getenv("SLOW_STORAGE_BYTES_PER_SECOND")) {
@@ -45,9 +55,7 @@ void wait_for_transfer(std::size_t size) {
 extern "C" ssize_t write(int descriptor, const void* bytes, std::size_t size) {
   // Smaller writes include the notifications that signal handlers send.
   if (size > sizeof(std::uint64_t) && is_affected_file(descriptor)) {
-    if (const char* path = ::secure_getenv("SLOW_STORAGE_FULL_PATH");
-        path != nullptr && ::access(path, F_OK) == 0) {
-      errno = ENOSPC;
+    if (!check_free_space()) {
       return -1;
     }
     wait_for_transfer(size);
@@ -63,6 +71,9 @@ extern "C" ssize_t pread(int descriptor, void* bytes, std::size_t size, off_t of
 }
 
 extern "C" ssize_t pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
+  if (is_affected_file(descriptor) && !check_free_space()) {
+    return -1;
+  }
   const ssize_t size = ::syscall(SYS_pwritev, descriptor, parts, count, offset, 0);
   if (size > 0 && is_affected_file(descriptor)) {
     wait_for_transfer(static_cast<std::size_t>(size));

@@ -40,11 +40,11 @@ void write_entry(const fs::path& run_path, EntryKind kind, const LogFileName& na
       .write_range(index * entry_size, encode_entry(kind, name));
 }
 
-std::optional<LogIndex> decode_index(BytesView contents) {
+std::optional<LogFileIndex> decode_index(BytesView contents) {
   if (!contents.starts_with(encode_entry(EntryKind::header, {})) || contents.size() % entry_size != 0) {
     return std::nullopt;
   }
-  LogIndex index;
+  LogFileIndex index;
   for (std::size_t offset = entry_size; offset < contents.size(); offset += entry_size) {
     const BytesView bytes = contents.substr(offset, entry_size);
     if (bytes.find_first_not_of('\0') == BytesView::npos) {
@@ -102,13 +102,13 @@ void sync_log_index(const fs::path& run_path) {
   sync_path(run_path);
 }
 
-std::optional<LogIndex> read_log_index(const fs::path& run_path) {
+std::optional<LogFileIndex> read_log_index(const fs::path& run_path) {
   const fs::path path = run_path / log_index_name;
   if (!has_shared_file(path)) {
     return std::nullopt;
   }
   // A read can overlap the write of an entry by a live run.
-  std::optional<LogIndex> index = decode_index(read_uncached_contents(path));
+  std::optional<LogFileIndex> index = decode_index(read_uncached_contents(path));
   return index ? std::move(index) : decode_index(read_uncached_contents(path));
 }
 

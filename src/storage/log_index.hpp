@@ -28,7 +28,7 @@ struct LogFileName {
 std::string format_log_file_name(const LogFileName& name);
 std::vector<LogFileName> list_log_files(const std::filesystem::path& run_path);
 
-struct LogIndex {
+struct LogFileIndex {
   std::vector<LogFileName> latest_files;  ///< One for each writer. Each file names its predecessor.
   /// The run may have answered clients without the log after the start of this snapshot.
   std::optional<SnapshotId> unlogged_marker;
@@ -40,7 +40,7 @@ void create_log_index(const std::filesystem::path& run_path);
 void sync_log_index(const std::filesystem::path& run_path);
 
 /// Returns nothing if the file is missing or damaged.
-std::optional<LogIndex> read_log_index(const std::filesystem::path& run_path);
+std::optional<LogFileIndex> read_log_index(const std::filesystem::path& run_path);
 
 // Both return once the entry is durable.
 void write_latest_file_entry(const std::filesystem::path& run_path, const LogFileName& name);

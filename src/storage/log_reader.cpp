@@ -49,7 +49,7 @@ std::optional<LogFileName> survey_file(const fs::path& run_path, const LogFileNa
 
 }  // namespace
 
-LogSurvey survey_logs(const fs::path& run_path, const LogIndex& index, SnapshotId snapshot) {
+LogSurvey survey_logs(const fs::path& run_path, const LogFileIndex& index, SnapshotId snapshot) {
   // A file's name is above that of its predecessor, so each file is visited after the one that names it.
   std::map<LogFileName, bool, std::greater<>> is_named;
   for (const LogFileName& name : list_log_files(run_path)) {

@@ -27,7 +27,7 @@ struct LogSurvey {
 
 /// For a founder: reads the logs that `snapshot` does not cover, and checks that none of `index` is missing
 /// (R211).
-LogSurvey survey_logs(const std::filesystem::path& run_path, const LogIndex& index, SnapshotId snapshot);
+LogSurvey survey_logs(const std::filesystem::path& run_path, const LogFileIndex& index, SnapshotId snapshot);
 
 /// For a loader. It verifies each file once, and then reads only the records of the requested shard.
 class ShardLogReader {

@@ -132,7 +132,7 @@ void RecoveryFiles::write_unlogged_marker(SnapshotName snapshot, NodeId writer,
 }
 
 std::optional<SnapshotName> RecoveryFiles::find_unlogged_marker(std::uint32_t run_number,
-                                                                const LogIndex& index) const {
+                                                                const LogFileIndex& index) const {
   if (!index.unlogged_marker ||
       directory_->read_run_end(run_number).value_or(RunEnd{}).are_all_replies_logged) {
     return std::nullopt;
@@ -141,7 +141,7 @@ std::optional<SnapshotName> RecoveryFiles::find_unlogged_marker(std::uint32_t ru
 }
 
 bool RecoveryFiles::has_unlogged_replies(std::uint32_t run_number) const {
-  const std::optional<LogIndex> index = read_log_index(directory_->get_run_path(run_number));
+  const std::optional<LogFileIndex> index = read_log_index(directory_->get_run_path(run_number));
   if (!index) {
     const std::optional<JobDescription> description = directory_->read_description();
     return description && must_have_log_index(*description, run_number);
@@ -224,7 +224,7 @@ void RecoveryFiles::apply_last_member_memory(MemoryLimits& memory, std::uint32_t
   }
 }
 
-void RecoveryFiles::add_logs(RestartPoint& point, std::uint32_t run_number, const LogIndex& index) const {
+void RecoveryFiles::add_logs(RestartPoint& point, std::uint32_t run_number, const LogFileIndex& index) const {
   const SnapshotName origin = point.get_origin();
   const auto damaged_snapshot =
       std::ranges::find(point.damaged_snapshots, run_number, &SnapshotName::run_number);
@@ -256,14 +256,14 @@ RestartPoint RecoveryFiles::survey_saved_work(const JobDescription& description,
   const SnapshotName origin = point.get_origin();
   for (std::uint32_t run = std::max(origin.run_number, 1U); run <= last_run_number; ++run) {
     const fs::path run_path = directory_->get_run_path(run);
-    const std::optional<LogIndex> index = read_log_index(run_path);
+    const std::optional<LogFileIndex> index = read_log_index(run_path);
     if (!index && must_have_log_index(description, run)) {
       point.log_losses.insert(
           fmt::format("{} is missing or damaged", (run_path.filename() / log_index_name).string()));
     }
     const bool is_approved = run <= approval.run_number && approval.covers_snapshot(origin);
     point.loses_unlogged_replies |= index && !is_approved && find_unlogged_marker(run, *index) >= origin;
-    add_logs(point, run, index.value_or(LogIndex{}));
+    add_logs(point, run, index.value_or(LogFileIndex{}));
   }
   for (const std::string& loss : point.log_losses) {
     point.loss_warnings.push_back(

@@ -97,11 +97,11 @@ class RecoveryFiles {
   [[nodiscard]] RestartPoint survey_saved_work(const JobDescription& description,
                                                std::uint32_t last_run_number,
                                                const RestartApproval& approval) const;
-  void add_logs(RestartPoint& point, std::uint32_t run_number, const LogIndex& index) const;
+  void add_logs(RestartPoint& point, std::uint32_t run_number, const LogFileIndex& index) const;
   void add_crashes(RestartPoint& point, std::uint32_t run_number) const;
   /// Returns nothing if the end of the run shows that its marker was only a precaution.
   [[nodiscard]] std::optional<SnapshotName> find_unlogged_marker(std::uint32_t run_number,
-                                                                 const LogIndex& index) const;
+                                                                 const LogFileIndex& index) const;
   /// Lowers `memory`, which suffices for a snapshot of `first_run_number`, to that of the job's last members.
   void apply_last_member_memory(MemoryLimits& memory, std::uint32_t first_run_number,
                                 std::uint32_t last_run_number) const;

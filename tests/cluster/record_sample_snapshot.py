@@ -21,7 +21,7 @@ PROGRAM = "lifeline-sample-search"
 SECOND_ROUND_PHASE_INDEX = 3
 # A register, two accumulators, two records, a table, a constant, a user's type and a chosen home.
 # Later versions also have the registry of constants.
-OBJECT_TYPE_COUNTS = {1: 9, 2: 10, 3: 10}
+OBJECT_TYPE_COUNTS = {1: 9, 2: 10, 3: 10, 4: 10}
 
 
 def has_every_feature(contents: SnapshotContents) -> bool:
@@ -65,6 +65,7 @@ def record_archive(archive_path: Path) -> None:
             cluster.kill_processes()
         for path in cluster.job_directory.glob("problem-*"):
             shutil.copy(path, sample_directory)
+        shutil.copy(cluster.job_directory / "run-1/log-index", sample_directory / "run-1")
         with tarfile.open(archive_path, "x:gz") as archive:
             archive.add(sample_directory, "job", filter=remove_owner)
 

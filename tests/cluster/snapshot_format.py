@@ -111,7 +111,7 @@ def read_version_1_task_shard(records: list[Reader], contents: SnapshotContents)
 
 def read_object_shard(records: list[Reader], contents: SnapshotContents) -> None:
     header = records.pop(0)
-    assert header.read_integer(4) == 1
+    assert header.read_integer(4) == (1 if contents.version < 4 else 2)
     header.read_integer()
     session_count = header.read_integer()
     while session_count > 0:
@@ -164,5 +164,5 @@ def read_snapshot(directory: Path) -> SnapshotContents:
     manifest.read_raw(16)
     contents = SnapshotContents(version, phase_index=manifest.read_integer())
     manifest.read_bytes()
-    {1: read_version_1_shards, 2: read_shards, 3: read_shards}[version](directory, manifest, contents)
+    (read_version_1_shards if version == 1 else read_shards)(directory, manifest, contents)
     return contents

@@ -1,4 +1,4 @@
-"""Snapshots, restarts, restart markers, and tasks that fail."""
+"""Snapshots, restarts, and tasks that fail."""
 
 import json
 import resource
@@ -184,21 +184,6 @@ def test_nodes_with_seeds_restart_from_the_root_tasks(cluster, keeps_founder):
     assert (document["result"], document["statistics"]["run_count"]) == (SMALL_TREE.get_result(), 2)
     assert len(get_restart_messages(nodes)) == 1
     assert all(node.read_events("finished")[0]["task_count"] > 0 for node in nodes)
-
-
-def test_marker_blocks_every_start_until_restart(cluster):
-    nodes = cluster.start_busy_nodes(2, *JOB)
-    saved_task_count = cluster.take_snapshot()
-    cluster.kill_nodes(nodes)
-    (cluster.job_directory / "run-1/marker-1000").touch()
-    for _ in range(2):
-        for node in cluster.start_nodes(3):
-            node.assert_exit_code(75)
-            assert "`lifeline restart`" in node.read_stderr()
-    assert sorted(path.name for path in cluster.job_directory.glob("run-*")) == ["run-1", "run-2"]
-    assert "external clients" in cluster.get_status()["cause"]
-    cluster.run_tool("restart").assert_exit_code(0)
-    assert_resumed(cluster, cluster.start_nodes(4), saved_task_count)
 
 
 def test_restart_reopens_a_cancelled_job_but_no_running_or_finished_one(cluster):

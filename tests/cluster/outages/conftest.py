@@ -8,8 +8,9 @@ import pytest
 from processes import REPOSITORY_DIRECTORY
 
 sys.path.append(str(REPOSITORY_DIRECTORY / "tools/promises"))
-pytest.register_assert_rewrite("line_client", "networked_job")
+pytest.register_assert_rewrite("gated_job", "line_client", "networked_job")
 
+from gated_job import GatedJob  # noqa: E402
 from line_client import LineClient  # noqa: E402
 from namespace_network import NamespaceNetwork, is_network_supported  # noqa: E402
 from networked_job import NetworkedJob  # noqa: E402
@@ -35,3 +36,11 @@ def create_networked_job(cluster, search):
 def create_client_factory(cluster):
     with contextlib.ExitStack() as stack:
         yield lambda *arguments: stack.enter_context(contextlib.closing(LineClient(cluster, *arguments)))
+
+
+@pytest.fixture(name="gated_job")
+def create_gated_job(cluster):
+    job = GatedJob(cluster)
+    yield job
+    if job.client:
+        job.client.close()

@@ -19,6 +19,7 @@ class LineClient:
         self.request_count += 1
         request = {"id": self.request_count, "op": operation, "name": name, **fields}
         self.process.stdin.write(json.dumps(request).encode() + b"\n")
+        return request["id"]
 
     def read_reply(self, timeout_s=DEFAULT_TIMEOUT_S):
         """Return None if the client exits, or prints nothing within `timeout_s`."""

@@ -14,29 +14,6 @@ def get_seed_options(cluster, node):
     return ["--seed", node.get_address(), "--token-file", cluster.job_directory / "token"]
 
 
-def assert_start_is_blocked(cluster):
-    for node in cluster.start_nodes(3):
-        node.assert_exit_code(75)
-        assert "`lifeline restart`" in node.read_stderr()
-
-
-@pytest.mark.parametrize("operation, fields", [("write", {"value": 2}), ("read", {})])
-def test_operation_after_the_snapshot_blocks_the_restart(cluster, search, start_client, operation, fields):
-    nodes = search.start_job(5)
-    client = start_client()
-    client.run_operation("create", "x", value=1)
-    cluster.take_snapshot()
-    client.run_operation(operation, "x", **fields)
-    cluster.kill_nodes(nodes)
-    client.close()
-    assert_start_is_blocked(cluster)
-    cluster.run_tool("restart").assert_exit_code(0)
-    failed_nodes = list(cluster.nodes)
-    run_count = cluster.wait_for_tasks(cluster.start_nodes(3))["run_count"]
-    assert start_client().run_operation("read", "x") == 1
-    search.finish_job(failed_nodes, run_count)
-
-
 @pytest.mark.parametrize("end", ["snapshot_and_kill", "interrupt", "leave"])
 def test_saved_write_survives_and_needs_no_restart_command(cluster, search, start_client, end):
     nodes = search.start_job(5)
@@ -55,17 +32,6 @@ def test_saved_write_survives_and_needs_no_restart_command(cluster, search, star
     search.finish_job(nodes, run_count=2)
 
 
-def test_fallback_from_a_damaged_snapshot_does_not_take_back_a_write(cluster, search, start_client):
-    nodes = search.start_job(3)
-    cluster.take_snapshot()
-    start_client().run_operation("create", "x", value=1)
-    cluster.take_snapshot()
-    snapshot = cluster.get_status()["latest_snapshot"]
-    cluster.kill_nodes(nodes)
-    (cluster.job_directory / f"run-1/snapshot-{snapshot}/node-1").write_bytes(b"")
-    assert_start_is_blocked(cluster)
-
-
 @pytest.mark.parametrize("has_shared_directory", [True, False])
 def test_survivors_do_not_restart_past_a_write(cluster, search, start_client, has_shared_directory):
     nodes = cluster.start_busy_nodes(1, *search.get_arguments(), "--replicas", 1, "--recovery-timeout-s", 3)
@@ -75,9 +41,14 @@ def test_survivors_do_not_restart_past_a_write(cluster, search, start_client, ha
     cluster.wait_for_status(lambda status: all(node["is_voter"] for node in status["nodes"]), "five voters")
     start_client().run_operation("create", "x", value=1)
     cluster.kill_nodes([nodes.pop()])
-    for node in nodes:
-        node.assert_exit_code(75)
-        assert "client" in node.read_stderr()
+    if has_shared_directory:
+        status = cluster.wait_for_status(lambda status: status["run_count"] > 1, "a new run")
+        assert start_client().run_operation("read", "x") == 1
+        search.finish_job(run_count=status["run_count"])
+    else:
+        for node in nodes:
+            node.assert_exit_code(75)
+            assert "client" in node.read_stderr()
 
 
 def test_superseded_run_serves_no_client(cluster, search, start_client):
@@ -100,20 +71,6 @@ def test_superseded_run_serves_no_client(cluster, search, start_client):
     cluster.wait_for_progress(old_nodes + new_nodes)
     assert start_client().run_operation("read", "x") == 2
     search.finish_job(run_count=2)
-
-
-def test_paused_run_that_has_served_a_client_gets_no_successor(cluster, search, start_client):
-    old_nodes = search.start_job(3)
-    start_client().run_operation("create", "x", value=1)
-    cluster.signal_nodes(old_nodes, signal.SIGSTOP)
-    new_node = cluster.start_node("--recovery-timeout-s", 3)
-    new_node.assert_exit_code(75)
-    assert new_node.read_events("joined") == [] and "`lifeline restart`" in new_node.read_stderr()
-    cluster.signal_nodes(old_nodes, signal.SIGCONT)
-    time.sleep(5)
-    cluster.wait_for_progress(old_nodes)
-    assert start_client().run_operation("read", "x") == 1
-    search.finish_job([new_node])
 
 
 def test_isolated_home_serves_no_stale_value(cluster, search, network, start_client):

@@ -86,29 +86,21 @@ def test_snapshots_do_not_accumulate_while_the_description_cannot_be_written(clu
     search.finish_job()
 
 
-@pytest.mark.parametrize("fault", ["stale listing", "missing marker"])
-def test_unseen_marker_takes_back_no_write(cluster, search, faults, start_client, fault):
+def test_stale_listing_of_the_logs_takes_back_no_write(cluster, search, faults, start_client):
     nodes = search.start_job(1)
     client = start_client()
     client.run_operation("create", "x", value=1)
     cluster.take_snapshot()
     client.run_operation("write", "x", value=2)
     cluster.kill_nodes(nodes)
-    (marker_path,) = cluster.job_directory.glob("run-1/marker-*")
-    if fault == "stale listing":
-        (cluster.job_directory / "run-2").mkdir()  # So that only the next founder lists run-1.
-        (faults / "stale-run-1").touch()
-    else:
-        marker_path.unlink()
+    (cluster.job_directory / "run-2").mkdir()  # So that only the next founder lists run-1.
+    (faults / "stale-run-1").touch()
     node = cluster.start_node()
     node.assert_exit_code(1)
     assert "run-1" in node.read_stderr() and not node.read_events("founded")
-    (faults / "stale-run-1").unlink(missing_ok=True)
-    marker_path.touch()
-    cluster.start_node().assert_exit_code(75)
-    cluster.run_tool("restart").assert_exit_code(0)
+    (faults / "stale-run-1").unlink()
     cluster.start_busy_nodes(1)
-    assert start_client().run_operation("read", "x") == 1
+    assert start_client().run_operation("read", "x") == 2
     search.finish_job(cluster.nodes[:-1], run_count=len(list_runs(cluster)))
 
 
@@ -153,20 +145,28 @@ def test_copy_waits_for_its_latest_snapshot(cluster, search):
 
 
 def test_upgrade_step_accepts_no_loss_that_was_not_reported(cluster, search, start_client):
-    (node,) = search.start_job(1)
-    client = start_client()
-    client.run_operation("create", "x", value=1)
-    cluster.take_snapshot()
-    client.run_operation("write", "x", value=2)
-    cluster.signal_nodes([node], signal.SIGINT)
-    node.assert_exit_code(75)
-    max(cluster.job_directory.glob("run-1/snapshot-*/manifest")).write_text("")
-    cluster.run_tool("restart", "--accept-build").assert_exit_code(0)
-    cluster.start_node().assert_exit_code(75)
+    """Each reply of the second run depends on its first snapshot."""
+    nodes = search.start_job(1)
+    start_client().run_operation("create", "x", value=1)
+    cluster.kill_nodes(nodes)
+    nodes = cluster.start_busy_nodes(1)
+    start_client().run_operation("write", "x", value=2)
+    cluster.kill_nodes(nodes)
+    (manifest_path,) = cluster.job_directory.glob("run-2/snapshot-*/manifest")
+    manifest_path.write_text("")
+    cluster.run_tool("restart", "--accept-build", "--timeout-s", 0.1).assert_exit_code(0)
+    cluster.start_node().assert_exit_code(1)
     cluster.run_tool("restart").assert_exit_code(0)
     cluster.start_busy_nodes(1)
     assert start_client().run_operation("read", "x") == 1
-    search.finish_job(cluster.nodes[:-1], run_count=3)
+    search.finish_job(cluster.nodes[:-1], run_count=5)
+
+
+def start_job_with_seed_member(cluster, search, node_count):
+    """Its replies have no log, and need a recent read of the job directory instead."""
+    nodes = search.start_job(node_count)
+    seed_options = ["--seed", nodes[0].get_address(), "--token-file", cluster.job_directory / "token"]
+    return nodes + cluster.start_busy_nodes(1, *seed_options, "--job-dir", "private")
 
 
 def start_seed_client(cluster, node, start_client):
@@ -177,9 +177,12 @@ def start_seed_client(cluster, node, start_client):
     return client
 
 
-def test_run_without_its_directory_answers_no_client_after_a_restart(cluster, search, faults, start_client):
+@pytest.mark.parametrize("has_log", [True, False])
+def test_run_without_its_directory_answers_no_client_after_a_restart(
+    cluster, search, faults, start_client, has_log
+):
     """The old nodes cannot list the job directory, and the tool cannot reach them while they are paused."""
-    nodes = search.start_job(3)
+    nodes = search.start_job(3) if has_log else start_job_with_seed_member(cluster, search, 3)
     client = start_seed_client(cluster, nodes[0], start_client)
     (faults / f"stale-{cluster.job_directory.name}").touch()
     cluster.signal_nodes(nodes, signal.SIGSTOP)
@@ -192,7 +195,7 @@ def test_run_without_its_directory_answers_no_client_after_a_restart(cluster, se
 
 
 def test_restart_outlasts_the_directory_lease_and_keeps_a_waiting_node(cluster, search, start_client):
-    nodes = search.start_job(1)
+    nodes = start_job_with_seed_member(cluster, search, 1)
     start_seed_client(cluster, nodes[0], start_client)
     cluster.kill_nodes(nodes)
     start_time = time.monotonic()
@@ -206,7 +209,7 @@ def test_restart_outlasts_the_directory_lease_and_keeps_a_waiting_node(cluster, 
 
 
 def test_client_waits_until_the_directory_is_readable_again(cluster, search, faults, start_client):
-    nodes = search.start_job(3)
+    nodes = start_job_with_seed_member(cluster, search, 3)
     client = start_seed_client(cluster, nodes[0], start_client)
     fault_path = faults / f"stale-{cluster.job_directory.name}"
     fault_path.touch()

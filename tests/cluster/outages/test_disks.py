@@ -135,6 +135,50 @@ def test_power_loss_during_a_snapshot_resumes_from_a_saved_one(cluster, search, 
         search.finish_job(run_count=2)
 
 
+def test_power_loss_takes_back_no_reply(cluster, gated_job, disk):
+    """After the first power loss, the second run also has to sync its claim and its first snapshot."""
+    nodes = gated_job.start_job(3)
+    gated_job.update_job_objects()
+    gated_job.update_client_registers()
+    with contextlib.ExitStack() as stack:
+        for index in range(2):
+            gated_job.update_register("x/0", "write", {"value": index}, index)
+            cluster.kill_nodes(nodes)
+            disk = shutil.copyfile(disk, disk.with_name(f"copy-{index}.image"))
+            stack.enter_context(use_image(cluster, disk))
+            gated_job.client.close()
+            nodes = gated_job.start_job(1, expected_gate=4)
+            gated_job.assert_values_are_kept()
+        gated_job.finish_job()
+        nodes[0].assert_exit_code(0)
+
+
+def test_full_disk_delays_the_replies_and_loses_none(cluster, gated_job, disk):
+    """The disk fills in the middle of a write to the log."""
+    nodes = gated_job.start_job(1)
+    client = gated_job.client
+    client.run_operation("create", "x", value=0)
+    filler_path = cluster.job_directory.parent / "filler"
+    fill_disk(filler_path)
+
+    def read_reply_after_freeing_space():
+        reply = client.read_reply(timeout_s=0.1)
+        if not reply and nodes[0].read_events("client_log_failed"):
+            filler_path.unlink(missing_ok=True)
+        return reply
+
+    value = 0
+    while filler_path.exists():
+        client.send_request("fetch_add", "x", value=1)
+        assert wait_until(read_reply_after_freeing_space, "a reply")["value"] == value
+        value += 1
+    cluster.kill_nodes(nodes)
+    (node,) = gated_job.start_nodes(1)
+    gated_job.expected_values["x"] = value
+    gated_job.finish_job()
+    node.assert_exit_code(0)
+
+
 def test_node_on_a_block_level_clone_is_refused(cluster, search, disk):
     """The clone has the token, the live contacts and the same inode numbers."""
     nodes = search.start_job(3)

@@ -145,7 +145,8 @@ def test_first_launcher_of_a_killed_job_names_the_restart(cluster, start_launche
     arguments = ["--nodes", 2, "--stop-file", cluster.directory / "stop"]
     for index in range(2):
         start_launcher("a", 2, index, time.time(), *arguments)
-    wait_until(lambda: list(cluster.job_directory.glob("run-1/marker-*")), "the precautionary marker")
+    index_path, header_size = cluster.job_directory / "run-1/log-index", 32
+    wait_until(lambda: index_path.exists() and index_path.stat().st_size > header_size, "the marker")
     cluster.kill_processes()
     launcher = start_launcher("a", 2, 0, time.time(), "--join-timeout-s", 8, *arguments)
     launcher.assert_exit_code(75)

@@ -1,5 +1,5 @@
 lifeline_add_test(storage_test
-  SOURCES job_directory_test.cpp json_members_test.cpp record_file_test.cpp restart_point_test.cpp
+  SOURCES client_log_test.cpp job_directory_test.cpp json_members_test.cpp record_file_test.cpp restart_point_test.cpp
           result_document_test.cpp run_lock_test.cpp timeline_file_test.cpp
   DEPENDS lifeline_storage)
 

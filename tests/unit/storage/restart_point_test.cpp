@@ -1,10 +1,4 @@
-#include <gmock/gmock.h>
-#include <gtest/gtest.h>
-
-#include "os/files.hpp"
-#include "os/system.hpp"
-#include "storage/disk_snapshot_store.hpp"
-#include "storage/snapshot_files.hpp"
+#include "restart_point_fixture.hpp"
 
 namespace lifeline::detail {
 namespace {
@@ -12,96 +6,6 @@ namespace {
 namespace fs = std::filesystem;
 using testing::ElementsAre;
 using testing::HasSubstr;
-
-class RestartPointTest : public testing::Test {
- protected:
-  void SetUp() override {
-    static_cast<void>(directory_.record_job({.fingerprints = {"program", fingerprint_}}, "problem"));
-    static_cast<void>(directory_.establish_token(std::nullopt));
-    found_run(1);
-  }
-
-  /// Runs `write(store)`, and returns the last error that it caused, or "".
-  template <typename Write>
-  std::string use_store(std::uint32_t run_number, const Write& write) {
-    DiskSnapshotStore store(directory_, run_number, fingerprint_, thread_, thread_);
-    write(store);
-    EXPECT_TRUE(thread_.wait_until_idle(std::chrono::minutes(1)));
-    std::string error;
-    for (const StoreCompletion& completion : store.take_completions()) {
-      error = completion.error.value_or(error);
-      sections_[completion.shard] = completion.section;
-    }
-    return error;
-  }
-
-  /// Saves two shards whose only piece is "RUN.SNAPSHOT". Node I + 1 writes shard I.
-  std::string save_snapshot(std::uint32_t run_number, SnapshotId id, bool has_manifest = true) {
-    const std::string error = use_store(run_number, [&](SnapshotStore& store) {
-      for (const std::uint32_t shard : {0U, 1U}) {
-        store.begin_shard({RunId{run_number}, id, ShardId{shard}}, NodeId{shard + 1});
-        store.append_piece(std::to_string(run_number) + "." + std::to_string(id));
-        store.end_shard();
-      }
-      store.sync_shards();
-    });
-    return has_manifest && error.empty() ? write_manifest(run_number, id) : error;
-  }
-
-  std::string write_manifest(std::uint32_t run_number, SnapshotId id) {
-    const SnapshotManifest manifest{.run_id = RunId{run_number},
-                                    .id = id,
-                                    .shards = {{ShardId{0}, ShardKind::tasks, sections_[ShardId{0}]},
-                                               {ShardId{1}, ShardKind::objects, sections_[ShardId{1}]}}};
-    return use_store(run_number, [&](SnapshotStore& store) { store.write_manifest(manifest); });
-  }
-
-  [[nodiscard]] fs::path get_shard_path(SnapshotId id, std::uint32_t shard) const {
-    return get_node_file_path(files_.get_catalog().get_snapshot_path({1, id}), NodeId{shard + 1});
-  }
-
-  std::string write_marker(std::uint32_t run_number, SnapshotId id) {
-    return use_store(run_number, [id](SnapshotStore& store) { store.write_marker(id); });
-  }
-
-  [[nodiscard]] RestartPoint find_point() const {
-    return files_.find_restart_point(directory_.read_description().value(),
-                                     directory_.read_state().run_number);
-  }
-
-  void found_run(std::uint32_t run_number) const {
-    ASSERT_TRUE(directory_.claim_run(run_number));
-    files_.record_start(directory_.read_description().value(), run_number, find_point());
-  }
-
-  [[nodiscard]] std::vector<std::uint64_t> list_snapshot_ids(std::uint32_t run_number) const {
-    return list_numbered_entries(directory_.get_run_path(run_number), "snapshot-");
-  }
-
-  [[nodiscard]] std::string find_restored_piece() const {
-    const RestartPoint point = find_point();
-    return point.state.shards.empty() ? "root" : load_shard(point.state.snapshot, ShardId{1}).front().bytes;
-  }
-
-  [[nodiscard]] std::vector<LoadEvent> load_shard(const RestoredSnapshot& snapshot, ShardId shard) const {
-    BackgroundThread thread;
-    DiskSnapshotStore store(directory_, snapshot.run_number + 1, fingerprint_, thread, thread);
-    store.begin_load(snapshot, shard);
-    EXPECT_TRUE(thread.wait_until_idle(std::chrono::minutes(1)));
-    std::vector<LoadEvent> events;
-    while (std::optional<LoadEvent> event = store.take_load_event()) {
-      events.push_back(std::move(*event));
-    }
-    return events;
-  }
-
-  std::string fingerprint_ = compute_fingerprint("problem");
-  TemporaryDirectory temporary_directory_{"lifeline-test-"};
-  JobDirectory directory_{temporary_directory_.get_path()};
-  RecoveryFiles files_{directory_};
-  std::map<ShardId, FileSection> sections_;
-  BackgroundThread thread_;
-};
 
 TEST_F(RestartPointTest, RestoresTheLatestSnapshotWithAManifest) {
   EXPECT_EQ(find_restored_piece(), "root");
@@ -170,7 +74,7 @@ TEST_F(RestartPointTest, R25SupersededRunDeletesNothingAndSavesNothingForTheJob)
   save_snapshot(1, 1);
   found_run(2);
   for (const SnapshotId id : {2, 3, 4}) {
-    save_snapshot(1, id);
+    EXPECT_THAT(save_snapshot(1, id), HasSubstr("run 2 supersedes"));
   }
   EXPECT_THAT(list_snapshot_ids(1), testing::Contains(1));
   EXPECT_EQ(find_restored_piece(), "1.1");
@@ -192,19 +96,19 @@ TEST_F(RestartPointTest, RepairedShardIsRestoredAndItsSecondFailureStartsNoFurth
 
 TEST_F(RestartPointTest, AMarkerBlocksEverySnapshotUpToItsOwn) {
   EXPECT_EQ(write_marker(1, 0), "");
-  EXPECT_TRUE(find_point().loses_client_operations);
+  EXPECT_TRUE(find_point().loses_unlogged_replies);
   save_snapshot(1, 1);
-  EXPECT_FALSE(find_point().loses_client_operations);
+  EXPECT_FALSE(find_point().loses_unlogged_replies);
   write_marker(1, 1);
   save_snapshot(1, 2);
-  EXPECT_FALSE(find_point().loses_client_operations);
+  EXPECT_FALSE(find_point().loses_unlogged_replies);
   fs::remove(get_shard_path(2, 0));
-  EXPECT_TRUE(find_point().loses_client_operations);
-  files_.write_waiver(1, {1, 1});
-  EXPECT_FALSE(find_point().loses_client_operations);
-  ASSERT_TRUE(directory_.claim_run(2));
+  EXPECT_TRUE(find_point().loses_unlogged_replies);
+  approve_restart(1, {1, 1});
+  EXPECT_FALSE(find_point().loses_unlogged_replies);
+  found_run(2);
   write_marker(2, 0);
-  EXPECT_TRUE(find_point().loses_client_operations);
+  EXPECT_TRUE(find_point().loses_unlogged_replies);
 }
 
 TEST_F(RestartPointTest, ASupersededRunCannotSetAMarker) {
@@ -212,36 +116,28 @@ TEST_F(RestartPointTest, ASupersededRunCannotSetAMarker) {
   EXPECT_THAT(write_marker(1, 0), HasSubstr("run 2 supersedes"));
 }
 
-TEST_F(RestartPointTest, R66MissingMarkerOrMissingRecordOfItsAbsenceBlocksTheStart) {
-  const auto expect_refusal = [this](const char* name) {
-    const fs::path path = directory_.get_path() / name;
-    ASSERT_TRUE(fs::remove(path));
-    EXPECT_THAT([this] { static_cast<void>(find_point()); },
-                testing::ThrowsMessage<UnreadableJobError>(HasSubstr(path.parent_path().string())));
-    replace_file(path, "");
-  };
-  expect_refusal("run-1/no-marker");
-  write_marker(1, 0);
-  expect_refusal("run-1/marker-0");
+TEST_F(RestartPointTest, R211MissingIndexBlocksTheStart) {
   save_snapshot(1, 1);
-  write_marker(1, 1);
-  write_marker(1, 0);  // From a stalled writer.
-  expect_refusal("run-1/marker-1");
-  save_snapshot(1, 2);
   ASSERT_TRUE(directory_.claim_run(2));  // Its founder is lost.
   found_run(3);
-  EXPECT_FALSE(find_point().loses_client_operations);
-  write_marker(3, 0);
-  expect_refusal("run-3/marker-0");
-  files_.delete_markers(3);
-  EXPECT_FALSE(find_point().loses_client_operations || files_.has_unsaved_client_operations(3));
-  fs::remove(directory_.get_run_path(3) / "no-marker");
-  EXPECT_TRUE(files_.has_unsaved_client_operations(3));
-  files_.write_waiver(3, {1, 2});
-  EXPECT_EQ(find_restored_piece(), "1.2");
+  for (const char* name : {"run-1/log-index", "run-3/log-index"}) {
+    ASSERT_TRUE(fs::remove(directory_.get_path() / name));
+    expect_refusal(name);
+  }
+  EXPECT_TRUE(files_.has_unlogged_replies(3));
+  approve_restart(3, {1, 1});
+  EXPECT_EQ(find_restored_piece(), "1.1");
 }
 
-TEST_F(RestartPointTest, R67CopyFallsBackToAnEarlierSnapshotOnlyAfterAWaiver) {
+TEST_F(RestartPointTest, PrecautionaryMarkerBlocksNoStart) {
+  write_marker(1, 0);
+  directory_.write_run_end(1, {});
+  EXPECT_TRUE(find_point().loses_unlogged_replies && files_.has_unlogged_replies(1));
+  directory_.write_run_end(1, {.are_all_replies_logged = true});
+  EXPECT_FALSE(find_point().loses_unlogged_replies || files_.has_unlogged_replies(1));
+}
+
+TEST_F(RestartPointTest, R67CopyFallsBackToAnEarlierSnapshotOnlyAfterAnApproval) {
   save_snapshot(1, 1);
   save_snapshot(1, 2);
   fs::resize_file(get_shard_path(2, 1), 1);
@@ -251,7 +147,7 @@ TEST_F(RestartPointTest, R67CopyFallsBackToAnEarlierSnapshotOnlyAfterAWaiver) {
   directory_ = JobDirectory(copy.get_path());
   EXPECT_THAT([this] { static_cast<void>(find_point()); },
               testing::ThrowsMessage<UnreadableJobError>(HasSubstr("node-2: the file is truncated")));
-  files_.write_waiver(1, {1, 1});
+  approve_restart(1, {1, 1});
   EXPECT_EQ(find_restored_piece(), "1.1");
 }
 
@@ -262,16 +158,16 @@ TEST_F(RestartPointTest, R67ListedSnapshotThatIsWhollyAbsentIsLate) {
   EXPECT_THROW(static_cast<void>(find_point()), UnreadableJobError);
 }
 
-TEST_F(RestartPointTest, WaiverCoversNoSnapshotBeforeTheOneThatItNames) {
+TEST_F(RestartPointTest, ApprovalCoversNoSnapshotBeforeTheOneThatItNames) {
   save_snapshot(1, 1);
   write_marker(1, 1);
   save_snapshot(1, 2);
-  files_.write_waiver(1, {1, 2});
+  approve_restart(1, {1, 2});
   fs::remove(get_shard_path(2, 0));
-  EXPECT_TRUE(find_point().loses_client_operations);
-  files_.write_waiver(1, {1, 1});
-  files_.write_waiver(1, {1, 2});
-  EXPECT_FALSE(find_point().loses_client_operations);
+  EXPECT_TRUE(find_point().loses_unlogged_replies);
+  approve_restart(1, {1, 1});
+  approve_restart(1, {1, 2});
+  EXPECT_FALSE(find_point().loses_unlogged_replies);
 }
 
 TEST_F(RestartPointTest, AFullDiskFailsTheShard) {
