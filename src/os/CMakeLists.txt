@@ -10,6 +10,7 @@ lifeline_add_layer(os
     files.cpp
     math_fingerprint.cpp
     memory.cpp
+    nfs.cpp
     process_setup.cpp
     program_fingerprint.cpp
     reclaim_delay.cpp

@@ -17,6 +17,7 @@
 #include <utility>
 
 #include "os/backoff.hpp"
+#include "os/nfs.hpp"
 #include "os/system.hpp"
 #include "wire/forked_descriptors.hpp"
 
@@ -48,18 +49,10 @@ auto retry_stale_operation(const Operation& operation) {
   }
 }
 
-/// FUSE and Lustre report EINTR even for a signal with SA_RESTART.
-int open_file(const std::filesystem::path& path, int flags, mode_t mode = 0) {
-  while (true) {
-    if (const int number = ::open(path.c_str(), flags, mode); number >= 0 || errno != EINTR) {
-      return number;
-    }
-  }
-}
-
 /// An NFS client caches the absence of a name until it revalidates the directory, which opening it forces.
 void revalidate_directory(const std::filesystem::path& directory) {
-  if (const int number = open_file(directory, O_RDONLY | O_DIRECTORY | O_CLOEXEC); number >= 0) {
+  if (const int number = open_without_delegation(directory, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+      number >= 0) {
     ::close(number);
   } else if (errno != ENOENT && errno != ENOTDIR && errno != EACCES) {
     throw_file_error("open", directory);
@@ -92,10 +85,11 @@ void TemporaryFile::rename_to(const std::filesystem::path& target) const {
       (errno != ENOENT || ::access(target.c_str(), F_OK) != 0)) {
     throw_file_error("replace", target);
   }
+  publish_directory_changes(target.parent_path());
 }
 
 FileDescriptor::FileDescriptor(const std::filesystem::path& path, int flags, mode_t mode)
-    : path_(path), number_(open_file(path, flags | O_CLOEXEC, mode)) {
+    : path_(path), number_(open_without_delegation(path, flags | O_CLOEXEC, mode)) {
   if (number_ < 0) {
     throw_file_error("open", path);
   }
@@ -165,16 +159,22 @@ void FileDescriptor::sync_data() const {
   }
 }
 
+void FileDescriptor::drop_cached_pages() const {
+  drop_nfs_pages(number_);
+}
+
+/// The lock test of NFS 3 reports only write locks, so each holder takes one on a random byte.
 void FileDescriptor::acquire_shared_lock() const {
   close_in_forked_children(number_);
-  struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
+  const auto offset = static_cast<off_t>(generate_random_number() % INT32_MAX);
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
   ::fcntl(number_, F_OFD_SETLK, &lock);
 }
 
 bool FileDescriptor::is_locked_elsewhere() const {
-  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
   if (::fcntl(number_, F_OFD_GETLK, &lock) == 0) {
-    return lock.l_type == F_RDLCK;
+    return lock.l_type == F_WRLCK;
   }
   if (errno != ENOLCK && errno != ENOSYS && errno != EOPNOTSUPP && errno != EINVAL) {
     throw_file_error("test the lock of", path_);
@@ -297,6 +297,7 @@ void check_write_access(const std::filesystem::path& directory) {
 
 bool create_directory_exclusively(const std::filesystem::path& path, mode_t mode) {
   if (::mkdir(path.c_str(), mode) == 0) {
+    publish_directory_changes(path.parent_path());
     return true;
   }
   if (errno != EEXIST) {
@@ -309,6 +310,7 @@ void rename_file(const std::filesystem::path& source, const std::filesystem::pat
   if (::rename(source.c_str(), target.c_str()) != 0) {
     throw_file_error("rename", source);
   }
+  publish_directory_changes(source.parent_path());
 }
 
 void link_unless_present(const std::filesystem::path& source, const std::filesystem::path& target) {
@@ -344,14 +346,13 @@ bool create_file_exclusively(const std::filesystem::path& path, std::string_view
 }
 
 bool TemporaryFile::link_to(const std::filesystem::path& target) const {
-  if (::link(path_.c_str(), target.c_str()) == 0) {
-    return true;
-  }
-  if (errno != EEXIST) {
+  const bool is_linked = ::link(path_.c_str(), target.c_str()) == 0;
+  if (!is_linked && errno != EEXIST) {
     throw_file_error("create", target);
   }
+  publish_directory_changes(target.parent_path());
   // On NFS, a retransmitted link() reports EEXIST although the first request succeeded.
-  return std::filesystem::hard_link_count(path_) == 2;
+  return is_linked || std::filesystem::hard_link_count(path_) == 2;
 }
 
 LivenessFile::LivenessFile(std::filesystem::path path) : path_(std::move(path)) {
@@ -396,6 +397,7 @@ void sync_path(const std::filesystem::path& path) {
   if (::fsync(file.get_number()) != 0 && errno != EINVAL) {
     throw_file_error("sync", path);
   }
+  publish_directory_changes(path);
 }
 
 }  // namespace lifeline::detail

@@ -1,4 +1,6 @@
 // File operations whose atomicity also holds on NFS. All throw std::system_error, with the path, on failure.
+// Once one of the functions has created or renamed a name, or has synced its directory, has_shared_file and
+// list_directory show that on every machine.
 #pragma once
 
 #include <sys/types.h>
@@ -34,9 +36,10 @@ class FileDescriptor {
   [[nodiscard]] std::uint64_t read_size() const;
   void set_size(std::uint64_t size) const;
   void sync_data() const;
+  /// Must precede the reads of a file to which several machines write. Does nothing outside NFS.
+  void drop_cached_pages() const;
 
-  // Both need O_RDWR. With O_RDONLY an NFSv4 server may grant a read delegation, under which a Linux client
-  // neither sends its own locks to the server nor asks it for those of other clients.
+  // Both need O_RDWR.
 
   /// Takes a shared lock, which ends with this descriptor, also after a fork. Does nothing if the file system
   /// has no locks.

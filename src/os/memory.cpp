@@ -26,6 +26,7 @@ struct ControlGroupFiles {
   std::string_view controller;  ///< As /proc/self/cgroup lists it.
   const char* mount_point;
   const char* limit;
+  const char* throttling_limit;  ///< The kernel stalls a group above it. Version 1 has only `limit`.
   const char* usage;
   const char* active_cache_key;
   const char* inactive_cache_key;
@@ -34,11 +35,12 @@ struct ControlGroupFiles {
 constexpr ControlGroupFiles version_1{"memory",
                                       "sys/fs/cgroup/memory",
                                       "memory.limit_in_bytes",
+                                      "memory.limit_in_bytes",
                                       "memory.usage_in_bytes",
                                       "total_active_file",
                                       "total_inactive_file"};
 constexpr ControlGroupFiles version_2{
-    "", "sys/fs/cgroup", "memory.max", "memory.current", "active_file", "inactive_file"};
+    "", "sys/fs/cgroup", "memory.max", "memory.high", "memory.current", "active_file", "inactive_file"};
 
 /// Larger limits stand for "unlimited".
 constexpr std::int64_t max_limit_bytes = std::int64_t{1} << 60U;
@@ -54,7 +56,9 @@ std::optional<std::int64_t> read_number(const fs::path& path, std::string_view k
 
 /// The kernel drops the page cache before it kills a process, so that counts as available.
 std::int64_t read_group_available_bytes(const fs::path& directory, const ControlGroupFiles& files) {
-  const std::int64_t limit = read_number(directory / files.limit).value_or(max_limit_bytes);
+  const std::int64_t limit =
+      std::min(read_number(directory / files.limit).value_or(max_limit_bytes),
+               read_number(directory / files.throttling_limit).value_or(max_limit_bytes));
   if (limit >= max_limit_bytes) {
     return max_limit_bytes;
   }

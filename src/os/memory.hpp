@@ -7,8 +7,9 @@ namespace lifeline::detail {
 
 std::int64_t get_resident_bytes();
 
-/// Returns how many more bytes this process can make resident before it may be killed: the least that the
-/// machine, its control groups and RLIMIT_RSS allow. Tests pass a `root` with their own proc and sys.
+/// Returns how many more bytes this process can make resident before it may be killed or stalled: the least
+/// that the machine, its control groups and RLIMIT_RSS allow. Tests pass a `root` with their own proc and
+/// sys.
 std::int64_t read_available_bytes(const std::filesystem::path& root = "/");
 
 /// Like read_available_bytes(), but at most half of what `ulimit -d` and `ulimit -v` leave to the heap. The

@@ -177,6 +177,7 @@ void read_file_range(const FileDescriptor& file, SolutionRange range,
 std::optional<SolutionDigest> read_solution_digest(const FileDescriptor& file,
                                                    const std::vector<SolutionRange>& ranges,
                                                    const std::function<bool(std::uint64_t)>& should_stop) {
+  file.drop_cached_pages();
   std::vector<std::pair<SolutionRange, std::uint64_t>> segments;
   for (const SolutionRange& range : ranges) {
     for (std::uint64_t begin = range.offset; begin < range.get_end(); begin += segment_size) {

@@ -57,7 +57,9 @@ using TextConsumer = std::function<void(std::uint64_t offset, BytesView text)>;
 std::uint64_t read_path_range(const fs::path& path, std::uint64_t begin, std::uint64_t end,
                               const TextConsumer& consume) {
   std::uint64_t read_end = begin;
-  read_file_range(FileDescriptor(path, O_RDONLY), {.offset = begin, .size = std::max(begin, end) - begin},
+  const FileDescriptor file(path, O_RDONLY);
+  file.drop_cached_pages();
+  read_file_range(file, {.offset = begin, .size = std::max(begin, end) - begin},
                   [&](std::uint64_t offset, BytesView text) {
                     consume(offset, text);
                     read_end = offset + text.size();
@@ -305,6 +307,7 @@ class Takeover {
       const WriteIntent intent(parts_, rest.number);
       const FileDescriptor source(rest.path, O_RDWR);
       buffer.resize(rest.number - offset);
+      source.drop_cached_pages();
       source.read_range(offset, buffer);
       require_file(rest.path);  // No other process had freed those bytes.
       if (offset + buffer.size() < std::clamp(saved_.ranges.back().get_end(), offset, rest.number)) {

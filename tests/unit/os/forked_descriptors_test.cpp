@@ -60,7 +60,7 @@ TEST(ForkedDescriptors, ChildKeepsNoLockOfTheRuntimeButThoseOfTheProgram) {
     if (is_runtime_lock) {
       file->acquire_shared_lock();
     } else {
-      struct flock lock{.l_type = F_RDLCK, .l_whence = SEEK_SET};
+      struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
       ASSERT_EQ(::fcntl(file->get_number(), F_OFD_SETLK, &lock), 0);
     }
     const SleepingChild child;

@@ -76,6 +76,17 @@ TEST_F(AvailableMemoryTest, FollowsTheLimitOfAnAncestorInVersion2) {
   EXPECT_EQ(read_available_bytes(root.get_path()), 123);
 }
 
+TEST_F(AvailableMemoryTest, FollowsTheLowerOfTheHardAndTheThrottlingLimit) {
+  write_file("proc/self/cgroup", "0::/job\n");
+  write_file("sys/fs/cgroup/job/memory.current", "4900\n");
+  for (const auto& [hard_limit, throttling_limit] :
+       {std::pair("max", "5000"), {"6000", "5000"}, {"5000", "6000"}}) {
+    write_file("sys/fs/cgroup/job/memory.max", hard_limit);
+    write_file("sys/fs/cgroup/job/memory.high", throttling_limit);
+    EXPECT_EQ(read_available_bytes(root.get_path()), 100) << hard_limit << ", " << throttling_limit;
+  }
+}
+
 TEST_F(AvailableMemoryTest, FollowsTheLimitOfAContainerInVersion1) {
   write_file("proc/self/cgroup", "5:cpu:/other\n4:memory:/path/outside\n0::/\n");
   write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "5000\n");
