@@ -249,6 +249,8 @@ TEST_P(ClientRules, R80MinorityStopsAnsweringBeforeAShortenedLeaseEnds) {
 
 TEST_P(ClientRules, R116ClientsWaitUntilSomeVoterReadsTheDirectory) {
   start_run(9, 40s);
+  get_cluster().start_process({.has_shared_directory = false});
+  get_cluster().run_for(1s);
   create_counter();
   for (const Member& member : get_view().members) {
     get_cluster().get_process(member.id).set_directory_readable(false);

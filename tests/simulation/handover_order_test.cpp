@@ -105,7 +105,6 @@ TEST_P(HandoverOrder, R136WritesOnLinksOf4MegabytesPerSecondAreRestored) {
   reclaim_half();
   const std::vector<int> keys = write_during_notice();
   ASSERT_EQ(finish_run(), RunStatus::lost);
-  get_directory().adopt_client_journals();
   start_nodes(3);
   for (const int key : keys) {
     const CallPointer call = make_call(make_entry_key(make_address("table"), encode(key)),

@@ -67,6 +67,18 @@ TEST_P(Mutations, LostTaskIsCaught) {
   expect_failure("^conservation: 1 of the .* are lost");
 }
 
+TEST_P(Mutations, ReplyBeforeTheSyncOfItsRecordIsCaught) {
+  get_settings().workload.uses_objects = true;
+  get_directory().get_conditions().skips_log_syncs = true;
+  // Without workers no task changes an integer, so only the log has the clients' updates.
+  start_run(1, 5s, {.worker_count = 0});
+  get_objects().start_traffic(5ms);
+  get_cluster().run_for(2s);
+  get_faults().crash_processes(get_cluster().get_live_processes(), CloseMode::silent);
+  start_nodes(3);
+  expect_failure("^durability");
+}
+
 TEST_P(Mutations, DoubleCountIsCaught) {
   start_run(5);
   mutate_result_delta([](TaskSum& sum) { sum += compute_task_sum({7, 8}); });

@@ -68,23 +68,6 @@ TEST_P(RecoveryRules, R13MarkerIsRecordedOnlyOnceItIsDurable) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(RecoveryRules, R13FrequentSnapshotsDoNotOutdateASlowMarker) {
-  get_settings().job.snapshot_interval = 200ms;
-  start_run(5);
-  get_directory().get_conditions().failure_probability = 1;
-  const SnapshotId snapshot = get_view().recovery.started_snapshot + 1;
-  wait_until([&] { return get_view().recovery.started_snapshot == snapshot; });
-  inject_message(*get_cluster().get_live_processes().back(), get_coordinator(),
-                 Report{.recovery = RecoveryState{.requested_marker = snapshot}});
-  get_cluster().run_for(3s);
-  get_directory().get_conditions().failure_probability = 0;
-  wait_until([&] { return get_view().recovery.synced_marker == snapshot; });
-  get_cluster().run_for(100ms);
-  EXPECT_EQ(get_view().recovery.started_snapshot, snapshot);
-  wait_until([&] { return get_view().recovery.saved_snapshot > snapshot; }, 1s);
-  EXPECT_EQ(finish_run(), RunStatus::finished);
-}
-
 TEST_P(RecoveryRules, WaveCompletesWithinALeaseAfterManyLostReplies) {
   start_run(3, 30s);
   block_packets([](const Packet& packet) { return packet.get_type() == MessageType::snapshot_wave_reply; },

@@ -361,7 +361,7 @@ TEST_F(FailedAllocation, OfADeferredAddFailsTheJobAndEndsNoReplica) {
   // Another replica may have applied the update, and answered a read with it.
   Bytes read;
   append_operation(read, {.key = {.address = make_address("total")}, .type = type}, {});
-  EXPECT_FALSE(get_shard().execute_request({.operations = SharedBytes(std::move(read))}));
+  EXPECT_FALSE(get_shard().execute_request({.operations = SharedBytes(std::move(read))}).reply);
 }
 
 }  // namespace

@@ -131,7 +131,7 @@ class ObjectLoopback : public testing::Test {
     } else if (request.kind == ObjectRequest::Kind::in_session) {
       request.failed_indices = shard.run_trial(request);
     }
-    std::optional<ObjectReply> reply = shard.execute_request(request);
+    std::optional<ObjectReply> reply = shard.execute_request(request).reply;
     largest_reply_size = std::max(largest_reply_size, reply ? reply->results.size() : 0);
     peak_kept_bytes = std::max(peak_kept_bytes, shard.get_reply_bytes());
     return reply;

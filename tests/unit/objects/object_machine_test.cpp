@@ -233,7 +233,7 @@ class Sessions : public testing::Test {
 
   std::optional<ObjectReply> apply_request(const ObjectRequest& request) {
     replica_->append_entry({.kind = LogEntry::Kind::command, .bytes = SharedBytes(encode(request))});
-    return *get_machine().take_reply();
+    return get_machine().take_execution()->reply;
   }
 
   /// Returns the previous value; -1 for no reply, and -2 for an unknown session.
