@@ -1,4 +1,4 @@
-// Reads the client journals and restart markers of a job that release 0.3 or 0.2 has stored. Nothing writes
+// Reads the client journals and restart markers of a job that release 0.3 has stored. Nothing writes
 // them.
 //
 //   run-N/marker-K                  clients were answered after the capture of snapshot K

@@ -1,0 +1,54 @@
+# The files of the client log
+
+Client journals lived in memory and were written when a process left its run. A kill of all nodes lost 100 of 100 acknowledged
+values, and a restart marker then made the job wait for an operator. Output commit replaces both. This entry is about its files.
+
+## Fencing
+
+A paused run must acknowledge nothing that its successor has not read. Commits that passed after the fence, of 40, on Linux NFS:
+
+| Successor | Writer's check | NFS 4.2 | NFS 3 | RPCs per commit |
+|---|---|---|---|---|
+| `mkdir run-2` | `stat` | 40 | 40 | 1 |
+| `mkdir run-2` | Open the directory, then `stat` | 0 | 17 | 2 |
+| Renames, unlinks or `chmod`s the log | None | 40 | 28 to 40 | 1 |
+| Overwrites an epoch file | Reopen and read | 0 | 0 | 1 or 2; blocked for 87 s behind a dead machine's delegation |
+| Links the log | `statx` with `FORCE_SYNC` | 0 | 0 | 2 |
+| **Overwrites an epoch file** | **`O_DIRECT` read of an open file** | 0 | 0 | 2 |
+
+The epoch file also covers logs that are created later. Storing the run number in it would be wrong: the founder in a
+hard-linked copy would fence the original for ever. So it holds a random number, and a change only makes the writer look for a later
+run by name. That lookup, and the rare ones after a manifest or a result, are sound on NFS 3 since a claim waits for a new ctime of the
+directory. `O_DIRECT` is set only on NFS, because it would cost a local disk a read per commit.
+
+## Noticing a missing or damaged log
+
+| Option | Why not |
+|---|---|
+| A name file beside each log | A partial copy can lack both. |
+| The next manifest names the logs | Each new primary would wait for a snapshot. |
+| The view names them | A view change per node and snapshot |
+| **One index with fixed entries for each node id** | Chosen. The founder creates it, so its absence shows. An entry names the node's latest file, and each file its predecessor. |
+
+A new file costs three syncs in place of one, once per node and snapshot.
+
+A checksum cannot tell a truncated log from a torn last write. A valid later group proves damage, but not in the last group or after a truncation, which
+is what an interrupted copy leaves. Preallocated files would show truncation, but 2,000 of them inflate a copy. So the writer stores its synced size at the
+start of the file, without syncing it. Appends use `O_DSYNC`, which flushes only their own range. The size survives a kill, and after a power
+failure it can only be too low.
+
+## Loading
+
+If each loader read every log, 2,000 nodes would open 4 million files. The founder has to check all logs anyway, so it stores which files
+hold each shard, and how many bytes were intact. A loader then verifies each such file once and keeps the offsets of the records: one node that
+loads 64 shards would otherwise decode its log 64 times.
+
+## `lifeline restart`
+
+The waiver accepted every loss in advance. The approval lists the files that were missing or damaged when the command ran, and the command prints them. Any later damage
+stops the job again.
+
+## `lifeline cancel`
+
+With the log, a cancellation without a snapshot loses only work. Waiting for the snapshot without a bound would make a job on failing storage
+impossible to end. So the job tries once, and the tool stops asking for the snapshot after half of its timeout.
