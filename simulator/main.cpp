@@ -154,6 +154,8 @@ void add_sweep_options(CLI::App& command, SweepArguments& arguments) {
   command.add_flag("--large-results", arguments.options.has_large_results,
                    "Stage checkpoints and collect results in parts in every seed");
   command.add_flag("--keys", arguments.options.has_keys, "Spawn tasks by key in every seed");
+  command.add_flag("--kills", arguments.options.has_kills,
+                   "Run clients in every seed, and kill all nodes after each fault phase");
   command.add_flag("--overlaps", arguments.options.has_overlaps,
                    "Overlap notices with silences and joins, and accept only unavoidable losses");
   add_trace_option(command, arguments.options.trace_level)->excludes(count);

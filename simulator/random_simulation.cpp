@@ -149,7 +149,8 @@ class RandomRun {
                      .checks_losses = options.has_overlaps,
                      .clients = std::move(clients)}),
         faults_(simulation_.get_cluster(), simulation_.get_faults(), plan_.mix),
-        has_overlaps_(options.has_overlaps) {
+        has_overlaps_(options.has_overlaps),
+        has_kill_(options.has_kills && plan_.fault_phase_duration > 0s) {
     trace_plan(simulation_.get_cluster(), plan_);
     if (options.prepare) {
       options.prepare(simulation_);
@@ -167,10 +168,17 @@ class RandomRun {
       simulation_.get_objects().start_traffic(20ms, NodeId{1});
     }
     simulation_.get_cluster().run_for(plan_.settling_time);
+    Cluster& cluster = simulation_.get_cluster();
+    const Duration duration =
+        has_kill_ ? cluster.get_random().draw_log_uniform_duration(100ms, plan_.fault_phase_duration)
+                  : plan_.fault_phase_duration;
     if (has_overlaps_) {
-      faults_.inject_overlapping_faults(plan_.fault_phase_duration);
+      faults_.inject_overlapping_faults(duration);
     } else {
-      faults_.inject_faults(plan_.fault_phase_duration);
+      faults_.inject_faults(duration);
+    }
+    if (has_kill_ && !cluster.get_latest_view().has_ended()) {
+      simulation_.get_faults().crash_processes(cluster.get_live_processes(), CloseMode::silent);
     }
   }
 
@@ -179,6 +187,7 @@ class RandomRun {
   Simulation simulation_;
   RandomFaults faults_;
   bool has_overlaps_;
+  bool has_kill_;
 };
 
 void record_failure(Simulation& simulation, const std::function<void()>& drive, SimulationReport& report) {
@@ -214,7 +223,7 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   RandomPlan plan = draw_plan(random);
   Workload workload = draw_workload(random, plan);
   workload.is_ordered = seed % 7 == 0;
-  workload.uses_objects = seed % 4 == 0;
+  workload.uses_objects = options.has_kills || seed % 4 == 0;
   workload.padding_size =
       options.has_large_results || seed % padded_seed_period == 0 ? piece_bytes * 3 / 2 : 0;
   if (seed % large_state_seed_period == 0) {
@@ -237,7 +246,7 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
     plan.cluster.job.object_shard_count = 1 + (seed % 5);
     plan.cluster.job.min_split_bytes = seed % 7 < 3 ? 0 : plan.cluster.job.min_split_bytes;
     plan.cluster.trace_level = options.trace_level;
-    plan.respects_budget = plan.respects_budget && !options.has_overlaps;
+    plan.respects_budget = plan.respects_budget && !options.has_overlaps && !options.has_kills;
     return std::make_unique<RandomRun>(std::exchange(plan, draw_plan(random)), directory, clients, options);
   };
   if (seed % large_output_seed_period == 0) {
@@ -254,7 +263,7 @@ SimulationReport run_random_simulation(std::uint64_t seed, const RandomSimulatio
   JobDirectory first_directory = directory;
   std::unique_ptr<RandomRun> first_run;
   std::optional<SupersededRun> superseded_run;
-  if (has_solutions && seed % 2 == 1) {
+  if (has_solutions && seed % 2 == 1 && !options.has_kills) {
     first_run = make_run(first_directory);
     record_failure(first_run->get_simulation(), [&] { first_run->inject_faults(); }, report);
     superseded_run.emplace(first_run->get_simulation());

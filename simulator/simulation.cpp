@@ -53,8 +53,10 @@ RunStatus Simulation::finish_run() {
   if (loss_checker_) {
     loss_checker_->check_outcome();
   }
-  switch (cluster_.get_report_time() == never ? RunState::running
-                                              : cluster_.get_latest_view().outcome.state) {
+  // A stored result ends the job, even if all processes crash before they exit with it.
+  switch (cluster_.get_report_time() == never && !cluster_.is_result_stored()
+              ? RunState::running
+              : cluster_.get_latest_view().outcome.state) {
     case RunState::finished:
       check_solution_file();
       return RunStatus::finished;

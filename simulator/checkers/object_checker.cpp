@@ -15,6 +15,9 @@ constexpr Duration max_client_wait = 30s;
 /// the running snapshot and the next.
 constexpr std::ptrdiff_t max_snapshot_count = 12;
 
+/// Likewise. The second saves the tasks that leavers have finished during the first.
+constexpr std::ptrdiff_t max_final_snapshot_count = 2;
+
 /// Reads objects from the replicas that are in sync in a view. It stands in for a client.
 class ReplicaReader final : public CallExecutor {
  public:
@@ -184,9 +187,12 @@ void ObjectChecker::check_client_progress() {
   // Clients wait for snapshots. Only the disk operations of the first few count, so one that hangs or is
   // repeated without end is caught.
   JobDirectory& directory = cluster_->get_directory();
-  const auto snapshot_count = std::ranges::count_if(
-      save_times_, [start_time](const auto& entry) { return entry.second > start_time; });
-  if (snapshot_count <= max_snapshot_count) {
+  const auto count_recent = [start_time](const std::map<SnapshotId, Time>& times) {
+    return std::ranges::count_if(times,
+                                 [start_time](const auto& entry) { return entry.second > start_time; });
+  };
+  if (count_recent(save_times_) <= max_snapshot_count &&
+      count_recent(final_start_times_) <= max_final_snapshot_count) {
     disk_wait_time_ = std::min(directory.get_busy_end_time(), cluster_->get_time());
   }
   check_property(cluster_->get_time() - max_client_wait < std::max(start_time, disk_wait_time_),
@@ -195,6 +201,9 @@ void ObjectChecker::check_client_progress() {
 }
 
 void ObjectChecker::on_view(const View& view) {
+  if (view.snapshot_origin.is_final) {
+    final_start_times_.try_emplace(view.recovery.started_snapshot, cluster_->get_time());
+  }
   save_times_.try_emplace(view.recovery.saved_snapshot, cluster_->get_time());
   if (view.outcome.state == RunState::finished) {
     check_final_objects(view);

@@ -23,6 +23,9 @@ class ModelExecutor final : public Executor {
   /// While suspended, no job starts.
   void set_suspended(bool is_suspended);
 
+  /// Ends a suspension for later jobs only. Those that it has delayed wait for set_suspended(false).
+  void resume_new_jobs() { is_suspended_ = false; }
+
   /// Runs jobs until none remains.
   void run_jobs();
 

@@ -76,6 +76,7 @@ class SnapshotService {
   Time saved_start_time_;
   Time next_start_time_;
   Time early_start_time_{};
+  Duration previous_duration_ = Duration::max();  ///< Of the latest settled snapshot.
   Time final_retry_time_{};
 };
 

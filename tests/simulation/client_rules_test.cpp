@@ -142,7 +142,7 @@ TEST_P(ClientRules, R78NoticeDuringARestoreTakesBackNoUpdate) {
   EXPECT_EQ(finish_run(), RunStatus::suspended);
   get_directory().get_conditions() = {};
   start_nodes(3);
-  EXPECT_EQ(read_counter(), acknowledged_count);
+  EXPECT_EQ(read_counter(), acknowledged_count + 1);  // R207: the pending increment continues.
 }
 
 TEST_P(ClientRules, R79ReplacementThatMissesTheNoticeResumesFromTheFinalSnapshot) {
@@ -151,7 +151,7 @@ TEST_P(ClientRules, R79ReplacementThatMissesTheNoticeResumesFromTheFinalSnapshot
   EXPECT_EQ(finish_run(), RunStatus::suspended);
   EXPECT_TRUE(get_view().has_final_snapshot() && get_view().outcome.may_continue);
   start_nodes(1);
-  EXPECT_EQ(read_counter(), acknowledged_count);
+  EXPECT_EQ(read_counter(), acknowledged_count + 1);  // R207: the pending increment continues.
 }
 
 TEST_P(ClientRules, R79ReplacementAnswersClientsOnceItHasEveryShard) {

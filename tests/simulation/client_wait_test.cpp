@@ -27,7 +27,7 @@ class ClientWaits : public ClientScenario {
   }
 
   /// Returns whether a task reads a small record within 2 s, while a client's updates of large records on
-  /// other shards are suspended. With `has_small_update`, an update of the small record precedes those.
+  /// other shards are suspended. With `has_small_update`, an update of the small record follows those.
   bool read_beside_slow_updates(bool has_small_update) {
     constexpr int record_count = 4;
     get_settings().job.object_shard_count = 64;
@@ -38,16 +38,14 @@ class ClientWaits : public ClientScenario {
     create_large_records(record_count, std::size_t{12} << 20U);
     ModelExecutor& executor = get_coordinator().get_executor();
     executor.set_suspended(true);
+    start_record_updates(client, record_count, 0, 1);
+    get_cluster().run_for(100ms);
+    executor.resume_new_jobs();
     if (has_small_update) {
       std::ignore = small_record.update_async(client, 0, "x");
     }
     get_cluster().run_for(100ms);
-    // This job follows the trial of the small update, and precedes the others.
-    executor.post_job([&executor] { executor.set_suspended(true); });
-    start_record_updates(client, record_count, 0, 1);
-    get_cluster().run_for(100ms);
-    executor.set_suspended(false);
-    get_cluster().run_for(100ms);
+    EXPECT_EQ(client.count_acknowledged_calls(), has_small_update ? 2 : 1);
     AsyncCaller task(get_coordinator());
     std::ignore = small_record.read_async(task);
     const bool is_read = get_cluster().run_until([&] { return task.count_acknowledged_calls() == 1; }, 2s);
@@ -103,7 +101,7 @@ TEST_P(ClientWaits, ClientThatAwaitsASnapshotDelaysNoOtherClientOfItsShard) {
 TEST_P(ClientWaits, SnapshotsForWaitingClientsRunForAtMostHalfOfTheTime) {
   start_run(3, 60s);
   get_disk().bytes_per_second = 1e4;
-  get_objects().start_traffic(5ms);
+  get_objects().start_traffic(15ms);
   int busy_count = 0;
   for (int count = 0; count < 2000; ++count) {
     get_cluster().run_for(10ms);
@@ -167,18 +165,20 @@ TEST_P(ClientWaits, R140HeldClientRequestsDelayNoTask) {
 // The requests exceed what the log and the queue accept. One round of all clients takes 7 s on this disk.
 TEST_P(ClientWaits, R140BusyClientsStarveNoDroppedRequest) {
   constexpr std::size_t client_count = 32;
-  constexpr Duration max_wait = 16s;
+  constexpr Duration max_wait = 14s;
   const Bytes value(std::size_t{4} << 20U, 'x');
   start_run(1, 600s);
   run_call(0, Opcode::create, value);
   get_disk().log_bytes_per_second = 20'000'000;
   std::deque<ModelClient> clients;
   for (std::size_t index = 0; index < client_count; ++index) {
-    clients.emplace_back(get_cluster());
+    clients.emplace_back(get_cluster()).submit_call(make_integer_call(0, Opcode::write, "x"));
   }
+  get_cluster().run_for(1s);  // They open their sessions.
   std::vector<CallPointer> calls(client_count);
   std::vector<Time> start_times(client_count);
-  for (; get_cluster().get_time() < 2 * max_wait; get_cluster().run_for(10ms)) {
+  Duration longest_wait{};
+  for (; get_cluster().get_time() < 3 * max_wait; get_cluster().run_for(10ms)) {
     for (std::size_t index = 0; index < client_count; ++index) {
       if (!calls[index] || calls[index]->is_done != 0) {
         calls[index] = make_integer_call(0, Opcode::write, value);
@@ -187,8 +187,9 @@ TEST_P(ClientWaits, R140BusyClientsStarveNoDroppedRequest) {
         get_cluster().run_for(10ms);
       }
     }
-    ASSERT_LT(get_cluster().get_time() - std::ranges::min(start_times), max_wait);
+    longest_wait = std::max(longest_wait, get_cluster().get_time() - std::ranges::min(start_times));
   }
+  EXPECT_LT(longest_wait, max_wait);
   EXPECT_GT(count_branch("client_request_held"), 0U);
 }
 
@@ -218,7 +219,7 @@ TEST_P(ClientWaits, SlowUpdatesOfOtherShardsDelayNoTask) {
   EXPECT_TRUE(read_beside_slow_updates(false));
 }
 
-TEST_P(ClientWaits, SlowUpdatesBehindASmallOneDelayNoTask) {
+TEST_P(ClientWaits, SlowUpdatesOfOtherShardsDelayNoClient) {
   EXPECT_TRUE(read_beside_slow_updates(true));
 }
 

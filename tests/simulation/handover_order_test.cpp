@@ -18,11 +18,13 @@ class HandoverOrder : public Scenario {
   void start_large_run(double bytes_per_second = 4e6) {
     get_settings().workload.uses_objects = true;
     get_settings().job.object_shard_count = shard_count;
+    get_directory().get_conditions().maximum_write_time = 100us;  // Each insertion waits for a sync.
     start_run(node_count, 30s);
     while (next_key_ < value_count) {
       const CallPointer call = insert_value();
       wait_until([&] { return call->is_done != 0; });
     }
+    get_directory().get_conditions() = {};
     get_cluster().run_for(2s);
     get_faults().limit_links(get_cluster().get_live_processes(), 12s, bytes_per_second);
   }

@@ -423,10 +423,16 @@ TEST_P(LastCopy, R30CrashDuringARejectingPartitionLosesNoQuorum) {
 }
 
 TEST_P(LastCopy, R30CrashDuringALongRejectingPartitionLosesNoQuorum) {
-  for (const bool has_clients : {true, false}) {
-    if (has_clients) {
+  for (const bool has_unlogged_replies : {true, false}) {
+    if (has_unlogged_replies) {
       start_run_with_clients(5, 12s);
+      Process& seed_member = get_cluster().start_process({.has_shared_directory = false});
+      wait_until([&] { return get_view().recovery.synced_marker.has_value(); });
+      get_directory().get_conditions().fails_shard_writes = true;
+      get_faults().announce_leaves({&seed_member});
+      wait_until([&] { return !seed_member.is_alive(); });
     } else {
+      get_directory() = JobDirectory();
       start_run(5, 12s);
       get_cluster().run_for(4s);
     }

@@ -40,12 +40,16 @@ class PartialPartition : public Scenario {
 
   /// Inserts 256 keys concurrently. Returns whether all replies have arrived within `timeout`.
   bool insert_values(std::size_t value_size, Duration timeout) {
+    // The other clients wait for snapshots, because tasks update their objects.
+    if (!client_) {
+      client_.emplace(get_cluster());
+    }
     std::vector<CallPointer> calls;
     for (int key = 0; key < 256; ++key) {
       calls.push_back(make_call(make_entry_key(make_address("table"), encode(std::pair(key, value_size))),
                                 get_type_id<Register<std::int64_t>>(), Opcode::get_or_insert,
                                 Bytes(value_size, 'x')));
-      get_objects().get_client().submit_call(calls.back());
+      client_->submit_call(calls.back());
     }
     const Time deadline = get_cluster().get_time() + timeout;
     return std::ranges::all_of(calls, [&](const CallPointer& call) {
@@ -143,6 +147,9 @@ class PartialPartition : public Scenario {
     EXPECT_EQ(get_config(shard->id).frozen_holders.size(), holders.size());
     EXPECT_EQ(finish_run(), RunStatus::finished);
   }
+
+ private:
+  std::optional<ModelClient> client_;
 };
 
 TEST_P(PartialPartition, R149ShardsServeWhileTwoRacksLackTheirLink) {

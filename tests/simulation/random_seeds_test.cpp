@@ -40,6 +40,20 @@ TEST_P(OverlappingFaults, CauseNoAvoidableLoss) {
 
 INSTANTIATE_TEST_SUITE_P(Blocks, OverlappingFaults, testing::Range<std::uint64_t>(0, 4));
 
+/// The parameter selects a block of consecutive seeds.
+using KillsOfAllNodes = testing::TestWithParam<std::uint64_t>;
+
+TEST_P(KillsOfAllNodes, TakeBackNoReply) {
+  const std::uint64_t seed_count = is_sanitized() ? 5 : 75;
+  const SweepSummary summary =
+      sweep_seeds(1 + GetParam() * seed_count, seed_count, 1,
+                  [](std::uint64_t seed) { return run_random_simulation(seed, {.has_kills = true}); });
+  EXPECT_TRUE(summary.failures.empty()) << format_summary(summary);
+  EXPECT_TRUE(is_sanitized() || summary.branch_seed_counts.contains("client_log_replayed"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Blocks, KillsOfAllNodes, testing::Range<std::uint64_t>(0, 2));
+
 /// The parameter is the first of consecutive seeds. They run until one promotes a learner while commits are
 /// held back for it, because a change to the protocol changes which seeds do.
 using LargeResults = testing::TestWithParam<std::uint64_t>;

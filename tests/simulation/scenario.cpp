@@ -16,6 +16,9 @@ void Scenario::start_nodes(std::uint32_t node_count, ProcessSpec founder) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread runs.
   settings_.trace_level =
       std::getenv("LIFELINE_SIMULATOR_TRACE") != nullptr ? TraceLevel::events : TraceLevel::none;
+  if (directory_.get_run_count() == 0) {
+    clients_ = std::make_shared<JobClients>();
+  }
   simulation_ = std::make_unique<Simulation>(settings_, directory_, SimulationOptions{.clients = clients_});
   get_cluster().start_process(std::move(founder));
   for (std::uint32_t count = 1; count < node_count; ++count) {

@@ -81,7 +81,7 @@ class Scenario : public testing::TestWithParam<std::uint64_t> {
  private:
   ClusterSettings settings_{.workload = {.task_duration = 1ms}};
   JobDirectory directory_;
-  std::shared_ptr<JobClients> clients_ = std::make_shared<JobClients>();
+  std::shared_ptr<JobClients> clients_;
   std::unique_ptr<Simulation> simulation_;
 };
 

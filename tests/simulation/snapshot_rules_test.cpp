@@ -161,18 +161,35 @@ TEST_P(SnapshotRules, StalledStoreFailsTheSnapshot) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(SnapshotRules, R20NoOperationIsAnsweredAfterTheFinalCapture) {
+TEST_P(SnapshotRules, R20NoOperationIsExecutedAfterTheFinalCapture) {
   get_settings().workload.uses_objects = true;
   get_settings().job.object_shard_count = 2;
   start_slow_run(5, 2s);
   get_objects().start_traffic(2ms);
   wait_until([&] { return get_objects().get_reply_count() > 100; });
+  ModelClient client(get_cluster());
+  const auto start_reads = [&] {
+    std::vector<CallPointer> reads;
+    for (std::uint32_t index = 0; index < ObjectChecker::object_count; ++index) {
+      client.submit_call(reads.emplace_back(get_objects().make_integer_call(index, Opcode::read)));
+    }
+    return reads;
+  };
+  const auto is_answered = [](const CallPointer& call) {
+    return call->is_done != 0 && call->status == CallStatus::ok;
+  };
+  wait_until([&, reads = start_reads()] { return std::ranges::all_of(reads, is_answered); }, 60s);
   get_faults().suspend_run(get_coordinator());
   wait_until([&] { return get_view().snapshot_origin.is_final; });
-  get_cluster().run_for(100ms);  // The replies to operations from before the captures arrive.
-  const std::uint64_t reply_count = get_objects().get_reply_count();
+  get_cluster().run_for(100ms);  // All nodes get that view.
+  // The client has its sessions, and no earlier call that could delay these.
+  std::vector<CallPointer> calls = start_reads();
+  for (Process* process : get_cluster().get_live_processes()) {
+    process->get_objects().get_access().start_call(
+        calls.emplace_back(get_objects().make_integer_call(0, Opcode::read)), false);
+  }
   EXPECT_EQ(finish_run(), RunStatus::suspended);
-  EXPECT_EQ(get_objects().get_reply_count(), reply_count);
+  EXPECT_TRUE(std::ranges::none_of(calls, is_answered));
 }
 
 TEST_P(SnapshotRules, R20RunGoesOnUntilAFinalSnapshotIsSaved) {

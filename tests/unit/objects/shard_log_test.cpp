@@ -179,8 +179,12 @@ TEST_F(ShardLogTest, StampsOutliveObjectsAndTables) {
   const auto find_entry = [&](SessionCaller& client) { std::ignore = table.find(client, 1); };
   EXPECT_EQ(find_awaited_snapshot(find_entry), 2U);
   save_snapshot();
-  integer_.destroy(job_);
-  table.destroy(job_);
+  job_.start_call(
+      make_call({.address = make_address("integer")}, get_type_id<Register<std::int64_t>>(), Opcode::destroy),
+      false);
+  job_.start_call(make_call(make_entry_key(make_address("table"), {}), get_type_id<Table<int, int>>(),
+                            Opcode::destroy_group),
+                  false);
   EXPECT_EQ(find_snapshot_of_read(integer_), 3U);
   EXPECT_EQ(find_awaited_snapshot(find_entry), 3U);
 }
