@@ -1,6 +1,7 @@
 #include "checkers/liveness_checker.hpp"
 
 #include "core/check.hpp"
+#include "objects/routing_table.hpp"
 #include "topology/shard_loading.hpp"
 
 namespace lifeline::detail::simulator {
@@ -75,8 +76,14 @@ void LivenessChecker::on_view(const View& view) {
   }
   const bool creates_key_pool = std::ranges::count(view.shards, ShardKind::keys, &ShardConfig::kind) > 0 &&
                                 !std::exchange(has_key_pool_, true);
-  if (members_ != view.members || has_deletion || creates_key_pool || has_pool_usage_changed ||
-      (has_small_member && has_size_changed)) {
+  // A client that continues from an earlier run requests its home only after the first snapshot.
+  const RoutingTable table = make_routing_table(view, cluster_->get_settings().job.object_shard_count);
+  const auto home_count = std::ranges::count_if(table.home_shard_indices, [&](std::uint32_t index) {
+    return table.routes[index].owner != NodeId::none;
+  });
+  const bool creates_home = std::exchange(home_count_, home_count) < home_count;
+  if (members_ != view.members || has_deletion || creates_key_pool || creates_home ||
+      has_pool_usage_changed || (has_small_member && has_size_changed)) {
     members_ = view.members;
     last_membership_change_time_ = cluster_->get_time();
   }

@@ -92,7 +92,7 @@ void record_reply(JobClients& job, std::size_t index, const Call& call, bool is_
   } else if (call.status == CallStatus::not_found) {
     // Equivalent to a read of the initial value, which is stale if an update has completed.
     entry = {.object = entry.object, .invocation_ns = entry.invocation_ns, .reply_ns = get_history_time(job)};
-  } else if (call.status == CallStatus::unknown_session) {
+  } else if (call.status == CallStatus::unknown_session && job.first_checked_index == 0) {
     job.has_lost_session = true;
   }
 }

@@ -162,10 +162,11 @@ TEST_P(ClientWaits, R140HeldClientRequestsDelayNoTask) {
   wait_until([&] { return caller.count_acknowledged_calls() == record_count; }, 30s);
 }
 
-// The requests exceed what the log and the queue accept. One round of all clients takes 7 s on this disk.
+// The requests exceed what the log and the queue accept. Each sync takes 3.4 s for 16 of them, and admits at
+// least the four oldest of the other 16. So a request is answered within six syncs and a probe.
 TEST_P(ClientWaits, R140BusyClientsStarveNoDroppedRequest) {
   constexpr std::size_t client_count = 32;
-  constexpr Duration max_wait = 14s;
+  constexpr Duration max_wait = 22s;
   const Bytes value(std::size_t{4} << 20U, 'x');
   start_run(1, 600s);
   run_call(0, Opcode::create, value);
@@ -178,7 +179,7 @@ TEST_P(ClientWaits, R140BusyClientsStarveNoDroppedRequest) {
   std::vector<CallPointer> calls(client_count);
   std::vector<Time> start_times(client_count);
   Duration longest_wait{};
-  for (; get_cluster().get_time() < 3 * max_wait; get_cluster().run_for(10ms)) {
+  for (; get_cluster().get_time() < 2 * max_wait; get_cluster().run_for(10ms)) {
     for (std::size_t index = 0; index < client_count; ++index) {
       if (!calls[index] || calls[index]->is_done != 0) {
         calls[index] = make_integer_call(0, Opcode::write, value);
