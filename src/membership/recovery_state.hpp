@@ -5,8 +5,8 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 
-#include "membership/search_file.hpp"
 #include "wire/types.hpp"
 
 namespace lifeline::detail {
@@ -16,7 +16,12 @@ using SnapshotId = std::uint64_t;
 
 struct Suspension {
   std::string cause;
-  bool may_continue = false;  ///< Nodes that were not told to leave resume the job at once.
+  bool may_continue = false;     ///< Nodes that were not told to leave resume the job at once.
+  bool is_cancellation = false;  ///< The job ends as cancelled, also if no final snapshot can be saved.
+
+  /// R123: an interrupt replaces the request of the leavers, which can be withdrawn. A cancellation replaces
+  /// both.
+  [[nodiscard]] std::pair<bool, bool> get_priority() const { return {is_cancellation, !may_continue}; }
 
   friend bool operator==(const Suspension&, const Suspension&) = default;
 };
@@ -43,9 +48,6 @@ struct RecoveryState {
   std::optional<Suspension> suspension;
   /// The processes that a task has crashed.
   std::set<ProcessNonce> crashed_processes;
-  /// Of the data that each node derives from the problem. No task runs on a node that has another.
-  std::optional<std::uint64_t> search_fingerprint;
-  SearchFiles search_files;  ///< Of the member that has reported `search_fingerprint`.
 
   [[nodiscard]] bool has_running_snapshot() const { return started_snapshot > settled_snapshot; }
   [[nodiscard]] bool is_snapshot_failing() const { return settled_snapshot > saved_snapshot; }
@@ -58,13 +60,8 @@ struct RecoveryState {
     overdue_snapshot = std::max(overdue_snapshot, other.overdue_snapshot);
     requested_marker = std::max(requested_marker, other.requested_marker);
     synced_marker = std::max(synced_marker, other.synced_marker);
-    // R123: an interrupt replaces the request of the leavers, which can be withdrawn.
-    if (!suspension || (suspension->may_continue && other.suspension && !other.suspension->may_continue)) {
+    if (!suspension || (other.suspension && other.suspension->get_priority() > suspension->get_priority())) {
       suspension = other.suspension;
-    }
-    if (!search_fingerprint) {
-      search_fingerprint = other.search_fingerprint;
-      search_files = other.search_files;
     }
     crashed_processes.insert(other.crashed_processes.begin(), other.crashed_processes.end());
   }

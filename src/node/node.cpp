@@ -57,6 +57,11 @@ void Node::request_end(RunState state, std::string cause) {
   }
 }
 
+void Node::request_cancellation(std::string cause) {
+  lifecycle_->add_recovery_request(
+      {.suspension = Suspension{.cause = std::move(cause), .is_cancellation = true}});
+}
+
 std::optional<SnapshotId> Node::request_snapshot() {
   return lifecycle_->member_ ? std::optional(lifecycle_->member_->request_snapshot()) : std::nullopt;
 }
@@ -172,9 +177,9 @@ ResultDuty Node::get_result_duty() const {
           .text = text};
 }
 
-void Node::end_result_duty(bool is_stored) {
+void Node::end_result_duty(bool is_stored, bool is_final) {
   if (lifecycle_->member_) {
-    lifecycle_->member_->get_result_handover().end_duty(is_stored);
+    lifecycle_->member_->get_result_handover().end_duty(is_stored, is_final);
   }
 }
 

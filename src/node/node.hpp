@@ -9,7 +9,6 @@
 #include "membership/job_definition.hpp"
 #include "membership/view.hpp"
 #include "node/result_duty.hpp"
-#include "node/search_agreement.hpp"
 #include "replication/replica.hpp"
 #include "snapshots/snapshot_store.hpp"
 #include "tasks/solution_store.hpp"
@@ -41,7 +40,6 @@ struct NodeDependencies {
   TimelineObserver* timeline_observer = nullptr;  ///< May be null.
   std::shared_ptr<ObjectGateway> object_gateway;  ///< May be null if the workers use no objects.
   SolutionStore* solution_store = nullptr;        ///< May be null.
-  SearchAgreement* search_agreement = nullptr;    ///< May be null.
   /// R168: a joiner calls this after Application::load_problem(), and asks for admission once it returns
   /// true. May be empty.
   std::function<bool()> poll_search_construction;
@@ -116,6 +114,8 @@ class Node {
 
   /// Asks the coordinator to end the run as `failed`, `cancelled` or, after a final snapshot, `suspended`.
   void request_end(RunState state, std::string cause);
+  /// Like request_end with `cancelled`, but after one attempt to save a final snapshot.
+  void request_cancellation(std::string cause);
 
   /// Asks for a snapshot, and returns its id; nothing while this node is not a member. View::recovery shows
   /// when it has settled.
@@ -164,7 +164,9 @@ class Node {
   /// its job directory or cannot get there, and then calls end_result_duty(). A member does not exit before
   /// that.
   [[nodiscard]] ResultDuty get_result_duty() const;
-  void end_result_duty(bool is_stored);
+  /// R210: `is_final` tells that the stored result is synced, is that of this run, and precedes any later
+  /// run.
+  void end_result_duty(bool is_stored, bool is_final = true);
 
   /// The node's replicas, frozen ones included, for checkers.
   [[nodiscard]] const ReplicaStore& get_replicas() const;
