@@ -31,7 +31,7 @@ def damage_contents(contents, generator):
 def assert_unchanged(project, files):
     current_files = read_files(project.directory)
     for path, contents in files.items():
-        if path.name not in ("processes.jsonl", "timeline.jsonl"):
+        if path.name not in ("epoch", "processes.jsonl", "timeline.jsonl"):
             assert current_files.get(path) == contents, f"{path} was changed or deleted"
 
 

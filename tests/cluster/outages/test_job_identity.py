@@ -52,9 +52,15 @@ class Job:
     def list_member_pids(self):
         return sorted(member["pid"] for member in self.read_status().get("nodes", []))
 
-    def start_client(self, start_client, value):
+    def read_manifests(self):
+        return {path: path.read_bytes() for path in self.directory.glob("run-*/snapshot-*/manifest")}
+
+    def start_client(self, start_client, value, operation="create"):
+        """The reply needs a snapshot. No later one is saved unless the job is changed."""
         client = start_client("--job-dir", self.directory, "--timeout-s", 10)
-        client.run_operation("create", "x", value=value)
+        client.run_operation(operation, "x", value=value)
+        self.start_tool("snapshot").assert_exit_code(0)
+        self.expected_manifests = self.read_manifests()
         return client
 
     def finish_job(self, *nodes):
@@ -68,7 +74,7 @@ class Job:
 
     def assert_unchanged(self, node, client, value):
         assert self.list_member_pids() == [node.pid]
-        assert self.read_status()["latest_snapshot"] == 0
+        assert self.read_manifests() == self.expected_manifests
         assert client.run_operation("read", "x") == value
         self.finish_job(node)
 
@@ -107,7 +113,7 @@ def test_tools_and_clients_of_a_dead_job_leave_its_successor_alone(cluster, star
         shutil.copytree(job.directory, next_job.directory)
         next_job.start_tool("restart").assert_exit_code(0)
     next_node = next_job.start_node(node.get_address())
-    next_client = next_job.start_client(start_client, -1)
+    next_client = next_job.start_client(start_client, -1, "write" if successor == "copy" else "create")
 
     commands = [["status"], ["wait"], ["snapshot"], ["cancel"], ["leave", next_node.get_node_id()]]
     tools += [job.start_tool(*command, "--timeout-s", 2) for command in commands]
@@ -193,7 +199,6 @@ def test_processes_of_a_job_whose_directory_is_reused_stop(cluster, start_client
         process.send_signal(signal.SIGCONT)
         process.assert_exit_code(1)
         assert message in process.read_stderr()
-    assert not list(next_job.directory.glob("run-1/snapshot-*/manifest"))
     next_job.assert_unchanged(next_node, next_client, -1)
 
 

@@ -12,6 +12,7 @@ import time
 
 import pytest
 
+from cluster import list_member_pids
 from processes import BIN_DIRECTORY, DEFAULT_TIMEOUT_S, wait_until
 from saved_job import Project
 
@@ -107,11 +108,12 @@ def test_launcher_reports_a_suspension_that_follows_crashes(cluster, search, sta
         os.kill(member["pid"], signal.SIGSTOP)
     for member in status["nodes"][:crash_count]:
         os.kill(member["pid"], signal.SIGKILL)
-    if crash_count == 1:
-        cluster.wait_for_status(lambda status: len(status["nodes"]) == 4, "the eviction")
-        launcher.send_signal(signal.SIGTERM)
+    survivor_pids = sorted(member["pid"] for member in status["nodes"][crash_count:])
+    cluster.wait_for_status(lambda status: list_member_pids(status) == survivor_pids, "only the survivors")
+    assert start_client().run_operation("read", "x") == 1
+    launcher.send_signal(signal.SIGTERM)
     launcher.assert_exit_code(75, 90)
-    assert ("snapshot" if crash_count == 1 else "lifeline restart") in launcher.read_stderr()
+    assert "the job is suspended" in launcher.read_stderr() and "snapshot" in launcher.read_stderr()
 
 
 def test_launcher_reports_a_suspension_that_precedes_the_crash_of_an_evicted_node(cluster, search):
