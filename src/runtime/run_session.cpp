@@ -101,7 +101,9 @@ RunSession::RunSession(NodeContext& context, SessionOptions options)
       prober_(
           transport_, address_, context.get_settings().advertised_host.empty(),
           [this](const Address& member) {
-            found_member_ = member;
+            if (!std::exchange(found_member_, member)) {
+              liveness_.reset_file_silence();
+            }
             join_found_member();
           },
           [this] { loop_.schedule_poll(); }) {

@@ -74,8 +74,7 @@ LogFileSummary scan_log_file(const fs::path& run_path, const LogFileName& name, 
       visit_group(*group, reader.get_offset(), visit_record);
       summary.intact_size = reader.get_offset();
     }
-  } catch (
-      const DecodeError&) {  // NOLINT(bugprone-empty-catch): a log has no trailer, so each scan ends here.
+  } catch (const DecodeError&) {  // NOLINT(bugprone-empty-catch): a log has no trailer.
   }
   return summary;
 }

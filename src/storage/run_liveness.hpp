@@ -66,6 +66,8 @@ class RunLiveness {
 
   /// True if the file has stayed the same for longer than a live run would leave it, whoever has answered.
   [[nodiscard]] bool is_contact_file_stale() const { return file_silence_ >= get_stale_timeout(); }
+  /// For the first answer of a member. Until then, the whole run may have been paused.
+  void reset_file_silence() { file_silence_ = {}; }
 
   /// True if the run will be found dead unless it gives a sign of life.
   [[nodiscard]] bool is_silent() const { return tested_silence_ > Duration{}; }

@@ -1,6 +1,7 @@
 """A run with --seed members answers clients without the log, so only `lifeline restart` replaces it."""
 
 import signal
+import time
 
 import pytest
 
@@ -37,10 +38,12 @@ def test_unlogged_reply_blocks_every_start_until_restart(cluster, search, nodes,
 
 
 def test_new_node_waits_for_paused_seed_members(cluster, search, nodes, start_client):
+    """They continue after the contact file has become stale for the new node's second attempt."""
     cluster.signal_nodes(nodes, signal.SIGSTOP)
     cluster.kill_nodes(nodes[:1])
     new_node = cluster.start_node()
     wait_until(lambda: "waiting for run 1" in new_node.read_stderr(), "the notice of the new node")
+    time.sleep(5.7)
     cluster.signal_nodes(nodes[1:], signal.SIGCONT)
     cluster.wait_for_progress([*nodes[1:], new_node])
     assert start_client().run_operation("read", "x") == 2
