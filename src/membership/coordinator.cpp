@@ -402,6 +402,28 @@ std::vector<NodeId> Coordinator::list_remaining_voters() const {
   return voters;
 }
 
+/// R154: as the only voter, a leaver behind a broken link would evict the staying members. While one of them
+/// is silent, returns that voter and two further leavers, whose probes then decide. Otherwise returns no
+/// node.
+std::vector<NodeId> Coordinator::choose_leaving_voters() const {
+  constexpr std::size_t voter_count = 3;
+  const View& view = context_.get_view();
+  const auto is_silent_staying_member = [this](const Member& member) {
+    return !is_leaving(member) && is_silent_non_voter(member.id);
+  };
+  if (view.voters.size() > 1 || std::ranges::none_of(view.members, is_silent_staying_member)) {
+    return {};
+  }
+  std::vector<NodeId> voters = view.voters;
+  for (const Member& member : view.members) {
+    if (voters.size() < voter_count && !view.is_voter(member.id) && !is_silent_non_voter(member.id) &&
+        std::ranges::count(requests_.evictions, member.id, &Eviction::node) == 0) {
+      voters.push_back(member.id);
+    }
+  }
+  return voters.size() == voter_count ? voters : std::vector<NodeId>();
+}
+
 /// R99: a shard without a staying replica needs further views before its leavers exit. Returns the time until
 /// which the voters therefore do not shrink to `candidate_count`, which is in the past if they may do so now.
 Time Coordinator::find_vote_end_time(std::size_t candidate_count) const {
@@ -440,6 +462,9 @@ void Coordinator::update_voter_candidates() {
   } else {
     context_.trace_branch("leavers_keep_votes");
     candidates = list_remaining_voters();
+  }
+  if (candidates.empty()) {
+    candidates = choose_leaving_voters();
   }
   if (!std::ranges::is_permutation(candidates, voter_candidates_)) {
     voter_selection_time_ = context_.get_time();

@@ -59,6 +59,7 @@ class Coordinator {
   void update_retained_leavers();
   [[nodiscard]] std::set<NodeId> find_standby_leavers();
   [[nodiscard]] std::vector<NodeId> list_remaining_voters() const;
+  [[nodiscard]] std::vector<NodeId> choose_leaving_voters() const;
   [[nodiscard]] Time find_vote_end_time(std::size_t candidate_count) const;
   void update_voter_candidates();
   [[nodiscard]] bool is_silent_non_voter(NodeId id) const;

@@ -246,6 +246,20 @@ TEST_P(PartialPartition, R154OnlyStayingNodeCannotReachOneLeaver) {
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
+TEST_P(PartialPartition, R154OnlyVoterLeavesAndCannotReachTheOnlyStayingNode) {
+  ProcessList leavers = start_run_with_clients(6);
+  Process* const staying_node = get_non_voters().front();
+  Process* const last_leaver = get_processes(get_view().voters).at(1);
+  std::erase(leavers, staying_node);
+  std::erase(leavers, last_leaver);
+  break_links({staying_node}, {last_leaver}, 12s);
+  get_cluster().run_for(300ms);
+  get_faults().reclaim_processes(leavers);
+  wait_until([&] { return get_view().voters.size() == 1; });
+  get_faults().reclaim_processes({last_leaver});
+  EXPECT_EQ(finish_run(), RunStatus::finished);
+}
+
 TEST_P(PartialPartition, R155ReplicasStayValidWhileOneAwaitsARelay) {
   const ProcessList nodes = start_run_with_clients(12);
   const ProcessList holders{nodes[0], nodes[1], nodes[2]};
