@@ -1,5 +1,6 @@
 #include "clique/search.hpp"
 
+#include <boost/dynamic_bitset.hpp>
 #include <numeric>
 
 #include "clique/color_order.hpp"
@@ -7,6 +8,27 @@
 #include "clique/local_search.hpp"
 
 namespace solvers::clique {
+namespace {
+
+/// Returns the number of colors in a greedy coloring of `vertices`, which no clique among them exceeds.
+Space::Value count_colors(const OrderedGraph& graph, std::span<const Vertex> vertices) {
+  using Bits = boost::dynamic_bitset<>;
+  std::vector<Bits> rows(vertices.size(), Bits(vertices.size()));
+  graph.visit_subgraph_edges(vertices, [&](unsigned first, unsigned second) {
+    rows[std::min(first, second)].set(std::max(first, second));
+  });
+  Space::Value color_count = 0;
+  for (Bits uncolored = ~Bits(vertices.size()); uncolored.any(); ++color_count) {
+    Bits allowed = uncolored;
+    for (std::size_t index = allowed.find_first(); index != Bits::npos; index = allowed.find_next(index)) {
+      uncolored.reset(index);
+      allowed -= rows[index];
+    }
+  }
+  return color_count;
+}
+
+}  // namespace
 
 Space::State Space::make_root() const {
   if (graph_->get_vertex_count() > max_root_size_) {
@@ -97,6 +119,34 @@ Space::Value Space::get_bound(const State& state) {
     return std::numeric_limits<Value>::max();
   }
   return get_value(state) + std::ssize(state.subproblem.candidates);
+}
+
+Space::Value Space::get_proven_bound(const State& state) const {
+  Value size = get_value(state);
+  Value bound = size + count_colors(*graph_, state.subproblem.candidates);
+  for (auto level = state.pending_levels.rbegin(); level != state.pending_levels.rend(); ++level) {
+    bound = std::max(bound, ++size + count_colors(*graph_, level->remainder.candidates));
+  }
+  for (Vertex vertex = state.range_begin; vertex < state.range_end; ++vertex) {
+    bound = std::max(bound, 1 + std::ssize(graph_->get_lower_neighbors(vertex)));
+  }
+  return bound;
+}
+
+std::optional<Space::Value> Space::evaluate_witness(const Witness& witness) const {
+  if (std::ranges::adjacent_find(witness, std::greater_equal()) != witness.end()) {
+    return std::nullopt;
+  }
+  const auto is_member = [&](Vertex vertex) {
+    return std::ranges::binary_search(witness, graph_->original_vertices[vertex] + 1);
+  };
+  Value size = 0;
+  for (Vertex vertex = 0; vertex < graph_->get_vertex_count(); ++vertex) {
+    if (is_member(vertex) && std::ranges::count_if(graph_->get_lower_neighbors(vertex), is_member) == size) {
+      ++size;
+    }
+  }
+  return size == std::ssize(witness) ? std::optional(size) : std::nullopt;
 }
 
 Space::Witness Space::get_witness(const State& state) const {

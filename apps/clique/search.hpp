@@ -38,9 +38,11 @@ class Space {
   [[nodiscard]] State make_root() const;
   bool make_next_child(State& parent, State& child, Value threshold) const;
   [[nodiscard]] static Value get_bound(const State& state);
+  [[nodiscard]] Value get_proven_bound(const State& state) const;
   [[nodiscard]] static Value get_value(const State& state) { return std::ssize(state.clique); }
   [[nodiscard]] Witness get_witness(const State& state) const;
   [[nodiscard]] lifeline::Solution<Value, Witness> find_initial_solution() const;
+  [[nodiscard]] std::optional<Value> evaluate_witness(const Witness& witness) const;
 
  private:
   void sort_candidates(State& state, Value threshold) const;

@@ -12,12 +12,14 @@ Spins flip_spins(Spins spins) {
   return spins;
 }
 
-/// A target applies to the sum over all components, so only ComponentSpace can prune by it. The incumbent of
-/// an earlier round can take one entry of a window's list.
-Options make_round_options(Options options) {
-  options.target.reset();
-  options.max_solution_count += options.max_solution_count < UINT32_MAX ? 1 : 0;
-  return options;
+/// A target, a gap and an objective limit apply to the sum over all components, so a round ignores them. The
+/// incumbent of an earlier round can take one entry of a list.
+Options make_round_options(const Options& options) {
+  const auto add_entry = [](std::uint32_t count) { return std::max(count, count + 1); };
+  return {.window = options.window,
+          .max_solution_count = add_entry(options.max_solution_count),
+          .is_deterministic = options.is_deterministic,
+          .best_count = options.best_count ? std::optional(add_entry(*options.best_count)) : std::nullopt};
 }
 
 }  // namespace
@@ -25,23 +27,41 @@ Options make_round_options(Options options) {
 ComponentSpace::ComponentSpace(const Instance& instance, const Options& options)
     : instance_(&instance),
       target_(options.target),
-      has_window_(options.window.has_value()),
+      has_list_(options.has_list()),
       components_(find_components(instance)) {
   for (const Component& component : components_) {
-    auto order = has_window_ ? std::nullopt : find_elimination_order(component.instance);
+    auto order = has_list_ ? std::nullopt : find_elimination_order(component.instance);
     needs_search_.push_back(!order);
     spaces_.emplace_back(component.instance, std::move(order));
   }
 }
 
-Solution ComponentSpace::make_base_solution() const {
+Solution ComponentSpace::make_base_solution(const std::optional<Solution>& given) const {
   Solution base{0, Spins(instance_->spin_count)};
   for (std::size_t index = 0; index < components_.size(); ++index) {
-    const auto [energy, values] = spaces_[index].find_initial_solution();
+    auto [energy, values] = spaces_[index].find_initial_solution();
+    if (given) {
+      const Spins given_values = components_[index].extract_values(given->witness);
+      if (const Energy given_energy = components_[index].instance.compute_energy(given_values);
+          given_energy < energy) {
+        energy = given_energy;
+        values = given_values.front() > 0 ? given_values : flip_spins(given_values);
+      }
+    }
     base.value += energy;
     components_[index].assign_values(get_first_value(index) > 0 ? values : flip_spins(values), base.witness);
   }
   return base;
+}
+
+std::shared_future<std::vector<Energy>> ComponentSpace::defer_component_bounds() const {
+  return std::async(std::launch::deferred, [spaces = std::span(spaces_)] {
+    std::vector<Energy> bounds;
+    for (const Space& space : spaces) {
+      bounds.push_back(space.get_proven_bound(space.make_root()));
+    }
+    return bounds;
+  });
 }
 
 ComponentSpace::State ComponentSpace::make_root(std::uint32_t component_index, const Solution& base) const {
@@ -78,6 +98,10 @@ Energy ComponentSpace::get_bound(const State& state) const {
   return state.other_energy + spaces_[state.component_index].get_bound(state.assignment);
 }
 
+Energy ComponentSpace::get_proven_bound(const State& state) const {
+  return state.other_energy + spaces_[state.component_index].get_proven_bound(state.assignment);
+}
+
 std::optional<Energy> ComponentSpace::get_value(const State& state) const {
   if (state.is_root) {
     const Component& component = components_[state.component_index];
@@ -110,7 +134,8 @@ std::optional<std::uint32_t> ComponentSearch::find_searched_component(std::size_
 }
 
 ComponentSearch::Round ComponentSearch::make_first_round() const {
-  return {find_searched_component(0).value_or(0), {get_space().make_base_solution()}};
+  return {find_searched_component(0).value_or(0),
+          {get_space().make_base_solution(reporter_.get_given_solution())}};
 }
 
 std::optional<ComponentSearch::Round> ComponentSearch::make_next_round(const Round& round,
@@ -131,13 +156,12 @@ ComponentSearch::Result ComponentSearch::merge_solutions(const Round& round, con
   const Component& component = get_space().get_components()[round.component_index];
   const Energy base_energy = round.solutions.front().value;
   const Energy best_energy = result.solutions.begin()->value;
-  // One solution more than is listed shows whether the list is truncated.
-  Result merged{{}, options_.window ? options_.max_solution_count + 1ULL : 1};
+  Result merged{{}, options_.get_list_capacity()};
   Result changes{{}, merged.capacity};  // The component's values, by their effect on the energy.
   for (const auto& [energy, spins] : result.solutions) {
     const Spins values = component.extract_values(spins);
     changes.solutions.insert({energy - base_energy, values});
-    if (options_.window && round.component_index > 0) {
+    if (options_.has_list() && round.component_index > 0) {
       changes.solutions.insert({energy - base_energy, flip_spins(values)});
     }
   }
@@ -147,23 +171,49 @@ ComponentSearch::Result ComponentSearch::merge_solutions(const Round& round, con
     const std::size_t count =
         std::min<std::uint64_t>(round.solutions.size(), merged.capacity / ++change_count);
     for (const Solution& solution : std::span(round.solutions).first(count)) {
-      Result addition{{}, merged.capacity};
       Solution combination{solution.value + energy_change, solution.witness};
-      if (combination.value - best_energy > options_.window.value_or(0)) {
+      if (!options_.best_count && combination.value - best_energy > options_.window.value_or(0)) {
         break;
       }
       component.assign_values(values, combination.witness);
-      addition.solutions.insert(std::move(combination));
-      merged.combine(std::move(addition));
+      merged.add_solution(combination);
     }
   }
   return merged;
 }
 
+ComponentSearch::Result ComponentSearch::select_reported_solutions(const Round& round,
+                                                                   const Result& result) const {
+  Result selection = result.solutions.empty() ? Result{{round.solutions.begin(), round.solutions.end()}}
+                                              : merge_solutions(round, result);
+  const Energy max_energy = std::min(options_.target.value_or(max_total_strength),
+                                     options_.objective_limit.value_or(max_total_strength));
+  std::erase_if(selection.solutions, [&](const Solution& solution) { return solution.value > max_energy; });
+  return selection;
+}
+
 EnergyReport ComponentSearch::report(const Round& round, const Result& result) const {
-  const Result merged = merge_solutions(round, result);
-  const bool misses_target = options_.target && merged.solutions.begin()->value > *options_.target;
-  return reporter_.report(misses_target ? Result{} : merged);
+  return reporter_.report(select_reported_solutions(round, result));
+}
+
+lifeline::detail::SearchProgress ComponentSearch::report_progress(
+    const Round& round, const Result& result, lifeline::detail::ProgressBounds bounds) const {
+  using Energies = lifeline::detail::ObjectiveOf<ComponentSpace>;
+  // ComponentSpace prunes by a target without the skeleton's knowledge, so only the root's bound holds then.
+  const auto round_bound = result.get_proven_bound(
+      {options_.target ? lifeline::detail::BoundRank::unbounded : bounds.pending_bound});
+  if (round_bound != lifeline::detail::BoundRank::unbounded && !result.solutions.empty()) {
+    Energy bound = Energies::get_value(round_bound);
+    const Spins& base_spins = round.solutions.front().witness;
+    for (auto index = find_searched_component(round.component_index + 1); index;
+         index = find_searched_component(*index + 1)) {
+      const Component& component = get_space().get_components()[*index];
+      bound -= component.instance.compute_energy(component.extract_values(base_spins)) -
+               component_bounds_.get()[*index];
+    }
+    bounds.known_bound = std::max(bounds.known_bound, Energies::get_rank(bound));
+  }
+  return reporter_.format_progress(select_reported_solutions(round, result), bounds.known_bound);
 }
 
 }  // namespace solvers::ising

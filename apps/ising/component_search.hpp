@@ -4,6 +4,8 @@
 // initial solutions. Every value is thus the energy of a whole state, and one incumbent serves all rounds.
 #pragma once
 
+#include <future>
+
 #include "ising/components.hpp"
 #include "ising/search.hpp"
 
@@ -33,8 +35,13 @@ class ComponentSpace {
   [[nodiscard]] bool needs_search(std::size_t component_index) const {
     return needs_search_[component_index];
   }
-  /// Returns the ground states of the components that need no search, and low states of the others.
-  [[nodiscard]] lifeline::Solution<Value, Witness> make_base_solution() const;
+  /// Returns the ground states of the components that need no search, and low states of the others, which are
+  /// at least as good as those in `given`.
+  [[nodiscard]] lifeline::Solution<Value, Witness> make_base_solution(
+      const std::optional<lifeline::Solution<Value, Witness>>& given) const;
+
+  /// Returns the bound of each component's energy. The first thread that reads them computes them.
+  [[nodiscard]] std::shared_future<std::vector<Energy>> defer_component_bounds() const;
 
   /// Without arguments, returns a root that has no solution and no child.
   [[nodiscard]] static State make_root() { return {}; }
@@ -42,6 +49,7 @@ class ComponentSpace {
                                 const lifeline::Solution<Value, Witness>& base) const;
   bool make_next_child(State& parent, State& child, Value threshold) const;
   [[nodiscard]] Value get_bound(const State& state) const;
+  [[nodiscard]] Value get_proven_bound(const State& state) const;
   [[nodiscard]] std::optional<Value> get_value(const State& state) const;
   [[nodiscard]] Witness get_witness(const State& state) const;
   [[nodiscard]] ReportedEnergy get_display_value(Energy energy) const {
@@ -52,12 +60,12 @@ class ComponentSpace {
   /// The value of a component's first spin. A window lists the least witnesses, so -1 precedes 1 where the
   /// choice is free.
   [[nodiscard]] std::int8_t get_first_value(std::size_t component_index) const {
-    return has_window_ && component_index > 0 ? -1 : 1;
+    return has_list_ && component_index > 0 ? -1 : 1;
   }
 
   const Instance* instance_;
   std::optional<Energy> target_;
-  bool has_window_;
+  bool has_list_;
   std::vector<Component> components_;
   std::vector<Space> spaces_;  ///< They point into the elements of `components_`.
   std::vector<bool> needs_search_;
@@ -84,6 +92,8 @@ class ComponentSearch : public lifeline::BranchAndBound<ComponentSpace> {
   [[nodiscard]] std::optional<Round> make_next_round(const Round& round, const Result& result) const;
   [[nodiscard]] Bag make_root_bag(const Round& round) const;
   [[nodiscard]] EnergyReport report(const Round& round, const Result& result) const;
+  [[nodiscard]] lifeline::detail::SearchProgress report_progress(
+      const Round& round, const Result& result, lifeline::detail::ProgressBounds bounds) const;
 
  private:
   /// Returns the first component from `index` on that needs a search.
@@ -91,8 +101,12 @@ class ComponentSearch : public lifeline::BranchAndBound<ComponentSpace> {
   /// Returns the best combinations of the round's solutions with the component's states in `result`.
   [[nodiscard]] Result merge_solutions(const Round& round, const Result& result) const;
 
+  /// Returns the solutions that the round knows and that reach the target and the objective limit.
+  [[nodiscard]] Result select_reported_solutions(const Round& round, const Result& result) const;
+
   Options options_;
   Search reporter_;  ///< Has no tree.
+  std::shared_future<std::vector<Energy>> component_bounds_ = get_space().defer_component_bounds();
 };
 
 }  // namespace solvers::ising

@@ -48,8 +48,8 @@ void Problem::declare_arguments(lifeline::Arguments& arguments) {
 }
 
 void Problem::validate() {
-  if (options.window) {
-    check_spin_count(instance.spin_count, "the instance", "with --window");
+  if (options.has_list()) {
+    check_spin_count(instance.spin_count, "the instance", "with --window or --best");
   } else {
     elimination_order = find_elimination_order(instance);
   }
@@ -70,7 +70,12 @@ std::variant<Search, ComponentSearch> Problem::make_search() const {
   if (separates_components) {
     return ComponentSearch(instance, options, convention);
   }
-  return Search(Space(instance, elimination_order), options, convention);
+  Options search_options = options;
+  if (elimination_order && options.has_gap()) {  // Elimination is exact, so the result should say so.
+    search_options.gap = 0;
+    search_options.absolute_gap = 0;
+  }
+  return Search(Space(instance, elimination_order), search_options, convention);
 }
 
 void Problem::encode(lifeline::Encoder& encoder) const {

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <numeric>
 #include <random>
+#include <utility>
 
 // The loader selects a clone for the processor before the thread sanitizer is initialized.
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
@@ -147,6 +148,27 @@ RelaxationOutcome solve_relaxation(std::span<const double> matrix, std::span<Spi
   const std::size_t index =
       std::max_element(field_norms.begin() + 1, field_norms.end()) - field_norms.begin();
   return {.branch_index = index, .is_aligned = get_inner_product(vectors[0], vectors[index]) >= 0};
+}
+
+double compute_relaxed_bound(std::span<const double> matrix, std::span<SpinVector> vectors) {
+  constexpr double precision = 1e-4;
+  const std::vector<float> single_matrix(matrix.begin(), matrix.end());
+  std::vector<double> field_norms(vectors.size());
+  double energy = 0;
+  for (int sweep_index = 0; sweep_index < max_sweep_count; ++sweep_index) {
+    sweep_vectors(single_matrix.data(), vectors.data(), vectors.size(), field_norms.data());
+    const double previous_energy =
+        std::exchange(energy, -std::reduce(field_norms.begin(), field_norms.end()) / 2);
+    if (std::abs(energy - previous_energy) <= precision * -energy) {
+      break;
+    }
+  }
+  // The loop ends at the latest when the shift makes the matrix diagonally dominant.
+  double margin = std::max(16 * precision * -energy, 0x1p-40);
+  while (!prove_bound(matrix, field_norms, energy - margin)) {
+    margin *= 2;
+  }
+  return energy - margin;
 }
 
 }  // namespace solvers::ising

@@ -27,4 +27,8 @@ struct RelaxationOutcome {
 RelaxationOutcome solve_relaxation(std::span<const double> matrix, std::span<SpinVector> vectors,
                                    double threshold);
 
+/// Returns a number <= 0 that is proven to be below s' * matrix * s / 2 for every vector s of spins. The
+/// arguments are as above, and the absolute values in `matrix` must have a sum of at most 2.
+double compute_relaxed_bound(std::span<const double> matrix, std::span<SpinVector> vectors);
+
 }  // namespace solvers::ising

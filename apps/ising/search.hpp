@@ -9,10 +9,13 @@ namespace solvers::ising {
 
 using Options = lifeline::BranchAndBoundOptions<Energy>;
 
+using FoundFlag = lifeline::detail::OmittableField<bool>;  ///< With an objective limit.
+
 struct OptimumReport {
   ReportedEnergy optimum;
   Spins witness;
   std::string energy_formula;
+  FoundFlag is_found{};
 };
 
 struct DecimalReport {
@@ -21,6 +24,7 @@ struct DecimalReport {
   ReportedEnergy max_rounding_error;
   Spins witness;
   std::string energy_formula;
+  FoundFlag is_found{};
 };
 
 struct WindowReport {
@@ -30,6 +34,7 @@ struct WindowReport {
   bool is_truncated = false;
   ReportedEnergy max_rounding_error;
   std::string energy_formula;
+  FoundFlag is_found{};
 };
 
 struct TargetReport {
@@ -40,7 +45,22 @@ struct TargetReport {
   std::string energy_formula;
 };
 
-using EnergyReport = std::variant<OptimumReport, DecimalReport, WindowReport, TargetReport>;
+struct GapReport {
+  lifeline::detail::OmittableField<ReportedEnergy> optimum;
+  ReportedEnergy value;
+  Spins witness;
+  ReportedEnergy proven_bound;
+  double gap = 0;
+  ReportedEnergy max_rounding_error;
+  std::string energy_formula;
+  FoundFlag is_found{};
+};
+
+/// No state reaches the objective limit.
+using EmptyReport = lifeline::OptimumReport<ReportedEnergy, Spins>;
+
+using EnergyReport =
+    std::variant<OptimumReport, DecimalReport, WindowReport, TargetReport, GapReport, EmptyReport>;
 
 class Search : public lifeline::BranchAndBound<Space> {
  public:

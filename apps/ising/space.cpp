@@ -9,6 +9,9 @@ namespace solvers::ising {
 
 Space::Space(const Instance& instance, std::optional<std::vector<SpinIndex>> elimination_order)
     : instance_(&instance), elimination_order_(std::move(elimination_order)) {
+  for (const Coupling& coupling : instance.couplings) {
+    total_strength_ += std::abs(coupling.strength);
+  }
   if (elimination_order_) {
     return;
   }
@@ -16,7 +19,6 @@ Space::Space(const Instance& instance, std::optional<std::vector<SpinIndex>> eli
   matrix_.resize(std::size_t{size} * size);
   for (const auto& [first, second, strength] : instance.couplings) {
     matrix_[first * size + second] = matrix_[second * size + first] = strength;
-    total_strength_ += std::abs(strength);
     energy_step_ = std::gcd(energy_step_, 2 * strength);
   }
   energy_step_ = std::max<Energy>(energy_step_, 1);
@@ -48,8 +50,7 @@ bool Space::make_next_child(State& parent, State& child, Value threshold) const 
   return true;
 }
 
-bool Space::choose_branch(State& state, Value threshold) const {
-  // Row 0 stands for all assigned spins, and the other rows for the free ones.
+Space::Subproblem Space::make_subproblem(const State& state) const {
   const SpinIndex spin_count = instance_->spin_count;
   std::vector<SpinIndex> row_spins{0};
   std::vector<Energy> fields(spin_count);
@@ -83,7 +84,12 @@ bool Space::choose_branch(State& state, Value threshold) const {
       doubled_free_strength += std::abs(strength);
     }
   }
-  if (assigned_energy - doubled_free_strength / 2 > threshold) {
+  return {std::move(row_spins), matrix, scale, assigned_energy, assigned_energy - doubled_free_strength / 2};
+}
+
+bool Space::choose_branch(State& state, Value threshold) const {
+  const auto [row_spins, matrix, scale, assigned_energy, min_energy] = make_subproblem(state);
+  if (min_energy > threshold) {
     return false;
   }
 
@@ -95,6 +101,35 @@ bool Space::choose_branch(State& state, Value threshold) const {
   state.branch_spin = row_spins[outcome.branch_index];
   state.next_value = outcome.is_aligned ? 1 : -1;
   return !outcome.exceeds_threshold;
+}
+
+Space::Value Space::get_proven_bound(const State& state) const {
+  if (state.spins.empty()) {
+    return -total_strength_;  // The only solution is the initial one.
+  }
+  State remainder = state;
+  if (state.child_count == 1) {
+    State parent = state;
+    make_next_child(parent, remainder, max_total_strength);
+  }
+  if (remainder.vectors.size() <= 1) {
+    return get_value(remainder).value_or(total_strength_);
+  }
+  const Subproblem subproblem = make_subproblem(remainder);
+  // The factor covers the rounding of the division.
+  const double free_energy =
+      compute_relaxed_bound(subproblem.matrix, remainder.vectors) / subproblem.scale * (1 + 0x1p-48);
+  if (free_energy <= static_cast<double>(subproblem.min_energy - subproblem.assigned_energy)) {
+    return subproblem.min_energy;
+  }
+  const Energy bound = subproblem.assigned_energy + static_cast<Energy>(free_energy);
+  return bound + (total_strength_ - bound) % energy_step_;
+}
+
+std::optional<Space::Value> Space::evaluate_witness(const Witness& witness) const {
+  const bool is_state = witness.size() == instance_->spin_count && (witness.empty() || witness[0] == 1) &&
+                        std::ranges::all_of(witness, [](std::int8_t spin) { return std::abs(spin) == 1; });
+  return is_state ? std::optional(instance_->compute_energy(witness)) : std::nullopt;
 }
 
 std::optional<Space::Value> Space::get_value(const State& state) const {

@@ -35,6 +35,8 @@ class Space {
   [[nodiscard]] State make_root() const;
   bool make_next_child(State& parent, State& child, Value threshold) const;
   [[nodiscard]] static Value get_bound(const State& /*state*/) { return -max_total_strength; }
+  [[nodiscard]] Value get_proven_bound(const State& state) const;
+  [[nodiscard]] std::optional<Value> evaluate_witness(const Witness& witness) const;
   [[nodiscard]] std::optional<Value> get_value(const State& state) const;
   [[nodiscard]] static const Witness& get_witness(const State& state) { return state.spins; }
   [[nodiscard]] lifeline::Solution<Value, Witness> find_initial_solution() const;
@@ -44,6 +46,17 @@ class Space {
   }
 
  private:
+  /// The energy of a state as a function of its free spins. Row 0 stands for all assigned spins.
+  struct Subproblem {
+    std::vector<SpinIndex> row_spins;
+    std::span<const double> matrix;  ///< Multiplied by `scale`. Valid until the thread makes the next one.
+    double scale = 0;
+    Energy assigned_energy = 0;
+    Energy min_energy = 0;  ///< If every coupling with a free spin were satisfied.
+  };
+
+  [[nodiscard]] Subproblem make_subproblem(const State& state) const;
+
   /// Returns false if no completion of `state` has an energy of at most `threshold`.
   bool choose_branch(State& state, Value threshold) const;
 

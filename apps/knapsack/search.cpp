@@ -64,6 +64,34 @@ bool Space::make_next_child(State& parent, State& child, Value threshold) const 
   return true;
 }
 
+Space::Value Space::get_proven_bound(const State& state) const {
+  const Tables& tables = get_tables();
+  const Value initial_profit = tables.initial_solution.value;  // The tree may lack that solution.
+  if (state.next_rank == tables.branch_bundles.size()) {
+    return initial_profit;
+  }
+  const Relaxation& relaxation = tables.relaxation;
+  const Item change = state.change + relaxation.get_flip(tables.branch_bundles[state.next_rank]);
+  const Int128 bound =
+      (relaxation.scaled_bound - relaxation.get_reduced_cost(change)) / relaxation.price.weight;
+  return static_cast<Value>(std::max<Int128>(bound, initial_profit));
+}
+
+std::optional<Space::Value> Space::evaluate_witness(const Witness& witness) const {
+  if (std::ranges::adjacent_find(witness, std::greater_equal()) != witness.end()) {
+    return std::nullopt;
+  }
+  Item total;
+  for (const ItemIndex index : witness) {
+    if (index >= instance_->items.size() ||
+        instance_->items[index].weight > instance_->capacity - total.weight) {
+      return std::nullopt;
+    }
+    total = total + instance_->items[index];
+  }
+  return total.profit;
+}
+
 std::optional<Space::Value> Space::get_value(const State& state) const {
   const CoreTable::Entry* const entry = get_tables().core.find_entry(state.change.weight);
   return entry != nullptr ? std::optional(entry->total.profit + state.change.profit) : std::nullopt;

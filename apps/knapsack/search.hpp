@@ -31,6 +31,8 @@ class Space {
   [[nodiscard]] static State make_root() { return {}; }
   bool make_next_child(State& parent, State& child, Value threshold) const;
   [[nodiscard]] Value get_bound(const State& /*state*/) const { return get_tables().upper_bound; }
+  [[nodiscard]] Value get_proven_bound(const State& state) const;
+  [[nodiscard]] std::optional<Value> evaluate_witness(const Witness& witness) const;
   [[nodiscard]] std::optional<Value> get_value(const State& state) const;
   [[nodiscard]] Witness get_witness(const State& state) const;
   [[nodiscard]] lifeline::Solution<Value, Witness> find_initial_solution() const {
@@ -73,7 +75,7 @@ struct Problem {
 
   void declare_arguments(lifeline::Arguments& arguments);
   [[nodiscard]] auto make_search() const {
-    return lifeline::BranchAndBound(Space(instance, options.window.has_value()), options);
+    return lifeline::BranchAndBound(Space(instance, options.has_list()), options);
   }
 };
 

@@ -30,6 +30,7 @@ struct ArgumentDescription {
       name;  ///< "size" for a required positional argument; "-d", "--depth" or "-d,--depth" for an option.
   std::string help;
   bool is_flag = false;  ///< The option takes no value.
+  bool is_library_option = false;
 
   [[nodiscard]] bool is_positional() const { return !name.starts_with('-'); }
 };
@@ -97,6 +98,12 @@ class Arguments {
   /// The same for a parser whose format depends on the file's name.
   void add_file(std::string name, std::string help,
                 std::function<void(std::string_view contents, std::string_view path)> parse_file);
+
+  /// For the library: marks the arguments from `first_index` on as its own.
+  void mark_library_options(std::size_t first_index);
+
+  /// For the library: drops each option of its own whose name the program uses for another.
+  void remove_overridden_options();
 
   [[nodiscard]] const std::vector<detail::ArgumentDescription>& get_descriptions() const {
     return descriptions_;

@@ -58,6 +58,15 @@ using SpawnedOf = typename SpawnedSelector<Search>::Type;
 template <typename Search>
 concept EmitsSolutions = requires { requires Search::emits_solutions; };
 
+template <typename Search>
+concept HasBounds = requires { requires Search::has_chunk_bounds; };
+
+/// What a worker of a search with HasBounds keeps beside its bag, until its phase ends or is rolled back.
+struct BoundState {
+  BoundRank bag_bound = BoundRank::unbounded;  ///< It holds for all tasks that descend from the bag.
+  std::shared_ptr<void> solution_list;
+};
+
 template <typename Task>
 struct StackStorage;
 
@@ -148,10 +157,11 @@ class BagContext : public TaskEnvironment<Search> {
 
   BagContext(const detail::YieldCondition& condition, Result& result, const detail::RoundOf<Search>& round,
              detail::WorkerService* service, detail::Bytes* solutions = nullptr,
-             detail::RecordBuffer* records = nullptr)
+             detail::RecordBuffer* records = nullptr, detail::BoundState* bound_state = nullptr)
       : TaskEnvironment<Search>(round, service, solutions, records),
         condition_(condition),
-        result_(&result) {}
+        result_(&result),
+        bound_state_(bound_state) {}
 
   /// True if `process` should return, given that this call has completed `task_count` tasks. Costs one
   /// relaxed load, which suffices because the signal carries no data.
@@ -168,12 +178,14 @@ class BagContext : public TaskEnvironment<Search> {
 
   /// For the library's own bags.
   [[nodiscard]] const detail::YieldCondition& get_yield_condition() const { return condition_; }
+  [[nodiscard]] detail::BoundState& get_bound_state() const { return *bound_state_; }
 
  private:
   friend class detail::TaskStack<Search>;
 
   detail::YieldCondition condition_;
   Result* result_;
+  detail::BoundState* bound_state_;
 };
 
 /// A serializable, movable set of pending tasks. A default-constructed bag is empty, and should be cheap.

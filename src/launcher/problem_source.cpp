@@ -93,9 +93,15 @@ void use_recorded_solution_path(const Program& program, NodeSettings& settings) 
   }
 }
 
+bool has_initial_solution(const Program& program, const ArgumentValues& values) {
+  const std::vector<ArgumentDescription> arguments = program.describe_arguments();
+  const auto option = std::ranges::find(arguments, "--initial-solution", &ArgumentDescription::name);
+  return option != arguments.end() && option->is_library_option && values.at(option - arguments.begin());
+}
+
 }  // namespace
 
-void parse_problem_arguments(const Program& program, const ArgumentValues& values, NodeSettings& settings) {
+void parse_problem_arguments(Program& program, const ArgumentValues& values, NodeSettings& settings) {
   settings.problem = program.parse_problem(values);
   settings.invocation = make_invocation(program, values);
   std::string solution_path = read_solution_path(program, *settings.problem);
@@ -111,6 +117,10 @@ void parse_problem_arguments(const Program& program, const ArgumentValues& value
     if (has_directory) {
       use_recorded_solution_path(program, settings);
     }
+  }
+  if (has_initial_solution(program, values)) {  // Only the search can refuse it, which must precede the job.
+    program.load_problem(*settings.problem);
+    program.construct_search();
   }
 }
 

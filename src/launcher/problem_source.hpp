@@ -9,7 +9,7 @@ namespace lifeline::detail {
 /// Sets `problem`, `invocation` and `solution_path` of `settings`. If the job directory holds the same
 /// problem with another path for its solutions, as after a move, or as an earlier release encoded it, that is
 /// the problem.
-void parse_problem_arguments(const Program& program, const ArgumentValues& values, NodeSettings& settings);
+void parse_problem_arguments(Program& program, const ArgumentValues& values, NodeSettings& settings);
 
 /// Sets `settings.problem` if the job directory holds a job. Throws std::runtime_error if it cannot be read.
 void read_problem_from_directory(NodeSettings& settings);

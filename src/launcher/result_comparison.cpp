@@ -75,11 +75,15 @@ std::optional<std::string> find_result_difference(const std::string& expected_do
                                                   double tolerance, bool has_target) {
   const json expected = parse_result(expected_document);
   const json actual = parse_result(actual_document);
+  // A search with a target or a gap stops at any solution that is good enough.
+  std::set<std::string> timing_dependent_paths{"/value"};
+  if (expected.contains("proven_bound")) {
+    timing_dependent_paths.insert({"/optimum", "/proven_bound", "/gap"});
+  }
   for (const json& change : json::diff(expected, actual)) {
     // An appended array element has the path ".../-", so the whole array is reported.
     json::json_pointer path(change.at("path").get<std::string>());
-    // A search with a target stops at any solution that is good enough.
-    bool is_ignored = has_target && path == json::json_pointer("/value");
+    bool is_ignored = has_target && timing_dependent_paths.contains(path.to_string());
     for (json::json_pointer ancestor = path; !ancestor.empty(); ancestor.pop_back()) {
       is_ignored |= ignored_fields.contains(ancestor.back());
     }

@@ -168,9 +168,9 @@ class SearchCheck {
     parse_problem(problem_values);
     std::optional<RollbackCheck> rollback_check(std::in_place, directory_.get_path(), problem_);
     const Time start_time = get_monotonic_time();
-    verifies_undo_moves = true;
+    verifies_spaces = true;
     reference_ = run_reference(problem_);
-    verifies_undo_moves = false;
+    verifies_spaces = false;
     const Duration sequential_duration = get_monotonic_time() - start_time;
     if (reference_.state != RunState::finished) {
       return report_result(reference_, false);

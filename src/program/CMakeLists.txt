@@ -5,6 +5,7 @@ lifeline_add_layer(program
     derived_data.cpp
     input_file.cpp
     json.cpp
+    json_reader.cpp
     local_keys.cpp
     mapped_files.cpp
     merge_duration.cpp

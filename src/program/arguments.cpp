@@ -70,6 +70,24 @@ void Arguments::add_file(std::string name, std::string help,
   add_parser(std::move(name), std::move(help), std::move(parse_path));
 }
 
+void Arguments::mark_library_options(std::size_t first_index) {
+  for (std::size_t index = first_index; index < descriptions_.size(); ++index) {
+    descriptions_[index].is_library_option = true;
+  }
+}
+
+void Arguments::remove_overridden_options() {
+  for (std::ptrdiff_t index = std::ssize(descriptions_) - 1; index >= 0; --index) {
+    const auto has_same_name = [name = fmt::format(",{},", descriptions_[index].name)](const auto& other) {
+      return !other.is_library_option && fmt::format(",{},", other.name).find(name) != std::string::npos;
+    };
+    if (descriptions_[index].is_library_option && std::ranges::any_of(descriptions_, has_same_name)) {
+      descriptions_.erase(descriptions_.begin() + index);
+      parsers_.erase(parsers_.begin() + index);
+    }
+  }
+}
+
 void Arguments::parse_values(const detail::ArgumentValues& values) const {
   for (std::size_t index = 0; index < descriptions_.size(); ++index) {
     try {

@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "lifeline/detail/bound_rank.hpp"
 #include "lifeline/detail/bytes.hpp"
 
 namespace lifeline::detail {
@@ -73,6 +74,21 @@ struct PhaseOutcome {
   SharedBytes output;
 };
 
+/// Describes an unfinished optimization. Both functions are thread-safe, and run user code.
+class ProgressReporter {
+ public:
+  virtual ~ProgressReporter() = default;
+
+  /// Combines partial results and the state of the record `incumbent`, each of which may be empty. Drops all
+  /// solutions but the best as far as they exceed `max_size` bytes.
+  [[nodiscard]] virtual Bytes abridge_results(const std::vector<SharedBytes>& results, BytesView incumbent,
+                                              std::size_t max_size) const = 0;
+
+  /// `result` is from abridge_results().
+  [[nodiscard]] virtual SearchProgress report_progress(const Phase& phase, BytesView result,
+                                                       ProgressBounds bounds) const = 0;
+};
+
 /// Called on the network thread only.
 class Application {
  public:
@@ -95,6 +111,11 @@ class Application {
   /// phase is complete.
   [[nodiscard]] virtual bool has_single_task(std::uint64_t phase_index) const {
     return !is_input_shared(phase_index);
+  }
+
+  /// Returns null unless the search is an optimization whose chunks have bounds.
+  [[nodiscard]] virtual std::shared_ptr<const ProgressReporter> find_progress_reporter() const {
+    return nullptr;
   }
 
   /// A pure function of a completed phase and its combined result.

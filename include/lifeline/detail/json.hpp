@@ -143,12 +143,27 @@ void append_json_range(std::string& output, const Range& range) {
   output += JsonObjectMap<Range> ? '}' : ']';
 }
 
+/// A field that its struct's JSON object has only while `value` is present.
+template <typename T>
+struct OmittableField {
+  std::optional<T> value{};
+};
+
+/// `output` ends with the opening brace or with the previous member.
+template <typename T>
+void append_json_member(std::string& output, std::string_view name, const T& field) {
+  if constexpr (!is_specialization<T, OmittableField>) {
+    append_json_string(output += output.back() == '{' ? "" : ",", name);
+    append_json(output += ':', field);
+  } else if (field.value) {
+    append_json_member(output, name, *field.value);
+  }
+}
+
 template <typename T, std::size_t... Index>
 void append_json_fields(std::string& output, const T& value, std::index_sequence<Index...> /*indices*/) {
   output += '{';
-  ((append_json_string(output += Index > 0 ? "," : "", get_field_name<T, Index>()),
-    append_json(output += ':', std::get<Index>(tie_fields(value)))),
-   ...);
+  (append_json_member(output, get_field_name<T, Index>(), std::get<Index>(tie_fields(value))), ...);
   output += '}';
 }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "lifeline/detail/bound_rank.hpp"
 #include "lifeline/detail/codec.hpp"
 
 namespace lifeline::detail {
@@ -156,8 +157,15 @@ template <typename Visitor>
 enum class ChunkKind : std::uint8_t {
   bag,
   bag_and_result,
-  records,  ///< A RecordFormat and records follow. Their tasks have won their keys.
+  records,      ///< A RecordFormat and records follow. Their tasks have won their keys.
+  bounded_bag,  ///< The BoundRank of the bag's solutions precedes it.
 };
+
+inline BoundRank read_chunk_bound(BytesView chunk) {
+  return chunk.size() > sizeof(BoundRank) && chunk.starts_with(static_cast<char>(ChunkKind::bounded_bag))
+             ? Decoder(chunk.substr(1)).read<BoundRank>()
+             : BoundRank::unbounded;
+}
 
 inline Bytes make_record_chunk(RecordFormat format, BytesView records) {
   Bytes chunk = encode(ChunkKind::records, format);

@@ -162,6 +162,9 @@ class WorkerBag {
   /// chunks does not grow with the number of leaves.
   virtual void release_all_tasks(std::vector<EncodedBag>& output) = 0;
 
+  /// Returns a bound on the solutions of the bag's tasks.
+  [[nodiscard]] virtual BoundRank compute_bound() { return BoundRank::unbounded; }
+
   /// True if the encoded bags have priorities.
   [[nodiscard]] virtual bool is_ordered() const { return false; }
 

@@ -40,6 +40,10 @@ class SearchBag final : public WorkerBag {
         result_(std::move(result_identity)) {}
 
   void load_chunk(BytesView chunk) override {
+    if constexpr (HasBounds<Search>) {
+      BoundRank& bound = bound_state_.bag_bound;
+      bound = std::min(is_empty() ? BoundRank::infeasible : bound, read_chunk_bound(chunk));
+    }
     if (chunk.empty()) {
       bag_.merge(make_root_bag(*search_, *round_));
       return;
@@ -49,6 +53,9 @@ class SearchBag final : public WorkerBag {
     if (kind == ChunkKind::records) {
       const auto format = decoder.read<RecordFormat>();
       return load_records(format, decoder.get_remainder());
+    }
+    if (kind == ChunkKind::bounded_bag) {
+      decoder.read<BoundRank>();
     }
     auto bag = decoder.read<Bag>();
     record_entry_size(bag, chunk.size() - decoder.get_remainder().size());
@@ -65,7 +72,7 @@ class SearchBag final : public WorkerBag {
 
   std::uint64_t process_tasks(const YieldCondition& condition) override {
     BagContext<Search> context(condition, result_.begin_change(), *round_, service_,
-                               has_solution_file_ ? &solutions_ : nullptr, &records_);
+                               has_solution_file_ ? &solutions_ : nullptr, &records_, &bound_state_);
     records_.begin_batch(condition);
     return bag_.process(*search_, context);
   }
@@ -92,6 +99,13 @@ class SearchBag final : public WorkerBag {
     } else {
       bag_ = Bag{};
     }
+  }
+
+  [[nodiscard]] BoundRank compute_bound() override {
+    if constexpr (HasBounds<Search>) {
+      bound_state_.bag_bound = search_->tighten_bound(bag_, bound_state_.bag_bound);
+    }
+    return bound_state_.bag_bound;
   }
 
   [[nodiscard]] bool is_ordered() const override { return has_priority; }
@@ -229,7 +243,13 @@ class SearchBag final : public WorkerBag {
   [[nodiscard]] EncodedBag encode_chunk(const Bag& bag) const {
     EncodedBag encoded;
     encoded.bytes.reserve(estimate_size(std::min(bag.size(), 2 * get_chunk_entry_count())) + 16);
-    Encoder(encoded.bytes).write(std::tuple<ChunkKind, const Bag&>(ChunkKind::bag, bag));
+    Encoder encoder(encoded.bytes);
+    if constexpr (HasBounds<Search>) {
+      encoder.write(std::pair(ChunkKind::bounded_bag, search_->tighten_bound(bag, bound_state_.bag_bound)));
+    } else {
+      encoder.write(ChunkKind::bag);
+    }
+    encoder.write(bag);
     if constexpr (has_priority) {
       encoded.priority =
           std::min<std::uint64_t>(bag.get_priority(), std::numeric_limits<std::uint64_t>::max() - 1) + 1;
@@ -346,6 +366,7 @@ class SearchBag final : public WorkerBag {
   Bytes solutions_;
   RecordBuffer records_;
   Bag bag_{};
+  BoundState bound_state_;
   WorkerResult<Result> result_;
   std::size_t released_task_count_ = 0;
   double entry_size_ = 32;  ///< Encoded bytes per entry in the last encoded or loaded bag.

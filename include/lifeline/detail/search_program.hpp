@@ -43,6 +43,28 @@ inline std::size_t count_part_bytes(ResultParts parts) {
   return std::transform_reduce(parts.begin(), parts.end(), std::size_t{0}, std::plus(), std::ranges::size);
 }
 
+/// Implements ProgressReporter::abridge_results for a BranchAndBound.
+template <typename Search, typename Result = typename Search::Result>
+Bytes abridge_solutions(const Search& search, const std::vector<SharedBytes>& results, BytesView incumbent,
+                        std::size_t max_size) {
+  SearchAccumulator<Result> accumulator;
+  accumulator.merge(encode(ResultKind::search, search.convert_incumbent(incumbent)));
+  for (const SharedBytes& result : results) {
+    accumulator.merge(result.get_view());
+  }
+  Bytes encoding = accumulator.encode_result();
+  while (encoding.size() > max_size) {
+    auto [kind, result] = decode<std::pair<ResultKind, Result>>(encoding);
+    if (result.solutions.size() <= 1) {
+      break;
+    }
+    result.solutions.erase(std::next(result.solutions.begin(), std::ssize(result.solutions) / 2),
+                           result.solutions.end());
+    encoding = encode(kind, result);
+  }
+  return encoding;
+}
+
 /// The phases of one search.
 template <typename Search>
 struct SearchPhases {
@@ -177,7 +199,9 @@ struct SearchPhases {
 };
 
 template <typename Problem>
-class SearchProgram final : public Program, public std::enable_shared_from_this<SearchProgram<Problem>> {
+class SearchProgram final : public Program,
+                            public ProgressReporter,
+                            public std::enable_shared_from_this<SearchProgram<Problem>> {
  public:
   [[nodiscard]] std::vector<ArgumentDescription> describe_arguments() const override {
     Problem problem{};
@@ -193,7 +217,7 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     using Search = std::variant_alternative_t<0, Searches>;
     if constexpr (std::variant_size_v<Searches> == 1 && requires { Search::check_option(""); }) {
       for (std::size_t index = 0; index < values.size(); ++index) {
-        if (values[index]) {
+        if (values[index] && arguments.get_descriptions()[index].is_library_option) {
           Search::check_option(arguments.get_descriptions()[index].name);
         }
       }
@@ -254,6 +278,38 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     return [&]<typename... Search>(std::variant<Search...>*) {
       return !(SearchPhases<Search>::is_set_up({.index = phase_index, .input = {}}) && ...);
     }(static_cast<Searches*>(nullptr));
+  }
+
+  [[nodiscard]] std::shared_ptr<const ProgressReporter> find_progress_reporter() const override {
+    return has_chunk_bounds ? this->shared_from_this() : nullptr;
+  }
+
+  [[nodiscard]] Bytes abridge_results(const std::vector<SharedBytes>& results, BytesView incumbent,
+                                      std::size_t max_size) const override {
+    if constexpr (has_chunk_bounds) {
+      return std::visit(
+          [&](const auto& search) { return abridge_solutions(search, results, incumbent, max_size); },
+          get_searches());
+    } else {
+      return {};
+    }
+  }
+
+  [[nodiscard]] SearchProgress report_progress(const Phase& phase, BytesView result,
+                                               ProgressBounds bounds) const override {
+    return std::visit(
+        [&]<typename Search>(const Search& search) -> SearchProgress {
+          if constexpr (has_chunk_bounds) {
+            if (SearchPhases<Search>::is_set_up(phase)) {
+              return {};
+            }
+            return search.report_progress(SearchPhases<Search>::decode_round(phase.input.get_view()),
+                                          *SearchPhases<Search>::decode_result({&result, 1}), bounds);
+          } else {
+            return {};
+          }
+        },
+        get_searches());
   }
 
   [[nodiscard]] PhaseOutcome finish_phase(const Phase& phase, BytesView result) const override {
@@ -319,11 +375,16 @@ class SearchProgram final : public Program, public std::enable_shared_from_this<
     return (EmitsSolutions<Search> || ...);
   }(static_cast<Searches*>(nullptr));
 
+  static constexpr bool has_chunk_bounds = []<typename... Search>(std::variant<Search...>*) {
+    return (HasBounds<Search> && ...);
+  }(static_cast<Searches*>(nullptr));
+
   static Arguments declare_arguments(Problem& problem, std::string& solution_path) {
     Arguments arguments;
     if constexpr (
         requires { &Problem::declare_arguments; } || requires { problem.declare_arguments(arguments); }) {
       problem.declare_arguments(arguments);
+      arguments.remove_overridden_options();
     }
     if constexpr (emits_solutions) {
       arguments.add_parser(

@@ -32,7 +32,7 @@ class AppliedPath {
   explicit AppliedPath(const Space& space)
       : space_(&space),
         state_(space.make_root()),
-        verifier_(verifies_undo_moves ? std::make_unique<UndoVerifier<State>>() : nullptr) {
+        verifier_(verifies_spaces ? std::make_unique<UndoVerifier<State>>() : nullptr) {
     register_type_size<State>();
     register_type_size<UndoStep>();
   }

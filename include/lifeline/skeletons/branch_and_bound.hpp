@@ -5,7 +5,9 @@
 #include <variant>
 
 #include "lifeline/global_ref.hpp"
-#include "lifeline/skeletons/options.hpp"
+#include "lifeline/skeletons/bound_verifier.hpp"
+#include "lifeline/skeletons/pruning_rule.hpp"
+#include "lifeline/skeletons/pruning_visitor.hpp"
 #include "lifeline/skeletons/skeleton_bag.hpp"
 #include "lifeline/skeletons/solutions.hpp"
 
@@ -22,6 +24,9 @@ namespace lifeline {
 ///   that solution. Both are called before the state's first child is made.
 /// - `find_initial_solution()` is optional, and returns a Solution or a std::optional of one.
 /// - `get_display_value(value)` is optional, and converts a value for the result and for progress reports.
+/// - `get_proven_bound(state)` is optional. It is like `get_bound`, but only for reports, and may be slow.
+/// - `evaluate_witness(witness)` is optional, and returns the witness's value, or nothing if it is
+/// infeasible.
 template <typename Space>
 concept OptimizationSpace =
     detail::Number<typename Space::Value> &&
@@ -79,41 +84,54 @@ class BranchAndBound {
   using Result = BestSolutions<Value, Witness, Space::goal>;
   using Output = decltype(detail::get_display_value(std::declval<const Space&>(), Value{}));
   using Report = std::variant<OptimumReport<Output, Witness>, WindowReport<Output, Witness>,
-                              TargetReport<Output, Witness>>;
+                              TargetReport<Output, Witness>, GapReport<Output, Witness>>;
 
  private:
   using Objective = detail::Objective<Value, Space::goal>;
   /// A bag is published together with the result that holds the witness of this value, so the value cannot
   /// outlive its witness (R11).
   using BestValue = Extremum<Value, typename Objective::IsBetter>;
+  using Incumbent = Record<Value, detail::IncumbentWitness<Witness, Output>, Objective::is_maximized>;
 
  public:
   using Bag = detail::SkeletonBag<Space, Value, true, BestValue>;
 
-  explicit BranchAndBound(Space space, Options options = {}) : space_(std::move(space)), options_(options) {
+  static constexpr bool has_chunk_bounds = true;
+
+  /// Throws InputError for invalid `options`.
+  explicit BranchAndBound(Space space, Options options = {})
+      : space_(std::move(space)), options_(std::move(options)) {
     options_.check_values();
-    if (options_.window) {
-      check_option("--window");
+    for (const auto& [is_set, name] : {std::pair(options_.window.has_value(), "--window"),
+                                       {options_.best_count.has_value(), "--best"},
+                                       {options_.is_deterministic, "--deterministic"},
+                                       {options_.initial_solution.has_value(), "--initial-solution"}}) {
+      if (is_set) {
+        check_option(name);
+      }
     }
-    if (options_.is_deterministic) {
-      check_option("--deterministic");
-    }
+    parse_given_solution();
   }
 
   /// Throws InputError if `Space` rules out the option `name`. The command line is checked before a job
   /// starts.
   static void check_option(std::string_view name) {
-    if (detail::HasCosts<Space> && (name == "--window" || name == "--deterministic")) {
+    if (detail::HasCosts<Space> && (name == "--window" || name == "--best" || name == "--deterministic")) {
       throw InputError(
           std::string(name) +
           " cannot be used in a search with `get_cost`, which drops solutions depending on the timing");
+    }
+    if (!detail::EvaluatesWitnesses<Space> && name == "--initial-solution") {
+      throw InputError(
+          "--initial-solution needs a space with "
+          "`std::optional<Value> evaluate_witness(const Witness&) const`");
     }
   }
 
   [[nodiscard]] const Space& get_space() const { return space_; }
 
-  /// For `check`, which then does not compare the result's `value`.
-  [[nodiscard]] bool stops_at_target() const { return options_.target.has_value(); }
+  /// For `check`, which then does not compare the fields of the result that depend on timing.
+  [[nodiscard]] bool stops_at_target() const { return options_.target || options_.has_gap(); }
 
   /// For the fingerprint of the search.
   [[nodiscard]] std::tuple<const Space&, const Options&> tie_parts() const { return {space_, options_}; }
@@ -121,179 +139,152 @@ class BranchAndBound {
   [[nodiscard]] Bag make_root_bag() const { return detail::make_skeleton_root<Bag>(space_); }
 
   [[nodiscard]] Report report(const Result& result) const {
-    std::optional<Output> value;
-    std::optional<Witness> witness;
+    OptimumReport<Output, Witness> best;
     if (!result.solutions.empty()) {
-      value = detail::get_display_value(space_, result.solutions.begin()->value);
-      witness = result.solutions.begin()->witness;
+      best.optimum = get_display_value(result.solutions.begin()->value);
+      best.witness = result.solutions.begin()->witness;
+    }
+    if (options_.objective_limit) {
+      best.is_found.value = best.optimum.has_value();
     }
     if (options_.target) {
-      return TargetReport<Output, Witness>{value.has_value(), value, witness};
+      return TargetReport<Output, Witness>{best.optimum.has_value(), best.optimum, best.witness};
     }
-    if (!options_.window) {
-      return OptimumReport<Output, Witness>{value, witness};
+    if (options_.has_gap()) {
+      return report_gap(result, best);
     }
-    WindowReport<Output, Witness> report{value, witness, {}, false};
-    for (const auto& solution : result.solutions) {
-      if (Objective::is_better(*get_threshold(result.solutions.begin()->value), solution.value)) {
-        break;
-      }
-      if (report.solutions.size() == options_.max_solution_count) {
-        report.is_truncated = true;
-        break;
-      }
-      report.solutions.push_back({detail::get_display_value(space_, solution.value), solution.witness});
+    return options_.has_list() ? Report(report_list(result, best)) : Report(best);
+  }
+
+  /// For the runtime. States that wait at their keys have no chunk, so only the root's bound covers them.
+  [[nodiscard]] detail::BoundRank tighten_bound(const Bag& bag, detail::BoundRank inherited_bound) const {
+    if constexpr (detail::HasKeys<Space>) {
+      return inherited_bound;
+    } else {
+      return detail::tighten_bag_bound(space_, bag, inherited_bound);
     }
-    return report;
+  }
+
+  /// For the runtime: returns the solution in the encoded record `incumbent`, if there is one.
+  [[nodiscard]] Result convert_incumbent(detail::BytesView incumbent) const {
+    Result result{{}, options_.get_list_capacity()};
+    if (const auto record = incumbent.empty() ? Incumbent() : detail::decode<Incumbent>(incumbent);
+        record.value) {
+      result.add_solution({*record.value, record.witness.witness});
+    }
+    return result;
+  }
+
+  /// For the runtime: describes the unfinished search. The bound of one round says nothing about later ones.
+  template <typename Round>
+  [[nodiscard]] detail::SearchProgress report_progress(const Round& /*round*/, const Result& result,
+                                                       detail::ProgressBounds bounds) const {
+    if constexpr (detail::HasKeys<Space>) {
+      bounds.pending_bound = detail::BoundRank::unbounded;
+    }
+    return format_progress(result, std::is_same_v<Round, detail::NoRound> ? result.get_proven_bound(bounds)
+                                                                          : detail::BoundRank::unbounded);
+  }
+
+  /// Describes `result`, and `bound` as the proven bound.
+  [[nodiscard]] detail::SearchProgress format_progress(const Result& result, detail::BoundRank bound) const {
+    detail::SearchProgress progress{.bound = bound};
+    const bool has_bound = bound != detail::BoundRank::unbounded;
+    if (has_bound) {
+      progress.proven_bound = detail::format_json(get_display_value(Objective::get_value(bound)));
+    }
+    if (!result.solutions.empty()) {
+      const auto& [value, witness] = *result.solutions.begin();
+      progress.value = detail::format_json(get_display_value(value));
+      progress.witness = detail::format_json_if_printable(witness);
+      progress.gap =
+          has_bound ? detail::format_json(detail::compute_gap(value, Objective::get_value(bound))) : "";
+    }
+    if (options_.has_list()) {
+      progress.solutions = detail::format_json_if_printable(report_list(result, {}).solutions);
+    }
+    return progress;
+  }
+
+  /// Returns the solution of `Options::initial_solution`.
+  [[nodiscard]] const std::optional<Solution<Value, Witness>>& get_given_solution() const {
+    return given_solution_;
   }
 
  private:
   friend Bag;
+  template <typename, typename, typename>
+  friend class detail::PruningVisitor;
 
-  /// Returns the worst value that is still of interest once `best_value` is known, or nothing if the search
-  /// can stop.
-  [[nodiscard]] std::optional<Value> get_threshold(std::optional<Value> best_value) const {
-    if (!best_value) {
-      return options_.target.value_or(Objective::get_worst_value());
-    }
-    if (options_.target) {
-      return std::nullopt;
-    }
-    if (options_.window || options_.is_deterministic) {
-      return Objective::get_window_end(*best_value, options_.window.value_or(0));
-    }
-    return Objective::get_next_better(*best_value);
+  [[nodiscard]] detail::PruningRule<Value, Space::goal> get_pruning_rule() const { return {options_}; }
+
+  [[nodiscard]] Output get_display_value(Value value) const {
+    return detail::get_display_value(space_, value);
   }
 
+  void parse_given_solution() {
+    if constexpr (detail::EvaluatesWitnesses<Space>) {
+      try {
+        if (options_.initial_solution) {
+          given_solution_ = detail::parse_solution(space_, *options_.initial_solution);
+        }
+      } catch (const std::exception& error) {
+        throw InputError(std::string("--initial-solution: ") + error.what());
+      }
+    }
+  }
+
+  [[nodiscard]] GapReport<Output, Witness> report_gap(const Result& result,
+                                                      const OptimumReport<Output, Witness>& best) const {
+    GapReport<Output, Witness> report{{}, best.optimum, best.witness, {}, {}, best.is_found};
+    if (!result.solutions.empty()) {
+      const Value value = result.solutions.begin()->value;
+      const Value bound = Objective::get_value(result.get_proven_bound({detail::BoundRank::infeasible}));
+      report.optimum.value = value == bound ? best.optimum : std::nullopt;
+      report.proven_bound = get_display_value(bound);
+      report.gap = detail::compute_gap(value, bound);
+    }
+    return report;
+  }
+
+  [[nodiscard]] WindowReport<Output, Witness> report_list(const Result& result,
+                                                          const OptimumReport<Output, Witness>& best) const {
+    WindowReport<Output, Witness> report{best.optimum, best.witness, {}, false, best.is_found};
+    for (const auto& solution : result.solutions) {
+      const Value best_value = result.solutions.begin()->value;
+      if (Objective::is_better(*get_pruning_rule().get_threshold(best_value, {}), solution.value)) {
+        break;
+      }
+      if (options_.window && report.solutions.size() == options_.max_solution_count) {
+        report.is_truncated = true;
+        break;
+      }
+      report.solutions.push_back({get_display_value(solution.value), solution.witness});
+    }
+    return report;
+  }
+
+  /// Returns `traverse(visitor)`.
   template <typename Context>
-  class Visitor {
-   public:
-    Visitor(const BranchAndBound& search, Context& context, BestValue& best_value)
-        : search_(search),
-          space_(search.space_),
-          context_(context),
-          best_value_(best_value),
-          threshold_(search.get_threshold(best_value.value)),
-          value_to_beat_(best_value.value.value_or(Objective::get_worst_value())),
-          cached_bound_(search.incumbent_.watch_bound(context)) {}
-
-    static constexpr bool is_ordered = true;
-
-    void begin_search() {
-      if constexpr (requires { space_.find_initial_solution(); }) {
-        std::optional<Solution<Value, Witness>> solution = space_.find_initial_solution();
-        if (solution && is_relevant(solution->value)) {
-          propose_solution(std::move(*solution));
-        }
-      }
+  std::uint64_t call_with_visitor(Context& context, BestValue& best_value, const auto& traverse) const {
+    using Visitor = detail::PruningVisitor<BranchAndBound, Space, Context>;
+    if (detail::verifies_spaces) [[unlikely]] {
+      return call_with_verifier(context, Visitor(*this, context, best_value), traverse);
     }
+    return traverse(detail::adapt_visitor<Bag>(space_, context, Visitor(*this, context, best_value)));
+  }
 
-    void visit(const State& state) {
-      // States that their keys have admitted have no parent at which a stopped search could drop them.
-      if constexpr (detail::HasKeys<Space>) {
-        update_threshold();
-        if (!threshold_) {
-          return;
-        }
-      }
-      const auto value = detail::convert_exactly<std::optional<Value>>(space_.get_value(state));
-      if (value && is_relevant(*value)) [[unlikely]] {
-        propose_solution({*value, space_.get_witness(state)});
-      }
-    }
-
-    [[nodiscard]] Value get_bound(const State& state) const { return space_.get_bound(state); }
-
-    /// A NaN prunes nothing as a bound, and fails in propose_solution() as a value.
-    [[nodiscard]] bool is_relevant(Value value) const {
-      return threshold_ && (detail::is_nan(value) || !Objective::is_better(*threshold_, value));
-    }
-
-    /// Adopts a better incumbent of another worker, and returns whether there was one.
-    bool update_threshold() {
-      if (is_improvement(cached_bound_.get_value())) [[unlikely]] {
-        adopt_incumbent();
-        return true;
-      }
-      return false;
-    }
-
-    /// Requires that is_relevant() has just returned true.
-    bool make_next_move(const State& state, auto& cursor, auto& move) {
-      if constexpr (requires { space_.make_next_move(state, cursor, move, *threshold_); }) {
-        return space_.make_next_move(state, cursor, move, *threshold_);
-      } else {
-        return space_.make_next_move(state, cursor, move);
-      }
-    }
-
-    bool make_next_child(State& parent, State& child) {
-      update_threshold();
-      if (!is_relevant(get_bound(parent))) {
-        return false;
-      }
-      if constexpr (requires { space_.make_next_child(parent, child, *threshold_); }) {
-        return space_.make_next_child(parent, child, *threshold_);
-      } else {
-        return space_.make_next_child(parent, child);
-      }
-    }
-
-   private:
-    [[nodiscard]] bool is_improvement(Value value) const {
-      return Objective::is_better(value, value_to_beat_);
-    }
-
-    [[gnu::noinline]] void propose_solution(Solution<Value, Witness> solution) {
-      detail::check_comparable(solution.value, "the objective value of a solution");
-      detail::check_comparable(solution.witness, "the witness of a solution");
-      if (is_improvement(solution.value)) {
-        detail::IncumbentWitness<Witness, Output> witness{solution.witness,
-                                                          detail::get_display_value(space_, solution.value)};
-        // A solution that fits no object prunes only in this bag and in those that are split from it.
-        constexpr std::size_t max_witness_size = detail::max_object_size - 1024;
-        if (detail::encode(witness).size() <= max_witness_size) {
-          search_.incumbent_.propose(context_, solution.value, std::move(witness));
-        }
-      }
-      add_solution(std::move(solution));
-    }
-
-    /// Copies the witness into this worker's result before its value prunes anything. The worker that found
-    /// it may crash before its checkpoint, and the repeated task would then be pruned too (R11).
-    [[gnu::noinline]] void adopt_incumbent() {
-      auto record = search_.incumbent_.get_cached_record(context_);
-      add_solution({record.value.value(), std::move(record.witness.witness)});
-    }
-
-    void add_solution(Solution<Value, Witness> solution) {
-      best_value_.add(solution.value);
-      value_to_beat_ = best_value_.value.value();
-      threshold_ = search_.get_threshold(best_value_.value);
-      // One solution more than is listed shows whether the list is truncated.
-      Result addition{{}, search_.options_.window ? search_.options_.max_solution_count + 1ULL : 1};
-      addition.solutions.insert(std::move(solution));
-      context_.get_result().combine(std::move(addition));
-    }
-
-    const BranchAndBound& search_;
-    const Space& space_;
-    Context& context_;
-    BestValue& best_value_;
-    std::optional<Value> threshold_;
-    Value value_to_beat_;  ///< A copy of `best_value_`, or the worst value.
-    CachedBound<Value> cached_bound_;
-  };
-
-  template <typename Context>
-  auto make_visitor(Context& context, BestValue& best_value) const {
-    return detail::adapt_visitor<Bag>(space_, context, Visitor<Context>(*this, context, best_value));
+  template <typename Visitor>
+  [[gnu::noinline]] std::uint64_t call_with_verifier(auto& context, Visitor visitor,
+                                                     const auto& traverse) const {
+    return traverse(detail::adapt_visitor<Bag>(
+        space_, context, detail::BoundVerifier<Space, Visitor>(space_, std::move(visitor))));
   }
 
   Space space_;
   Options options_;
-  GlobalRef<Record<Value, detail::IncumbentWitness<Witness, Output>, Objective::is_maximized>> incumbent_{
-      "incumbent"};
+  std::optional<Solution<Value, Witness>> given_solution_;
+  GlobalRef<Incumbent> incumbent_{"incumbent"};
 };
 
 }  // namespace lifeline

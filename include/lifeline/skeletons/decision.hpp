@@ -85,6 +85,8 @@ class Decision : public BranchAndBound<detail::DecisionAdapter<Space>> {
   using Base = BranchAndBound<detail::DecisionAdapter<Space>>;
 
  public:
+  static constexpr bool has_chunk_bounds = false;
+
   explicit Decision(Space space) : Base({{std::move(space)}}, {.target = 1}) {}
 
   [[nodiscard]] DecisionReport<typename Base::Witness> report(const typename Base::Result& result) const {

@@ -56,7 +56,7 @@ class Enumeration {
 
     static constexpr bool is_ordered = false;
 
-    static void begin_search() {}
+    static void begin_search(const State& /*root*/) {}
 
     void visit(const State& state) {
       space.visit(state, result);
@@ -77,8 +77,9 @@ class Enumeration {
     }
   };
 
-  auto make_visitor(auto& context, detail::NoSummary& /*summary*/) const {
-    return detail::adapt_visitor<Bag>(space_, context, Visitor{space_, context.get_result(), context});
+  std::uint64_t call_with_visitor(auto& context, detail::NoSummary& /*summary*/, const auto& traverse) const {
+    return traverse(
+        detail::adapt_visitor<Bag>(space_, context, Visitor{space_, context.get_result(), context}));
   }
 
   Space space_;

@@ -64,11 +64,16 @@ class FrameStack {
   }
 
   /// Calls `visitor.visit(state)` once for each state, and `visitor.make_next_child(parent, child)` until it
-  /// returns false. If `IsOrdered`, `visitor.begin_search()` precedes the root's visit. A task is one visit.
+  /// returns false. If `IsOrdered`, `visitor.begin_search(root)` precedes the root's visit. A task is one
+  /// visit.
   template <typename Search>
   std::uint64_t process(const Search& search, BagContext<Search>& context) {
     running_state_ = nullptr;
-    auto visitor = search.make_visitor(context, summary_);
+    return search.call_with_visitor(context, summary_,
+                                    [&](auto visitor) { return this->run_visitor(visitor, context); });
+  }
+
+  std::uint64_t run_visitor(auto& visitor, const auto& context) {
     std::uint64_t task_count = 0;
     do {
       // The inner loop keeps the stack in registers, and ends when it needs more slots or a batch.
@@ -83,7 +88,7 @@ class FrameStack {
           top.is_visited = true;
           ++task_count;
           if (IsOrdered && top.key.length == 0) [[unlikely]] {
-            visitor.begin_search();
+            visitor.begin_search(std::as_const(top.state));
           }
           visitor.visit(std::as_const(top.state));
         } else if (top.batch_size > 1) [[unlikely]] {
@@ -108,6 +113,11 @@ class FrameStack {
       expand_top(visitor);
     }
     return task_count;
+  }
+
+  /// Calls `visit_frame` for each frame, from the bottom, until it returns false.
+  bool visit_frames(const auto& visit_frame) const {
+    return std::all_of(frames_.data(), frames_.data() + size_, visit_frame);
   }
 
   /// During process(), or after it has thrown: the state that is being visited or is making a child.

@@ -58,13 +58,13 @@ struct KeyedVisitor {
   std::uint64_t spawn_count = 0;
   bool has_interrupted_parent = false;  ///< The last child is a placeholder, and its parent may have more.
 
-  static void begin_search() {}
+  static void begin_search(const State& /*root*/) {}
 
   void visit(const State& keyed_state) {
     if (keyed_state.kind == State::Kind::state) {
       visitor.visit(keyed_state.state);
     } else {
-      visitor.begin_search();
+      visitor.begin_search(keyed_state.state);
     }
   }
 
@@ -101,6 +101,10 @@ struct KeyedVisitor {
     });
     if (is_spawned) {
       spawned_bag.pop_frame();
+      if constexpr (requires { visitor.verify_state(child.state); }) {
+        visitor.verify_state(child.state);
+        visitor.leave_state();
+      }
     }
     return is_spawned;
   }

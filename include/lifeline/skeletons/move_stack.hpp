@@ -58,15 +58,21 @@ class MoveStack {
     if (frames_.size() == 0) {
       start_branch(search.space_);
     }
-    auto visitor = search.make_visitor(context, frames_.get_summary());
-    MoveRecursion recursion(search.space_, std::move(visitor), context.get_yield_condition(), saved_levels_);
-    ChildMaker<decltype(visitor)> child_maker{&recursion.get_visitor(), applied_path_.get()};
+    return search.call_with_visitor(context, frames_.get_summary(), [&](auto visitor) {
+      return this->run_visitor(search.space_, std::move(visitor), context);
+    });
+  }
+
+  template <typename Visitor>
+  std::uint64_t run_visitor(const Space& space, Visitor visitor, const auto& context) {
+    MoveRecursion recursion(space, std::move(visitor), context.get_yield_condition(), saved_levels_);
+    ChildMaker<Visitor> child_maker{&recursion.get_visitor(), applied_path_.get()};
     std::uint64_t task_count = 0;
     std::uint64_t spawn_count = 0;
     do {
       if (frames_.get_top().is_visited) {
         frames_.expand_top(child_maker);
-      } else if (enter_top(search.space_, context, recursion.get_visitor())) {
+      } else if (enter_top(space, context, recursion.get_visitor())) {
         // The recursion neither looks at keys nor verifies moves.
         const bool is_single_step = HasKeys<Space> || applied_path_->is_verifying();
         task_count +=
@@ -80,6 +86,12 @@ class MoveStack {
       frames_.expand_top(child_maker);
     }
     return task_count;
+  }
+
+  /// As in FrameStack.
+  bool visit_frames(const auto& visit_frame) const {
+    const auto visit_branch = [&](const Branch& branch) { return branch.frames.visit_frames(visit_frame); };
+    return std::ranges::all_of(waiting_branches_, visit_branch) && frames_.visit_frames(visit_frame);
   }
 
   /// During process(), or after it has thrown. With HasRegisterState, the current state is not in memory.
@@ -203,7 +215,7 @@ class MoveStack {
       applied_path_->undo_moves(position.depth - 1);
       applied_path_->apply_move(position.move);
     } else if (!position.has_passed_key) {
-      visitor.begin_search();
+      visitor.begin_search(std::as_const(applied_path_->get_state()));
     }
     if constexpr (HasKeys<Space>) {
       const auto make_bag = [&] {
@@ -212,6 +224,9 @@ class MoveStack {
         return MoveStack(make_branch(std::move(frames), applied_path_->get_steps()));
       };
       if (!position.has_passed_key && spawn_by_key(space, context, applied_path_->get_state(), make_bag)) {
+        if constexpr (requires { visitor.verify_state(applied_path_->get_state()); }) {
+          visitor.verify_state(applied_path_->get_state());
+        }
         frames_.pop_frame();
         return false;
       }

@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <string>
 
 #include "lifeline/arguments.hpp"
+#include "lifeline/serialization.hpp"
 
 namespace lifeline {
 
@@ -12,46 +14,131 @@ template <typename Value>
 struct BranchAndBoundOptions {
   /// Also list the solutions within this distance of the optimum.
   std::optional<Value> window{};
-  /// The longest list for `window`. The best solutions are kept.
+  /// The longest list for `window`. The best solutions are kept, and a full list prunes.
   std::uint32_t max_solution_count = 1000;
   /// Return the least optimal witness, which is the same in every run. Off by default, because subtrees that
   /// can only tie must be searched (journal/skeletons.md); turn it on to compare the output of runs.
   bool is_deterministic = false;
   /// Stop all nodes at the first solution that is at least this good.
   std::optional<Value> target{};
+  /// List this many of the best solutions.
+  std::optional<std::uint32_t> best_count{};
+  /// Finish once |value - bound| / max(|value|, |bound|) is at most this.
+  std::optional<double> gap{};
+  /// Finish once |value - bound| is at most this.
+  std::optional<Value> absolute_gap{};
+  /// Seek only solutions that are at least this good.
+  std::optional<Value> objective_limit{};
+  /// The rounding error of floating-point values and bounds, in place of the default of Objective.
+  std::optional<Value> tolerance{};
+  /// The JSON text of a witness to start from, or of a result or status that contains one.
+  std::optional<std::string> initial_solution{};
 
-  /// Declares --window, --max-solutions, --deterministic and --target.
   void declare_arguments(Arguments& arguments) {
     declare_arguments(arguments, [](std::string_view text) { return parse_number<Value>(text); });
   }
 
-  /// `parse_value` converts the text of --window and --target.
+  /// `parse_value` converts the text of the options that are objective values or differences of them.
   void declare_arguments(Arguments& arguments, const std::function<Value(std::string_view)>& parse_value) {
+    const auto make_parser = [this](auto& field, auto parse_text) {
+      return [this, &field, parse_text](std::string_view text) {
+        field = parse_text(text);
+        check_values();
+      };
+    };
+    const auto parse_count = [](std::string_view text) { return parse_number<std::uint32_t>(text, 1); };
+    const auto parse_gap = [](std::string_view text) { return parse_number<double>(text, 0, 1); };
+    const std::size_t first_index = arguments.get_descriptions().size();
     arguments.add_parser("--window", "Also list the solutions within this distance of the optimum",
-                         [=, this](std::string_view text) {
-                           window = parse_value(text);
-                           check_values();
-                         });
-    arguments.add("--max-solutions", "The longest list for --window (default 1000)", max_solution_count, 1);
+                         make_parser(window, parse_value));
+    arguments.add_parser(
+        "--max-solutions", "The longest list for --window (default 1000)", [=, this](std::string_view text) {
+          max_solution_count = parse_count(text);
+          check_condition(window.has_value(), "it needs --window; --best K lists the K best solutions");
+        });
     arguments.add_flag("--deterministic", "Return the same witness in every run", is_deterministic);
     arguments.add_parser("--target", "Stop at the first solution that is at least this good",
-                         [=, this](std::string_view text) {
-                           target = parse_value(text);
-                           check_values();
-                         });
+                         make_parser(target, parse_value));
+    arguments.add_parser("--best", "List this many of the best solutions",
+                         make_parser(best_count, parse_count));
+    arguments.add_parser("--gap", "Finish at this relative gap to the proven bound, such as 0.01",
+                         make_parser(gap, parse_gap));
+    arguments.add_parser("--absolute-gap", "Finish at this distance from the proven bound",
+                         make_parser(absolute_gap, parse_value));
+    arguments.add_parser("--objective-limit", "Seek only solutions that are at least this good",
+                         make_parser(objective_limit, parse_value));
+    if constexpr (std::is_floating_point_v<Value>) {
+      arguments.add_parser("--objective-tolerance", "The absolute rounding error of values and bounds",
+                           make_parser(tolerance, parse_value));
+    }
+    arguments.add_file("--initial-solution", "Start from the witness in this JSON file",
+                       [this](std::string_view contents) { initial_solution = contents; });
+    arguments.mark_library_options(first_index);
+  }
+
+  [[nodiscard]] bool has_list() const { return window || best_count; }
+  [[nodiscard]] bool has_gap() const { return gap || absolute_gap; }
+
+  /// Returns the number of solutions to keep. One more than a window lists shows whether it is truncated.
+  [[nodiscard]] std::uint64_t get_list_capacity() const {
+    return window ? max_solution_count + 1ULL : best_count.value_or(1);
   }
 
   /// Throws InputError.
   void check_values() const {
-    if ((window && detail::is_nan(*window)) || (target && detail::is_nan(*target))) {
-      throw InputError("the window and the target must not be NaN");
+    for (const std::optional<Value>& value : {target, objective_limit}) {
+      check_condition(!value || !detail::is_nan(*value),
+                      "the target and the objective limit must not be NaN");
     }
-    if (window && *window < 0) {
-      throw InputError("the window must not be negative");
+    check_distance(window, "the window");
+    check_distance(absolute_gap, "the absolute gap");
+    check_distance(tolerance, "the tolerance");
+    check_condition(!gap || (!detail::is_nan(*gap) && *gap >= 0 && *gap <= 1), "the gap must be from 0 to 1");
+    check_condition(best_count != 0U, "the number of best solutions must not be 0");
+    const std::array modes{window.has_value(), best_count.has_value(), target.has_value(), has_gap()};
+    check_condition(std::ranges::count(modes, true) <= 1,
+                    "--window, --best, --target and a gap cannot be combined with each other");
+    check_condition(!is_deterministic || (!target && !has_gap()),
+                    "a target or a gap cannot be combined with a deterministic witness");
+  }
+
+  /// Stored problems contain this encoding. The fields after `target` follow only if one of them is set.
+  void encode(Encoder& encoder) const {
+    const bool is_extended =
+        std::apply([](const auto&... fields) { return (fields.has_value() || ...); }, tie_extension(*this));
+    const auto flags = static_cast<std::uint8_t>((is_deterministic ? 1U : 0U) | (is_extended ? 2U : 0U));
+    encoder.write(std::tie(window, max_solution_count, flags, target));
+    if (is_extended) {
+      encoder.write(tie_extension(*this));
     }
-    if (target && (window || is_deterministic)) {
-      throw InputError("a target cannot be combined with a window or a deterministic witness");
+  }
+
+  void decode(Decoder& decoder) {
+    *this = {};
+    std::uint8_t flags = 0;
+    auto fields = std::tie(window, max_solution_count, flags, target);
+    decoder.read_into(fields);
+    is_deterministic = (flags & 1U) != 0;
+    if (auto extension = tie_extension(*this); (flags & 2U) != 0) {
+      decoder.read_into(extension);
     }
+  }
+
+ private:
+  static auto tie_extension(auto& self) {
+    return std::tie(self.best_count, self.gap, self.absolute_gap, self.objective_limit, self.tolerance,
+                    self.initial_solution);
+  }
+
+  static void check_condition(bool condition, const std::string& message) {
+    if (!condition) {
+      throw InputError(message);
+    }
+  }
+
+  static void check_distance(std::optional<Value> distance, const std::string& name) {
+    check_condition(!distance || (!detail::is_nan(*distance) && *distance >= Value{}),
+                    name + " must not be negative or NaN");
   }
 };
 

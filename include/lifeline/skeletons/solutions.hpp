@@ -1,18 +1,17 @@
-// Objective values and solutions of an optimization.
+// The solutions and the results of an optimization.
 #pragma once
 
 #include <compare>
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <set>
 #include <vector>
 
-#include "lifeline/detail/numbers.hpp"
+#include "lifeline/detail/json.hpp"
+#include "lifeline/serialization.hpp"
+#include "lifeline/skeletons/objective.hpp"
 
 namespace lifeline {
-
-enum class Goal : std::uint8_t { minimize, maximize };
 
 template <typename Value, typename Witness>
 struct Solution {
@@ -23,32 +22,6 @@ struct Solution {
 };
 
 namespace detail {
-
-/// Arithmetic on objective values that is independent of the goal and never overflows.
-template <typename Value, Goal SearchGoal>
-struct Objective {
-  static constexpr bool is_maximized = SearchGoal == Goal::maximize;
-  using IsBetter = std::conditional_t<is_maximized, std::greater<>, std::less<>>;
-
-  static Value get_worst_value() { return get_extreme_value<Value>(!is_maximized); }
-
-  static bool is_better(Value left, Value right) { return IsBetter()(left, right); }
-
-  /// Returns the nearest value that is better than `value`, if there is one.
-  static std::optional<Value> get_next_better(Value value) { return get_adjacent_value(value, is_maximized); }
-
-  /// Returns the worst value that is within `window` >= 0 of `value`.
-  static Value get_window_end(Value value, Value window) {
-    const Value worst_value = get_worst_value();
-    if constexpr (!Integer<Value>) {
-      return is_finite(window) ? value + (is_maximized ? -window : window) : worst_value;
-    } else if constexpr (is_maximized) {
-      return value < worst_value + window ? worst_value : static_cast<Value>(value - window);
-    } else {
-      return value > worst_value - window ? worst_value : static_cast<Value>(value + window);
-    }
-  }
-};
 
 /// The witness in the record `incumbent`.
 template <typename Witness, typename Output>
@@ -77,14 +50,59 @@ struct BestSolutions {
 
   std::set<Solution<Value, Witness>, Order> solutions;
   std::uint64_t capacity = 0;
+  detail::BoundRank root_bound = detail::BoundRank::unbounded;
+  /// Of the subtrees that a gap, a target or an objective limit has pruned.
+  detail::BoundRank pruned_bound = detail::BoundRank::infeasible;
+
+  /// Returns whether `solution` is new and among the best.
+  bool add_solution(const Solution<Value, Witness>& solution) {
+    const bool is_full = solutions.size() >= capacity;
+    if ((is_full && (solutions.empty() || !Order()(solution, *solutions.rbegin()))) ||
+        !solutions.insert(solution).second) {
+      return false;
+    }
+    if (is_full) {
+      solutions.erase(std::prev(solutions.end()));
+    }
+    return true;
+  }
+
+  /// Returns a bound on the optimum.
+  [[nodiscard]] detail::BoundRank get_proven_bound(detail::ProgressBounds bounds) const {
+    const detail::BoundRank best_rank =
+        solutions.empty() ? detail::BoundRank::infeasible
+                          : detail::Objective<Value, SearchGoal>::get_rank(solutions.begin()->value);
+    return std::min(best_rank,
+                    std::max({std::min(bounds.pending_bound, pruned_bound), root_bound, bounds.known_bound}));
+  }
 
   void combine(BestSolutions other) {
+    root_bound = std::max(root_bound, other.root_bound);
+    pruned_bound = std::min(pruned_bound, other.pruned_bound);
     capacity = std::max(capacity, other.capacity);
     solutions.merge(other.solutions);
     while (solutions.size() > capacity) {
       solutions.erase(std::prev(solutions.end()));
     }
   }
+
+  /// Snapshots contain this encoding. The bounds follow if `capacity` is stored with `bounds_flag`.
+  void encode(Encoder& encoder) const {
+    encoder.write(std::forward_as_tuple(solutions, capacity | bounds_flag, root_bound, pruned_bound));
+  }
+
+  void decode(Decoder& decoder) {
+    *this = {};
+    decoder.read_into(solutions);
+    decoder.read_into(capacity);
+    if ((capacity & bounds_flag) != 0) {
+      capacity -= bounds_flag;
+      decoder.read_into(root_bound);
+      decoder.read_into(pruned_bound);
+    }
+  }
+
+  static constexpr std::uint64_t bounds_flag = std::uint64_t{1} << 63U;
 };
 
 // The JSON results. Their optional fields are null if there is no solution.
@@ -93,6 +111,7 @@ template <typename Value, typename Witness>
 struct OptimumReport {
   std::optional<Value> optimum;
   std::optional<Witness> witness;
+  detail::OmittableField<bool> is_found{};  ///< With an objective limit.
 };
 
 template <typename Value, typename Witness>
@@ -100,7 +119,8 @@ struct WindowReport {
   std::optional<Value> optimum;
   std::optional<Witness> witness;
   std::vector<Solution<Value, Witness>> solutions;
-  bool is_truncated = false;  ///< The window holds more than `max_solution_count` solutions.
+  bool is_truncated = false;                ///< The window holds more than `max_solution_count` solutions.
+  detail::OmittableField<bool> is_found{};  ///< With an objective limit.
 };
 
 template <typename Value, typename Witness>
@@ -108,6 +128,16 @@ struct TargetReport {
   bool is_found = false;
   std::optional<Value> value;
   std::optional<Witness> witness;
+};
+
+template <typename Value, typename Witness>
+struct GapReport {
+  detail::OmittableField<Value> optimum;  ///< If `value` equals `proven_bound`.
+  std::optional<Value> value;
+  std::optional<Witness> witness;
+  std::optional<Value> proven_bound;
+  std::optional<double> gap;
+  detail::OmittableField<bool> is_found{};  ///< With an objective limit.
 };
 
 }  // namespace lifeline

@@ -8,7 +8,7 @@
 namespace lifeline::detail {
 
 /// Set by `check` during its sequential search.
-inline bool verifies_undo_moves = false;  // NOLINT(*-avoid-non-const-global-variables)
+inline bool verifies_spaces = false;  // NOLINT(*-avoid-non-const-global-variables)
 
 /// For `check`: compares the state after a move was undone with the state before it was applied.
 ///

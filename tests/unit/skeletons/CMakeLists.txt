@@ -1,6 +1,7 @@
 lifeline_add_test(skeletons_test SOURCES skeletons_test.cpp exact_search_test.cpp moves_test.cpp keys_test.cpp
                   user_state_test.cpp
                   DEPENDS lifeline_program)
+lifeline_add_test(bounds_test SOURCES bounds_test.cpp DEPENDS lifeline_program)
 
 # The link option makes the processor flush subnormal numbers to zero.
 lifeline_add_test(fast_math_test SOURCES exact_search_test.cpp ../api/numbers_test.cpp DEPENDS lifeline_program

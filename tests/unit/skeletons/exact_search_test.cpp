@@ -60,6 +60,23 @@ TEST(ExactSearch, IncumbentOfZeroPrunesTies) {
   EXPECT_EQ(run_in_order(BranchAndBound(Leaves<float, Goal::maximize>{{0, 0, 0}, 0})).task_count, 2U);
 }
 
+TEST(ExactSearch, WindowIncludesValuesThatDifferOnlyByRounding) {
+  const auto count_solutions = []<typename Space>(const Space& space,
+                                                  BranchAndBoundOptions<typename Space::Value> options) {
+    const BranchAndBound search(space, std::move(options));
+    return std::get<1>(search.report(run_in_order(search).result)).solutions.size();
+  };
+  // The bound, too, is worse than the first value.
+  const Minimization sums{{0.3, 0.30000000000000004, 0.3000001, 1.3000000000000003}, 0.30000000000000004};
+  EXPECT_EQ(count_solutions(sums, {.window = 0}), 2U);
+  EXPECT_EQ(count_solutions(sums, {.window = 1}), 4U);
+  EXPECT_EQ(count_solutions(sums, {.window = 0, .tolerance = 0}), 1U);
+  EXPECT_EQ(count_solutions(sums, {.window = 0, .tolerance = 1e-3}), 3U);
+  EXPECT_EQ(count_solutions(Minimization{{0, 5e-17, -3e-17, 1e-9}}, {.window = 0}), 3U);
+  EXPECT_EQ(count_solutions(Minimization{{-1e20, -1.0000000000000002e20, -0.9999e20}}, {.window = 0}), 2U);
+  EXPECT_EQ(count_solutions(Leaves<float, Goal::maximize>{{7.0000005F, 7, 6.99F}}, {.window = 0}), 2U);
+}
+
 TEST(ExactSearch, NanObjectiveFailsTheSearch) {
   const Minimization space{{3, make_nan(), 2}};
   const auto throws_for_nan = ThrowsMessage<std::domain_error>(HasSubstr("objective value of a solution is"));

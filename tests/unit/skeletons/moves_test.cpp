@@ -54,7 +54,7 @@ struct Caterpillar {
 
 class MovesTest : public ::testing::Test {
  protected:
-  ~MovesTest() override { detail::verifies_undo_moves = false; }
+  ~MovesTest() override { detail::verifies_spaces = false; }
 
   CallCounts counts;
   SearchOutcome<Enumeration<Caterpillar>> outcome;
@@ -106,18 +106,18 @@ TEST_F(MovesTest, BagPrintsAsThePathToItsNextState) {
 }
 
 TEST_F(MovesTest, VerificationIgnoresWhatTheEqualityOperatorIgnores) {
-  detail::verifies_undo_moves = true;
+  detail::verifies_spaces = true;
   EXPECT_EQ(run_in_order(Enumeration(Caterpillar{10, &counts})).task_count, 21);
 }
 
 TEST_F(MovesTest, VerificationNamesTheFaultyMove) {
-  detail::verifies_undo_moves = true;
+  detail::verifies_spaces = true;
   EXPECT_THAT([&] { run_in_order(Enumeration(Caterpillar{10, &counts, 3})); },
               ThrowsMessage<std::logic_error>(HasSubstr("of the path [true,true,false]")));
 }
 
 TEST_F(MovesTest, VerificationFindsAFaultAfterItsExhaustivePart) {
-  detail::verifies_undo_moves = true;
+  detail::verifies_spaces = true;
   EXPECT_THAT([&] { run_in_order(Enumeration(Caterpillar{5000, &counts, 4000})); },
               ThrowsMessage<std::logic_error>(HasSubstr("or of a move below it")));
 }

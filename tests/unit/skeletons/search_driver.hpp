@@ -19,6 +19,7 @@ struct SearchOutcome {
   typename Search::Result result{};
   std::uint64_t task_count = 0;
   std::shared_ptr<detail::WorkerService> service = make_service();  ///< Holds the incumbent.
+  detail::BoundState bound_state{};
 };
 
 /// Runs at most `task_limit` tasks of `bag`, and adds their result to `outcome`.
@@ -29,7 +30,7 @@ void process_bag(const Search& search, typename Search::Bag& bag, std::uint64_t 
   const detail::RoundOf<Search> round{};
   typename Search::Result result{};
   BagContext<Search> context({.signal = &signal, .task_limit = task_limit}, result, round,
-                             outcome.service.get());
+                             outcome.service.get(), nullptr, nullptr, &outcome.bound_state);
   outcome.task_count += bag.process(search, context);
   lifeline::combine(outcome.result, detail::decode<typename Search::Result>(detail::encode(result)));
 }

@@ -147,6 +147,35 @@ TEST(Ising, WindowOverComponentsListsTheFirstStatesOfAllCombinations) {
   }
 }
 
+TEST(Ising, BestStatesOverComponentsAreTheFirstOfAllCombinations) {
+  for (unsigned seed = 0; seed < 40; ++seed) {
+    const Instance instance =
+        join_instances({generate_instance(4, 0.8, 5 * seed), generate_instance(3, 0.8, 5 * seed + 1),
+                        generate_instance(1 + seed % 3, 0.8, 5 * seed + 5)});
+    std::vector<Solution> states = list_states(instance);
+    std::ranges::sort(states, Search::Result::Order());
+    const ComponentSearch search(instance, {.best_count = 1 + seed}, Convention::plus);
+    const auto solutions = std::get<WindowReport>(solve_components(search, seed)).solutions;
+    EXPECT_TRUE(std::ranges::equal(
+        solutions, std::span(states).first(1 + seed),
+        [](const auto& left, const auto& right) { return left.witness == right.witness; }));
+  }
+}
+
+TEST(Ising, BoundOfARoundCoversTheLaterComponents) {
+  const Instance instance = join_instances({generate_instance(30, 1, 0), generate_instance(31, 1, 5)});
+  const ComponentSearch search(instance, {}, Convention::plus);
+  const Energy optimum = std::get<Energy>(std::get<OptimumReport>(solve_components(search, 0)).optimum);
+  const Spins spins(instance.spin_count, 1);
+  const ComponentSearch::Round round{0, {{instance.compute_energy(spins), spins}}};
+  const auto outcome = lifeline::testing::run_with_steals(search, search.make_root_bag(round),
+                                                          lifeline::testing::make_service(), 0);
+  const Energy bound = std::stoll(
+      search.report_progress(round, outcome.result, {lifeline::detail::BoundRank::infeasible}).proven_bound);
+  EXPECT_LE(bound, optimum);
+  EXPECT_GE(bound, optimum + optimum / 4);
+}
+
 TEST(Ising, OptimumOverComponentsIsTheSumOfTheirOptima) {
   const std::vector parts{generate_instance(30, 1, 0), generate_instance(12, 0.2, 1),
                           generate_instance(31, 1, 5), generate_instance(30, 1, 6),

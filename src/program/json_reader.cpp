@@ -1,0 +1,118 @@
+#include "lifeline/detail/json_reader.hpp"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <nlohmann/json.hpp>
+
+namespace lifeline::detail {
+namespace {
+
+/// Bounds the recursion of read_json() and of the destructor.
+constexpr std::size_t max_nesting_depth = 1000;
+
+/// Builds a JsonValue. nlohmann::json would round numbers of more than 64 bits.
+class JsonBuilder final : public nlohmann::json::json_sax_t {
+ public:
+  JsonValue take_root() { return std::move(open_values_.front().elements.front()); }
+
+  bool null() override { return add_value({}); }
+  bool boolean(bool value) override { return add_value({json_kind::boolean, value ? "true" : "false"}); }
+  bool number_integer(std::int64_t value) override {
+    return add_value({json_kind::integer, std::to_string(value)});
+  }
+  bool number_unsigned(std::uint64_t value) override {
+    return add_value({json_kind::integer, std::to_string(value)});
+  }
+  bool number_float(double /*value*/, const std::string& text) override {
+    return add_value({json_kind::fraction, text});
+  }
+  bool string(std::string& text) override { return add_value({json_kind::string, text}); }
+  bool binary(nlohmann::json::binary_t& /*value*/) override { return false; }
+  bool start_object(std::size_t /*count*/) override { return open_value(json_kind::object); }
+  bool start_array(std::size_t /*count*/) override { return open_value(json_kind::array); }
+  bool end_object() override { return end_array(); }
+
+  bool key(std::string& text) override {
+    open_values_.back().keys.push_back(text);
+    return true;
+  }
+
+  bool end_array() override {
+    JsonValue value = std::move(open_values_.back());
+    open_values_.pop_back();
+    return add_value(std::move(value));
+  }
+
+  bool parse_error(std::size_t /*position*/, const std::string& /*token*/,
+                   const nlohmann::json::exception& error) override {
+    const std::string_view message = error.what();  // It starts with the name of the exception.
+    throw InputError(fmt::format("invalid JSON:{}", message.substr(message.find(']') + 1)));
+  }
+
+ private:
+  bool add_value(JsonValue value) {
+    open_values_.back().elements.push_back(std::move(value));
+    return true;
+  }
+
+  bool open_value(unsigned kind) {
+    if (open_values_.size() > max_nesting_depth) {
+      throw InputError(fmt::format("the JSON value is nested more than {} deep", max_nesting_depth));
+    }
+    open_values_.push_back({kind});
+    return true;
+  }
+
+  std::vector<JsonValue> open_values_{1};  ///< The first receives the root.
+};
+
+const char* get_kind_name(unsigned kinds) {
+  constexpr std::array names{"null",     "a boolean", "a number", "a number",
+                             "a string", "an array",  "an object"};
+  return names.at(std::countr_zero(kinds));
+}
+
+void check_kind(const JsonValue& value, unsigned kinds) {
+  if ((value.kind & kinds) == 0) {
+    throw InputError(fmt::format("expected {}, got {}", get_kind_name(kinds), get_kind_name(value.kind)));
+  }
+}
+
+}  // namespace
+
+const std::string& JsonValue::get_text(unsigned kinds) const {
+  check_kind(*this, kinds);
+  return text;
+}
+
+const std::vector<JsonValue>& JsonValue::get_elements(unsigned kinds,
+                                                      std::optional<std::size_t> count) const {
+  check_kind(*this, kinds);
+  if (count && *count != elements.size()) {
+    throw InputError(
+        fmt::format("expected {} with {} elements, got {}", get_kind_name(kinds), *count, elements.size()));
+  }
+  return elements;
+}
+
+const JsonValue* JsonValue::find_member(std::string_view key) const {
+  const auto position = std::ranges::find(keys, key);
+  return position == keys.end() ? nullptr : &elements[position - keys.begin()];
+}
+
+const JsonValue& JsonValue::get_member(std::string_view key) const {
+  const JsonValue* const member = find_member(key);
+  if (member == nullptr) {
+    throw InputError(fmt::format("expected an object with the member \"{}\"", key));
+  }
+  return *member;
+}
+
+JsonValue parse_json(std::string_view text) {
+  JsonBuilder builder;
+  nlohmann::json::sax_parse(text, &builder);
+  return builder.take_root();
+}
+
+}  // namespace lifeline::detail
