@@ -24,6 +24,6 @@ if(LIFELINE_BUILD_TESTS)
   enable_testing()
   include(cmake/testing.cmake)
   lifeline_add_subdirectories(simulator tests/unit/* tests/simulation tests/cluster
-                              tests/cluster/outages/known_issues tests/fuzz benchmarks/*
+                              tests/cluster/outages/known_issues tests/fuzz tests/nfs benchmarks/*
                               tools/*)
 endif()

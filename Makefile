@@ -18,7 +18,7 @@ PYTEST_FLAGS ?=
 
 export LIFELINE_BIN_DIR := $(CURDIR)/build/$(PRESET)/bin
 
-.PHONY: build build-tests demo test test-installation test-conda fuzz lint clean
+.PHONY: build build-tests demo test test-installation test-nfs test-conda fuzz lint clean
 .NOTPARALLEL:
 
 build: packages-build
@@ -42,6 +42,10 @@ test: build-tests
 
 test-installation: packages-ci build-tests
 	$(PYTHON) -m pytest -ra tests/installation
+
+# Each guest takes one CPU and up to 2 GiB.
+test-nfs: packages-ci build-tests
+	$(PYTHON) -m pytest -ra --numprocesses $$(( ($(JOBS) + 3) / 4 )) $(PYTEST_FLAGS) tests/nfs
 
 CONDA_ENVIRONMENT = $(CURDIR)/build/conda-environment
 test-conda:
