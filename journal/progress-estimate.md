@@ -49,3 +49,15 @@ table has the share of updates marked as reliable, and the largest overestimate 
 | 10 | 3 points | 8%, 14 | 24%, 7 | 66%, 2 | 20%, 6 | 0%, 28 |
 
 The limits were chosen on these same runs. T1XL lasts about 13 s, and its samples agree on a total that is too low.
+
+## Sampling on a worker
+
+The sampler first had a thread of its own. A program with a static work array and `--workers 1` then exited 0 with a wrong sum while `status --watch` ran.
+
+| Option | Outcome |
+|---|---|
+| The sampler's thread takes a run permit | Code that is bound to one thread would still see a second. |
+| A worker samples between two batches | A long sampled task would hold the worker's bag, and delay checkpoints and leaves. |
+| A job of the pool, for which one worker parks its bag | Chosen. Each status request posts one job, which spends the accrued budget and then suspends the sample. |
+
+The budget is now elapsed time, since a sleeping task holds a permit too. A sampled task cannot be interrupted, so a node whose mean task exceeds the budget of 0.3 s takes no sample.

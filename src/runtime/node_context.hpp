@@ -20,8 +20,8 @@
 
 namespace lifeline::detail {
 
-/// The parts of a node process that outlive its runs. It is never destroyed, because its threads may be
-/// inside a task or a blocked write when the process exits.
+/// The parts of a node process that outlive its runs. Its destructor waits for blocked writes, and requires
+/// that no user code runs. See launcher/node_command.hpp.
 class NodeContext {
  public:
   NodeContext(std::shared_ptr<Program> program, NodeSettings settings, Time start_time);
@@ -84,7 +84,7 @@ class NodeContext {
   std::mutex input_file_mutex_;
   std::optional<std::string> input_file_failure_;
   std::shared_ptr<ObjectGateway> object_gateway_;
-  ProgressSampler progress_sampler_{*program_, object_gateway_, settings_.worker_count};
+  ProgressSampler progress_sampler_{*program_, object_gateway_, &workers_, settings_.worker_count};
   SearchConstructor search_constructor_{*program_};
   WorkerPool workers_;
 };

@@ -101,7 +101,8 @@ WorkStatistics RunPermits::take_statistics() {
 }
 
 std::uint32_t RunPermits::get_surplus_count() const {
-  const auto ready_count = running_count_ + static_cast<std::uint32_t>(queued_threads_.size());
+  const auto ready_count =
+      running_count_ + static_cast<std::uint32_t>(queued_threads_.size()) + (has_pending_job_ ? 1 : 0);
   return ready_count - std::min(ready_count, permit_count_);
 }
 

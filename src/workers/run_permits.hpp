@@ -48,6 +48,9 @@ class RunPermits {
   [[nodiscard]] Duration get_grant_timeout() const;
   [[nodiscard]] std::uint64_t get_grant_count() const { return grant_count_; }
 
+  /// A pending job of the pool counts toward the surplus, like a queued thread.
+  void set_has_pending_job(bool has_job) { has_pending_job_ = has_job; }
+
   /// Updates the estimate of a task's duration.
   void record_tasks(const WorkStatistics& statistics);
 
@@ -84,6 +87,7 @@ class RunPermits {
   std::vector<BlockedThread> blocked_threads_;  ///< The oldest is first.
   std::uint32_t released_count_ = 0;            ///< The blocked threads without a permit.
   std::deque<std::uint32_t> queued_threads_;
+  bool has_pending_job_ = false;
   std::uint64_t grant_count_ = 0;
 
   double recent_task_count_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/invariant.hpp"
 #include "workers/chunk_reserve.hpp"
 
 namespace lifeline::detail {
@@ -46,6 +47,10 @@ Grants Scheduler::dispatch(Time now) {
   while (const std::optional<std::uint32_t> thread_index = permits_.grant_free_permit()) {
     grants.push_back({.thread_index = *thread_index});
   }
+  if (pending_job_ && !requests_.is_halted() && permits_.get_free_count() > 0 &&
+      threads_.get_idle_count() > 0) {
+    grants.push_back(assign_job());
+  }
   while (can_start_chunk() && threads_.get_idle_count() > 0) {
     grants.push_back(assign_chunk(now));
   }
@@ -59,6 +64,12 @@ Grants Scheduler::dispatch(Time now) {
   store_if_changed(requests_.available_size_, chunk_pool_.get_available_size());
   update_demand();
   return grants;
+}
+
+void Scheduler::post_job(std::function<void()> job) {
+  check_invariant(!pending_job_, "at most one job of the pool is pending");
+  pending_job_ = std::move(job);
+  permits_.set_has_pending_job(true);
 }
 
 void Scheduler::reset(std::uint64_t chunk_origin) {
@@ -211,6 +222,15 @@ std::uint32_t Scheduler::count_usable_permits() const {
 
 bool Scheduler::can_start_chunk() const {
   return !requests_.is_halted() && chunk_pool_.get_available_count() > 0 && count_usable_permits() > 0;
+}
+
+/// The thread has nothing to publish and no task to finish, like one whose bag is stale.
+Grant Scheduler::assign_job() {
+  const std::uint32_t thread_index = threads_.take_idle_thread();
+  permits_.set_has_pending_job(false);
+  permits_.acquire_permit();
+  requests_.threads_[thread_index].is_stale.store(true, relaxed);
+  return {.thread_index = thread_index, .assignment = Assignment{.job = std::exchange(pending_job_, {})}};
 }
 
 Grant Scheduler::assign_chunk(Time now) {

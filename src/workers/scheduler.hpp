@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -12,8 +13,9 @@
 
 namespace lifeline::detail {
 
-/// A chunk that a thread now holds.
+/// A chunk that a thread now holds, or a job.
 struct Assignment {
+  std::function<void()> job;  ///< See WorkerPool::post_job. If it is set, the other fields are not.
   SharedBytes chunk;
   std::shared_ptr<const Phase> phase;  ///< Every reset() and begin_phase() makes a new object.
   std::uint64_t cache_epoch = 0;
@@ -66,6 +68,9 @@ class Scheduler {
 
   /// Hands out the free permits and available chunks, and updates the requests to busy threads.
   Grants dispatch(Time now);
+
+  /// See WorkerPool::post_job.
+  void post_job(std::function<void()> job);
 
   // Workers describes these.
   void reset(std::uint64_t chunk_origin);
@@ -127,6 +132,7 @@ class Scheduler {
   [[nodiscard]] std::uint32_t count_usable_permits() const;
   [[nodiscard]] bool can_start_chunk() const;
 
+  Grant assign_job();
   Grant assign_chunk(Time now);
   void update_demand();
   void update_backlog();
@@ -141,6 +147,7 @@ class Scheduler {
   RunPermits permits_;
   std::vector<ThreadRecord> thread_records_;
   std::shared_ptr<const Phase> phase_ = std::make_shared<const Phase>();
+  std::function<void()> pending_job_;
   std::uint64_t cache_epoch_ = 0;
   bool has_begun_phase_ = false;  ///< Since reset().
   Duration task_duration_{};      ///< The mean in the latest publication that had tasks.

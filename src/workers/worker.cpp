@@ -53,6 +53,11 @@ void Worker::run_assignments(std::unique_ptr<WorkerService> service) {
     service_->set_wait_listener(*this);
   }
   while (const auto assignment = scheduler_->wait_for_chunk(index_, pacing_.get_starvation_timeout())) {
+    if (assignment->job) {
+      assignment->job();
+      scheduler_->publish(index_, {}, NextStep::wait_for_chunk, 0);
+      continue;
+    }
     inspection_lock_.lock();
     try {
       run_assignment(*assignment);

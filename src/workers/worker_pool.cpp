@@ -21,6 +21,14 @@ WorkerPool::WorkerPool(std::shared_ptr<const Program> program, const WorkerPoolO
 
 WorkerPool::~WorkerPool() = default;
 
+void WorkerPool::end_threads() {
+  threads_.reset();
+}
+
+void WorkerPool::post_job(std::function<void()> job) {
+  scheduler_->begin_transaction()->post_job(std::move(job));
+}
+
 void WorkerPool::reset(std::uint64_t chunk_origin) {
   scheduler_->reset(chunk_origin);
   begin_execution();  // After the reset, so that a worker which reads the new time finds its old bag stale.

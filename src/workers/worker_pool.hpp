@@ -77,6 +77,16 @@ class WorkerPool final : public Workers {
   void set_pause_cause(PauseCause cause) override;
   [[nodiscard]] WorkerLoad get_load() const override;
 
+  /// Runs `job` on a worker's thread and with a run permit, ahead of the available chunks, unless the workers
+  /// are halted. `job` must not throw. The previous one must have started.
+  void post_job(std::function<void()> job);
+
+  /// Ends the threads as the destructor does. Only has_threads() may follow.
+  void end_threads();
+
+  /// Whether a thread is still inside a task after end_threads().
+  [[nodiscard]] bool has_threads() const { return scheduler_.use_count() > 1; }
+
   /// True from stop() until the next begin_phase(). Any thread may call it, also in a callback.
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 

@@ -35,8 +35,9 @@ class TreeSamplerTest : public testing::Test {
 
   std::optional<double> estimate_with_population(std::size_t size, std::size_t max_step_count) {
     std::size_t step_count = 0;
-    return estimate_task_count(*program, {.chunks = {chunk}, .population_size = size}, random_generator,
-                               [&] { return ++step_count <= max_step_count; });
+    TreeSampler sampler(*program, {.chunks = {chunk}, .population_size = size}, random_generator);
+    return sampler.run_tasks([&] { return ++step_count <= max_step_count; }) ? sampler.get_task_count()
+                                                                             : std::nullopt;
   }
 
   std::shared_ptr<Program> program = make_program<FibonacciTree>();

@@ -262,9 +262,9 @@ TEST(RepeatedRound, HasASeparateBudgetForEachPhase) {
 TEST(TreeSampler, GivesNoEstimateForAClosure) {
   const auto program = load_script([](std::int64_t /*task*/, auto& context) { context.spawn_unique(0, 0); });
   std::mt19937_64 random;
-  EXPECT_EQ(estimate_task_count(*program, {.chunks = {SharedBytes()}, .population_size = 8}, random,
-                                [] { return true; }),
-            std::nullopt);
+  TreeSampler sampler(*program, {.chunks = {SharedBytes()}, .population_size = 8}, random);
+  EXPECT_TRUE(sampler.run_tasks([] { return true; }));
+  EXPECT_EQ(sampler.get_task_count(), std::nullopt);
 }
 
 }  // namespace
