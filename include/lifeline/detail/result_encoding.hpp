@@ -17,7 +17,7 @@ enum class ResultKind : std::uint8_t {
   containers,  ///< Only the maps and sets that a FlatResult keeps in tables.
   compressed,  ///< The size of another kind's encoding; then pairs of a count of zero bytes and a byte
                ///< string.
-  list,        ///< Encodings of other kinds, each as a byte string, which are not yet combined.
+  list,        ///< Uncombined encodings of other kinds, each as a byte string. Only release 0.3 wrote it.
 };
 
 inline bool is_result_list(BytesView result) {

@@ -32,9 +32,10 @@ class SearchAccumulator final : public ResultAccumulator {
   }
 
   void merge_fragments(std::vector<SharedBytes> fragments) override {
-    const std::unique_lock lock = lock_huge_merge(has_slow_leaf ? 0 : count_expanded_bytes(fragments));
+    std::unique_lock lock = lock_huge_merge(has_slow_leaf ? 0 : count_expanded_bytes(fragments));
     SharedBytes bytes = expand_result(std::move(fragments));
     if (!bytes.get_view().starts_with(static_cast<char>(ResultKind::search))) {
+      lock = {};  // The elements of a list take it themselves.
       return merge(bytes.get_view());
     }
     // The bytes are released before `combine` runs.

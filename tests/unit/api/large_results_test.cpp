@@ -201,6 +201,20 @@ TEST(FlatTableTest, KeysThatBeginToRepeatAreCombinedInBoundedMemory) {
   EXPECT_TRUE(total == expected);
 }
 
+TEST(SearchAccumulator, MergesAStoredListOfHugeResults) {
+  struct Result {
+    std::string text;
+    void combine(const Result& other) { text += other.text; }
+  };
+  const std::string text(min_huge_result_size, '\0');
+  const Bytes part = encode(ResultKind::search, text);
+  const Bytes list = encode(ResultKind::list, BytesView(part), BytesView(compress_result(part)));
+  SearchAccumulator<Result> accumulator;
+  accumulator.merge_fragments({SharedBytes(list)});
+  accumulator.merge(compress_result(list));
+  EXPECT_TRUE(accumulator.encode_result() == encode(ResultKind::search, std::string(4 * text.size(), '\0')));
+}
+
 TEST(ContainerDecoderTest, CombinesLargePartsWithCommonKeys) {
   using Counts = std::unordered_map<std::uint64_t, int>;
   std::array<Counts, 3> parts;
