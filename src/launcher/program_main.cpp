@@ -407,6 +407,9 @@ int run_subcommand(const std::shared_ptr<Program>& program, int argc, const char
                            [](const std::string& word) { return word.c_str(); });
     return run_command_line(application, argc, word_pointers.data(), run_command);
   });
+  if (command_name == "node") {
+    restore_handled_signals();
+  }
   // Outside of the exception handlers above.
   return commands.get_failed_task() ? to_number(replay_failed_task(*program, *commands.get_failed_task()))
                                     : exit_code;
@@ -417,6 +420,7 @@ int run_subcommand(const std::shared_ptr<Program>& program, int argc, const char
 int run_program(std::shared_ptr<Program> program, int argc, const char* const* argv) {
   // The stack of the main thread cannot be enlarged, but has this much to spare.
   constexpr std::size_t max_main_value_size = std::size_t{1} << 20U;
+  destroy_previous_node();
   const std::size_t value_size = program->get_value_stack_size();
   set_default_stack_size(value_size);
   limit_retained_block_size();

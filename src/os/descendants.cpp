@@ -132,6 +132,11 @@ void adopt_orphans() {
   }
 }
 
+void stop_adopting_orphans() {
+  ::prctl(PR_SET_CHILD_SUBREAPER, 0);
+  has_adopted_orphans = false;
+}
+
 void reap_orphans(Time now) {
   static Time next_time{};
   static pid_t zombie_pid = 0;

@@ -15,6 +15,9 @@ namespace lifeline::detail {
 /// default action of SIGCHLD if the process has inherited SIG_IGN.
 void adopt_orphans();
 
+/// Undoes adopt_orphans(), except for the signal action.
+void stop_adopting_orphans();
+
 /// Reaps the adopted processes that have ended some seconds ago. For the main thread, which is their parent.
 void reap_orphans(Time now);
 

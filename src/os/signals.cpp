@@ -50,9 +50,7 @@ void unblock_signals() {
 }
 
 void restore_child_signals() {
-  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
-    restore_signal_action(signal_number);
-  }
+  restore_signal_actions();
   unblock_signals();
 }
 
@@ -112,6 +110,13 @@ void restore_signal_action(int signal_number) {
   }
 }
 
+void restore_signal_actions() {
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+    restore_signal_action(signal_number);
+  }
+  original_actions = {};
+}
+
 void disarm_write_signals() {
   struct sigaction action{};
   action.sa_handler = [](int /*signal_number*/) {};  // The programs that tasks start would inherit SIG_IGN.
@@ -121,10 +126,17 @@ void disarm_write_signals() {
 }
 
 void install_signal_handlers() {
-  notification_descriptor = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  if (notification_descriptor < 0) {
+    notification_descriptor = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  }
   if (notification_descriptor < 0) {
     throw std::system_error(errno, std::generic_category(), "eventfd");
   }
+  has_leave_signal = false;
+  interrupt_count = 0;
+  notice_time = never;
+  first_interrupt_time = never;
+  last_interrupt_time = Time::min();
   std::ranges::for_each(list_handled_signals(), install_handler);
   disarm_write_signals();
 }

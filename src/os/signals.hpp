@@ -16,10 +16,14 @@ void replace_signal_action(int signal_number, const struct sigaction& action);
 /// Does nothing unless the action was replaced. Async-signal-safe.
 void restore_signal_action(int signal_number);
 
+/// Restores every replaced action. A later replacement saves the action that it then finds.
+void restore_signal_actions();
+
 /// Makes a closed pipe or RLIMIT_FSIZE fail the write, in place of ending the process.
 void disarm_write_signals();
 
-/// Handles and unblocks get_handled_signals(), and calls disarm_write_signals(). Precedes all calls below.
+/// Handles and unblocks get_handled_signals(), and calls disarm_write_signals(). Forgets earlier signals.
+/// Precedes all calls below.
 void install_signal_handlers();
 
 /// Makes the exit of a child process a notification too.

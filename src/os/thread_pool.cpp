@@ -40,6 +40,8 @@ class ThreadPool final : public Executor {
 
   void wake_network_thread() override { send_notification(); }
 
+  [[nodiscard]] bool is_idle() const { return unfinished_job_count_ == 0; }
+
  private:
   void add_thread() {
     const std::scoped_lock lock(mutex_);
@@ -84,6 +86,10 @@ Executor& get_thread_pool() {
     return new ThreadPool();
   }();
   return *pool;
+}
+
+bool is_thread_pool_idle() {
+  return static_cast<const ThreadPool&>(get_thread_pool()).is_idle();
 }
 
 }  // namespace lifeline::detail

@@ -8,4 +8,7 @@ namespace lifeline::detail {
 /// up to a few more than the process has CPUs. A job counts as user code only inside a UserCodeScope.
 Executor& get_thread_pool();
 
+/// Whether every job of get_thread_pool() has ended.
+bool is_thread_pool_idle();
+
 }  // namespace lifeline::detail

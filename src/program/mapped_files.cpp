@@ -200,6 +200,11 @@ class FileRegistry {
     return files;
   }
 
+  void close_files() {
+    const std::scoped_lock lock(mutex_);
+    files_.clear();
+  }
+
  private:
   std::mutex mutex_;
   std::vector<std::unique_ptr<const OpenFile>> files_;
@@ -264,6 +269,29 @@ class BackgroundChecker {
   std::shared_future<void> next_check_;  ///< Valid until it starts.
   BackgroundThread thread_;
 };
+
+/// Never destroyed, because it may wait for a file server until the process exits.
+std::jthread& get_watcher_thread() {
+  static auto* const thread = new std::jthread();
+  return *thread;
+}
+
+/// Returns the cause once a mapped file was written to, or nothing after a stop request.
+std::optional<std::string> wait_for_changed_file(const std::stop_token& stop_token) {
+  std::optional<std::string> cause;
+  std::promise<void> stop_request;
+  const std::future<void> stop = stop_request.get_future();
+  const std::stop_callback callback(stop_token, [&] { stop_request.set_value(); });
+  for (Time rehash_time{}; !cause && stop.wait_for(watch_interval) == std::future_status::timeout;) {
+    const Time start_time = get_monotonic_time();
+    const bool is_rehash_due = start_time >= rehash_time;
+    cause = describe_changed_file(is_rehash_due ? Comparison::contents : Comparison::status);
+    if (is_rehash_due) {
+      rehash_time = start_time + rehash_interval_factor * (get_monotonic_time() - start_time);
+    }
+  }
+  return cause;
+}
 
 }  // namespace
 
@@ -331,25 +359,23 @@ void verify_mapped_files() {
 }
 
 void watch_mapped_files(std::function<void(std::string cause)> on_change) {
-  static std::once_flag start_flag;
-  if (FileRegistry::get_instance().list_files().empty()) {
+  if (FileRegistry::get_instance().list_files().empty() || get_watcher_thread().joinable()) {
     return;
   }
-  std::call_once(start_flag, [&on_change] {
-    std::thread([report_change = std::move(on_change)] {
-      std::optional<std::string> cause;
-      for (Time rehash_time{}; !cause;) {
-        std::this_thread::sleep_for(watch_interval);
-        const Time start_time = get_monotonic_time();
-        const bool is_rehash_due = start_time >= rehash_time;
-        cause = describe_changed_file(is_rehash_due ? Comparison::contents : Comparison::status);
-        if (is_rehash_due) {
-          rehash_time = start_time + rehash_interval_factor * (get_monotonic_time() - start_time);
+  get_watcher_thread() =
+      std::jthread([report_change = std::move(on_change)](const std::stop_token& stop_token) {
+        if (const std::optional<std::string> cause = wait_for_changed_file(stop_token)) {
+          report_change(*cause);
         }
-      }
-      report_change(*cause);
-    }).detach();
-  });
+      });
+}
+
+void close_mapped_files() {
+  get_watcher_thread() = {};
+  if (const std::shared_future<void> last_check = start_checking_mapped_files(); last_check.valid()) {
+    last_check.wait();
+  }
+  FileRegistry::get_instance().close_files();
 }
 
 }  // namespace lifeline::detail

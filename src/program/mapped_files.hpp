@@ -1,4 +1,4 @@
-// The files that this process has mapped for lifeline::InputFile. They stay mapped until it exits. All
+// The files that this process has mapped for lifeline::InputFile. They stay mapped during its job. All
 // functions are thread-safe.
 #pragma once
 
@@ -42,5 +42,8 @@ std::shared_future<void> start_checking_mapped_files();
 /// Starts a thread that calls `on_change` once, with the cause, after a mapped file was written to. Does
 /// nothing if no file is mapped, or if the thread exists.
 void watch_mapped_files(std::function<void(std::string cause)> on_change);
+
+/// Precedes a further job of the process. Also stops watch_mapped_files(). No user code may run.
+void close_mapped_files();
 
 }  // namespace lifeline::detail

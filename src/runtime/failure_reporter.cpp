@@ -104,10 +104,14 @@ void send_report(const FailureReporter::Membership& membership, const CrashRepor
 
 }  // namespace
 
-FailureReporter::FailureReporter(NodeContext& context) : context_(&context), crash_handler_(wait_for_report) {
+FailureReporter::FailureReporter(NodeContext& context)
+    : context_(&context), crash_handler_(std::in_place, wait_for_report) {
   ::sem_init(&crash_semaphore, 0, 0);
-  std::thread([this] {
+  crash_thread_ = std::thread([this] {
     while (::sem_wait(&crash_semaphore) != 0) {
+    }
+    if (current_crash == nullptr) {
+      return;
     }
     try {
       report_crash(*current_crash);
@@ -117,7 +121,12 @@ FailureReporter::FailureReporter(NodeContext& context) : context_(&context), cra
     }
     context_->get_log().flush_lines();
     exit_time = Time{};
-  }).detach();
+  });
+}
+
+FailureReporter::~FailureReporter() {
+  ::sem_post(&crash_semaphore);
+  crash_thread_.join();
 }
 
 void FailureReporter::set_membership(Membership membership) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <thread>
 
 #include "membership/job_definition.hpp"
 #include "membership/view.hpp"
@@ -20,7 +21,7 @@ class NodeContext;
 /// so a crash is reported by a thread and a connection of its own. A failure that a reclaim may have caused
 /// is not reported: the node leaves or rolls back, and the task runs again.
 ///
-/// The process has one instance, which is never destroyed. All functions are thread-safe.
+/// The process has at most one instance at a time. All functions are thread-safe.
 class FailureReporter {
  public:
   /// The part of this process in a run.
@@ -34,6 +35,12 @@ class FailureReporter {
   };
 
   explicit FailureReporter(NodeContext& context);
+  ~FailureReporter();
+  FailureReporter(const FailureReporter&) = delete;
+  FailureReporter& operator=(const FailureReporter&) = delete;
+
+  /// For the constructing thread, once no user code of the node runs. Later crashes are not reported.
+  void remove_crash_handler() { crash_handler_.reset(); }
 
   void set_membership(Membership membership);
 
@@ -59,7 +66,8 @@ class FailureReporter {
   bool has_exception_ = false;  ///< From report_exception() until take_exception_message() returns it.
   std::optional<std::string> exception_message_;
   BackgroundThread exception_thread_;
-  CrashHandler crash_handler_;
+  std::optional<CrashHandler> crash_handler_;
+  std::thread crash_thread_;
 };
 
 }  // namespace lifeline::detail

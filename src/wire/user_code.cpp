@@ -17,6 +17,11 @@ void mark_network_thread() {
   get_network_thread_flag() = true;
 }
 
+void unmark_network_thread() {
+  get_thread_role() = {};
+  get_network_thread_flag() = false;
+}
+
 bool is_network_thread() {
   return get_network_thread_flag();
 }

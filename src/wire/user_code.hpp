@@ -33,6 +33,9 @@ inline void mark_runtime_thread() {
 void mark_network_thread();
 bool is_network_thread();
 
+/// Undoes mark_network_thread().
+void unmark_network_thread();
+
 class UserCodeScope {
  public:
   /// Keeps the origin of an enclosing scope. Throws InvariantViolation on the network thread.

@@ -98,7 +98,7 @@ def test_first_nodes_run_make_search_concurrently(cluster):
     wait_until((cluster.directory / f"constructing-{joiner.pid}").exists, "the start of make_search")
     assert not founder.read_events("joined")
     (cluster.directory / "block").unlink()
-    cluster.assert_finished(EXPECTED_RESULT)
+    assert cluster.wait_for_result()["result"] == EXPECTED_RESULT
 
 
 def start_seeded_node(cluster, seed, *arguments):
