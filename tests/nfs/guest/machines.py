@@ -123,4 +123,5 @@ class Machine:
         run_shell(f"""
             tc qdisc add dev eth0 root handle 1: prio bands 4
             tc qdisc add dev eth0 parent 1:4 netem delay 1ms rate {mbit_per_s}mbit
-            tc filter add dev eth0 parent 1: protocol ip u32 match ip dst {SERVER_ADDRESS} flowid 1:4""", self.prefix)
+            tc filter add dev eth0 parent 1: protocol ip \
+                u32 match ip dst {SERVER_ADDRESS} flowid 1:4""", self.prefix)
