@@ -111,6 +111,9 @@ def suspend_node_with_unsaved_update(cluster, search, slurm, job_count):
     slurm.start_submitter(JOB_OPTION)
     wait_for_full_allocation(slurm)
     nodes = search.start_job(1)
+    # With such a member, the update has no log.
+    seed_options = ["--seed", nodes[0].get_address(), "--token-file", cluster.job_directory / "token"]
+    nodes += cluster.start_busy_nodes(1, *seed_options, "--job-dir", "private")
     client_command = [BIN_DIRECTORY / "lifeline", "client", "--job-dir", cluster.job_directory]
     subprocess.run(client_command, input=b'{"op": "create", "name": "x", "value": 1}\n', check=True)
     cluster.signal_nodes(nodes, signal.SIGSTOP)

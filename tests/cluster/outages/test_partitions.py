@@ -145,10 +145,15 @@ def test_hosts_with_an_unreachable_interface_need_no_options(cluster, search, ne
     search.finish_job()
 
 
-def test_crash_behind_a_rejecting_firewall_loses_no_update(cluster, search, network, start_client):
+@pytest.mark.parametrize("are_voters_new", [False, True])
+def test_crash_behind_a_rejecting_firewall_loses_no_update(
+    cluster, search, network, start_client, are_voters_new
+):
+    """R30 permits a restart only within 3 s of a new voter."""
     nodes = network.start_job(5)
     cluster.wait_for_stable_members(nodes)
     start_client().run_operation("create", "counter", value=7)
+    time.sleep(0 if are_voters_new else 4)
     hosts = list(network.hosts.values())
     for host in hosts[:2]:
         network.namespaces.set_rejected_sources(host, hosts[2:], True)
@@ -158,4 +163,4 @@ def test_crash_behind_a_rejecting_firewall_loses_no_update(cluster, search, netw
         network.namespaces.set_rejected_sources(host, [])
     cluster.wait_for_progress(nodes)
     assert start_client().run_operation("read", "counter") == 7
-    search.finish_job()
+    search.finish_job(run_count=cluster.get_status()["run_count"] if are_voters_new else 1)
