@@ -127,6 +127,7 @@ void MembershipChecker::check_outcome(const View& view) const {
       is_justified = is_budget_exceeded || faults_->has_requested_suspension();
       break;
     default:
+      is_justified = cluster_->get_settings().may_fail;
       break;
   }
   check_property(is_justified, "unjustified outcome", "the run ends as {}: {}", get_name(view.outcome.state),

@@ -34,6 +34,7 @@ struct ClusterSettings {
   Duration maximum_job_delay{};       ///< Of the executors. With 0, jobs run inline.
   Duration result_write_time = 2ms;
   bool is_result_disk_full = false;
+  bool may_fail = false;  ///< The scenario makes the job fail.
   TraceLevel trace_level = TraceLevel::none;
 };
 

@@ -8,6 +8,19 @@
 namespace lifeline::detail::simulator {
 namespace {
 
+struct Ticket {
+  static constexpr std::string_view name = "ticket";
+  int number = 0;
+};
+
+/// Its result depends on the build.
+struct DrawTicket {
+  static constexpr std::string_view name = "draw_ticket";
+  static inline int increment = 1;
+
+  static int apply(Ticket& ticket) { return ticket.number += increment; }
+};
+
 class ClientLogs : public ClientScenario {
  protected:
   /// Starts a job with one object shard, and creates integer 0 with the value 0.
@@ -296,6 +309,16 @@ TEST_P(ClientLogs, R204HeldReplyFailsIfTheResultIsNotStored) {
   EXPECT_EQ(hold_reply_until_end([] {}), CallStatus::job_ended);
 }
 
+TEST_P(ClientLogs, R204HeldReplyFailsWithTheJob) {
+  get_settings().may_fail = true;
+  const auto fail_job = [&] {
+    get_coordinator().apply_input(
+        [](Node& node) { node.request_end(RunState::failed, "a task has thrown"); });
+  };
+  EXPECT_EQ(hold_reply_until_end(fail_job), CallStatus::job_ended);
+  EXPECT_TRUE(get_cluster().is_result_stored());
+}
+
 TEST_P(ClientLogs, R204FinalSnapshotReleasesAHeldReply) {
   EXPECT_EQ(hold_reply_until_end([&] {
               get_faults().suspend_run(get_coordinator());
@@ -304,6 +327,20 @@ TEST_P(ClientLogs, R204FinalSnapshotReleasesAHeldReply) {
             }),
             CallStatus::ok);
   EXPECT_EQ(finish_run(), RunStatus::suspended);
+}
+
+TEST_P(ClientLogs, R205ReplayWithAnotherResultFailsTheJob) {
+  require_operations<Ticket, Ticket, DrawTicket>();
+  get_settings().may_fail = true;
+  start_single_shard(3);
+  const CallPointer call =
+      make_call({.address = make_address("ticket")}, get_type_id<Ticket>(), get_opcode<DrawTicket>());
+  get_objects().get_client().submit_call(call);
+  wait_for_result(call);
+  ++DrawTicket::increment;
+  kill_all_and_restart();
+  EXPECT_EQ(get_view().outcome.state, RunState::failed);
+  EXPECT_NE(get_view().outcome.text.get_view().find("replay_mismatch"), BytesView::npos);
 }
 
 TEST_P(ClientLogs, R205PreviousSnapshotAndItsLogReplaceADamagedOne) {

@@ -31,6 +31,21 @@ class ChosenHomes : public ObjectLoopback {
   }
 };
 
+TEST_F(ChosenHomes, NewRunKeepsARedirectedCallBeforeALaterOne) {
+  create_counter(0, 2);
+  Sender& client = add_sender();
+  client.start_call(make_counter_call(Opcode::write, 1));
+  client.exchange_messages();  // It opens the session.
+  client.is_downloading = true;
+  client.exchange_messages();
+  const CallPointer later_write = client.start_call(make_counter_call(Opcode::write, 2));
+  client.router.on_reply(client.delayed_replies.at(0));
+  client.is_downloading = false;
+  client.router.begin_run(client.router.get_routes());
+  client.wait_for_call(later_write);
+  EXPECT_EQ(read_counter(), 2);
+}
+
 TEST_F(ChosenHomes, EqualReferencesKeepTheOrderOfAClientAndOfSetUpCode) {
   create_counter(0, 2);
   for (const bool is_client : {true, false}) {
