@@ -44,6 +44,8 @@ class Space {
   [[nodiscard]] lifeline::Solution<Value, Witness> find_initial_solution() const;
   [[nodiscard]] std::optional<Value> evaluate_witness(const Witness& witness) const;
 
+  [[nodiscard]] auto get_derived_data() const { return std::tie(options_, max_root_size_); }
+
  private:
   void sort_candidates(State& state, Value threshold) const;
   void divide_range(State& parent, State& child) const;

@@ -56,6 +56,8 @@ class ComponentSpace {
     return instance_->get_reported_energy(energy);
   }
 
+  [[nodiscard]] auto get_derived_data() const { return std::tie(spaces_, needs_search_); }
+
  private:
   /// The value of a component's first spin. A window lists the least witnesses, so -1 precedes 1 where the
   /// choice is free.
@@ -94,6 +96,8 @@ class ComponentSearch : public lifeline::BranchAndBound<ComponentSpace> {
   [[nodiscard]] EnergyReport report(const Round& round, const Result& result) const;
   [[nodiscard]] lifeline::detail::SearchProgress report_progress(
       const Round& round, const Result& result, lifeline::detail::ProgressBounds bounds) const;
+
+  [[nodiscard]] auto get_derived_data() const { return std::tie(get_space()); }
 
  private:
   /// Returns the first component from `index` on that needs a search.

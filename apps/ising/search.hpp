@@ -69,6 +69,8 @@ class Search : public lifeline::BranchAndBound<Space> {
 
   [[nodiscard]] EnergyReport report(const Result& result) const;
 
+  [[nodiscard]] auto get_derived_data() const { return std::tie(get_space(), convention_); }
+
  private:
   Convention convention_;
 };

@@ -45,6 +45,8 @@ class Space {
     return instance_->get_reported_energy(energy);
   }
 
+  [[nodiscard]] auto get_derived_data() const { return std::tie(matrix_, total_strength_, energy_step_); }
+
  private:
   /// The energy of a state as a function of its free spins. Row 0 stands for all assigned spins.
   struct Subproblem {

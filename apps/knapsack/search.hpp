@@ -39,6 +39,8 @@ class Space {
     return get_tables().initial_solution;
   }
 
+  [[nodiscard]] auto get_derived_data() const { return std::tie(lists_all_solutions_, max_entry_count_); }
+
  private:
   /// A deterministic function of the instance, so each node computes its own copy.
   struct Tables {

@@ -8,6 +8,7 @@
 #include "frame_stack.hpp"
 #include "kernel.hpp"
 #include "lifeline/context.hpp"
+#include "lifeline/lifeline.hpp"
 #include "lifeline/task_bag.hpp"
 #include "tree.hpp"
 
@@ -50,7 +51,7 @@ struct BatchedSearch {
   Tree tree;
   Kernel kernel = Kernel::scalar;
 
-  [[nodiscard]] const Tree& get_derived_data() const { return tree; }
+  [[nodiscard]] auto get_derived_data() const { return std::tie(tree, lifeline::ignore_math_library); }
   [[nodiscard]] static Bag make_root_bag();
   [[nodiscard]] static TreeReport report(const Result& result) { return make_report(result); }
 };
@@ -63,7 +64,7 @@ struct TimedSearch {
   Tree tree;
   std::chrono::nanoseconds task_duration{};
 
-  [[nodiscard]] const Tree& get_derived_data() const { return tree; }
+  [[nodiscard]] auto get_derived_data() const { return std::tie(tree, lifeline::ignore_math_library); }
   [[nodiscard]] static Task make_root() { return root_frame; }
   void execute(const Task& task, lifeline::Context<TimedSearch>& context) const;
   [[nodiscard]] static TreeReport report(const Result& result) { return make_report(result); }

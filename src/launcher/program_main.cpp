@@ -296,6 +296,9 @@ class ProgramCommands {
                       .statistics = {.task_count = outcome.task_count},
                       .solutions = solutions};
     } catch (const std::exception& error) {
+      if (dynamic_cast<const InputError*>(&error) != nullptr && !program_->get_search_fingerprint()) {
+        throw;  // It is from the construction of the search.
+      }
       view.outcome = {.state = RunState::failed, .text = SharedBytes(describe_task_exception(error.what()))};
     }
     WorkStatistics& statistics = view.outcome.statistics;

@@ -72,31 +72,48 @@ std::string ElfFile::get_symbol_name(const ElfW(Shdr) & table, const ElfW(Sym) &
   return std::string(name.substr(0, name.find('\0')));
 }
 
-std::vector<std::string> ElfFile::list_imported_symbols() const {
-  std::vector<std::string> names;
+bool ElfFile::has_symbol_table() const {
+  return std::ranges::any_of(sections_, [](const auto& section) { return section.sh_type == SHT_SYMTAB; });
+}
+
+void ElfFile::visit_symbols(ElfW(Word) table_type, const auto& visit) const {
   for (const auto& table : sections_) {
-    for (std::size_t offset = 0; table.sh_type == SHT_DYNSYM && offset < table.sh_size;
+    for (std::size_t offset = 0; table.sh_type == table_type && offset < table.sh_size;
          offset += sizeof(ElfW(Sym))) {
-      const auto symbol = read_record<ElfW(Sym)>(table.sh_offset + offset);
-      if (symbol.st_shndx == SHN_UNDEF && ELF64_ST_BIND(symbol.st_info) == STB_GLOBAL) {
-        names.push_back(get_symbol_name(table, symbol));
-      }
+      visit(table, read_record<ElfW(Sym)>(table.sh_offset + offset));
     }
   }
+}
+
+std::vector<std::string> ElfFile::list_imported_symbols() const {
+  std::vector<std::string> names;
+  visit_symbols(SHT_DYNSYM, [&](const auto& table, const auto& symbol) {
+    if (symbol.st_shndx == SHN_UNDEF && ELF64_ST_BIND(symbol.st_info) == STB_GLOBAL) {
+      names.push_back(get_symbol_name(table, symbol));
+    }
+  });
   return names;
 }
 
-std::optional<std::string> ElfFile::find_function_name(std::uintptr_t address) const {
-  for (const auto& table : sections_) {
-    const bool has_symbols = table.sh_type == SHT_SYMTAB || table.sh_type == SHT_DYNSYM;
-    for (std::size_t offset = 0; has_symbols && offset < table.sh_size; offset += sizeof(ElfW(Sym))) {
-      const auto symbol = read_record<ElfW(Sym)>(table.sh_offset + offset);
-      if (ELF64_ST_TYPE(symbol.st_info) == STT_FUNC && address - symbol.st_value < symbol.st_size) {
-        return get_symbol_name(table, symbol);
-      }
+std::vector<ElfFile::Variable> ElfFile::list_writable_variables() const {
+  std::vector<Variable> variables;
+  visit_symbols(get_largest_table_type(), [&](const auto& table, const auto& symbol) {
+    if (ELF64_ST_TYPE(symbol.st_info) == STT_OBJECT && symbol.st_shndx < sections_.size() &&
+        (sections_[symbol.st_shndx].sh_flags & SHF_WRITE) != 0) {
+      variables.push_back({get_symbol_name(table, symbol), symbol.st_value, symbol.st_size});
     }
-  }
-  return std::nullopt;
+  });
+  return variables;
+}
+
+std::optional<std::string> ElfFile::find_function_name(std::uintptr_t address) const {
+  std::optional<std::string> name;
+  visit_symbols(get_largest_table_type(), [&](const auto& table, const auto& symbol) {
+    if (!name && ELF64_ST_TYPE(symbol.st_info) == STT_FUNC && address - symbol.st_value < symbol.st_size) {
+      name = get_symbol_name(table, symbol);
+    }
+  });
+  return name;
 }
 
 }  // namespace lifeline::detail

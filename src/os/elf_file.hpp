@@ -18,6 +18,12 @@ std::vector<dl_phdr_info> list_loaded_objects();
 /// An executable or a shared library, mapped for reading. What lies past the end of the file reads as empty.
 class ElfFile {
  public:
+  struct Variable {
+    std::string name;
+    std::uintptr_t address = 0;  ///< Relative to the load address.
+    std::size_t size = 0;
+  };
+
   /// Throws std::system_error.
   explicit ElfFile(const std::filesystem::path& path);
 
@@ -32,7 +38,19 @@ class ElfFile {
   /// Returns the names of the symbols that another object must define.
   [[nodiscard]] std::vector<std::string> list_imported_symbols() const;
 
+  /// False for a stripped file.
+  [[nodiscard]] bool has_symbol_table() const;
+
+  /// Omits thread-local variables, and in a stripped file those that are not exported.
+  [[nodiscard]] std::vector<Variable> list_writable_variables() const;
+
  private:
+  /// Calls `visit(table, symbol)` for each entry of the tables of `table_type`.
+  void visit_symbols(ElfW(Word) table_type, const auto& visit) const;
+  [[nodiscard]] ElfW(Word) get_largest_table_type() const {
+    return has_symbol_table() ? SHT_SYMTAB : SHT_DYNSYM;
+  }
+
   [[nodiscard]] std::string get_symbol_name(const ElfW(Shdr) & table, const ElfW(Sym) & symbol) const;
   [[nodiscard]] BytesView get_tail(std::size_t offset) const;
 

@@ -130,13 +130,20 @@ const std::string& get_program_fingerprint(bool may_use_threads) {
   return fingerprint;
 }
 
+std::vector<ProgramObject> open_program_objects() {
+  std::vector<ProgramObject> objects;
+  for (const dl_phdr_info& object : list_loaded_objects()) {
+    if (objects.empty() || (*object.dlpi_name != '\0' && !is_ignored_library(object.dlpi_name))) {
+      objects.push_back({ElfFile(objects.empty() ? executable_link : object.dlpi_name), object.dlpi_addr});
+    }
+  }
+  return objects;
+}
+
 std::set<std::string> list_imported_symbols() {
   std::set<std::string> symbols;
-  for (const dl_phdr_info& object : list_loaded_objects()) {
-    if (!is_ignored_library(object.dlpi_name)) {
-      const ElfFile file(*object.dlpi_name == '\0' ? executable_link : object.dlpi_name);
-      std::ranges::move(file.list_imported_symbols(), std::inserter(symbols, symbols.end()));
-    }
+  for (const ProgramObject& object : open_program_objects()) {
+    std::ranges::move(object.file.list_imported_symbols(), std::inserter(symbols, symbols.end()));
   }
   return symbols;
 }

@@ -2,6 +2,9 @@
 
 #include <set>
 #include <string>
+#include <vector>
+
+#include "os/elf_file.hpp"
 
 namespace lifeline::detail {
 
@@ -12,5 +15,13 @@ const std::string& get_program_fingerprint(bool may_use_threads = false);
 
 /// Returns the symbols that the files of that fingerprint import, and that the user's plug-ins do.
 std::set<std::string> list_imported_symbols();
+
+struct ProgramObject {
+  ElfFile file;
+  std::uintptr_t load_address = 0;
+};
+
+/// Returns the executable, and then the loaded libraries that are neither the platform's nor ignored.
+std::vector<ProgramObject> open_program_objects();
 
 }  // namespace lifeline::detail

@@ -1,15 +1,14 @@
 #include "lifeline/detail/derived_data.hpp"
 
 #include <alloca.h>
+#include <fmt/format.h>
 
 #include <algorithm>
-#include <atomic>
-#include <cfenv>
 #include <cstring>
-#include <functional>
-#include <utility>
 
+#include "lifeline/arguments.hpp"
 #include "os/math_fingerprint.hpp"
+#include "os/static_variables.hpp"
 #include "wire/hash.hpp"
 
 namespace lifeline::detail {
@@ -18,45 +17,52 @@ namespace {
 constexpr std::size_t min_zeroed_stack_size = std::size_t{64} << 10U;
 constexpr std::size_t max_zeroed_stack_size = std::size_t{1} << 20U;
 
-// NOLINTBEGIN(*-avoid-non-const-global-variables): properties of the process.
-std::atomic<bool> has_static_rounding = false;
-// NOLINTEND(*-avoid-non-const-global-variables)
-
-bool has_thread_rounded() {
-  return std::fetestexcept(FE_INEXACT) != 0;
+[[noreturn]] void require_static_declaration(std::string_view cause) {
+  throw InputError(fmt::format(
+      "{}. The nodes must compare the static variables that `make_search` sets. Give the problem `auto "
+      "get_derived_data() const {{ return std::tie(VARIABLES); }}`, with `std::tie()` if none affects the "
+      "result",
+      cause));
 }
 
 }  // namespace
 
-void record_static_rounding() {
-  has_static_rounding = has_thread_rounded();
+void call_without_static_writes(const std::function<void()>& make_search) {
+  const std::optional<StaticVariables> variables = StaticVariables::record_values();
+  if (!variables) {
+    require_static_declaration(
+        "the executable is stripped or statically linked, so its static variables are unknown");
+  }
+  make_search();
+  if (const std::optional<std::string> name = variables->find_changed_variable()) {
+    require_static_declaration(
+        fmt::format("the static variable `{}` has changed during `make_search`", *name));
+  }
 }
 
-[[gnu::noinline]] DerivedDataHasher::DerivedDataHasher(BytesView problem, std::size_t search_size)
-    : problem_(problem) {
+[[gnu::noinline]] void zero_stack(std::size_t search_size) {
   // A search is moved through a few temporaries.
   const std::size_t size = std::min(min_zeroed_stack_size + (4 * search_size), max_zeroed_stack_size);
   ::explicit_bzero(::alloca(size), size);
-  std::feclearexcept(FE_INEXACT);
 }
 
 void DerivedDataHasher::add_bytes(BytesView bytes) {
   add_word(hash_bytes(bytes));
 }
 
-void DerivedDataHasher::add_pointer(const volatile void* pointer) {
+void DerivedDataHasher::check_pointer(const volatile void* pointer) const {
   const std::less<const volatile void*> is_below;
-  has_opaque_value_ |=
-      pointer != nullptr && (is_below(pointer, problem_.begin()) || !is_below(pointer, problem_.end()));
+  if (pointer != nullptr && (is_below(pointer, problem_.begin()) || !is_below(pointer, problem_.end()))) {
+    throw InputError(
+        "the search holds a pointer to data outside the problem object, which the nodes cannot compare. Give "
+        "the "
+        "class with the pointer a member that returns that data: `auto get_derived_data() const { return "
+        "std::tie(*table); }`");
+  }
 }
 
-// Every machine rounds the basic operations alike, so what cannot be listed is equal if the functions of the
-// mathematical library are. They are exempt only if the listed data accounts for the program's use of them.
 std::uint64_t DerivedDataHasher::finish_hash() const {
-  const bool is_complete =
-      !has_opaque_value_ && (has_declaration_ || (has_thread_rounded() && !has_static_rounding));
-  const std::uint64_t data_hash = hash_ + (is_complete ? 0 : compute_math_fingerprint());
-  return data_hash == 0 && has_word_ ? 1 : data_hash;  // add_word() maps any sequence of ones to 0.
+  return hash_pair(hash_, includes_math_library_ ? compute_math_fingerprint() : 0);
 }
 
 }  // namespace lifeline::detail

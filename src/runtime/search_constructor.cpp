@@ -3,6 +3,8 @@
 #include <tuple>
 #include <utility>
 
+#include "lifeline/arguments.hpp"
+#include "os/exit_code.hpp"
 #include "os/reclaim_delay.hpp"
 #include "os/signals.hpp"
 #include "os/system.hpp"
@@ -20,7 +22,11 @@ void SearchConstructor::start_construction() {
 
 bool SearchConstructor::poll_construction() {
   start_construction();
-  is_complete_ |= has_job_ended_ && !is_leave_requested() && get_interrupt_count() == 0;
+  const bool has_job_ended = has_job_ended_;
+  if (has_job_ended && input_error_) {
+    throw ArgumentError(*input_error_);
+  }
+  is_complete_ |= has_job_ended && !is_leave_requested() && get_interrupt_count() == 0;
   return is_complete_;
 }
 
@@ -29,6 +35,8 @@ void SearchConstructor::construct_search() {
   try {
     const UserCodeScope scope;
     program_->construct_search();
+  } catch (const InputError& error) {
+    input_error_ = error.what();
   } catch (...) {
     exception_message_ = describe_current_exception();
     // A signal that has killed a child process may reach this process later.

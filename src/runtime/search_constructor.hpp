@@ -24,6 +24,7 @@ class SearchConstructor {
   /// Calls start_construction(), and returns whether `make_search` has returned or
   /// thrown, which also sends a notification. A signal before that keeps the construction pending forever,
   /// since it may have killed a child process of `make_search`.
+  /// An InputError concerns only this process, and is thrown as an ArgumentError.
   bool poll_construction();
 
   [[nodiscard]] bool has_started() const { return has_started_; }
@@ -42,7 +43,10 @@ class SearchConstructor {
   bool has_started_ = false;
   bool is_complete_ = false;
   std::atomic<bool> has_job_ended_ = false;
-  std::optional<std::string> exception_message_;  ///< Belongs to the pool's job until `has_job_ended_`.
+
+  // These belong to the pool's job until `has_job_ended_`.
+  std::optional<std::string> input_error_;
+  std::optional<std::string> exception_message_;
 };
 
 }  // namespace lifeline::detail

@@ -41,6 +41,8 @@ struct ChildSearch {
         {.value = mode == "task" ? read_child_value() : 0,
          .padding = std::string(mode == "set-up" ? lifeline::detail::min_direct_set_up_size : 0, 'x')});
   }
+
+  [[nodiscard]] auto get_derived_data() const { return std::tie(mode); }
 };
 
 struct ReportSearch : ChildSearch {

@@ -32,19 +32,20 @@ std::vector<std::uint32_t> make_order(bool is_robust) {
   return order;
 }
 
-/// Its contents cannot be listed.
 class PrivateOrder {
  public:
-  explicit PrivateOrder(bool is_robust) : order_(make_order(is_robust)) {}
+  explicit PrivateOrder(std::vector<std::uint32_t> order) : order_(std::move(order)) {}
   std::uint32_t operator[](std::uint32_t rank) const { return order_[rank]; }
+  [[nodiscard]] auto get_derived_data() const { return std::tie(order_); }
 
- protected:
+ private:
   std::vector<std::uint32_t> order_;
 };
 
-struct DeclaredOrder : PrivateOrder {
-  using PrivateOrder::PrivateOrder;
-  [[nodiscard]] const std::vector<std::uint32_t>& get_derived_data() const { return order_; }
+/// `make_search` sets the order.
+struct GlobalOrder {
+  static inline std::vector<std::uint32_t> order;
+  std::uint32_t operator[](std::uint32_t rank) const { return order[rank]; }
 };
 
 /// The first task computes the order.
@@ -72,7 +73,7 @@ struct RankSum {
 
   const DerivedProblem* problem = nullptr;
   Kernel kernel = Kernel::plain;  ///< Depends on the node, as if on its processor.
-  std::variant<std::vector<std::uint32_t>, PrivateOrder, DeclaredOrder, StaticOrder> order;
+  std::variant<std::vector<std::uint32_t>, PrivateOrder, GlobalOrder, StaticOrder> order;
 
   [[nodiscard]] static Task make_root() { return {}; }
   [[nodiscard]] static Report report(Result sum) { return {sum}; }
@@ -84,7 +85,7 @@ struct DerivedProblem {
   std::string finish_path;
 
   void declare_arguments(lifeline::Arguments& arguments) {
-    arguments.add("source", "vector, robust, environment, private, declared, static or task", source);
+    arguments.add("source", "vector, robust, environment, private, global, declared, static or task", source);
     arguments.add("finish", "Tasks are slow until this file exists", finish_path);
   }
 
@@ -92,18 +93,26 @@ struct DerivedProblem {
     // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread changes the environment.
     const bool has_tunables = std::getenv("GLIBC_TUNABLES") != nullptr;
     RankSum search{.problem = this, .kernel = has_tunables ? Kernel::plain : Kernel::fused};
-    if (source == "private") {
-      search.order = PrivateOrder(false);
-    } else if (source == "declared") {
-      search.order = DeclaredOrder(true);
+    const bool uses_environment = source == "environment" || source == "private" || source == "global";
+    std::vector<std::uint32_t> order = make_order(source != "vector");
+    std::swap(order.front(), order[uses_environment && has_tunables ? 1 : 0]);
+    if (source == "private" || source == "declared") {
+      search.order = PrivateOrder(std::move(order));
+    } else if (source == "global") {
+      GlobalOrder::order = std::move(order);
+      search.order = GlobalOrder();
     } else if (source == "static") {
       search.order = StaticOrder();
     } else {
-      std::vector<std::uint32_t> order = make_order(source != "vector");
-      std::swap(order.front(), order[source == "environment" && has_tunables ? 1 : 0]);
       search.order = std::move(order);
     }
     return search;
+  }
+
+  [[nodiscard]] auto get_derived_data() const {
+    const bool has_math_in_tasks = source == "static" || source == "task";
+    return std::tuple(GlobalOrder::order,
+                      has_math_in_tasks ? std::nullopt : std::optional(lifeline::ignore_math_library));
   }
 };
 

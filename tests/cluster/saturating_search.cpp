@@ -33,13 +33,6 @@ struct SaturatingProblem {
     using Result = Integer;
     using Count = lifeline::GlobalRef<lifeline::Accumulator<SaturatingCount>>;
     static constexpr int accumulator_count = 64;
-#ifdef OMIT_SEARCH_FIELDS
-    static inline Integer max_value = 0;
-#else
-    Integer max_value = 0;
-#endif
-
-    /// Static, so that `max_value` is the only value in the search's fingerprint.
     static inline int leaf_count = 0;
 
     [[nodiscard]] static Task make_root() { return 0; }
@@ -80,6 +73,10 @@ struct SaturatingProblem {
     arguments.add("--construction-ms", "Duration of make_search", construction_ms);
   }
 
+  [[nodiscard]] static auto get_derived_data() {
+    return std::tuple(SaturatingCount::max_value.load(), Search::leaf_count);
+  }
+
   /// Creates the file `constructing-PID`, waits while the file `block` exists, and fails if `throw` or
   /// `abort` does.
   [[nodiscard]] Search make_search() const {
@@ -97,9 +94,7 @@ struct SaturatingProblem {
     Search::leaf_count = leaf_count;
     const char* const text = std::getenv("MAX_VALUE");  // NOLINT(concurrency-mt-unsafe)
     SaturatingCount::max_value = text != nullptr ? std::stoull(text) : 1;
-    Search search;
-    search.max_value = SaturatingCount::max_value;  // NOLINT(readability-static-accessed-through-instance)
-    return search;
+    return {};
   }
 };
 

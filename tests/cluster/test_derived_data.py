@@ -1,5 +1,6 @@
 """A node that derives other data than the job is refused. A node on which it is equal takes part."""
 
+import json
 import platform
 import signal
 from pathlib import Path
@@ -31,15 +32,25 @@ def start_node_without_fma(cluster, *arguments):
 def assert_refused(node):
     node.assert_exit_code(1)
     assert "refused: this node computes differently from the job" in node.read_stderr()
+    assert not node.read_events("joined")
 
 
-@pytest.mark.parametrize("source", ["vector", "environment", "private", "static"])
+@pytest.mark.parametrize("source", ["vector", "environment", "private", "global", "static"])
 def test_joiner_with_other_data_is_refused(cluster, source):
     start_job(cluster, source)
     joiner = start_node_without_fma(cluster)
     assert_refused(joiner)
     (cluster.directory / "finish").touch()
     cluster.assert_finished(EXPECTED_RESULT, failed_nodes=[joiner])
+
+
+def test_function_that_differs_only_in_tasks_changes_no_result(cluster):
+    start_job(cluster, "task")
+    joiner = start_node_without_fma(cluster)
+    assert_refused(joiner)
+    (cluster.directory / "finish").touch()
+    sequential = cluster.run_process(cluster.program, "sequential", "--json", "task", "finish")
+    cluster.assert_finished(json.loads(sequential.read_stdout())["result"], failed_nodes=[joiner])
 
 
 @pytest.mark.parametrize("source", ["robust", "declared"])

@@ -29,9 +29,7 @@ def start_blocked_node(cluster, *arguments, worker_count=1):
     return node
 
 
-@pytest.mark.parametrize("program", ["saturating-search", "fieldless-saturating-search"])
-def test_accumulator_that_depends_on_make_search_is_exact(cluster, program):
-    cluster.program = program
+def test_accumulator_that_depends_on_make_search_is_exact(cluster):
     start_idle_founder(cluster)
     cluster.start_node(worker_count=1)
     assert cluster.wait_for_result()["result"] == EXPECTED_RESULT

@@ -344,6 +344,8 @@ struct Problem {
     }
   }
 
+  [[nodiscard]] static auto get_derived_data() { return std::tie(); }
+
   [[nodiscard]] std::variant<SimpleSearch, BagSearch, lifeline::Enumeration<Space>> make_search() const {
     settings.fault.cause_at("make_search");
     if (interface == "bag") {

@@ -4,46 +4,57 @@
 
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <ranges>
+#include <tuple>
 #include <type_traits>
 #include <variant>
 
 #include "lifeline/detail/codec.hpp"
+#include "lifeline/detail/requirements.hpp"
 #include "lifeline/detail/type_id.hpp"
+
+namespace lifeline {
+
+struct IgnoreMathLibrary {};
+
+/// Among the values of a `get_derived_data`, it admits nodes on which functions such as `exp` round
+/// differently.
+inline constexpr IgnoreMathLibrary ignore_math_library;
+
+}  // namespace lifeline
 
 namespace lifeline::detail {
 
-/// Records whether static initializers, or `main` so far, have rounded a floating-point number.
-void record_static_rounding();
+/// Calls `make_search`, and throws InputError unless the program's static variables are known to be
+/// unchanged.
+void call_without_static_writes(const std::function<void()>& make_search);
 
-/// Spans the construction of a search, on one thread.
+/// Zeroes the stack below the caller, so that the fields that `make_search` leaves uninitialized in a search
+/// of `search_size` bytes are equal on all nodes.
+void zero_stack(std::size_t search_size);
+
 class DerivedDataHasher {
  public:
-  /// `problem` is the memory of the problem object. Zeroes the stack below the caller, so that the fields
-  /// that `make_search` leaves uninitialized in a search of `search_size` bytes are equal on all nodes.
-  DerivedDataHasher(BytesView problem, std::size_t search_size);
+  /// `problem` is the memory of the problem object.
+  explicit DerivedDataHasher(BytesView problem) : problem_(problem) {}
 
-  void add_word(std::uint64_t word) {
-    hash_ = mix_hash(hash_ + 1, word);
-    has_word_ = true;
-  }
+  void add_word(std::uint64_t word) { hash_ = mix_hash(hash_ + ++word_count_, word); }
   void add_bytes(BytesView bytes);
 
-  /// For a value whose contents cannot be listed.
-  void add_opaque_value() { has_opaque_value_ = true; }
-  /// For a value whose `get_derived_data` states what the results of tasks depend on.
-  void add_declaration() { has_declaration_ = true; }
-  void add_pointer(const volatile void* pointer);
+  /// Throws InputError unless `pointer` is null or points into the problem object.
+  void check_pointer(const volatile void* pointer) const;
+
+  void omit_math_library() { includes_math_library_ = false; }
 
   /// Returns the fingerprint that the node compares with the job's.
   [[nodiscard]] std::uint64_t finish_hash() const;
 
  private:
   BytesView problem_;
-  std::uint64_t hash_ = 0;
-  bool has_word_ = false;
-  bool has_opaque_value_ = false;
-  bool has_declaration_ = false;
+  std::uint64_t hash_ = 0x9E3779B97F4A7C15U;  ///< From 0, a small word could cancel the count.
+  std::uint64_t word_count_ = 0;
+  bool includes_math_library_ = true;
 };
 
 // NOLINTBEGIN(google-explicit-constructor, hicpp-explicit-conversions)
@@ -67,45 +78,151 @@ concept ListableAggregate = Aggregate<T> && !requires { T{AnyBase<T>()}; } &&
 template <typename T>
 concept DeclaresDerivedData = requires(const T& value) { value.get_derived_data(); };
 
-/// A class derives from a skeleton, which does not know the other fields.
 template <typename T>
-concept ExtendsSkeleton =
-    AddsFields<T, std::remove_pointer_t<decltype(detail::find_declaring_class(&T::tie_parts))>>;
+concept SkeletonSearch = requires(const T& value) { value.tie_parts(); };
 
-/// Unless `IsElement` of a container, flags and enums are taken to select code for the processor.
+/// T inherits the member that lists its values from a class that does not know all its fields.
+template <typename T>
+concept InheritsPartialList =
+    AddsFields<T, std::remove_pointer_t<decltype(detail::find_declaring_class(&T::get_derived_data))>> ||
+    (!DeclaresDerivedData<T> &&
+     AddsFields<T, std::remove_pointer_t<decltype(detail::find_declaring_class(&T::tie_parts))>>);
+
+/// How a value enters the fingerprint.
+enum class Listing : std::uint8_t {
+  declaration,
+  skeleton,
+  nothing,
+  pointer,
+  word,
+  optional,
+  variant,
+  tuple,
+  range,
+  fields,
+  encoding,
+  unlistable
+};
+
+template <typename T>
+consteval Listing get_listing() {  // NOLINT(readability-function-cognitive-complexity): a flat table.
+  if constexpr (DeclaresDerivedData<T> || SkeletonSearch<T>) {
+    constexpr Listing listing = DeclaresDerivedData<T> ? Listing::declaration : Listing::skeleton;
+    return InheritsPartialList<T> ? Listing::unlistable : listing;
+  } else if constexpr (std::is_empty_v<T> && !TupleLike<T>) {
+    return Listing::nothing;
+  } else if constexpr (std::is_pointer_v<T>) {
+    return std::is_function_v<std::remove_pointer_t<T>> ? Listing::nothing : Listing::pointer;
+  } else if constexpr ((std::is_arithmetic_v<T> || std::is_enum_v<T>) && sizeof(T) <= sizeof(std::uint64_t)) {
+    return Listing::word;
+  } else if constexpr (is_specialization<T, std::optional>) {
+    return Listing::optional;
+  } else if constexpr (is_specialization<T, std::variant>) {
+    return Listing::variant;
+  } else if constexpr (TupleLike<T>) {
+    return Listing::tuple;
+  } else if constexpr (FixedArray<T> || (HasContainerBase<T> && !ExtendedContainer<T>) ||
+                       (std::ranges::view<T> && std::ranges::contiguous_range<const T>)) {
+    return Listing::range;
+  } else if constexpr (ListableAggregate<T>) {
+    return Listing::fields;
+  } else if constexpr (std::is_aggregate_v<T>) {  // Its fields cannot be bound.
+    return is_user_encoding(get_encoding<T>()) ? Listing::encoding : Listing::unlistable;
+  } else {
+    return Serializable<T> ? Listing::encoding : Listing::unlistable;
+  }
+}
+
+/// Returns a TypeList of the values that stand for a T in the fingerprint.
+template <typename T>
+consteval auto list_derived_parts() {
+  constexpr Listing listing = get_listing<T>();
+  if constexpr (listing == Listing::declaration) {
+    return TypeList<decltype(std::declval<const T&>().get_derived_data())>();
+  } else if constexpr (listing == Listing::skeleton) {
+    return TypeList<decltype(std::declval<const T&>().tie_parts())>();
+  } else if constexpr (listing == Listing::optional || listing == Listing::variant ||
+                       listing == Listing::tuple) {
+    return decltype(list_arguments(std::declval<T*>()))();
+  } else if constexpr (listing == Listing::range) {
+    return TypeList<std::ranges::range_value_t<T>>();
+  } else if constexpr (listing == Listing::fields) {
+    return decltype(list_arguments(std::declval<FieldReferences<const T>*>()))();  // Also binds bit-fields.
+  } else {
+    return TypeList<>();
+  }
+}
+
+/// Returns a TypeList of the first type inside T that cannot be listed, if any. `Ancestors` ends the descent
+/// into a recursive type.
+template <typename T, typename... Ancestors>
+constexpr auto find_unlistable_type();
+
+template <typename... Ancestors>
+constexpr TypeList<> find_unlistable_part(TypeList<> /*parts*/, TypeList<Ancestors...> /*ancestors*/) {
+  return {};
+}
+
+template <typename First, typename... Others, typename... Ancestors>
+constexpr auto find_unlistable_part(TypeList<First, Others...> /*parts*/,
+                                    TypeList<Ancestors...> /*ancestors*/) {
+  using Found = decltype(find_unlistable_type<std::remove_cvref_t<First>, Ancestors...>());
+  if constexpr (std::is_same_v<Found, TypeList<>>) {
+    return find_unlistable_part(TypeList<Others...>(), TypeList<Ancestors...>());
+  } else {
+    return Found();
+  }
+}
+
+template <typename T, typename... Ancestors>
+constexpr auto find_unlistable_type() {
+  if constexpr ((std::is_same_v<T, Ancestors> || ...)) {
+    return TypeList<>();
+  } else if constexpr (get_listing<T>() == Listing::unlistable) {
+    return TypeList<T>();
+  } else {
+    return find_unlistable_part(list_derived_parts<T>(), TypeList<T, Ancestors...>());
+  }
+}
+
+/// Unless `IsElement` of a container or a declaration, flags and enums are taken to select code for the
+/// processor.
 template <bool IsElement = false, typename T>
 void hash_derived_data(DerivedDataHasher& hasher,
                        const T& value) {  // NOLINT(*-cognitive-complexity): a table.
-  const auto hash_parts = [&](const auto&... parts) { (hash_derived_data<IsElement>(hasher, parts), ...); };
-  if constexpr (DeclaresDerivedData<T>) {
-    hasher.add_declaration();
+  constexpr Listing listing = get_listing<T>();
+  [[maybe_unused]] const auto hash_parts = [&](const auto&... parts) {
+    (hash_derived_data<IsElement>(hasher, parts), ...);
+  };
+  if constexpr (std::is_same_v<T, IgnoreMathLibrary>) {
+    hasher.omit_math_library();
+  } else if constexpr (listing == Listing::declaration) {
     hash_derived_data<true>(hasher, value.get_derived_data());
-  } else if constexpr (requires { value.tie_parts(); }) {
+  } else if constexpr (listing == Listing::skeleton) {
     hash_parts(value.tie_parts());
-    if constexpr (ExtendsSkeleton<T>) {
-      hasher.add_opaque_value();
+  } else if constexpr (listing == Listing::pointer) {
+    hasher.check_pointer(value);
+  } else if constexpr (listing == Listing::word) {
+    if (IsElement || !(std::is_enum_v<T> || std::is_same_v<T, bool>)) {
+      std::uint64_t word = 0;
+      std::memcpy(&word, &value, sizeof(T));
+      hasher.add_word(word);
     }
-  } else if constexpr (std::is_empty_v<T> || std::is_function_v<std::remove_pointer_t<T>> ||
-                       (!IsElement && (std::is_enum_v<T> || std::is_same_v<T, bool>))) {
-    static_cast<void>(hash_parts);
-  } else if constexpr (std::is_pointer_v<T>) {
-    hasher.add_pointer(value);
-  } else if constexpr ((std::is_arithmetic_v<T> || std::is_enum_v<T>) && sizeof(T) <= sizeof(std::uint64_t)) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, &value, sizeof(T));
-    hasher.add_word(word);
-  } else if constexpr (is_specialization<T, std::optional>) {
+  } else if constexpr (listing == Listing::optional) {
     hasher.add_word(value.has_value());
     if (value) {
       hash_parts(*value);
     }
-  } else if constexpr (is_specialization<T, std::variant>) {
+  } else if constexpr (listing == Listing::variant) {
+    if (IsElement) {
+      hasher.add_word(value.index());
+    }
     std::visit(hash_parts, value);
-  } else if constexpr (TupleLike<T>) {
+  } else if constexpr (listing == Listing::tuple) {
     std::apply(hash_parts, value);
-  } else if constexpr (FixedArray<T> || (HasContainerBase<T> && !ExtendedContainer<T>)) {
+  } else if constexpr (listing == Listing::range) {
     using Element = std::ranges::range_value_t<T>;
-    hasher.add_word(std::ranges::size(value));
+    hasher.add_word(static_cast<std::uint64_t>(std::ranges::distance(value)));
     if constexpr (std::ranges::contiguous_range<T> && Number<Element> && !ExtendedFloat<Element>) {
       hasher.add_bytes({reinterpret_cast<const char*>(std::ranges::data(value)),
                         std::ranges::size(value) * sizeof(Element)});
@@ -114,15 +231,60 @@ void hash_derived_data(DerivedDataHasher& hasher,
         hash_derived_data<true>(hasher, element);
       }
     }
-  } else if constexpr (ListableAggregate<T>) {
+  } else if constexpr (listing == Listing::fields) {
     FieldAccess<count_fields<T>()>::visit_fields(value, hash_parts);
-  } else if constexpr (requires {
-                         requires !std::is_aggregate_v<T> && std::copyable<T> && Serializable<T>;
-                       }) {
+  } else if constexpr (listing == Listing::encoding) {
     hasher.add_bytes(encode(value));
   } else {
-    hasher.add_opaque_value();
+    static_assert(listing == Listing::nothing);
   }
 }
+
+/// Whether a search has a `get_derived_data`, or is a skeleton whose space has one.
+template <typename T>
+consteval bool has_search_declaration() {
+  if constexpr (get_listing<T>() == Listing::skeleton || TupleLike<T>) {
+    return []<typename... Parts>(TypeList<Parts...>) {
+      return (has_search_declaration<std::remove_cvref_t<Parts>>() || ...);
+    }(list_derived_parts<T>());
+  } else {
+    return DeclaresDerivedData<T>;
+  }
+}
+
+/// Whether the program has stated which static variables its `make_search` sets.
+template <typename Problem, typename Searches>
+inline constexpr bool declares_static_variables = false;
+
+template <typename Problem, typename... Search>
+inline constexpr bool declares_static_variables<Problem, std::variant<Search...>> =
+    DeclaresDerivedData<Problem> || (has_search_declaration<Search>() && ...);
+
+// clang-format off
+// NOLINTBEGIN(readability-else-after-return)
+template <typename... UnlistableType>
+consteval bool check_listing(TypeList<UnlistableType...> /*types*/) {
+  LIFELINE_REQUIRE("the nodes cannot compare a value of the search; it is the template argument of `check_listing`. "
+      "Give that class, or one that contains it, a member that returns the numbers, containers and plain structs "
+      "that it derives from the problem: `auto get_derived_data() const { return std::tie(table_); }`",
+      sizeof...(UnlistableType) == 0)
+  return true;
+}
+
+template <typename Problem, typename... Search>
+consteval bool check_derived_data(std::type_identity<std::variant<Search...>> /*searches*/) {
+  constexpr bool has_make_search = requires(const Problem& problem) { problem.make_search(); };
+  using Values = std::tuple<std::conditional_t<DeclaresDerivedData<Problem>, const Problem&, int>,
+                            std::conditional_t<has_make_search, const Search&, int>...>;
+  if constexpr (!check_listing(find_unlistable_type<Values>())) {
+    return false;
+  } else
+  LIFELINE_REQUIRE("the nodes must compare the static variables that `make_search` sets. Give the problem "
+      "`auto get_derived_data() const { return std::tie(VARIABLES); }`, with `std::tie()` if there are none",
+      !has_make_search || DeclaresDerivedData<Problem> || ((SkeletonSearch<Search> || DeclaresDerivedData<Search>) && ...))
+  return true;
+}
+// NOLINTEND(readability-else-after-return)
+// clang-format on
 
 }  // namespace lifeline::detail

@@ -428,22 +428,35 @@ class SearchProgram final : public Program,
 
   void construct_and_hash_searches() const {
     auto problem = decode<Problem>(encoded_problem_.value().get_view());
-    DerivedDataHasher hasher({reinterpret_cast<const char*>(&problem_), sizeof(problem_)}, sizeof(Searches));
-    construct_searches(std::move(problem));
-    if constexpr (HasMakeSearch<Problem> || DeclaresDerivedData<Problem>) {
-      hash_derived_data(hasher, *searches_);
+    if constexpr (HasMakeSearch<Problem>) {
+      problem_.emplace(std::move(problem));
+      const auto construct = [this] {
+        zero_stack(sizeof(Searches));
+        call_make_search();
+      };
+      declares_static_variables<Problem, Searches> ? construct() : call_without_static_writes(construct);
+      search_fingerprint_ = compute_search_fingerprint(*problem_);
+    } else {
+      search_fingerprint_ = compute_search_fingerprint(std::get<0>(searches_.emplace(std::move(problem))));
     }
-    search_fingerprint_ = hasher.finish_hash();
     has_searches_.store(true, std::memory_order_release);
   }
 
-  /// Not inlined, so that its temporaries are in the part of the stack that DerivedDataHasher has zeroed.
-  [[gnu::noinline]] void construct_searches(Problem&& problem) const {
-    if constexpr (HasMakeSearch<Problem>) {
-      searches_.emplace(make_searches(problem_.emplace(std::move(problem))));
-    } else {
-      searches_.emplace(std::move(problem));
+  /// Not inlined, so that its temporaries are in the part of the stack that zero_stack() has cleared.
+  [[gnu::noinline]] void call_make_search() const { searches_.emplace(make_searches(*problem_)); }
+
+  [[nodiscard]] std::uint64_t compute_search_fingerprint(const Problem& problem) const {
+    DerivedDataHasher hasher({reinterpret_cast<const char*>(std::addressof(problem)), sizeof(problem)});
+    // A process may have loaded the problem from a job that never admitted it.
+    hasher.add_bytes(encoded_problem_.value().get_view());
+    hasher.add_bytes(solution_path_);
+    if constexpr (DeclaresDerivedData<Problem>) {
+      hash_derived_data(hasher, problem);
     }
+    if constexpr (HasMakeSearch<Problem>) {
+      hash_derived_data(hasher, *searches_);
+    }
+    return hasher.finish_hash();
   }
 
   [[nodiscard]] bool has_searches() const {
@@ -480,8 +493,10 @@ class SearchProgram final : public Program,
 /// Returns the type-erased program of `Problem`.
 template <typename Problem>
 std::shared_ptr<Program> make_program() {
-  if constexpr (check_problem<Problem>()) {
-    record_static_rounding();
+  if constexpr (!check_problem<Problem>()) {  // NOLINT(bugprone-branch-clone): the second check requires the
+                                              // first.
+    return nullptr;
+  } else if constexpr (check_derived_data<Problem>(std::type_identity<SearchesOf<Problem>>())) {
     return std::make_shared<SearchProgram<Problem>>();
   } else {
     return nullptr;

@@ -10,14 +10,16 @@
 #include <random>
 #include <span>
 
+#include "lifeline/arguments.hpp"
+
 namespace lifeline::detail {
 namespace {
 
 template <typename T>
 std::uint64_t compute_hash(const T& value) {
-  DerivedDataHasher hasher({}, sizeof(T));
+  DerivedDataHasher hasher({});
   hash_derived_data(hasher, value);
-  hasher.add_declaration();
+  hasher.omit_math_library();
   return hasher.finish_hash();
 }
 
@@ -63,27 +65,51 @@ struct Base {
 
 struct Derived : Base {};
 
-struct Unlisted {
-  int value = 0;
-  struct {
-    int value = 0;
-    NoDefault field{1};
-  } initialized;
-  Derived derived;
-  std::mutex mutex;
-  std::atomic<int> counter;
-  std::unique_ptr<int> owner = std::make_unique<int>();
-  std::function<void()> function;
-  std::span<const int> view;
-  const volatile void* pointer = &value;
+template <typename T>
+constexpr bool is_listable = std::is_same_v<decltype(find_unlistable_type<T>()), TypeList<>>;
+
+template <typename Field>
+struct Holder {
+  std::vector<std::optional<Field>> fields;
 };
 
-TEST(DerivedData, AddressesAndOpaqueFieldsDoNotChangeTheHash) {
-  const Unlisted first;
-  Unlisted second;
+struct RecursiveNode {
+  std::vector<RecursiveNode> children;
+};
+
+struct Declared {
+  std::unique_ptr<int> value = std::make_unique<int>();
+  [[nodiscard]] auto get_derived_data() const { return std::tie(*value); }
+};
+
+struct ExtendedDeclared : Declared {
+  int other_value = 0;
+};
+
+TEST(DerivedData, FindsEveryValueThatCannotBeListed) {
+  const auto is_any_listable = []<typename... Fields>(TypeList<Fields...>) {
+    return (is_listable<Holder<Fields>> || ...);
+  };
+  EXPECT_FALSE(is_any_listable(TypeList<NoDefault, Derived, std::mutex, std::unique_ptr<int>,
+                                        std::shared_ptr<int>, std::function<void()>, ExtendedDeclared>()));
+  EXPECT_TRUE(
+      (is_listable<std::tuple<Holder<Declared>, Listed, RecursiveNode, std::span<const int>, long double>>));
+}
+
+TEST(DerivedData, HashCoversDeclaredValuesAndNoAddress) {
+  const Declared first;
+  const Declared second;
   EXPECT_EQ(compute_hash(first), compute_hash(second));
-  second.value = 1;
+  *second.value = 1;
   EXPECT_NE(compute_hash(first), compute_hash(second));
+  EXPECT_NE(compute_hash(std::span(first.value.get(), 1)), compute_hash(std::span(second.value.get(), 1)));
+}
+
+TEST(DerivedData, PointerMustPointIntoTheProblem) {
+  const std::string text = "ab";
+  DerivedDataHasher hasher(BytesView(text).substr(0, 1));
+  EXPECT_NO_THROW(hash_derived_data(hasher, text.data()));
+  EXPECT_THROW(hash_derived_data(hasher, text.data() + 1), InputError);
 }
 
 }  // namespace

@@ -39,6 +39,8 @@ struct ThreadRecordingProblem {
 
   static inline std::atomic<std::thread::id> constructing_thread;
 
+  [[nodiscard]] static auto get_derived_data() { return std::tie(); }
+
   static Search make_search() {
     constructing_thread = std::this_thread::get_id();
     return {};
@@ -121,6 +123,8 @@ struct Choice {
       throw InputError("number must not be 0");
     }
   }
+
+  [[nodiscard]] static auto get_derived_data() { return std::tie(); }
 
   [[nodiscard]] std::variant<Constant<100>, Constant<200>> make_search() const {
     if (number > 0) {

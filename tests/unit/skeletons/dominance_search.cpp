@@ -9,6 +9,8 @@ namespace {
 struct SlowTour : ShortestTour {
   int sleep_us = 0;
 
+  [[nodiscard]] auto get_derived_data() const { return std::tie(static_cast<const ShortestTour&>(*this)); }
+
   [[nodiscard]] std::optional<Value> get_value(const State& state) const {
     std::this_thread::sleep_for(std::chrono::microseconds(sleep_us));
     return ShortestTour::get_value(state);

@@ -27,6 +27,7 @@ struct LongTasks {
     const LongTasks* problem;
     std::shared_ptr<Barrier> barrier;
 
+    [[nodiscard]] static auto get_derived_data() { return std::tie(); }
     [[nodiscard]] Task make_root() const { return problem->chain_length; }
 
     void execute(Task task, Context<Search>& context) const {

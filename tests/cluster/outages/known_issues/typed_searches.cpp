@@ -113,6 +113,8 @@ struct PartialArrayProblem {
     }
   };
 
+  [[nodiscard]] static auto get_derived_data() { return std::tie(); }
+
   [[nodiscard]] static Search make_search() {
     return {{1, static_cast<Integer>(std::filesystem::exists("indeterminate") ? ::getpid() : 0)}};
   }

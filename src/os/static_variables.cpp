@@ -1,0 +1,76 @@
+#include "os/static_variables.hpp"
+
+#include <dlfcn.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/core/demangle.hpp>
+#include <string_view>
+#include <unordered_set>
+
+#include "os/program_fingerprint.hpp"
+#include "wire/hash.hpp"
+
+namespace lifeline::detail {
+namespace {
+
+/// Whether the variable belongs to this library or to one of its dependencies, whose threads may change it.
+bool is_runtime_variable(std::string_view name) {
+  static const std::initializer_list<std::string_view> archive_variable_list{
+#include "archive_variables.inc"
+  };
+  static const std::unordered_set archive_variables(archive_variable_list);
+  if (archive_variables.contains(name.substr(0, name.find('.'))) ||
+      name.find("@GLIBC") != std::string_view::npos || name.ends_with("$got")) {
+    return true;
+  }
+  if (!name.starts_with("_Z")) {
+    return name.starts_with("__gcov") || name.starts_with("__prof");
+  }
+  // These letters introduce a guard variable, a temporary, a local name and a nested name.
+  name.remove_prefix(std::min(name.find_first_not_of("_GVRZNKO"), name.size()));
+  constexpr std::array namespaces{
+      "8lifeline", "13lifeline_asio", "12lifeline_fmt", "12lifeline_CLI", "17lifeline_nlohmann", "5boost",
+      "St",        "9__gnu_cxx"};
+  return std::ranges::any_of(namespaces, [name](const char* prefix) { return name.starts_with(prefix); });
+}
+
+/// Clang links the variables of a sanitizer into the executable, and counts the red zones as parts of
+/// variables.
+bool has_sanitizer() {
+  return ::dlsym(RTLD_DEFAULT, "__sanitizer_set_report_path") != nullptr;
+}
+
+}  // namespace
+
+std::optional<StaticVariables> StaticVariables::record_values() {
+  StaticVariables values;
+  if (has_sanitizer()) {
+    return values;
+  }
+  const std::vector<ProgramObject> objects = open_program_objects();
+  if (const ElfFile& executable = objects.front().file;
+      !executable.has_symbol_table() || executable.list_imported_symbols().empty()) {
+    return std::nullopt;
+  }
+  for (const ProgramObject& object : objects) {
+    for (const ElfFile::Variable& variable : object.file.list_writable_variables()) {
+      if (!is_runtime_variable(variable.name)) {
+        // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader reports addresses as integers.
+        const BytesView memory(reinterpret_cast<const char*>(object.load_address + variable.address),
+                               variable.size);
+        values.variables_.push_back({variable.name, memory, hash_bytes(memory)});
+      }
+    }
+  }
+  return values;
+}
+
+std::optional<std::string> StaticVariables::find_changed_variable() const {
+  const auto changed = std::ranges::find_if(
+      variables_, [](const Variable& variable) { return hash_bytes(variable.memory) != variable.hash; });
+  return changed != variables_.end() ? std::optional(boost::core::demangle(changed->mangled_name.c_str()))
+                                     : std::nullopt;
+}
+
+}  // namespace lifeline::detail

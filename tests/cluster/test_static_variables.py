@@ -1,0 +1,52 @@
+"""A skeleton needs no `get_derived_data` only if its `make_search` is known to set no static variable."""
+
+import subprocess
+
+import pytest
+
+from processes import BIN_DIRECTORY
+
+
+@pytest.fixture(autouse=True)
+def select_search(cluster):
+    cluster.program = "undeclared-search"
+    (cluster.directory / "weight").write_text("2")
+    (cluster.directory / "finish").touch()
+
+
+def assert_declaration_is_required(process, cause):
+    process.assert_exit_code(2)
+    assert cause in process.read_stderr()
+    assert "auto get_derived_data() const" in process.read_stderr()
+
+
+@pytest.mark.parametrize("storage", ["global", "internal", "member", "local"])
+def test_error_names_the_static_variable(cluster, storage):
+    assert_declaration_is_required(cluster.start_node(storage), f"{storage}_weight")
+
+
+@pytest.mark.parametrize("command", ["sequential", "check", "run"])
+def test_every_command_requires_the_declaration(cluster, command):
+    assert_declaration_is_required(cluster.run_process(cluster.program, command, "global"), "`global_weight`")
+
+
+def test_joiner_that_sets_a_static_variable_does_not_fail_the_job(cluster):
+    (cluster.directory / "weight").write_text("0")
+    cluster.start_node("global", worker_count=0).wait_for_event("joined")
+    (cluster.directory / "weight").write_text("2")
+    assert_declaration_is_required(cluster.start_node(), "`global_weight`")
+    (cluster.directory / "weight").write_text("0")
+    cluster.start_node()
+    assert cluster.wait_for_result()["result"] == 0
+
+
+def test_variables_of_the_runtime_and_of_streams_are_ignored(cluster):
+    cluster.wait_for_members(cluster.start_nodes(6, "field", worker_count=0))
+    cluster.start_node()
+    assert cluster.wait_for_result()["result"] == 2 * 8191
+
+
+def test_stripped_executable_requires_the_declaration(cluster):
+    path = cluster.directory / "stripped"
+    subprocess.run(["strip", "-o", path, BIN_DIRECTORY / cluster.program], check=True)
+    assert_declaration_is_required(cluster.run_process(str(path), "sequential", "field"), "is stripped")

@@ -1,0 +1,74 @@
+// A skeleton without `get_derived_data`, whose `make_search` reads the file `weight` into a variable.
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <fstream>
+#include <iostream>
+#include <lifeline/skeletons.hpp>
+#include <string>
+#include <thread>
+#include <vector>
+
+// NOLINTBEGIN(*-avoid-non-const-global-variables, misc-use-internal-linkage, cert-err58-cpp)
+int global_weight = 0;
+
+namespace {
+
+std::array<int, 4096> internal_weights{1};
+std::vector<int> heap_weights(1);
+// NOLINTEND(*-avoid-non-const-global-variables, misc-use-internal-linkage, cert-err58-cpp)
+
+/// Adds the weight for each of 8,191 states, which take 10 ms until the file `finish` exists.
+struct WeightSum {
+  struct State {
+    int depth = 0;
+    int child_count = 0;
+  };
+  using Result = std::int64_t;
+
+  static inline int member_weight = 0;
+
+  std::string storage;
+  int field_weight = 0;
+
+  void declare_arguments(lifeline::Arguments& arguments) {
+    arguments.add("storage", "field, global, internal, member, local or heap", storage);
+  }
+
+  [[nodiscard]] int& get_static_weight() const {
+    static int local_weight = 0;
+    if (storage == "global" || storage == "internal") {
+      return storage == "global" ? global_weight : internal_weights.back();
+    }
+    if (storage == "heap") {
+      return heap_weights.front();
+    }
+    return storage == "member" ? member_weight : local_weight;
+  }
+
+  [[nodiscard]] auto make_search() const {
+    WeightSum space = *this;
+    std::ifstream("weight") >> (storage == "field" ? space.field_weight : get_static_weight());
+    std::clog << "the weight is " << 1.0 * (space.field_weight + get_static_weight()) << '\n';
+    return lifeline::Enumeration(space);
+  }
+
+  [[nodiscard]] static State make_root() { return {}; }
+
+  static bool make_next_child(State& parent, State& child) {
+    child = {.depth = parent.depth + 1};
+    return parent.depth < 12 && parent.child_count++ < 2;
+  }
+
+  void visit(const State& /*state*/, Result& result) const {
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::filesystem::exists("finish") ? 0 : 10));
+    result += field_weight + get_static_weight();
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return lifeline::run_main<WeightSum>(argc, argv);
+}
