@@ -21,8 +21,8 @@ void verify_mapped_files();
 }  // namespace detail
 
 /// A read-only file that each node maps into its memory, for inputs that are too large to send. It is a field
-/// of the problem, which `Arguments::add` binds to a path. Its encoding is only the file's fingerprint, and a
-/// node joins only if its file has that fingerprint.
+/// of the problem, which `Arguments::add` binds to a path. Its encoding has the file's fingerprint, not its
+/// contents, and a node joins only if its file has that fingerprint.
 ///
 /// Copies are cheap, and the contents stay valid until the process exits. All const members are thread-safe.
 class InputFile {

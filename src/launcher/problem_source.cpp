@@ -56,14 +56,17 @@ std::optional<Bytes> find_problem_of_earlier_release(const Program& program, con
                                                      BytesView parsed) {
   try {
     const std::string fingerprint = directory.find_problem_fingerprint(directory.read_state());
-    if (fingerprint.empty() || fingerprint == compute_fingerprint(parsed) ||
-        !is_job_of_earlier_release(directory)) {
+    if (fingerprint.empty() || fingerprint == compute_fingerprint(parsed)) {
+      return std::nullopt;
+    }
+    const Bytes without_file_ids = replace_file_ids_by_fingerprints(Bytes(parsed));
+    if (without_file_ids == parsed && !is_job_of_earlier_release(directory)) {
       return std::nullopt;
     }
     std::optional<Bytes> recorded = directory.read_problem(fingerprint);
     if (recorded &&
         read_solution_path(program, *recorded).empty() == read_solution_path(program, parsed).empty() &&
-        program.encode_problem_input(*recorded) == program.encode_problem_input(parsed)) {
+        program.encode_problem_input(*recorded) == program.encode_problem_input(without_file_ids)) {
       return recorded;
     }
     return std::nullopt;

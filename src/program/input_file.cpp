@@ -19,14 +19,14 @@ std::string InputFile::get_path() const {
 }
 
 void InputFile::encode(Encoder& encoder) const {
-  encoder.write(has_value() ? std::string_view(file_->info.fingerprint) : std::string_view());
+  encoder.write(has_value() ? std::string_view(file_->id) : std::string_view());
 }
 
 void InputFile::decode(Decoder& decoder) {
-  const auto fingerprint = decoder.read<std::string_view>();
-  set_file(detail::find_mapped_file(fingerprint));
-  if (!has_value() && !fingerprint.empty()) {
-    throw DecodeError(fmt::format("no input file with fingerprint {} is mapped", fingerprint));
+  const auto file_id = decoder.read<std::string_view>();
+  set_file(detail::find_mapped_file(file_id));
+  if (!has_value() && !file_id.empty()) {
+    throw DecodeError(fmt::format("no input file with fingerprint {} is mapped", file_id));
   }
 }
 

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <cerrno>
 #include <memory>
 #include <mutex>
@@ -74,6 +75,7 @@ class OpenFile {
   }
 
   [[nodiscard]] const MappedFile& get_file() const { return file_; }
+  void set_id(std::string file_id) { file_.id = std::move(file_id); }
 
   /// A file that was renamed, replaced or deleted keeps its contents in the mapping, and has not changed.
   [[nodiscard]] bool has_changed(Comparison comparison) const {
@@ -210,13 +212,23 @@ class FileRegistry {
   std::vector<std::unique_ptr<const OpenFile>> files_;
 };
 
-const MappedFile* find_file(std::string MappedFileInfo::* field, std::string_view value) {
+const MappedFile* find_file(const auto& is_match) {
   for (const OpenFile* file : FileRegistry::get_instance().list_files()) {
-    if (file->get_file().info.*field == value) {
+    if (is_match(file->get_file())) {
       return &file->get_file();
     }
   }
   return nullptr;
+}
+
+const MappedFile* find_file(std::string MappedFileInfo::* field, std::string_view value) {
+  return find_file([&](const MappedFile& file) { return file.info.*field == value; });
+}
+
+std::string make_file_id(const MappedFileInfo& info) {
+  const MappedFile* const equal_file = find_file(&MappedFileInfo::fingerprint, info.fingerprint);
+  const bool is_first = equal_file == nullptr || equal_file->info.argument == info.argument;
+  return is_first ? info.fingerprint : info.fingerprint + '/' + info.argument;
 }
 
 std::optional<std::string> describe_changed_file(Comparison comparison) {
@@ -297,7 +309,9 @@ std::optional<std::string> wait_for_changed_file(const std::stop_token& stop_tok
 
 const MappedFile& map_input_file(const std::string& argument, const std::string& path) {
   try {
-    return FileRegistry::get_instance().add_file(std::make_unique<const OpenFile>(argument, path));
+    auto file = std::make_unique<OpenFile>(argument, path);
+    file->set_id(make_file_id(file->get_file().info));
+    return FileRegistry::get_instance().add_file(std::move(file));
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("{}: cannot map the file: {}", path, error.code().message()));
   } catch (const InputError& error) {
@@ -305,8 +319,16 @@ const MappedFile& map_input_file(const std::string& argument, const std::string&
   }
 }
 
-const MappedFile* find_mapped_file(std::string_view fingerprint) {
-  return find_file(&MappedFileInfo::fingerprint, fingerprint);
+const MappedFile* find_mapped_file(std::string_view file_id) {
+  return find_file([&](const MappedFile& file) { return file.id == file_id; });
+}
+
+std::string replace_file_ids_by_fingerprints(std::string encoded_problem) {
+  for (const OpenFile* file : FileRegistry::get_instance().list_files()) {
+    boost::replace_all(encoded_problem, encode(file->get_file().id),
+                       encode(file->get_file().info.fingerprint));
+  }
+  return encoded_problem;
 }
 
 std::vector<MappedFileInfo> list_mapped_files() {
@@ -318,8 +340,9 @@ std::vector<MappedFileInfo> list_mapped_files() {
 }
 
 bool are_job_files_mapped(const std::vector<MappedFileInfo>& files) {
-  return std::ranges::all_of(
-      files, [](const MappedFileInfo& file) { return find_mapped_file(file.fingerprint) != nullptr; });
+  return std::ranges::all_of(files, [](const MappedFileInfo& file) {
+    return find_file(&MappedFileInfo::fingerprint, file.fingerprint) != nullptr;
+  });
 }
 
 void map_job_files(const std::vector<MappedFileInfo>& files) {

@@ -15,14 +15,20 @@ namespace lifeline::detail {
 struct MappedFile {
   MappedFileInfo info;
   std::string_view contents;
+  /// The encoding of an InputFile. It is the fingerprint, followed by the argument's name if an earlier
+  /// argument has equal contents. All processes of a job map their files in the order of the arguments.
+  std::string id;
 };
 
 /// Maps the value of the problem's argument `argument`, and reads it once for its fingerprint. Throws
 /// InputError unless `path` is a readable regular file.
 const MappedFile& map_input_file(const std::string& argument, const std::string& path);
 
-/// Returns null unless a file with `fingerprint` is mapped.
-const MappedFile* find_mapped_file(std::string_view fingerprint);
+/// Returns null unless a file with `file_id` is mapped.
+const MappedFile* find_mapped_file(std::string_view file_id);
+
+/// Returns `encoded_problem` as releases up to 0.3.0 stored it, with the fingerprint as the id of every file.
+std::string replace_file_ids_by_fingerprints(std::string encoded_problem);
 
 std::vector<MappedFileInfo> list_mapped_files();
 

@@ -12,6 +12,7 @@ lifeline_add_program(lifeline-character-key-search NO_INSTALL SOURCES character_
 lifeline_add_program(lifeline-key-upgrade-search NO_INSTALL SOURCES key_upgrade_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-unsigned-key-search NO_INSTALL SOURCES key_upgrade_search.cpp DEPENDS lifeline::lifeline)
 target_compile_definitions(lifeline-unsigned-key-search PRIVATE LIFELINE_SAMPLE_HAS_UNSIGNED_KEY)
+lifeline_add_program(lifeline-equal-files-search NO_INSTALL SOURCES equal_files_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-value-search NO_INSTALL SOURCES value_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-cache-search NO_INSTALL SOURCES cache_search.cpp DEPENDS lifeline::lifeline)
 lifeline_add_program(lifeline-repeated-search NO_INSTALL SOURCES repeated_search.cpp DEPENDS lifeline::lifeline)

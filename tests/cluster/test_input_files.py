@@ -262,3 +262,32 @@ def test_unusable_files_are_input_errors(cluster, table):
     table.write_bytes(b"")
     process = cluster.run_process(cluster.program, "sequential", "--table", table)
     assert "sum: 5050" in process.read_stdout()
+
+
+def create_equal_files(cluster, *names):
+    cluster.program = "lifeline-equal-files-search"
+    for name in names:
+        (cluster.directory / name).write_text("contents")
+
+
+@pytest.mark.parametrize("joiner_names", [[], ["first copy", "second copy"]], ids=["job_paths", "own_paths"])
+def test_files_of_equal_contents_keep_their_paths(cluster, joiner_names):
+    create_equal_files(cluster, "first", "second", *joiner_names)
+    cluster.start_node("first", "second", worker_count=0).wait_for_event("joined")
+    cluster.start_node(*joiner_names, worker_count=1)
+    cluster.assert_finished([joiner_names or ["first", "second"]])
+
+
+@pytest.mark.parametrize("arguments", [[], ["first", "second"]], ids=["stored_problem", "arguments"])
+def test_job_of_release_0_3_with_equal_files_resumes(cluster, arguments):
+    create_equal_files(cluster, "first", "second", "release_0.3", "hold")
+    founder = cluster.start_node("first", "second", worker_count=1)
+    founder.wait_for_event("first_task")
+    founder.send_signal(signal.SIGINT)
+    founder.assert_exit_code(75)
+    for name in ("release_0.3", "hold"):
+        (cluster.directory / name).unlink()
+    node = cluster.start_node(*arguments, worker_count=1)
+    node.assert_exit_code(0)
+    assert "from snapshot" in node.read_stderr()
+    assert cluster.read_result()["result"] == [["first", "first"]]

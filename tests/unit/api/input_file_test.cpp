@@ -2,7 +2,6 @@
 
 #include <lifeline/lifeline.hpp>
 
-#include "../known_issue.hpp"
 #include "os/files.hpp"
 
 namespace lifeline::detail {
@@ -50,7 +49,7 @@ TEST(InputFile, EqualContentsDeclareNoArgumentsOfTheValidatedProblem) {
 }
 
 TEST(InputFile, KeepsItsPathBesideAFileOfEqualContents) {
-  expect_known_issue(search_equal_files() != R"(["first","second"])", "both files have the same path");
+  EXPECT_EQ(search_equal_files(), R"(["first","second"])");
 }
 
 }  // namespace
