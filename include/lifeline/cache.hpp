@@ -19,6 +19,8 @@ class Cache : public detail::NamedRef {
   using ValueParameter = detail::ExactParameter<Value>;
 
  public:
+  using PointerFreeType = Cache;
+
   static constexpr std::uint64_t default_max_bytes = std::uint64_t{256} << 20U;
 
   /// A null reference.

@@ -46,7 +46,7 @@ template <typename T>
 consteval bool is_combinable() {
   if constexpr (HasCombine<T>) {
     return !InheritsPartialCombine<T>;
-  } else if constexpr (ExtendedContainer<T> || requires { &T::combine; }) {
+  } else if constexpr (ExtendedContainer<T> || !LIFELINE_IS_ABSENT_OR(T, combine, HasCombine<T>)) {
     return false;
   } else if constexpr (Number<T> || SetLike<T>) {
     return true;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <concepts>
 #include <cstddef>
 #include <deque>
 #include <list>
@@ -101,43 +102,15 @@ concept ConstantFromBytes = requires {
   typename std::bool_constant<(static_cast<void>(__builtin_bit_cast(T, ZeroBytes<sizeof(T)>{})), true)>;
 };
 
-/// The bit cast of GCC 12 overlooks arrays of pointers. Its spelling of a value shows the public ones.
-template <auto Value>
-consteval bool has_pointer_in_spelling() {
-#ifdef __clang__
-  return false;
-#else
-  return __builtin_strchr(__PRETTY_FUNCTION__, '*') != nullptr;
-#endif
-}
-
-template <typename T>
-concept HasPointerArray =
-    requires { requires has_pointer_in_spelling<__builtin_bit_cast(T, ZeroBytes<sizeof(T)>{})>(); };
-
 template <typename T>
 consteval bool is_in_namespace_std() {
   return std::string_view(__PRETTY_FUNCTION__).find("T = std::") != std::string_view::npos;
 }
 
-/// Recognized without <random>, which is slow to compile.
+/// An engine or a distribution. It is recognized without <random>, which is slow to compile.
 template <typename T>
-concept StandardRandomEngine = requires(T engine) { engine.discard(engine()); } && is_in_namespace_std<T>();
-
-/// GCC evaluates a bit cast only for a literal type.
-template <typename T>
-inline constexpr bool can_try_bit_cast =
-#ifdef __clang__
-    true;
-#else
-    __is_literal_type(T);
-#endif
-
-/// Requires a trivially copyable T. An alignment of 1 can result from packing, so it counts only where the
-/// bit cast cannot be tried. hidden_pointers.hpp covers what this overlooks.
-template <typename T>
-concept PointerFree =
-    (alignof(T) < alignof(void*) && (alignof(T) > 1 || !can_try_bit_cast<T>)) || sizeof(T) < sizeof(void*) ||
-    StandardRandomEngine<T> || (ConstantFromBytes<T> && !HasPointerArray<T>);
+concept StandardRandomClass = requires(const T& generator) {
+  { generator.min() } -> std::same_as<typename T::result_type>;
+} && is_in_namespace_std<T>();
 
 }  // namespace lifeline::detail

@@ -14,7 +14,6 @@
 #include "lifeline/detail/bytes.hpp"
 #include "lifeline/detail/codec_defects.hpp"
 #include "lifeline/detail/encoding.hpp"
-#include "lifeline/detail/hidden_pointers.hpp"
 #include "lifeline/detail/key_form.hpp"
 
 namespace lifeline::detail {
@@ -72,9 +71,6 @@ void detect_changed_encoding() {
 template <typename T>
 void register_decoded_type() {
   register_type_size<T>();
-  if constexpr (get_encoding<T>() == Encoding::opaque && !is_pointer_free<T>) {
-    reject_hidden_pointers<T>();
-  }
   detect_changed_encoding<T>();
   register_value_defects<T>();
   if constexpr (is_raw<T>()) {  // Its parts are not decoded one by one.

@@ -20,6 +20,7 @@
 #include "lifeline/detail/bytes.hpp"
 #include "lifeline/detail/class_traits.hpp"
 #include "lifeline/detail/fields.hpp"
+#include "lifeline/detail/members.hpp"
 #include "lifeline/detail/numbers.hpp"
 #include "lifeline/detail/padding.hpp"
 
@@ -28,12 +29,15 @@ namespace lifeline {
 /// Specialize this for a type whose definition you cannot change, with the members
 /// `static void encode(Encoder&, const T&)` and `static void decode(Decoder&, T&)`.
 template <typename T>
-struct Serializer {};
+struct Serializer {
+  using Unspecialized = void;
+};
 
-/// Specialize this as true for a trivially copyable class that holds no address, if the compiler cannot prove
-/// it.
+/// Declares that a class holds no address, so that its bytes are valid on another node. A class of 8 bytes or
+/// more that is copied as bytes needs this. Write `using PointerFreeType = Board;` in the public part of
+/// `Board`, or specialize this variable. A derived class, which may add a pointer, inherits neither.
 template <typename T>
-inline constexpr bool is_pointer_free = false;
+inline constexpr bool is_pointer_free = requires { requires std::is_same_v<typename T::PointerFreeType, T>; };
 
 namespace detail {
 
@@ -72,6 +76,29 @@ concept PointerLike =
     is_specialization<T, std::unique_ptr> || is_specialization<T, std::shared_ptr> ||
     is_specialization<T, std::weak_ptr> || is_specialization<T, std::function>;
 
+/// Requires a trivially copyable T. No compiler shows every private pointer, so nothing is inferred from the
+/// fields (journal/declared-pointer-freedom.md).
+template <typename T>
+concept PointerFree = sizeof(T) < sizeof(void*) || is_pointer_free<T> || StandardRandomClass<T> ||
+                      is_specialization<T, std::complex> || is_specialization<T, std::chrono::time_point> ||
+                      is_specialization<T, std::chrono::hh_mm_ss>;
+
+/// A `decode` that returns the value, or takes it by value, would leave its target unchanged.
+template <typename T>
+concept DecodesCopy = requires(Decoder& decoder, T& value) {
+  { value.decode(decoder) } -> std::same_as<T>;
+};
+
+template <typename T>
+concept HasValidSerializer = requires(Encoder& encoder, const T& value) {
+  Serializer<T>::encode(encoder, value);
+} && !requires(Decoder& decoder) { Serializer<T>::decode(decoder, {}); };
+
+/// Values often have an `encode` or `decode` of another purpose, so the parameter identifies these members.
+template <typename T>
+concept HasCodecMember = requires(Encoder& encoder, T& value) { value.encode(encoder); } ||
+                         requires(Decoder& decoder, T& value) { value.decode(decoder); };
+
 template <typename T>
 concept InheritsPartialEncode =
     AddsFields<T, std::remove_pointer_t<decltype(detail::find_class_with_parameter<Encoder&>(&T::encode))>> ||
@@ -96,7 +123,8 @@ enum class Encoding : std::uint8_t {
   opaque,        ///< The bytes of a trivially copyable class, with zeroed padding.
   // The causes for which a type is not serializable.
   pointer,
-  hidden_pointer,
+  undeclared_bytes,
+  misdeclared_codec,
   added_fields,
   stateful_function,
   unsupported,
@@ -108,10 +136,13 @@ constexpr bool is_user_encoding(Encoding encoding) {
 
 template <typename T>
 consteval Encoding get_encoding() {  // NOLINT(readability-function-cognitive-complexity): a flat table.
-  if constexpr (requires(Encoder& encoder, const T& value) { Serializer<T>::encode(encoder, value); }) {
-    return Encoding::serializer;
-  } else if constexpr (requires(Encoder& encoder, const T& value) { value.encode(encoder); }) {
+  if constexpr (!requires { typename Serializer<T>::Unspecialized; }) {
+    return HasValidSerializer<T> ? Encoding::serializer : Encoding::misdeclared_codec;
+  } else if constexpr (requires(Encoder& encoder, const T& value) { value.encode(encoder); } &&
+                       !DecodesCopy<T>) {
     return InheritsPartialEncode<T> ? Encoding::added_fields : Encoding::member;
+  } else if constexpr (HasCodecMember<T>) {
+    return Encoding::misdeclared_codec;
   } else if constexpr (std::is_same_v<T, bool>) {
     return Encoding::boolean;
   } else if constexpr (ExtendedFloat<T>) {
@@ -142,7 +173,7 @@ consteval Encoding get_encoding() {  // NOLINT(readability-function-cognitive-co
     return Encoding::aggregate;
   } else if constexpr (std::is_trivially_copyable_v<T> && std::is_default_constructible_v<T> &&
                        (can_clear_padding || std::has_unique_object_representations_v<T>)) {
-    return is_pointer_free<T> || PointerFree<T> ? Encoding::opaque : Encoding::hidden_pointer;
+    return PointerFree<std::remove_cv_t<T>> ? Encoding::opaque : Encoding::undeclared_bytes;
   } else {
     return Encoding::unsupported;
   }
@@ -201,22 +232,42 @@ constexpr bool contains_type(Predicate is_match) {
   }
 }
 
-/// Returns the cause for which T, or the first type inside it, is not serializable.
-template <typename T>
-consteval std::optional<Encoding> find_refusal() {
-  std::optional<Encoding> refusal;
-  contains_type<T>([&]<typename Part>() {
-    constexpr Encoding encoding = get_encoding<Part>();
-    if (encoding >= Encoding::pointer || encoding == Encoding::bytes_view) {
-      refusal = std::max(encoding, Encoding::pointer);
-    }
-    return refusal.has_value();
-  });
-  return refusal || std::is_default_constructible_v<T> ? refusal : Encoding::unsupported;
+/// The cause for which a type is not serializable, and the type inside it that has this cause.
+template <typename Part, Encoding Cause>
+struct Refusal {
+  static constexpr std::optional<Encoding> cause = Cause;
+  /// Selects the first refusal of a fold.
+  constexpr Refusal operator|(auto /*later*/) const { return {}; }
+};
+
+struct NoRefusal {
+  static constexpr std::optional<Encoding> cause{};
+  constexpr auto operator|(auto later) const { return later; }
+};
+
+/// `Ancestors` ends the descent into a recursive type.
+template <typename T, typename... Ancestors>
+constexpr auto find_refusal() {
+  constexpr Encoding encoding = get_encoding<T>();
+  if constexpr (encoding >= Encoding::pointer || encoding == Encoding::bytes_view) {
+    return Refusal<T, std::max(encoding, Encoding::pointer)>();
+  } else if constexpr ((std::is_same_v<T, Ancestors> || ...)) {
+    return NoRefusal();
+  } else {
+    using OwnRefusal = std::conditional_t<sizeof...(Ancestors) == 0 && !std::is_default_constructible_v<T>,
+                                          Refusal<T, Encoding::unsupported>, NoRefusal>;
+    return []<typename... Parts>(TypeList<Parts...>) {
+      return (find_refusal<Parts, T, Ancestors...>() | ... | OwnRefusal());
+    }(list_parts<T>());
+  }
 }
 
 template <typename T>
-inline constexpr std::optional<Encoding> refusal = find_refusal<T>();
+inline constexpr std::optional<Encoding> refusal = decltype(find_refusal<T>())::cause;
+
+/// The compiler prints the arguments of this variable, and with them the class that was refused.
+template <typename Found, Encoding Cause>
+inline constexpr bool has_other_cause = Found::cause != Cause;
 
 }  // namespace detail
 
@@ -231,11 +282,19 @@ concept Serializable = !detail::refusal<T>.has_value();
       pointer,                                                                                               \
       name " contains a pointer or a view, which is invalid on another node; store a value or an index",     \
       __VA_ARGS__);                                                                                          \
-  LIFELINE_REFUSE(hidden_pointer,                                                                            \
+  LIFELINE_REFUSE(undeclared_bytes,                                                                          \
                   name                                                                                       \
-                  " contains a class that may hide a pointer; make it a struct without constructors, give "  \
-                  "it " LIFELINE_CODEC_MEMBERS ", or specialize `lifeline::is_pointer_free` if it has none", \
+                  " contains a class that is copied as bytes and may hide a pointer; if that class T holds " \
+                  "no address, add a public "                                                                \
+                  "`using PointerFreeType = T;` to it, or write `template <> inline constexpr bool "         \
+                  "lifeline::is_pointer_free<T> = true;` after it; otherwise store an index",                \
                   __VA_ARGS__);                                                                              \
+  LIFELINE_REFUSE(                                                                                           \
+      misdeclared_codec,                                                                                     \
+      name " contains a class with a misdeclared `encode` or `decode`; it needs " LIFELINE_CODEC_MEMBERS     \
+           ", or a Serializer with `static void encode(lifeline::Encoder&, const T&)` and `static void "     \
+           "decode(lifeline::Decoder&, T&)`",                                                                \
+      __VA_ARGS__);                                                                                          \
   LIFELINE_REFUSE(added_fields,                                                                              \
                   name                                                                                       \
                   " contains a class that adds fields to a container or to a class with `encode`; make the " \
@@ -253,9 +312,11 @@ concept Serializable = !detail::refusal<T>.has_value();
                   "without a base class or " LIFELINE_CODEC_MEMBERS,                                         \
                   __VA_ARGS__)
 
-#define LIFELINE_REFUSE(cause, message, ...)                                                     \
-  static_assert(::lifeline::detail::refusal<__VA_ARGS__> != ::lifeline::detail::Encoding::cause, \
-                "lifeline: " message)
+#define LIFELINE_REFUSE(cause, message, ...)                                                         \
+  static_assert(                                                                                     \
+      ::lifeline::detail::has_other_cause<decltype(::lifeline::detail::find_refusal<__VA_ARGS__>()), \
+                                          ::lifeline::detail::Encoding::cause>,                      \
+      "lifeline: " message)
 
 #define LIFELINE_CODEC_MEMBERS \
   "the members `void encode(lifeline::Encoder&) const` and `void decode(lifeline::Decoder&)`"

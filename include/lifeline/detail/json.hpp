@@ -209,6 +209,7 @@ void append_json_variant(std::string& output, const T& value) {
 template <typename T>
 // NOLINTNEXTLINE(readability-function-cognitive-complexity): one case per JsonForm.
 void append_json(std::string& output, const T& value) {
+  static_assert(check_value_report<T>());
   constexpr JsonForm form = get_json_form<T>();
   if constexpr (form == JsonForm::report) {
     append_json(output, value.report());

@@ -35,6 +35,16 @@ template <typename T>
 concept InheritsPartialReport =
     AddsFields<T, std::remove_pointer_t<decltype(detail::find_declaring_class(&T::report))>>;
 
+/// A field `report` is printed like any other.
+template <typename T>
+consteval bool check_value_report() {
+  LIFELINE_ASSERT_OPTIONAL(
+      T, report, "Report report() const",
+      requires { requires NonVoid<ReportOf<T>>; } ||
+          requires { requires std::is_member_object_pointer_v<decltype(&T::report)>; });
+  return true;
+}
+
 template <typename T>
 consteval JsonForm get_json_form() {  // NOLINT(readability-function-cognitive-complexity): a flat table.
   if constexpr (requires(const T& value) { value.report(); }) {

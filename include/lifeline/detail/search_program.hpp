@@ -222,7 +222,7 @@ class SearchProgram final : public Program,
         }
       }
     }
-    if constexpr (requires { &Problem::validate; }) {
+    if constexpr (requires { problem.validate(); }) {
       problem.validate();
     }
     return emits_solutions ? encode(solution_path, problem) : encode(problem);
@@ -381,8 +381,7 @@ class SearchProgram final : public Program,
 
   static Arguments declare_arguments(Problem& problem, std::string& solution_path) {
     Arguments arguments;
-    if constexpr (
-        requires { &Problem::declare_arguments; } || requires { problem.declare_arguments(arguments); }) {
+    if constexpr (requires { problem.declare_arguments(arguments); }) {
       problem.declare_arguments(arguments);
       arguments.remove_overridden_options();
     }

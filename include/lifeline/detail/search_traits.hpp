@@ -1,4 +1,4 @@
-// The members that problems and searches may have, and the compile errors for those that they must have.
+// The members that problems and searches may have, and the compile errors for missing and misdeclared ones.
 #pragma once
 
 #include <optional>
@@ -13,12 +13,10 @@ template <typename Search>
 concept HasBag = requires { typename Search::Bag; };
 
 template <typename Search>
-concept HasSetUp = requires { &Search::set_up; } ||
-                   requires(const Search& search, SetupContext& context) { search.set_up(context); };
+concept HasSetUp = requires(const Search& search, SetupContext& context) { search.set_up(context); };
 
 template <typename Search>
 concept HasNextRound =
-    requires { &Search::set_up_next_round; } ||
     requires(const Search& search, const RoundOf<Search>& round, const typename Search::Result& result,
              SetupContext& context) { search.set_up_next_round(round, result, context); };
 
@@ -32,7 +30,30 @@ concept HasSetUpReport = requires(const Search& search, const RoundOf<Search>& r
 };
 
 template <typename Problem>
-concept HasMakeSearch = requires { &Problem::make_search; };
+concept HasMakeSearch = requires(const Problem& problem) { problem.make_search(); };
+
+/// An overload that is not const must not lose to a const one with other parameters.
+template <typename Search, typename... Parameters>
+concept HasMutableReport = requires(Search& search, Parameters&... arguments) {
+  search.report(arguments...);
+} && !requires(const Search& search, Parameters&... arguments) { search.report(arguments...); };
+
+template <typename Search, typename... Parameters>
+concept HasReport = requires(const Search& search, Parameters&... arguments) {
+  { search.report(arguments...) } -> NonVoid;
+};
+
+template <typename Search, typename Round = const RoundOf<Search>,
+          typename Result = const typename Search::Result>
+concept HasValidReport =
+    (HasReport<Search, Round, Result, SetupContext> || HasReport<Search, Result, SetupContext> ||
+     HasReport<Search, Round, Result> || HasReport<Search, Result>) &&
+    !HasMutableReport<Search, Round, Result, SetupContext> &&
+    (HasSetUpReport<Search> ||
+     (!HasMutableReport<Search, Result, SetupContext> && !HasMutableReport<Search, Round, Result>));
+
+template <typename T>
+concept HasPriority = Integer<std::remove_cvref_t<decltype(std::declval<const T&>().get_priority())>>;
 
 template <typename Search>
 auto make_root_bag(const Search& search, const RoundOf<Search>& round) {
@@ -54,8 +75,23 @@ auto make_root_bag(const Search& search, const RoundOf<Search>& round) {
 template <typename Search>
 using BagOf = decltype(make_root_bag(std::declval<const Search&>(), std::declval<const RoundOf<Search>&>()));
 
+// An argument `{}` binds to a copy or a const reference, and not to a parameter that the member can change.
 // clang-format off
 // NOLINTBEGIN(readability-function-cognitive-complexity, readability-else-after-return): flat lists of checks.
+template <typename Search, typename Task = typename Search::Task>
+consteval bool check_task_members() {
+  LIFELINE_REQUIRE("the search needs `void execute(const Task&, lifeline::Context<Search>&) const`",
+      requires(const Search& search, Task task, Context<Search>& context) { search.execute(task, context); } ||
+      requires(const Search& search, Task task, Context<Search>& context) { search.execute(std::move(task), context); })
+  LIFELINE_REQUIRE("`execute` must return void, because a task returns nothing to its parent; pass the value to `context.add`",
+      !requires(const Search& search, Task task, Context<Search>& context) { { search.execute(task, context) } -> NonVoid; } &&
+      !requires(const Search& search, Task task, Context<Search>& context) { { search.execute(std::move(task), context) } -> NonVoid; })
+  LIFELINE_REQUIRE_OPTIONAL(Task, get_priority, "std::uint64_t get_priority() const", HasPriority<Task>)
+  LIFELINE_REQUIRE_OPTIONAL(Search, preserves_spawn_order, "static constexpr bool preserves_spawn_order",
+      LIFELINE_IS_FLAG(Search, preserves_spawn_order))
+  return true;
+}
+
 template <typename Search>
 consteval bool check_tasks() {
   LIFELINE_REQUIRE("the search needs a member type `Task` or `Bag`", requires { typename Search::Task; })
@@ -65,10 +101,10 @@ consteval bool check_tasks() {
   LIFELINE_REQUIRE("the search needs `Task make_root() const`",
       requires(const Search& search) { { search.make_root() } -> std::convertible_to<typename Search::Task>; } ||
       requires(const Search& search, const RoundOf<Search>& round) { search.make_root(round); })
-  LIFELINE_REQUIRE("the search needs `void execute(const Task&, lifeline::Context<Search>&) const`",
-      requires(const Search& search, typename Search::Task task, Context<Search>& context) { search.execute(task, context); } ||
-      requires(const Search& search, typename Search::Task task, Context<Search>& context) { search.execute(std::move(task), context); })
-  return true;
+  LIFELINE_REQUIRE("`make_root` with a round must be declared as `Task make_root(const Round&) const`",
+      requires(const Search& search, const RoundOf<Search>& round) { search.make_root(round); } ||
+      !requires(Search& search, RoundOf<Search>& round) { search.make_root(round); })
+  return check_task_members<Search>();
 }
 
 template <typename Search, typename Bag = typename Search::Bag>
@@ -76,35 +112,42 @@ consteval bool check_bag() {
   LIFELINE_REQUIRE_SERIALIZABLE("Bag", Bag)
   LIFELINE_REQUIRE("Bag needs `std::size_t size() const`", requires(const Bag& bag) { bag.size(); })
   LIFELINE_REQUIRE("Bag needs `Bag split()`", requires(Bag bag) { { bag.split() } -> std::same_as<Bag>; })
-  LIFELINE_REQUIRE("Bag needs `void merge(Bag other)`", requires(Bag bag) { bag.merge(std::move(bag)); })
+  LIFELINE_REQUIRE("Bag needs `void merge(Bag other)`", requires(Bag bag) { { bag.merge(std::move(bag)) } -> NoCopyOf<Bag>; })
   LIFELINE_REQUIRE("Bag must be movable, and needs `std::uint64_t process(const Search&, lifeline::BagContext<Search>&)`",
       TaskBag<Bag, Search>)
   LIFELINE_REQUIRE("the search needs `Bag make_root_bag() const`",
       requires(const Search& search) { search.make_root_bag(); } ||
       requires(const Search& search, const RoundOf<Search>& round) { search.make_root_bag(round); })
+  LIFELINE_REQUIRE("`make_root_bag` with a round must be declared as `Bag make_root_bag(const Round&) const`",
+      requires(const Search& search, const RoundOf<Search>& round) { search.make_root_bag(round); } ||
+      !requires(Search& search, RoundOf<Search>& round) { search.make_root_bag(round); })
+  LIFELINE_REQUIRE_OPTIONAL(Bag, split_top, "Bag split_top(std::size_t count)",
+      requires(Bag bag, std::size_t count) { { bag.split_top(count) } -> std::same_as<Bag>; })
+  LIFELINE_REQUIRE_OPTIONAL(Bag, get_priority, "std::uint64_t get_priority() const",
+      HasPriority<Bag> || LibraryAdapter<Bag>)
   return true;
 }
 
-template <typename Search, typename Round = RoundOf<Search>>
+template <typename Search>
 consteval bool check_search() {
   LIFELINE_REQUIRE("the search needs a member type `Result`", requires { typename Search::Result; })
   LIFELINE_REQUIRE_SERIALIZABLE("Result", typename Search::Result)
   LIFELINE_REQUIRE("Result needs `void combine(const Result&)`, or fields that say how they combine: "
       "lifeline::Sum, Minimum, Maximum, Histogram, maps or sets", Combinable<typename Search::Result>)
-  LIFELINE_REQUIRE_SERIALIZABLE("Round", Round)
-  LIFELINE_REQUIRE("`set_up` must be declared as `Round set_up(lifeline::SetupContext&) const`",
-      !HasSetUp<Search> ||
-      requires(const Search& search, SetupContext& context) { { search.set_up(context) } -> std::same_as<Round>; })
-  LIFELINE_REQUIRE("`set_up_next_round` must be declared as `std::optional<Round> "
-      "set_up_next_round(const Round&, const Result&, lifeline::SetupContext&) const`",
-      !HasNextRound<Search> ||
-      requires(const Search& search, const Round& round, typename Search::Result result, SetupContext& context) {
-        { search.set_up_next_round(round, std::as_const(result), context) } -> std::same_as<std::optional<Round>>; })
-  LIFELINE_REQUIRE("`report` must be a const member that takes `(const Result&)` or `(const Round&, const Result&)`, "
-      "and optionally a `lifeline::SetupContext&` after them",
-      !requires { &Search::report; } || HasSetUpReport<Search> ||
-      requires(const Search& search, const typename Search::Result& result) { search.report(result); } ||
-      requires(const Search& search, const Round& round, const typename Search::Result& result) { search.report(round, result); })
+  LIFELINE_REQUIRE_OPTIONAL(Search, Round, "struct Round", requires { typename Search::Round; })
+  LIFELINE_REQUIRE_SERIALIZABLE("Round", RoundOf<Search>)
+  LIFELINE_REQUIRE_OPTIONAL(Search, set_up, "Round set_up(lifeline::SetupContext&) const",
+      requires(const Search& search, SetupContext& context) { { search.set_up(context) } -> std::same_as<RoundOf<Search>>; })
+  LIFELINE_REQUIRE_OPTIONAL(Search, set_up_next_round,
+      "std::optional<Round> set_up_next_round(const Round&, const Result&, lifeline::SetupContext&) const",
+      requires(const Search& search, const RoundOf<Search>& round, const typename Search::Result& result, SetupContext& context) {
+        { search.set_up_next_round(round, result, context) } -> std::same_as<std::optional<RoundOf<Search>>>; })
+  LIFELINE_REQUIRE_OPTIONAL(Search, report, "Report report([const Round&,] const Result& [, lifeline::SetupContext&]) const",
+      HasValidReport<Search>)
+  LIFELINE_REQUIRE_OPTIONAL(Search, emits_solutions, "static constexpr bool emits_solutions", LIFELINE_IS_FLAG(Search, emits_solutions))
+  LIFELINE_REQUIRE_OPTIONAL(Search, stops_at_target, "bool stops_at_target() const",
+      requires(const Search& search) { { search.stops_at_target() } -> std::convertible_to<bool>; })
+  LIFELINE_REQUIRE_OPTIONAL(Search, Bag, "struct Bag", HasBag<Search>)
   if constexpr (HasBag<Search>) {
     return check_bag<Search>();
   } else {
@@ -140,8 +183,14 @@ using SearchesOf = decltype(make_searches(std::declval<const Problem&>()));
 template <typename Problem>
 consteval bool check_problem() {
   LIFELINE_REQUIRE_SERIALIZABLE("the problem", Problem)
-  LIFELINE_REQUIRE("`make_search` must be a const member without parameters",
-      !HasMakeSearch<Problem> || requires(const Problem& problem) { problem.make_search(); })
+  LIFELINE_REQUIRE_OPTIONAL(Problem, declare_arguments, "void declare_arguments(lifeline::Arguments&)",
+      requires(Problem& problem, Arguments& arguments) {
+        problem.declare_arguments(arguments);
+        requires !requires { problem.declare_arguments({}); }; })
+  LIFELINE_REQUIRE_OPTIONAL(Problem, validate, "void validate()",
+      requires(Problem& problem) { { problem.validate() } -> std::same_as<void>; })
+  LIFELINE_REQUIRE_OPTIONAL(Problem, make_search, "Search make_search() const",
+      requires(const Problem& problem) { { problem.make_search() } -> NonVoid; })
   return check_searches(std::type_identity<SearchesOf<Problem>>());
 }
 // NOLINTEND(readability-function-cognitive-complexity, readability-else-after-return)

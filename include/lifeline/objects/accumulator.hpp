@@ -13,6 +13,15 @@ namespace lifeline {
 template <typename T>
 struct Accumulator;
 
+namespace detail {
+
+template <typename T, typename... Arguments>
+concept AddsInPlace = requires(T& value, Arguments&&... arguments) {
+  { value.add(std::forward<Arguments>(arguments)...) } -> NoCopyOf<T>;
+};
+
+}  // namespace detail
+
 template <typename T>
 inline constexpr detail::LayoutId detail::layout_id<Accumulator<T>> =
     detail::make_layout_id<T>("lifeline.accumulator");
@@ -53,7 +62,10 @@ class GlobalRef<Accumulator<T>> : public detail::ObjectRef<Accumulator<T>, T> {
   static void add_to(T& value, Arguments&&... arguments) {
     static_assert(Combinable<T>, "lifeline: the value of an Accumulator needs `void combine(const T&)`");
     LIFELINE_ASSERT_SERIALIZABLE("the state of an object", T);
-    if constexpr (requires { value.add(std::forward<Arguments>(arguments)...); }) {
+    LIFELINE_ASSERT_OPTIONAL(T, add, "void add(the arguments of the Accumulator's add)",
+                             (sizeof...(Arguments) == 1 && (std::is_convertible_v<Arguments, T> && ...)) ||
+                                 detail::AddsInPlace<T, Arguments...>);
+    if constexpr (detail::AddsInPlace<T, Arguments...>) {
       value.add(std::forward<Arguments>(arguments)...);
     } else if constexpr (detail::Number<T>) {
       detail::add_exactly<T>(value, detail::Addend<T>(arguments...));

@@ -58,6 +58,10 @@ struct Record {
   }
 
   [[nodiscard]] std::string format_json_members() const {
+    LIFELINE_ASSERT_OPTIONAL(
+        Witness, get_display_value, "Output get_display_value() const", requires(const Witness& solution) {
+          { solution.get_display_value() } -> detail::NonVoid;
+        });
     std::string text = detail::format_json(value);
     if constexpr (requires { witness.get_display_value(); }) {
       text = value ? detail::format_json(witness.get_display_value()) : text;

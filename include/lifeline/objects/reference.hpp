@@ -13,6 +13,9 @@ namespace lifeline {
 template <typename T>
 class GlobalRef;
 
+template <typename Kind>
+inline constexpr bool is_pointer_free<GlobalRef<Kind>> = true;
+
 /// The id of a node, as `lifeline status` shows it, on which a new object is to have its home.
 struct Home {
   std::uint32_t node_id = 0;
@@ -72,6 +75,7 @@ inline bool has_only_characters(BytesView bytes, std::string_view characters) {
 /// Returns "NAME/KEY", with an integer in decimal, so that `lifeline client` can name the object too.
 template <typename Kind, typename Key>
 std::string make_keyed_name(std::string_view name, const Key& key) {
+  LIFELINE_ASSERT_SERIALIZABLE("the key of an object family", Key);
   register_key_type<Kind, Key>();
   std::string text = std::string(name) + '/';
   constexpr const char* role = "the key of an object family";
@@ -147,7 +151,7 @@ class ObjectRef : public NamedRef {
   using NamedRef::NamedRef;
 
   /// Refers to one object of the family `name`.
-  template <Serializable Key>
+  template <typename Key>
   ObjectRef(std::string_view name, const Key& key) : NamedRef(make_keyed_name<Kind>(name, key)) {}
 
   /// Creates the object unless it exists, and returns a reference that leads to its home directly.
@@ -256,13 +260,16 @@ class GlobalRef : public detail::ObjectRef<T, T> {
  public:
   using GlobalRef::ObjectRef::ObjectRef;
 
-  template <detail::AnyContext Context, Serializable Operation>
+  template <detail::AnyContext Context, typename Operation>
   auto apply(Context& context, const Operation& operation) const {
     return apply_async(context, operation).get_result();
   }
 
-  template <detail::AnyContext Context, Serializable Operation>
+  template <detail::AnyContext Context, typename Operation>
   auto apply_async(Context& context, const Operation& operation) const {
+    LIFELINE_ASSERT_SERIALIZABLE("an operation", Operation);
+    LIFELINE_ASSERT_OPTIONAL(Operation, is_idempotent, "static constexpr bool is_idempotent",
+                             LIFELINE_IS_FLAG(Operation, is_idempotent));
     const detail::CallerOf<Operation, T> caller(context);
     // A client can use the operations that the job's tasks use.
     detail::require_operations<T, T, Operation>();

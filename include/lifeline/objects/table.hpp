@@ -27,7 +27,7 @@ class GlobalRef<Table<Key, Value>> : public detail::NamedRef {
   using NamedRef::NamedRef;
 
   /// Refers to one table of the family `name`.
-  template <Serializable FamilyKey>
+  template <typename FamilyKey>
   GlobalRef(std::string_view name, const FamilyKey& key)
       : NamedRef(detail::make_keyed_name<Table<Key, Value>>(name, key)) {}
 

@@ -69,7 +69,7 @@ auto get_display_value(const Space& space, typename Space::Value value) {
 /// The search for an optimal solution of `Space`.
 template <typename Space>
 class BranchAndBound {
-  static_assert(!detail::check_tree<Space>() || OptimizationSpace<Space>);
+  static_assert(!detail::check_optimization_space<Space>() || OptimizationSpace<Space>);
   static_assert(!detail::NarrowsValue<Space>,
                 "lifeline: the threshold of `make_next_child` or `make_next_move` and the parameter of "
                 "`get_display_value` must "

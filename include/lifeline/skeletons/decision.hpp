@@ -50,6 +50,7 @@ struct DecisionAdapter : ForwardedTree<Space> {
   using ForwardedTree<Space>::space;
   using State = typename Space::State;
   using Value = std::int64_t;
+  using LifelineAdapter = void;
   static constexpr Goal goal = Goal::maximize;
 
   [[nodiscard]] const Space& tie_parts() const { return space; }

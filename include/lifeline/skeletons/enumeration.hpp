@@ -26,7 +26,7 @@ concept EnumerationSpace =
 /// The search that counts every state of `Space` in the result exactly once.
 template <typename Space>
 class Enumeration {
-  static_assert(!detail::check_tree<Space>() || EnumerationSpace<Space>);
+  static_assert(!detail::check_enumeration_space<Space>() || EnumerationSpace<Space>);
   static_assert(!detail::HasCosts<Space>,
                 "lifeline: an Enumeration cannot have `get_cost`, because the timing decides which dominated "
                 "states are visited");

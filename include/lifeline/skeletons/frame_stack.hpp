@@ -42,6 +42,8 @@ struct NoSummary {
 template <typename State, bool IsOrdered, typename Summary = NoSummary>
 class FrameStack {
  public:
+  using LifelineAdapter = void;
+
   struct Frame {
     State state{};
     OrderKey key{};

@@ -40,6 +40,8 @@ class MoveStack {
   };
 
  public:
+  using LifelineAdapter = void;
+
   MoveStack() = default;
 
   static MoveStack make_root() { return MoveStack({Frames(Position{}), {}}); }

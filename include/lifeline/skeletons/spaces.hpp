@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "lifeline/detail/requirements.hpp"
+#include "lifeline/skeletons/solutions.hpp"
 
 namespace lifeline::detail {
 
@@ -77,10 +78,19 @@ concept UnboundedTree = requires(const Space& space, typename Space::State& stat
   };
 };
 
+template <typename Space, typename State = typename Space::State>
+concept TakesThreshold = requires(Space& space, State& state, typename Space::Value threshold) {
+  requires requires { space.make_next_child(state, state, threshold); } ||
+               requires(CursorOf<Space>& cursor, typename Space::Move& move) {
+                 space.make_next_move(state, cursor, move, threshold);
+               };
+};
+
 /// `check` compares such states with `==`, and all others by their encoding.
 template <typename State>
 concept ComparableState = std::copy_constructible<State> && std::equality_comparable<State>;
 
+// An argument `{}` binds to a copy or a const reference, and not to a parameter that the member can change.
 // clang-format off
 // NOLINTBEGIN(readability-function-cognitive-complexity, readability-else-after-return): flat lists of checks.
 template <typename Space, typename State = typename Space::State, typename Move = typename Space::Move>
@@ -98,8 +108,16 @@ consteval bool check_moves() {
       requires(const Space& space, State& state, const Move& move, UndoRecordOf<Space> record) {
         requires (std::is_void_v<ApplyResultOf<Space>> ? requires { space.undo_move(state, move); }
                                                        : requires { space.undo_move(state, move, std::move(record)); }); })
-  LIFELINE_REQUIRE("State must be serializable, or copyable with `operator==`, so that `check` can verify `undo_move`",
-      ComparableState<State> || Serializable<State>)
+  LIFELINE_REQUIRE("`make_next_move` must take `Cursor&` and `Move&`, and `apply_move` and `undo_move` must take `State&`",
+      !requires(const Space& space, const State& state, CursorOf<Space>& cursor, Move& move, UndoRecordOf<Space> record) {
+        requires requires { space.make_next_move(state, {}, move); } || requires { space.make_next_move(state, cursor, {}); } ||
+            requires { space.make_next_move(state, {}, move, {}); } || requires { space.make_next_move(state, cursor, {}, {}); } ||
+            requires { space.apply_move({}, move); } ||
+            requires { space.undo_move({}, move); } || requires { space.undo_move({}, move, std::move(record)); }; })
+  if constexpr (ComparableState<State>) {
+    return true;
+  } else
+  LIFELINE_REQUIRE_SERIALIZABLE("`check` verifies `undo_move` by `operator==` of a copyable State, or else by its encoding, but State", State)
   return true;
 }
 
@@ -108,14 +126,56 @@ template <typename Space>
 consteval bool check_tree() {
   LIFELINE_REQUIRE("the space needs a member type `State`, and `State make_root() const`",
       requires(const Space& space) { { space.make_root() } -> std::same_as<typename Space::State>; })
-  LIFELINE_REQUIRE("`get_key` and `get_cost` must be const members that take a `const State&`",
-      (HasKeys<Space> || !requires(Space& space, typename Space::State& state) { space.get_key(state); }) &&
-      (HasCosts<Space> || !HasKeys<Space> || !requires(Space& space, typename Space::State& state) { space.get_cost(state); }))
+  LIFELINE_REQUIRE_OPTIONAL(Space, get_key, "Key get_key(const State&) const", LibraryAdapter<Space> ||
+      requires(const Space& space, const typename Space::State& state) { { space.get_key(state) } -> NonVoid; })
+  LIFELINE_REQUIRE_OPTIONAL(Space, get_cost, "Cost get_cost(const State&) const", !HasKeys<Space> || LibraryAdapter<Space> ||
+      requires(const Space& space, const typename Space::State& state) { { space.get_cost(state) } -> NonVoid; })
   if constexpr (AppliesMoves<Space>) {
     return check_moves<Space>();
   } else
   LIFELINE_REQUIRE_SERIALIZABLE("State", typename Space::State)
   LIFELINE_REQUIRE("the space needs `bool make_next_child(State&, State&) const`, or a member type `Move`", MakesChildren<Space>)
+  LIFELINE_REQUIRE("`make_next_child` must take both the parent and the child as `State&`",
+      !requires(const Space& space, typename Space::State& state) {
+        requires requires { space.make_next_child({}, state); } || requires { space.make_next_child(state, {}); } ||
+            requires { space.make_next_child({}, state, {}); } || requires { space.make_next_child(state, {}, {}); }; })
+  return true;
+}
+
+template <typename Space>
+consteval bool check_enumeration_space() {
+  if constexpr (!check_tree<Space>()) {
+    return false;
+  } else
+  LIFELINE_REQUIRE("the space needs a member type `Result`, and `void visit(const State&, Result&) const`",
+      requires(const Space& space, const typename Space::State& state, typename Space::Result& result) {
+        { space.visit(state, result) } -> std::same_as<void>;
+        requires !requires { space.visit(state, {}); }; })
+  LIFELINE_REQUIRE_OPTIONAL(Space, get_solution, "std::optional<Solution> get_solution(const State&) const",
+      requires(const Space& space, const typename Space::State& state) { space.get_solution(state).has_value(); })
+  return true;
+}
+
+template <typename Space>
+consteval bool check_optimization_space() {
+  if constexpr (!check_tree<Space>()) {
+    return false;
+  } else
+  LIFELINE_REQUIRE_OPTIONAL(Space, find_initial_solution,
+      "std::optional<lifeline::Solution<Value, Witness>> find_initial_solution() const",
+      requires(const Space& space, const typename Space::State& state) {
+        { space.find_initial_solution() } -> std::convertible_to<
+            std::optional<Solution<typename Space::Value, std::remove_cvref_t<decltype(space.get_witness(state))>>>>; })
+  LIFELINE_REQUIRE_OPTIONAL(Space, get_display_value, "Output get_display_value(Value) const",
+      requires(const Space& space, typename Space::Value value) { { space.get_display_value(value) } -> NonVoid; })
+  LIFELINE_REQUIRE_OPTIONAL(Space, get_proven_bound, "Value get_proven_bound(const State&) const",
+      requires(const Space& space, const typename Space::State& state) {
+        { space.get_proven_bound(state) } -> std::same_as<typename Space::Value>; })
+  LIFELINE_REQUIRE_OPTIONAL(Space, evaluate_witness, "std::optional<Value> evaluate_witness(const Witness&) const",
+      requires(const Space& space, const typename Space::State& state) {
+        { space.evaluate_witness(space.get_witness(state)) } -> std::same_as<std::optional<typename Space::Value>>; })
+  LIFELINE_REQUIRE("`make_next_child` or `make_next_move` with a threshold must be a const member",
+      TakesThreshold<const Space> || !TakesThreshold<Space>)
   return true;
 }
 // NOLINTEND(readability-function-cognitive-complexity, readability-else-after-return)

@@ -63,6 +63,8 @@ struct Padded {
 
 class Handle {
  public:
+  using PointerFreeType = Handle;
+
   Handle() = default;
   explicit Handle(std::uint64_t value) : value_(value) {}
   bool operator==(const Handle&) const = default;

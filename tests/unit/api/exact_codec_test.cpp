@@ -11,7 +11,7 @@
 namespace lifeline::detail {
 namespace {
 
-/// Its constructor is not constexpr, so GCC cannot prove that it has no pointer.
+/// Stands for a class of another library, which is declared from outside.
 class Mask {
  public:
   Mask() { bits_ = 1; }  // NOLINT(*-member-init*, *-prefer-member-initializer)
@@ -71,6 +71,8 @@ struct SeededHash {
 
 template <typename Field>
 struct PublicField {
+  using PointerFreeType = std::conditional_t<std::is_floating_point_v<Field>, PublicField, void>;
+
   PublicField() = default;
   explicit PublicField(Field value) : field(value) {}
   Field field{};
@@ -87,6 +89,8 @@ class PrivateField {
 
 class Point {
  public:
+  using PointerFreeType = Point;
+
   Point() = default;
   Point(std::int32_t label, double position) : label_(label), position_(position) {}
   bool operator==(const Point&) const = default;
@@ -96,6 +100,10 @@ class Point {
   double position_ = 0;
 };
 
+class LinkedPoint : public Point {
+  [[maybe_unused]] const Point* next_ = nullptr;
+};
+
 static_assert(refusal<LabeledPath> == Encoding::added_fields && Serializable<Path>);
 static_assert(refusal<InTailPadding> == Encoding::added_fields && Serializable<SameAsEncoded>);
 static_assert(refusal<BeyondTemplate> == Encoding::added_fields && Serializable<EncodedByTemplate>);
@@ -103,11 +111,18 @@ static_assert(refusal<std::set<int, ByDistance>> == Encoding::stateful_function)
 static_assert(refusal<std::map<int, int, bool (*)(int, int)>> == Encoding::stateful_function);
 static_assert(refusal<std::unordered_set<int, SeededHash>> == Encoding::stateful_function);
 static_assert(refusal<boost::container::flat_set<int, ByDistance>> == Encoding::unsupported);
-static_assert(refusal<PublicField<const int*>> == Encoding::hidden_pointer);
-static_assert(refusal<PublicField<std::array<const int*, 2>>> == Encoding::hidden_pointer);
-static_assert(refusal<PublicField<std::string_view>> == Encoding::hidden_pointer);
-static_assert(refusal<std::vector<PrivateField<const int*>>> == Encoding::hidden_pointer);
-static_assert(Serializable<PublicField<std::uint64_t>> && Serializable<PrivateField<std::array<char, 16>>>);
+static_assert(refusal<PublicField<const int*>> == Encoding::undeclared_bytes);
+static_assert(refusal<PublicField<std::array<const int*, 2>>> == Encoding::undeclared_bytes);
+static_assert(refusal<PublicField<std::string_view>> == Encoding::undeclared_bytes);
+static_assert(refusal<std::vector<PrivateField<const int*>>> == Encoding::undeclared_bytes);
+static_assert(refusal<PublicField<std::uint64_t>> == Encoding::undeclared_bytes);
+static_assert(refusal<PrivateField<std::array<char, 8>>> == Encoding::undeclared_bytes);
+static_assert(Serializable<PrivateField<std::array<char, 7>>> && !Serializable<LinkedPoint>);
+static_assert(Serializable<std::complex<std::int64_t>> && Serializable<std::uniform_int_distribution<int>>);
+static_assert(Serializable<std::bitset<200>> && Serializable<std::chrono::year_month_day>);
+static_assert(!can_clear_padding ||
+              (Serializable<std::complex<long double>> && Serializable<std::normal_distribution<>> &&
+               Serializable<std::chrono::hh_mm_ss<std::chrono::milliseconds>>));
 static_assert(Serializable<std::mt19937> && Serializable<std::minstd_rand>);
 static_assert(Serializable<Mask> && Serializable<std::chrono::steady_clock::time_point>);
 static_assert(!can_clear_padding || (!has_key_form<PublicField<double>> && has_key_form<Point>));

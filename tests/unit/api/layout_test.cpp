@@ -20,6 +20,8 @@ struct PaddedPair {
 /// Has padding before, inside and after an array, and inside a second one.
 template <typename Head, typename Element, std::size_t Count, typename Tail>
 struct ArrayClass {
+  using PointerFreeType = ArrayClass;
+
   constexpr ArrayClass() {}  // NOLINT(*-use-equals-default): it must not be an aggregate.
 
   Head head{};
@@ -83,6 +85,8 @@ TEST(ClassLayout, EmptyClassLeavesItsNeighborAlone) {
 }
 
 struct Base {
+  using PointerFreeType = Base;
+
   constexpr Base() {}  // NOLINT(*-use-equals-default): it must not be an aggregate.
   std::int64_t wide = 0;
   char narrow = 0;

@@ -188,6 +188,8 @@ TEST(DefectsOfVersion2, EmptyClassCountsOnlyIfItOverwroteAField) {
 
 template <typename Count>
 struct ElementList {
+  using PointerFreeType = ElementList;
+
   constexpr ElementList() {}  // NOLINT(*-use-equals-default): it must not be an aggregate.
   struct Element {
     double mass;

@@ -5,6 +5,18 @@ lifeline_add_test(objects_test
           type_id_test.cpp
   DEPENDS lifeline_simulation)
 
+# Each mistake in mistakes.cpp must give exactly one compile error, which matches the pattern.
+function(lifeline_add_mistake_test mistake pattern)
+  add_test(NAME CompileError.${mistake}
+           COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -fsyntax-only -D${mistake} -I${PROJECT_SOURCE_DIR}/include
+                   "-I$<JOIN:$<TARGET_PROPERTY:Boost::headers,INTERFACE_INCLUDE_DIRECTORIES>,;-I>"
+                   ${CMAKE_CURRENT_SOURCE_DIR}/mistakes.cpp
+           COMMAND_EXPAND_LISTS)
+  set_tests_properties(CompileError.${mistake} PROPERTIES LABELS unit
+                       PASS_REGULAR_EXPRESSION "error: [^\n]*lifeline: ${pattern}"
+                       FAIL_REGULAR_EXPRESSION "error: .*\n.*error: ")
+endfunction()
+
 foreach(mistake IN ITEMS WRITE FETCH_ADD COMPARE_EXCHANGE APPLY)
   lifeline_add_mistake_test(${mistake}_IN_TASK "a task may run twice after a crash[^\n]*Use `add`")
 endforeach()

@@ -12,7 +12,7 @@ using Solution = lifeline::Solution<Space::Value, Space::Witness>;
 /// Without the initial solution, the tree itself must reach the optimum.
 struct UnseededSpace : Space {
   using Space::Space;
-  void find_initial_solution() const = delete;
+  static std::nullopt_t find_initial_solution() { return std::nullopt; }
 };
 
 Graph generate_graph(Vertex vertex_count, double density, std::mt19937_64& random) {

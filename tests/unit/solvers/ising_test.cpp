@@ -10,7 +10,7 @@ using Solution = lifeline::Solution<Energy, Spins>;
 /// Without the initial solution, the tree itself must reach the optimum.
 struct UnseededSpace : Space {
   using Space::Space;
-  void find_initial_solution() const = delete;
+  static std::nullopt_t find_initial_solution() { return std::nullopt; }
 };
 
 /// Draws unit, small, huge, ferromagnetic or very uneven couplings.

@@ -17,23 +17,27 @@ struct LargeResult {
   Histogram<std::uint32_t> depths;
 };
 
+struct SmallTask {
+  std::uint64_t state = 0;
+  std::uint32_t depth = 0;
+  std::array<char, 2> label{};
+};
+
+struct OrderedTask {
+  std::uint64_t state = 0;
+  std::uint32_t depth = 0;
+  std::string label{};
+
+  [[nodiscard]] std::uint64_t get_priority() const { return state % 8; }
+};
+
 /// A binomial tree whose root has many children, with a few long tasks. If `IsSmall`, the task and the result
 /// are trivially copyable; otherwise the search is ordered.
 template <bool IsSmall>
 struct RandomTree {
   std::uint64_t seed = 0;
 
-  struct Task {
-    std::uint64_t state = 0;
-    std::uint32_t depth = 0;
-    std::conditional_t<IsSmall, std::array<char, 2>, std::string> label{};
-
-    [[nodiscard]] std::uint64_t get_priority() const
-      requires(!IsSmall)
-    {
-      return state % 8;
-    }
-  };
+  using Task = std::conditional_t<IsSmall, SmallTask, OrderedTask>;
   using Result = std::conditional_t<IsSmall, WrappingSum<>, LargeResult>;
 
   [[nodiscard]] Task make_root() const { return {.state = mix_bits(seed + 1)}; }
