@@ -35,6 +35,19 @@ def test_generated_classes_and_keys_are_exact(tmp_path):
     assert "6 exact, 0 refused, 0 wrong" in output
 
 
+@pytest.mark.parametrize(("compiler", "first_seed"), [("g++", "0"), ("clang++-19", "12")])
+def test_generated_wrong_declarations_are_refused(tmp_path, monkeypatch, compiler, first_seed):
+    monkeypatch.setenv("CXX", compiler)
+    output = check_programs(tmp_path, "--family", "declarations", "--first-seed", first_seed, "--count", "4")
+    assert "0 exact, 4 refused, 0 wrong" in output
+
+
+def test_clang_accepts_generated_declared_classes(tmp_path, monkeypatch):
+    monkeypatch.setenv("CXX", "clang++-19")
+    output = check_programs(tmp_path, "--family", "unpadded-values", "--count", "1", "--modes", "sequential")
+    assert "1 exact, 0 refused, 0 wrong" in output
+
+
 @pytest.mark.parametrize("actual", [{"a": 2, "b": [1]}, {"a": 1, "b": [2]}, {"a": 1}, None])
 def test_oracle_rejects_a_different_result(actual):
     expected = {"a": 1, "b": lambda values: 1 in values}

@@ -14,6 +14,7 @@ from decimal import Decimal
 from pathlib import Path
 
 import skeleton_programs as skeletons
+from declaration_programs import generate_declaration_program
 from features import HAZARDOUS_FEATURES
 from program import Program, find_difference
 from task_programs import generate_task_program
@@ -62,6 +63,7 @@ FAMILIES: dict[str, Callable[[int], Program]] = {
     "searches": generate_program,
     "values": lambda seed: generate_value_program(seed, has_padding=True),
     "unpadded-values": lambda seed: generate_value_program(seed, has_padding=False),
+    "declarations": generate_declaration_program,
 }
 
 
@@ -80,7 +82,8 @@ def configure_project(directory: Path, programs: dict[int, Program], prefix: Pat
 
 
 def names_cause(program: Program, message: str) -> bool:
-    return program.hazard in EXPECTED_CAUSES and EXPECTED_CAUSES[program.hazard] in message
+    cause = program.required_error or EXPECTED_CAUSES.get(program.hazard or "")
+    return cause is not None and cause in message
 
 
 def make_schedule(seed: int) -> str:
@@ -140,6 +143,8 @@ def check_program(
 ) -> tuple[dict[str, str], int]:
     """Return the outcome of each mode, and the count of removed nodes. Keep the files of a wrong program."""
     executable = directory / "build" / f"seed_{seed}"
+    if executable.exists() and program.required_error:
+        return {"build": "the program compiles"}, 0
     if executable.exists():
         runs = directory / f"runs_{seed}"
         outcomes = {mode: run_program(executable, seed, program, mode, runs / mode) for mode in modes}
@@ -154,7 +159,7 @@ def check_program(
         .split(f"FAILED: CMakeFiles/seed_{seed}.dir/")[-1]
         .split("FAILED: ")[0]
     )
-    error = next((line for line in log.splitlines() if "error" in line), log[:300])
+    error = next((line for line in log.splitlines() if "error: " in line), log[:300])
     return {"build": "refused" if names_cause(program, error) else error}, 0
 
 

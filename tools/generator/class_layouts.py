@@ -61,11 +61,15 @@ def draw_layouts(generator: random.Random, count: int, has_padding: bool) -> lis
         key_type, key_bit_count = ("std::uint8_t", 8) if has_padding else ("std::uint32_t", 32)
         position = generator.randrange(len(members) + 1)
         members.insert(position, (f"{key_type} {key_name}{{}};", [(key_name, key_bit_count)]))
+        is_declared_inside = class_index % 2 == 0
         definition = f"""struct {name}{f" : {base.name}" if base else ""} {{
+  {f"using PointerFreeType = {name};" if is_declared_inside else ""}
   constexpr {name}() {{}}
   bool operator==(const {name}&) const = default;
   {" ".join(declaration for declaration, _ in members)}
 }};"""
+        if not is_declared_inside:
+            definition += f"\ntemplate <> inline constexpr bool lifeline::is_pointer_free<{name}> = true;"
         fields = (base.fields if base else []) + [field for _, parts in members for field in parts]
         layouts.append(ClassLayout(name, definition, fields))
     return layouts

@@ -28,6 +28,8 @@ class Program:
     accepts_solutions: Callable[[list[Any]], bool] | None = None
     # Names the one construct that the library may refuse. Without it, the program must be exact.
     hazard: str | None = None
+    # If set, the program must fail to compile, and its first error must have this text.
+    required_error: str | None = None
 
 
 def find_difference(expected: Any, actual: Any, path: str = "result") -> str | None:

@@ -81,7 +81,11 @@ template <typename T>
   std::memset(static_cast<void*>(&value), static_cast<int>(0x55 * variant), sizeof(T));
 }
 
+}  // namespace
+
 $layouts
+
+namespace {
 
 template <typename T>
 T copy_through_codec(const T& value) {
