@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/find.hpp>
-#include <cctype>
+#include <boost/algorithm/string/split.hpp>
 #include <optional>
 
 #include "clique/dimacs.hpp"
@@ -102,162 +102,61 @@ bool has_count_header(const std::vector<Edge>& pairs, std::size_t line_number) {
   return true;
 }
 
-[[noreturn]] void throw_index_column_error(std::size_t line_number) {
-  throw_line_error(line_number,
-                   "the lines below have 3 fields, and this line does not show that they are `vertex vertex "
-                   "weight`; if the first column numbers the rows, save the file without it");
-}
-
-/// Returns the names in `header` that are not empty, in lower case and without blanks, quotes and
-/// underscores. A space inside quotes is no separator.
-std::vector<std::string> split_column_names(std::string_view header, std::string_view separators) {
-  std::vector<std::string> names(1);
-  bool is_quoted = false;
-  for (const char character : header) {
-    if (character == '"') {
-      is_quoted = !is_quoted;
-    } else if (separators.find(character) != std::string_view::npos && !(is_quoted && character == ' ')) {
-      names.emplace_back();
-    } else if (character != ' ' && character != '_' && character != '\'') {
-      names.back() += static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
-    }
-  }
-  std::erase(names, "");
-  return names;
-}
-
-/// Spaces separate names in a line of exactly 3 words, and in one without other separators between names.
-std::vector<std::string> list_column_names(std::string_view header) {
-  const std::vector<std::string> words = split_column_names(header, ",;\t ");
-  const std::vector<std::string> cells = split_column_names(header, ",;\t");
-  return words.size() == 3 || cells.size() <= 1 ? words : cells;
-}
-
-bool is_index_name(std::string_view name) {
-  constexpr std::array names{"#", "id", "idx", "index", "row", "edge", "edgeid", "rowid", "unnamed:0"};
-  return std::ranges::find(names, name) != names.end();
-}
-
-bool is_weight_name(std::string_view name) {
-  return std::ranges::any_of(std::array{"weight", "distance", "cost", "similarity"},
-                             [name](std::string_view suffix) { return name.ends_with(suffix); });
-}
-
-bool is_second_vertex_name(std::string_view name) {
-  for (const std::string_view suffix : {"id", "node", "vertex"}) {
-    name.remove_suffix(name.ends_with(suffix) ? suffix.size() : 0);
-  }
-  constexpr std::array names{"target", "to", "dst", "dest", "destination", "v", "node2", "vertex2"};
-  return std::ranges::find(names, name) != names.end();
-}
-
-/// Whether the names differ at most in their last character, such as `nodea` and `nodeb`, or both end in
-/// `value`.
-bool are_paired_names(std::string_view left, std::string_view right) {
-  return left.substr(0, left.size() - 1) == right.substr(0, right.size() - 1) ||
-         (left.ends_with("value") && right.ends_with("value"));
-}
-
-bool are_matrix_names(const std::vector<std::string>& names) {
-  return names[0] == "row" && (names[1] == "col" || names[1] == "column") && !names[2].starts_with("col");
-}
-
-/// Whether 3 or more `names` may stand for `index vertex vertex`. The rows cannot disprove that, because an
-/// index can repeat.
-bool may_have_index_column(const std::vector<std::string>& names) {
-  // `i,j,v` and `row,col,data` name the entries of a sparse matrix.
-  if (is_second_vertex_name(names[2])) {
-    return names[0] != "i" || names[1] != "j" || names[2] != "v";
-  }
-  if (is_index_name(names[0])) {
-    const bool is_vertex_id = names[0] == "id" && !is_weight_name(names[1]) && is_weight_name(names[2]);
-    return !are_matrix_names(names) && !is_vertex_id;
-  }
-  return are_paired_names(names[1], names[2]) && !are_paired_names(names[0], names[1]);
-}
-
-/// Whether `header`, a line of names above rows of 3 fields, may omit or name a column before the vertices.
-bool is_ambiguous_header(std::string_view header) {
-  const std::vector<std::string> names = list_column_names(header);
-  if (names.size() < 3 || is_weight_name(names[0]) || is_weight_name(names[1])) {
-    return true;
-  }
-  // Without quotes or other separators, over 3 words do not show where a name ends.
-  return (names.size() == 3 || header.find_first_of(",;\t\"") != std::string_view::npos) &&
-         may_have_index_column(names);
-}
-
-/// Whether one of 3 or more `names` shows that the vertices are in the first two columns.
-bool has_vertex_names_first(const std::vector<std::string>& names) {
-  const bool has_source_first =
-      std::ranges::any_of(std::array{"source", "from", "src"},
-                          [&](std::string_view prefix) { return names[0].starts_with(prefix); });
-  const bool are_consecutive = are_paired_names(names[0], names[1]) && names[0].back() + 1 == names[1].back();
-  return is_weight_name(names.back()) || (has_source_first && is_second_vertex_name(names[1])) ||
-         are_consecutive || are_matrix_names(names);
-}
-
-/// Whether there are several `edges`, and no two have the same first vertex.
-bool has_distinct_first_column(std::vector<Edge> edges) {
-  std::ranges::sort(edges);
-  return edges.size() > 1 && std::ranges::adjacent_find(edges, {}, &Edge::first) == edges.end();
-}
-
-/// Whether `comment` is a header of 3 columns whose first is named `#` or is an index. Other text may begin
-/// with the name of an index, so the names of the vertices must follow it.
-bool is_commented_index_header(std::string_view comment) {
-  // A name and a number are metadata. Two numbers are the default column names of pandas.
-  const auto starts_with_digit = [](const std::string& cell) {
-    return std::isdigit(static_cast<unsigned char>(cell[0])) != 0;
+bool is_header(const LineReader& reader, const EdgeColumns& columns) {
+  const auto is_number = [&](std::size_t index) {
+    return index < reader.get_field_count() && reader.is_number(index);
   };
-  const std::vector<std::string> cells = split_column_names(comment, ",;\t");
-  const std::vector<std::string> names = list_column_names(comment.substr(1));
-  return (cells.size() == 3 && cells[0].ends_with('#') &&
-          starts_with_digit(cells[1]) == starts_with_digit(cells[2])) ||
-         (names.size() == 3 && is_index_name(names[0]) && !are_matrix_names(names) &&
-          (is_second_vertex_name(names[2]) || are_paired_names(names[1], names[2])));
+  return reader.get_field_count() >= 2 && !is_number(columns.source_index) &&
+         !is_number(columns.target_index);
 }
 
-/// `preamble` is the text above the first row.
-void reject_commented_index_header(std::string_view preamble) {
-  for (std::size_t line_number = 1; !preamble.empty(); ++line_number) {
-    const std::string_view line = take_line(preamble);
-    for (const char marker : {'#', '%'}) {
-      const std::size_t start = line.find(marker);
-      if (start != std::string_view::npos && is_commented_index_header(line.substr(start))) {
-        throw_index_column_error(line_number);
-      }
-    }
+/// Advances from the header to the first row. Returns whether the header names 3 columns, the last `weight`.
+bool skip_header(LineReader& reader) {
+  const bool has_weight_last = reader.get_field_count() == 3 && reader.has_keyword(2, "weight");
+  const bool has_empty_first_name = reader.has_empty_first_cell();
+  if (!reader.read_line()) {
+    reader.throw_error("the file ends after the column names of an edge list");
   }
+  const bool has_unnamed_column = has_empty_first_name && !reader.has_empty_first_cell();
+  return has_weight_last && !has_unnamed_column;
 }
 
-/// Starts at the first line with an edge. Fields after the two vertices are ignored.
-/// `unknown_header_line_number` is that of a header whose names do not show the meaning of 3 columns.
-Graph read_edge_list(LineReader& reader, std::optional<std::size_t> unknown_header_line_number) {
-  const std::size_t first_line_number = reader.get_line_number();
-  const std::size_t first_field_count = reader.get_field_count();
-  std::vector<Edge> edges;
-  std::size_t field_count = 0;
-  do {
-    // The first line may be a header. A wide row after it belongs to an adjacency list or a dense matrix.
-    field_count = edges.size() <= 1 ? std::clamp<std::size_t>(reader.get_field_count(), 2, 3) : field_count;
-    reader.require_format(field_count == 2 ? "vertex vertex" : "vertex vertex weight");
+Edge parse_edge(const LineReader& reader, const EdgeColumns& columns) {
+  if (reader.get_field_count() != columns.column_count) {
+    reader.throw_error(fmt::format(
+        "expected {} fields, found {}; if every row has {}, name the columns with an option such as "
+        "`--columns source,target,weight` or `--columns index,source,target`",
+        columns.column_count, reader.get_field_count(), reader.get_field_count()));
+  }
+  constexpr std::int64_t max_label = std::numeric_limits<Vertex>::max();
+  return {reader.parse_integer(columns.source_index, "vertex", 0, max_label),
+          reader.parse_integer(columns.target_index, "vertex", 0, max_label)};
+}
+
+/// Starts at the first row, which may be `vertex_count edge_count`.
+Graph read_edge_rows(LineReader& reader, const EdgeColumns& columns) {
+  const LineReader first_row = reader;
+  const bool may_have_counts = reader.get_field_count() == 2;
+  std::vector<Edge> edges{parse_edge(reader, may_have_counts ? EdgeColumns() : columns)};
+  while (reader.read_line()) {
     if (std::ssize(edges) == max_edge_count) {
       reader.throw_error(fmt::format("the file has more than the limit of {} edges", max_edge_count));
     }
-    constexpr std::int64_t max_label = std::numeric_limits<Vertex>::max();
-    edges.emplace_back(reader.parse_integer(0, "vertex", 0, max_label),
-                       reader.parse_integer(1, "vertex", 0, max_label));
-  } while (reader.read_line());
-  if (unknown_header_line_number && has_distinct_first_column(edges)) {
-    throw_index_column_error(*unknown_header_line_number);
+    edges.push_back(parse_edge(reader, columns));
   }
-  if (has_count_header(edges, first_line_number)) {
+  if (may_have_counts && has_count_header(edges, first_row.get_line_number())) {
     edges.erase(edges.begin());
-  } else if (first_field_count < field_count) {
-    throw_index_column_error(first_line_number);
+  } else {
+    edges.front() = parse_edge(first_row, columns);
   }
   return number_vertices(std::move(edges), reader);
+}
+
+/// Starts at the first line. The rows cannot show whether a column holds vertices, weights or row numbers, so
+/// only `columns` or the header can declare more than 2 (journal/edge-list-columns.md).
+Graph read_edge_list(LineReader& reader, const std::optional<EdgeColumns>& columns) {
+  const bool has_weight_last = is_header(reader, columns.value_or(EdgeColumns())) && skip_header(reader);
+  return read_edge_rows(reader, columns.value_or(EdgeColumns{.column_count = has_weight_last ? 3U : 2U}));
 }
 
 /// Whether the first line is a DIMACS line, or the preamble size of a binary DIMACS file.
@@ -268,6 +167,36 @@ bool starts_dimacs(const LineReader& reader) {
 
 }  // namespace
 
+EdgeColumns parse_edge_columns(std::string_view text) {
+  std::vector<std::string> names;
+  boost::split(names, boost::to_lower_copy(std::string(text), std::locale::classic()),
+               [](char character) { return character == ','; });
+  const auto find_column = [&](std::string_view name) -> std::size_t {
+    if (std::ranges::count(names, name) != 1) {
+      throw InputError(
+          fmt::format("expected a name for each column, of which exactly one is `{}`, as in "
+                      "`index,source,target`; found `{}`",
+                      name, text));
+    }
+    return std::ranges::find(names, name) - names.begin();
+  };
+  return {.column_count = names.size(),
+          .source_index = find_column("source"),
+          .target_index = find_column("target")};
+}
+
+Graph parse_edge_list(std::string_view contents, const EdgeColumns& columns) {
+  LineReader reader(contents);
+  if (std::min(columns.source_index, columns.target_index) > 0) {
+    reader.disable_c_comments();  // The first column may hold any label.
+  }
+  if (!reader.read_line() || reader.has_keyword(0, "p") || !find_matrix_market_banner(contents).empty()) {
+    reader.throw_error(
+        "--columns applies only to an edge list, and the file is empty, DIMACS or MatrixMarket");
+  }
+  return read_edge_list(reader, columns);
+}
+
 Graph parse_graph(std::string_view contents) {
   LineReader reader(contents);
   if (const std::string_view banner = find_matrix_market_banner(contents); !banner.empty()) {
@@ -276,25 +205,7 @@ Graph parse_graph(std::string_view contents) {
   if (!reader.read_line() || starts_dimacs(reader)) {
     return parse_dimacs(contents);
   }
-  std::optional<std::size_t> unknown_header_line_number;
-  if (reader.get_field_count() >= 2 && !reader.is_number(0) && !reader.is_number(1)) {
-    const std::size_t line_number = reader.get_line_number();
-    const std::string_view header = reader.get_line();
-    const bool has_unnamed_column = reader.has_empty_first_cell();
-    if (!reader.read_line()) {
-      reader.throw_error("the file ends after the column names of an edge list");
-    }
-    if (reader.get_field_count() == 3 &&
-        ((has_unnamed_column && !reader.has_empty_first_cell()) || is_ambiguous_header(header))) {
-      throw_index_column_error(line_number);
-    }
-    if (reader.get_field_count() == 3 && !has_vertex_names_first(list_column_names(header))) {
-      unknown_header_line_number = line_number;
-    }
-  } else if (reader.get_field_count() == 3) {
-    reject_commented_index_header({contents.begin(), reader.get_line().begin()});
-  }
-  return read_edge_list(reader, unknown_header_line_number);
+  return read_edge_list(reader, std::nullopt);
 }
 
 }  // namespace solvers::clique

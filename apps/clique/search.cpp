@@ -164,8 +164,14 @@ lifeline::Solution<Space::Value, Space::Witness> Space::find_initial_solution() 
 }
 
 void Problem::declare_arguments(lifeline::Arguments& arguments) {
-  arguments.add_file("file", "A graph: DIMACS (ASCII or binary), MatrixMarket, or an edge list",
-                     [this](std::string_view contents) { graph = order_graph(parse_graph(contents)); });
+  const auto columns = std::make_shared<std::optional<EdgeColumns>>();
+  arguments.add_parser("--columns", "The names of all columns of an edge list, such as index,source,target",
+                       [columns](std::string_view text) { *columns = parse_edge_columns(text); });
+  arguments.add_file(
+      "file", "A graph: DIMACS (ASCII or binary), MatrixMarket, or an edge list",
+      [this, columns](std::string_view contents) {
+        graph = order_graph(*columns ? parse_edge_list(contents, **columns) : parse_graph(contents));
+      });
   options.declare_arguments(arguments);
 }
 

@@ -110,6 +110,16 @@ def test_clique_of_an_edge_list_has_the_vertex_numbers_of_the_file(cluster):
     assert run_job(cluster, "lifeline-clique", path)["result"] == {"optimum": 3, "witness": [0, 70, 900]}
 
 
+def test_edge_list_with_row_numbers_needs_its_column_names(cluster):
+    path = cluster.directory / "edges.csv"
+    path.write_text("Nr,Von,Nach\n0,101,102\n1,101,103\n0,102,103\n")
+    process = cluster.run_process("lifeline-clique", "sequential", path)
+    process.assert_exit_code(2)
+    assert "--columns index,source,target" in process.read_stderr()
+    document = run_job(cluster, "lifeline-clique", path, "--columns", "index,source,target")
+    assert document["result"] == {"optimum": 3, "witness": [101, 102, 103]}
+
+
 def test_deterministic_clique_under_churn_and_crashes(cluster):
     """A maximum clique is one of the 2,027,025 perfect matchings of 16 bits, and one of 4 further words."""
     words = list_constant_weight_words(16, 2) + [(0b111100 + index) << 16 for index in range(4)]

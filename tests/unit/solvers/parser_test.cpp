@@ -5,7 +5,6 @@
 #include <random>
 
 #include "../../fuzz/solver_input_properties.hpp"
-#include "../known_issue.hpp"
 
 namespace solvers {
 namespace {
@@ -146,96 +145,70 @@ TEST(Parsers, ReadEdgeListsAndKeepTheirVertexNumbers) {
   const clique::Graph expected{4, {{1, 0}, {2, 0}, {2, 1}, {3, 2}}, {0, 1, 2, 3}};
   for (const char* text :
        {"0 1\n0 2\n2 1\n3 2\n1 0\n", "# note\n\"source\",\"target\"\n\"0\",\"1\"\n0,2\n1,2\n2,3",
-        "4 4\n0 1 0.5\n0 2 1\n1 2 1\n2 3 1\n"}) {
+        "u v weight\n4 4\n0 1 0.5\n0 2 1\n1 2 1\n2 3 1\n"}) {
     EXPECT_EQ(clique::parse_graph(text), expected) << text;
   }
   EXPECT_THAT(clique::order_graph(clique::parse_graph("0 4000000000\n")).original_vertices,
               ::testing::UnorderedElementsAre(0xFFFFFFFFU, 3'999'999'999U));
 }
 
-TEST(Parsers, AcceptAnIndexNameAboveAColumnThatRepeatsAValue) {
-  const std::string rows = "1,2,7\n2,3,7\n1,3,7\n";
-  for (const std::string header : {"row,col,data\n", "ID,Neighbor ID,Similarity\n"}) {
-    EXPECT_EQ(clique::parse_graph(header + rows), clique::parse_graph(rows)) << header;
-  }
-  EXPECT_THROW(clique::parse_graph("id,source,target\n" + rows), InputError);
+clique::Graph parse_with_columns(std::string_view columns, std::string_view text) {
+  return clique::parse_edge_list(text, clique::parse_edge_columns(columns));
 }
 
-TEST(Parsers, RefuseAnIndexColumnWithOrWithoutRepeatedValues) {
+clique::Graph make_triangle() {
+  return {3, {{1, 0}, {2, 0}, {2, 1}}, {11, 12, 13}};
+}
+
+TEST(Parsers, ReadAnIndexColumnOnlyIfTheOptionNamesIt) {
   for (const std::string header :
-       {"edge_id,start,end\n", "index,node_a,node_b\n", "id,src,dest\n", "id,source_value,target_value\n",
-        "index,from value,to value\n", "No,from value,to value\n", "id,key,value\n", "row,col1,col2\n",
-        "#,a,b\n", "n,w,v\n", "Edge No,Node A,Node B\n"}) {
+       {"", "Nr,Von,Nach\n", "V1,V2,V3\n", "id,source,target\n", "row,col,value\n", ",source,target\n",
+        "\"\",\"source\",\"target\"\n", "source target\n", "\tFrom Node\tTo Node\n", ",source node,target\n",
+        "Edge No,Node A,Node B\n", "id,source,target,weight\n", ",source,target,weight\n",
+        "weight,start,end\n", "'id','source','target'\n", "#,source,target\n", "# id,source,target\n",
+        "% Nr Von Nach\n"}) {
     for (const char* rows : {"0,11,12\n1,11,13\n2,12,13\n", "0,11,12\n1,11,13\n0,12,13\n"}) {
       EXPECT_THAT(std::bind_front(normalize_graph, header + rows),
-                  ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
+                  ThrowsMessage<InputError>(HasSubstr("--columns index,source,target")))
           << header << rows;
+      EXPECT_EQ(parse_with_columns("index,source,target", header + rows), make_triangle()) << header << rows;
     }
   }
+  EXPECT_THROW(clique::parse_graph(",0,1\n0,11,12\n1,11,13\n"), InputError);
+  EXPECT_THROW(parse_with_columns("index,source,target", ",0,1\n0,11,12\n1,11,13\n"), InputError);
 }
 
-TEST(Parsers, RefuseRepeatedRowNumbersUnderUnknownColumnNames) {
-  const std::string rows = "0,101,102\n1,101,103\n0,102,103\n";
-  lifeline::detail::expect_known_issue(normalize_graph("Nr,Von,Nach\n" + rows) == normalize_graph(rows),
-                                       "the row numbers are read as vertices");
-}
-
-TEST(Parsers, RefuseAnEdgeListWhoseFirstColumnMayNumberTheRows) {
-  const std::string rows = "0,101,102\n1,101,103\n2,102,103\n";
-  for (const std::string header :
-       {",source,target\n", "\"\",\"source\",\"target\"\n", "source target\n", "\tFrom Node\tTo Node\n",
-        "id,source,target\n", ",0,1\n", "index,u,v\n", "id,node1,node2\n", "id,source node,target node\n",
-        "Edge ID,Source,Target\n", "index,Node 1,Node 2\n", "\"from node\" \"to node\"\n",
-        "id,source,target,label\n", "#,source,target\n", "No,Source Node,Target Node\n",
-        "\xEF\xBB\xBF#,source,target\n", "#\tsource\ttarget\n", "Edge No,Node A,Node B\n", "No,w,v\n"}) {
-    EXPECT_THAT(std::bind_front(normalize_graph, header + rows),
-                ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
-        << header;
-  }
-  for (const std::string header :
-       {"source,target,weight\n", "From Node,To Node,Edge Weight\n", "from node to node weight\n",
-        "ID A;ID B;Weight\n", "\"from node\" \"to node\" \"weight\"\n", "u v weight\t\n",
-        "\"source,target,weight\"\n", "#,source,target,weight\n", "ID,Neighbor ID,Distance\n",
-        "row,col,edge weight\n", "row,col,value\n", "i,j,v\n", "source target\tweight\n", "V1,V2,V3\n"}) {
-    EXPECT_EQ(clique::parse_graph(header + rows), clique::parse_graph(rows)) << header;
+TEST(Parsers, ReadThreeColumnsUnderAHeaderThatEndsInWeight) {
+  for (const std::string header : {"source,target,weight\n", "\"from\";\"to\";\"Weight\"\r\n",
+                                   "u v weight\t\n", "\xEF\xBB\xBF# export\nVon,Nach,WEIGHT\n"}) {
+    EXPECT_EQ(clique::parse_graph(header + "11,12,7\n11,13,0.5\n12,13,7\n"), make_triangle()) << header;
   }
   EXPECT_EQ(clique::parse_graph("\tfrom\tto\tweight\n\t1\t2\t5\n"), clique::parse_graph("1 2\n"));
 }
 
-TEST(Parsers, RefuseRowNumbersUnderUnknownColumnNames) {
-  for (const char* text :
-       {"Nr,Von,Nach\n0,101,102\n1,101,103\n2,102,103\n", "n,i,j\n0,101,102\n1,101,103\n",
-        "no,target,source\n0,101,102\n1,101,103\n", "source_line,parent,child\n0,101,102\n1,101,103\n",
-        "ligne debut fin\n7 101 102\n2 101 103\n40 102 103\n"}) {
-    EXPECT_THAT(std::bind_front(normalize_graph, text),
-                ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
+TEST(Parsers, ReadTheVerticesFromTheNamedColumns) {
+  EXPECT_EQ(parse_with_columns("source,target,weight", "11 12 7\n11 13 7\n12 13 7\n"), make_triangle());
+  EXPECT_EQ(parse_with_columns("Target,distance,Source", "11 7 12\n11 7 13\n12 7 13\n"), make_triangle());
+  EXPECT_EQ(parse_with_columns("label,kind,source,target", "a,x,11,12\nb,x,11,13\nc,x,12,13\n"),
+            make_triangle());
+  EXPECT_EQ(parse_with_columns("source,target,weight", "3 3\n0 1 7\n0 2 7\n1 2 7\n"),
+            clique::parse_graph("0 1\n0 2\n1 2\n"));
+}
+
+TEST(Parsers, RefuseColumnNamesThatDoNotFitTheFile) {
+  const std::initializer_list<std::array<const char*, 3>> cases{
+      {"index,from,target", "0 1 2\n", "exactly one is `source`"},
+      {"source,target,target", "0 1 2\n", "exactly one is `target`"},
+      {"index,source,target", "0 1 2\n1 2\n", "line 2: expected 3 fields, found 2"},
+      {"source,target,weight", "7 8\n1 2 3\n", "line 1: expected 3 fields, found 2"},
+      {"index,source,target", "p edge 2 1\ne 1 2\n", "only to an edge list"},
+      {"source,target,weight", "%%MatrixMarket matrix coordinate real general\n2 2 1\n1 2 0\n",
+       "only to an edge list"},
+  };
+  for (const auto& [columns, text, message] : cases) {
+    EXPECT_THAT(std::bind_front(parse_with_columns, columns, text),
+                ThrowsMessage<InputError>(HasSubstr(message)))
         << text;
-  }
-  const std::string rows = "1,2,7\n1,3,7\n2,3,7\n";
-  EXPECT_EQ(clique::parse_graph("Von,Nach,Gewicht\n" + rows), clique::parse_graph(rows));
-}
-
-TEST(Parsers, RefuseAnIndexNameInACommentOrInSingleQuotes) {
-  const std::string rows = "0,11,12\n1,11,13\n0,12,13\n";
-  for (const std::string header :
-       {"# id,source,target\n", "#id,source,target\n", "#,source,target\n", "# index u v\n",
-        "% # id,source,target\n", "% id,src,dest\n", "'id','source','target'\n"}) {
-    const std::string preamble = "# export\r\n" + header;
-    EXPECT_THAT(std::bind_front(normalize_graph, preamble + rows),
-                ThrowsMessage<InputError>(HasSubstr("line 2: the lines below have 3 fields")))
-        << header;
-  }
-  for (const std::string comment :
-       {"# edge list format\n", "# source,target,weight\n", "# row col v\n", "#\tvertices:\t4\n", "#\n"}) {
-    EXPECT_EQ(clique::parse_graph(comment + rows), clique::parse_graph(rows)) << comment;
-  }
-}
-
-TEST(Parsers, RefuseAWeightColumnBeforeAVertexColumn) {
-  for (const std::string header : {"weight,start,end\n", "src,Distance,dest\n"}) {
-    EXPECT_THAT(std::bind_front(normalize_graph, header + "1,11,12\n1,11,13\n1,12,13\n"),
-                ThrowsMessage<InputError>(HasSubstr("line 1: the lines below have 3 fields")))
-        << header;
   }
 }
 
@@ -271,8 +244,7 @@ TEST(Parsers, NameTheLineAndTheCause) {
       {normalize_graph, "p edge 16777217 0", "line 1: vertex_count must be an integer from 0 to 16777216"},
       {normalize_graph, "1,2\n#N/A,3\n", "line 2: the line starts with the error value of a spreadsheet"},
       {normalize_graph, "3 2\n1 2\n1 3\n", "line 1: `3 2` can be an edge or `vertex_count edge_count`"},
-      {normalize_graph, "0 1 1 0\n1 0 1 1\n",
-       "line 1: expected the 3 fields `vertex vertex weight`, found 4"},
+      {normalize_graph, "0 1 1 0\n1 0 1 1\n", "line 1: expected 2 fields, found 4"},
       {normalize_graph, "%%MatrixMarket matrix array real general\n1 1\n1\n", "the `coordinate` format"},
       {normalize_graph, "%%MatrixMarket matrix coordinate pattern general\n2 3 0\n", "line 2: column_count"},
       {normalize_knapsack, "2 5\n1 1\n2 2\n1 1\n", "line 4: the header declares 2 data lines"},
