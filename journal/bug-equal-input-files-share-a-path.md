@@ -1,4 +1,4 @@
-# Two input files of equal contents have one path (open)
+# Two input files of equal contents had one path
 
 ## How it showed
 
@@ -14,9 +14,14 @@ If two mapped files had one fingerprint, `declare_arguments` ran on the decoded 
 tested this found a regression: `declare_arguments` bound the elements of a vector, `validate` erased the unused ones, and the second call threw
 `std::out_of_range`. With `operator[]` it would have written out of bounds. A wrong path to equal contents is the smaller harm, so the change was undone.
 
-The argument's name in the encoding would fix it. It would change the problem's fingerprint, so that saved jobs would refuse their own arguments.
+## Fix
+
+The argument's name in every encoding would change the fingerprint of every saved problem with a file. So only a file whose contents equal those of an earlier
+argument encodes its name. If a job's recorded problem equals the parsed one without those names, the node takes the recorded one. Such a job keeps the shared path
+with which its saved tasks ran.
 
 ## Tests
 
-`InputFile.KeepsItsPathBesideAFileOfEqualContents` is the expected failure. `InputFile.EqualContentsDeclareNoArgumentsOfTheValidatedProblem` covers the
+`InputFile.KeepsItsPathBesideAFileOfEqualContents` and `test_files_of_equal_contents_keep_their_paths` cover the paths, and
+`test_job_of_release_0_3_with_equal_files_resumes` the saved jobs. `InputFile.EqualContentsDeclareNoArgumentsOfTheValidatedProblem` covers the
 regression.

@@ -1,6 +1,6 @@
-# GCC accepted pointers in a private array or a packed class (partly open)
+# GCC accepted pointers in a private array or a packed class
 
-Found by a model that tested e13a3b1.
+Found by a model that tested e13a3b1. [A declaration](declared-pointer-freedom.md) has since replaced this fix and its tests.
 
 - **Symptom.** Such a task compiled, and crashed on another node.
 - **Cause.** GCC 12's constant bit cast does not look into arrays, and is impossible for a class without a `constexpr`

@@ -91,3 +91,24 @@ std::int64_t increment_register() {
 }
 
 }  // namespace documented_fragments
+
+namespace geometry {
+
+class Board {
+ public:
+  using PointerFreeType = Board;
+
+  [[nodiscard]] std::uint64_t get_cells() const { return cells_; }
+
+ private:
+  std::uint64_t cells_ = 0;
+};
+
+class Point : Board {};
+
+}  // namespace geometry
+
+template <>
+inline constexpr bool lifeline::is_pointer_free<geometry::Point> = true;
+
+static_assert(lifeline::Serializable<std::pair<geometry::Board, geometry::Point>>);
