@@ -22,6 +22,9 @@ name, declaration and condition. Refusing `final` classes would close the remain
 - Three of the project's own tests disabled a member on purpose, by `= delete` or a `requires` clause. A lookup cannot tell that from a mistake, so they
   were rewritten. The library's bags and the adapter of `Decision` do the same, and are exempt.
 - Clang prints a whole lambda in the first line of a failed `static_assert`, so the macros assert a named constant.
+- Two of 77 programs that were written for earlier releases were refused wrongly. Their `auto find_initial_solution()` followed an inline `make_search`, and so had no
+  return type yet when the skeleton's class was instantiated. That member and `get_solution` are now checked in the constructor. Such a `get_key` stays an error, because
+  it selects the type of the bag. Two more programs needed `is_pointer_free`, and one of them did hold a pointer.
 - No example, solver or benchmark needed a change.
 
 ## Where the name is not enough

@@ -19,6 +19,8 @@ using lifeline::Arguments, lifeline::Decoder, lifeline::Encoder, lifeline::Setup
 #define BAG(...) DEFINE_CASE(: EmptyBag<Type>, CHECK_PROBLEM(BagSearch<Type>), __VA_ARGS__)
 #define ENUMERATION(...) DEFINE_CASE(: ChildSpace, sizeof(lifeline::Enumeration<Type>), __VA_ARGS__)
 #define OPTIMIZATION(...) DEFINE_CASE(: ChildSpace, sizeof(lifeline::BranchAndBound<Type>), __VA_ARGS__)
+#define CONSTRUCTED(Skeleton, ...) DEFINE_CASE(: ChildSpace, Type().make_search(), \
+  auto make_search() const { return lifeline::Skeleton(*this); } __VA_ARGS__)
 #define DECISION(...) DEFINE_CASE(: ChildSpace, sizeof(lifeline::Decision<Type>), __VA_ARGS__)
 #define MOVES(...) DEFINE_CASE(: MoveSpace, sizeof(lifeline::BranchAndBound<Type>), __VA_ARGS__)
 #define ACCUMULATOR(...) DEFINE_CASE(, lifeline::GlobalRef<lifeline::Accumulator<Type>>("name").add(context, 1), \
@@ -146,9 +148,12 @@ PRINTED(int count; private: int report() const;)           // error: `Report rep
 void add_fraction(lifeline::Sum<>& sum) { sum.add(0.75); } // error: this floating-point value would be rounded
 
 // Spaces.
+CONSTRUCTED(BranchAndBound, auto find_initial_solution() const { return Solution(); })
+CONSTRUCTED(Enumeration, auto get_solution(const State&) const { return std::optional(1); })
+CONSTRUCTED(Enumeration, auto get_key(const State&) const { return 1; }) // error: `get_key` must
 ENUMERATION(std::optional<int> get_solution(const State&) const; void visit(const auto&, auto&) const; int get_cost(int, int);)
-ENUMERATION(std::optional<int> get_solution(const State&);) // error: `get_solution` must
-ENUMERATION(int get_solution(const State&) const;)         // error: `get_solution` must
+CONSTRUCTED(Enumeration, std::optional<int> get_solution(const State&);) // error: `get_solution` must
+CONSTRUCTED(Enumeration, int get_solution(const State&) const;)         // error: `get_solution` must
 ENUMERATION(void visit(const State&, Result) const;)       // error: `void visit(const State&, Result&) const`
 ENUMERATION(int visit(const State&, Result&) const;)       // error: `void visit(const State&, Result&) const`
 ENUMERATION(int get_key(State&) const;)                    // error: `get_key` must
@@ -158,9 +163,9 @@ DECISION(int get_key(const State&) const; int get_cost() const;) // error: `get_
 DECISION(bool make_next_child(State&, State) const;)       // error: must take both the parent and the child as `State&`
 OPTIMIZATION(Solution find_initial_solution() const; double get_display_value(Value) const;)
 OPTIMIZATION(Value get_proven_bound(const State&) const; std::optional<Value> evaluate_witness(int) const;)
-OPTIMIZATION(Solution find_initial_solution();)            // error: `find_initial_solution` must
-OPTIMIZATION(Solution find_initial_solution(const State&) const;) // error: `find_initial_solution` must
-OPTIMIZATION(Value find_initial_solution() const;)         // error: `find_initial_solution` must
+CONSTRUCTED(BranchAndBound, Solution find_initial_solution();)            // error: `find_initial_solution` must
+CONSTRUCTED(BranchAndBound, Solution find_initial_solution(const State&) const;) // error: `find_initial_solution` must
+CONSTRUCTED(BranchAndBound, Value find_initial_solution() const;)         // error: `find_initial_solution` must
 OPTIMIZATION(double get_display_value(Value);)             // error: `Output get_display_value(Value) const`
 OPTIMIZATION(Value get_proven_bound(const State&);)        // error: `get_proven_bound` must
 OPTIMIZATION(bool evaluate_witness(int) const;)            // error: `evaluate_witness` must

@@ -275,7 +275,7 @@ def test_files_of_equal_contents_keep_their_paths(cluster, joiner_names):
     create_equal_files(cluster, "first", "second", *joiner_names)
     cluster.start_node("first", "second", worker_count=0).wait_for_event("joined")
     cluster.start_node(*joiner_names, worker_count=1)
-    cluster.assert_finished([joiner_names or ["first", "second"]])
+    assert cluster.wait_for_result()["result"] == [joiner_names or ["first", "second"]]
 
 
 @pytest.mark.parametrize("arguments", [[], ["first", "second"]], ids=["stored_problem", "arguments"])

@@ -134,7 +134,7 @@ consteval bool check_search() {
   LIFELINE_REQUIRE_SERIALIZABLE("Result", typename Search::Result)
   LIFELINE_REQUIRE("Result needs `void combine(const Result&)`, or fields that say how they combine: "
       "lifeline::Sum, Minimum, Maximum, Histogram, maps or sets", Combinable<typename Search::Result>)
-  LIFELINE_REQUIRE_OPTIONAL(Search, Round, "struct Round", requires { typename Search::Round; })
+  LIFELINE_REQUIRE_OPTIONAL(Search, Round, "struct Round", requires { typename Search::Round; })  // NOLINT(*-identifier-naming)
   LIFELINE_REQUIRE_SERIALIZABLE("Round", RoundOf<Search>)
   LIFELINE_REQUIRE_OPTIONAL(Search, set_up, "Round set_up(lifeline::SetupContext&) const",
       requires(const Search& search, SetupContext& context) { { search.set_up(context) } -> std::same_as<RoundOf<Search>>; })
@@ -147,7 +147,7 @@ consteval bool check_search() {
   LIFELINE_REQUIRE_OPTIONAL(Search, emits_solutions, "static constexpr bool emits_solutions", LIFELINE_IS_FLAG(Search, emits_solutions))
   LIFELINE_REQUIRE_OPTIONAL(Search, stops_at_target, "bool stops_at_target() const",
       requires(const Search& search) { { search.stops_at_target() } -> std::convertible_to<bool>; })
-  LIFELINE_REQUIRE_OPTIONAL(Search, Bag, "struct Bag", HasBag<Search>)
+  LIFELINE_REQUIRE_OPTIONAL(Search, Bag, "struct Bag", HasBag<Search>)  // NOLINT(*-identifier-naming)
   if constexpr (HasBag<Search>) {
     return check_bag<Search>();
   } else {

@@ -101,6 +101,7 @@ class BranchAndBound {
   /// Throws InputError for invalid `options`.
   explicit BranchAndBound(Space space, Options options = {})
       : space_(std::move(space)), options_(std::move(options)) {
+    detail::check_initial_solution_member<Space>();
     options_.check_values();
     for (const auto& [is_set, name] : {std::pair(options_.window.has_value(), "--window"),
                                        {options_.best_count.has_value(), "--best"},

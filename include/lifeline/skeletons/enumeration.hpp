@@ -39,7 +39,7 @@ class Enumeration {
   static constexpr bool emits_solutions =
       requires(const Space& space, const State& state) { space.get_solution(state); };
 
-  explicit Enumeration(Space space) : space_(std::move(space)) {}
+  explicit Enumeration(Space space) : space_(std::move(space)) { detail::check_solution_member<Space>(); }
 
   /// For the fingerprint of the search.
   [[nodiscard]] const Space& tie_parts() const { return space_; }

@@ -151,8 +151,6 @@ consteval bool check_enumeration_space() {
       requires(const Space& space, const typename Space::State& state, typename Space::Result& result) {
         { space.visit(state, result) } -> std::same_as<void>;
         requires !requires { space.visit(state, {}); }; })
-  LIFELINE_REQUIRE_OPTIONAL(Space, get_solution, "std::optional<Solution> get_solution(const State&) const",
-      requires(const Space& space, const typename Space::State& state) { space.get_solution(state).has_value(); })
   return true;
 }
 
@@ -161,11 +159,6 @@ consteval bool check_optimization_space() {
   if constexpr (!check_tree<Space>()) {
     return false;
   } else
-  LIFELINE_REQUIRE_OPTIONAL(Space, find_initial_solution,
-      "std::optional<lifeline::Solution<Value, Witness>> find_initial_solution() const",
-      requires(const Space& space, const typename Space::State& state) {
-        { space.find_initial_solution() } -> std::convertible_to<
-            std::optional<Solution<typename Space::Value, std::remove_cvref_t<decltype(space.get_witness(state))>>>>; })
   LIFELINE_REQUIRE_OPTIONAL(Space, get_display_value, "Output get_display_value(Value) const",
       requires(const Space& space, typename Space::Value value) { { space.get_display_value(value) } -> NonVoid; })
   LIFELINE_REQUIRE_OPTIONAL(Space, get_proven_bound, "Value get_proven_bound(const State&) const",
@@ -177,6 +170,23 @@ consteval bool check_optimization_space() {
   LIFELINE_REQUIRE("`make_next_child` or `make_next_move` with a threshold must be a const member",
       TakesThreshold<const Space> || !TakesThreshold<Space>)
   return true;
+}
+
+// The skeletons' constructors call the next two. The checks above run inside `make_search`, where a later member
+// has no deduced return type yet, and cover the members on which the skeleton's types may depend.
+template <typename Space>
+void check_initial_solution_member() {
+  LIFELINE_ASSERT_OPTIONAL(Space, find_initial_solution,
+      "std::optional<lifeline::Solution<Value, Witness>> find_initial_solution() const",
+      requires(const Space& space, const typename Space::State& state) {
+        { space.find_initial_solution() } -> std::convertible_to<
+            std::optional<Solution<typename Space::Value, std::remove_cvref_t<decltype(space.get_witness(state))>>>>; });
+}
+
+template <typename Space>
+void check_solution_member() {
+  LIFELINE_ASSERT_OPTIONAL(Space, get_solution, "std::optional<Solution> get_solution(const State&) const",
+      requires(const Space& space, const typename Space::State& state) { space.get_solution(state).has_value(); });
 }
 // NOLINTEND(readability-function-cognitive-complexity, readability-else-after-return)
 // clang-format on
