@@ -69,7 +69,7 @@ auto get_display_value(const Space& space, typename Space::Value value) {
 /// The search for an optimal solution of `Space`.
 template <typename Space>
 class BranchAndBound {
-  static_assert(!detail::check_tree<Space>() || OptimizationSpace<Space>);
+  static_assert(!detail::check_optimization_space<Space>() || OptimizationSpace<Space>);
   static_assert(!detail::NarrowsValue<Space>,
                 "lifeline: the threshold of `make_next_child` or `make_next_move` and the parameter of "
                 "`get_display_value` must "
@@ -101,6 +101,7 @@ class BranchAndBound {
   /// Throws InputError for invalid `options`.
   explicit BranchAndBound(Space space, Options options = {})
       : space_(std::move(space)), options_(std::move(options)) {
+    detail::check_initial_solution_member<Space>();
     options_.check_values();
     for (const auto& [is_set, name] : {std::pair(options_.window.has_value(), "--window"),
                                        {options_.best_count.has_value(), "--best"},

@@ -26,7 +26,7 @@ concept EnumerationSpace =
 /// The search that counts every state of `Space` in the result exactly once.
 template <typename Space>
 class Enumeration {
-  static_assert(!detail::check_tree<Space>() || EnumerationSpace<Space>);
+  static_assert(!detail::check_enumeration_space<Space>() || EnumerationSpace<Space>);
   static_assert(!detail::HasCosts<Space>,
                 "lifeline: an Enumeration cannot have `get_cost`, because the timing decides which dominated "
                 "states are visited");
@@ -39,7 +39,7 @@ class Enumeration {
   static constexpr bool emits_solutions =
       requires(const Space& space, const State& state) { space.get_solution(state); };
 
-  explicit Enumeration(Space space) : space_(std::move(space)) {}
+  explicit Enumeration(Space space) : space_(std::move(space)) { detail::check_solution_member<Space>(); }
 
   /// For the fingerprint of the search.
   [[nodiscard]] const Space& tie_parts() const { return space_; }
