@@ -299,6 +299,7 @@ void Coordinator::step_down() {
     messenger_.send(detector_.get_coordinator(), report);
   }
   voter_candidates_.clear();
+  nomination_times_.clear();
   discard_replica_probes();
   outcome_.reset();
   needs_plan_ = true;
@@ -428,12 +429,8 @@ Time Coordinator::find_vote_end_time(std::size_t candidate_count) const {
 }
 
 void Coordinator::update_voter_candidates() {
-  const View& view = context_.get_view();
-  std::vector<NodeId> candidates = planner_.choose_voters(view, [&](NodeId id) {
-    const bool is_evicted = std::ranges::count(requests_.evictions, id, &Eviction::node) > 0;
-    return !is_evicted && !requests_.leaves.contains(id) && !requests_.finishing_leaves.contains(id) &&
-           !is_silent_non_voter(id);
-  });
+  std::vector<NodeId> candidates =
+      planner_.choose_voters(context_.get_view(), [this](NodeId id) { return is_eligible_voter(id); });
   vote_end_time_ = find_vote_end_time(candidates.size());
   if (context_.is_due(vote_end_time_)) {
     vote_end_time_ = never;
@@ -447,23 +444,64 @@ void Coordinator::update_voter_candidates() {
   voter_candidates_ = std::move(candidates);
 }
 
+bool Coordinator::is_eligible_voter(NodeId id) const {
+  return std::ranges::count(requests_.evictions, id, &Eviction::node) == 0 &&
+         !requests_.leaves.contains(id) && !requests_.finishing_leaves.contains(id) &&
+         !is_silent_non_voter(id);
+}
+
 bool Coordinator::is_silent_non_voter(NodeId id) const {
   return !context_.get_view().is_voter(id) &&
          detector_.get_silence(id) >= context_.get_detection_settings().get_takeover_timeout();
 }
 
-// R2: a new voter answers a ping before it is proposed. R54: so does every voter of a smaller set, because a
-// silent node reports no notice, and looks like one that stays.
-bool Coordinator::are_voter_candidates_confirmed() {
+/// Returns the voters that may be proposed now. R2: a new voter has answered a ping since its nomination.
+/// R54: every voter of a smaller set has answered since the set was chosen, because a silent node reports no
+/// notice, and looks like one that stays.
+std::optional<std::vector<NodeId>> Coordinator::find_confirmed_voters() {
   const View& view = context_.get_view();
-  const bool is_smaller_set = voter_candidates_.size() < view.voters.size();
-  bool are_confirmed = !voter_candidates_.empty();
+  const auto is_voter = [&view](NodeId id) { return view.is_voter(id); };
+  if (voter_candidates_.size() < view.voters.size()) {
+    nomination_times_.clear();
+    const auto confirmed_count = std::ranges::count_if(
+        voter_candidates_, [this](NodeId id) { return detector_.confirm_node(id, voter_selection_time_); });
+    return confirmed_count > 0 && confirmed_count == std::ssize(voter_candidates_)
+               ? std::optional(voter_candidates_)
+               : std::nullopt;
+  }
+  if (std::ranges::all_of(voter_candidates_, is_voter)) {
+    nomination_times_.clear();
+    return voter_candidates_;
+  }
+  const std::set<NodeId> nominees = confirm_nominees();
+  const auto is_confirmed = [&](NodeId id) { return is_voter(id) || nominees.contains(id); };
+  if (std::ranges::all_of(voter_candidates_, is_confirmed)) {
+    return voter_candidates_;
+  }
+  // A late candidate delays the others only for a retry interval.
+  const Time first_nomination_time = std::ranges::min(std::views::values(nomination_times_));
+  if (nominees.empty() ||
+      !context_.is_due(first_nomination_time + context_.get_detection_settings().get_retry_interval())) {
+    return std::nullopt;
+  }
+  std::vector<NodeId> voters =
+      planner_.choose_voters(view, [&](NodeId id) { return is_confirmed(id) && is_eligible_voter(id); });
+  return voters.size() >= view.voters.size() ? std::optional(std::move(voters)) : std::nullopt;
+}
+
+/// Nominates the candidates, and returns the nominees that have answered. A nomination lasts until the set is
+/// complete, so a join that changes the candidates voids no answer.
+std::set<NodeId> Coordinator::confirm_nominees() {
   for (const NodeId id : voter_candidates_) {
-    if (is_smaller_set || !view.is_voter(id)) {
-      are_confirmed &= detector_.confirm_node(id, voter_selection_time_);
+    nomination_times_.try_emplace(id, context_.get_time());
+  }
+  std::set<NodeId> nominees;
+  for (const auto& [id, time] : nomination_times_) {
+    if (!context_.get_view().is_voter(id) && detector_.confirm_node(id, time)) {
+      nominees.insert(id);
     }
   }
-  return are_confirmed;
+  return nominees;
 }
 
 /// R54: retains the holders that `delta` drops from a replica set below the replica count, unless a remaining
@@ -501,16 +539,17 @@ void Coordinator::discard_replica_probes() {
 
 /// Whether the voters or replicas for which the latest plan has waited have answered, or must be replaced.
 bool Coordinator::has_new_confirmation() {
+  const std::vector<NodeId>& voters = context_.get_view().voters;
   return std::ranges::any_of(unconfirmed_replicas_,
                              [this](NodeId id) { return detector_.confirm_node(id, replica_probe_time_); }) ||
-         (voter_candidates_ != context_.get_view().voters &&
-          (are_voter_candidates_confirmed() ||
+         (voter_candidates_ != voters &&
+          (find_confirmed_voters().value_or(voters) != voters ||
            std::ranges::any_of(voter_candidates_, [this](NodeId id) { return is_silent_non_voter(id); })));
 }
 
 std::vector<NodeId> Coordinator::select_voters() {
   update_voter_candidates();
-  return are_voter_candidates_confirmed() ? voter_candidates_ : list_remaining_voters();
+  return find_confirmed_voters().value_or(list_remaining_voters());
 }
 
 void Coordinator::propose_next_view() {

@@ -62,7 +62,9 @@ class Coordinator {
   [[nodiscard]] Time find_vote_end_time(std::size_t candidate_count) const;
   void update_voter_candidates();
   [[nodiscard]] bool is_silent_non_voter(NodeId id) const;
-  [[nodiscard]] bool are_voter_candidates_confirmed();
+  [[nodiscard]] bool is_eligible_voter(NodeId id) const;
+  [[nodiscard]] std::optional<std::vector<NodeId>> find_confirmed_voters();
+  [[nodiscard]] std::set<NodeId> confirm_nominees();
   [[nodiscard]] std::vector<NodeId> select_voters();
   [[nodiscard]] bool retain_needed_leavers(const ViewDelta& delta);
   void discard_replica_probes();
@@ -84,9 +86,10 @@ class Coordinator {
   std::optional<RunOutcome> outcome_;
   RecoveryState recovery_;  ///< The current view's, merged with the reports.
   std::vector<NodeId> voter_candidates_;
-  Time voter_selection_time_{};            ///< When `voter_candidates_` last changed.
-  std::set<NodeId> unconfirmed_replicas_;  ///< Leavers keep their replicas until one of these answers.
-  Time replica_probe_time_ = never;        ///< Only an answer to a ping from this time on confirms a replica.
+  std::map<NodeId, Time> nomination_times_;  ///< Of all candidates since the voters were last complete.
+  Time voter_selection_time_{};              ///< When `voter_candidates_` last changed.
+  std::set<NodeId> unconfirmed_replicas_;    ///< Leavers keep their replicas until one of these answers.
+  Time replica_probe_time_ = never;  ///< Only an answer to a ping from this time on confirms a replica.
   std::map<ShardId, Time> unavailable_since_;
   bool was_active_ = false;
   bool needs_plan_ = true;
