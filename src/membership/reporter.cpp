@@ -5,6 +5,8 @@ namespace {
 
 /// The minimum time between two batches. Nodes near the root of a large tree relay for many others.
 constexpr Duration batch_interval_per_member = std::chrono::microseconds(10);
+/// A report waits at each level of the tree, and a parent has only O(log N) children.
+constexpr Duration max_batch_interval = std::chrono::milliseconds(2);
 
 template <typename Element>
 void append_elements(std::vector<Element>& target, std::vector<Element>& source) {
@@ -96,7 +98,8 @@ void Reporter::send_batch() {
     detector_.watch_node(recipient);
   }
   messenger_.send(recipient, std::exchange(batch_, {}));
-  next_batch_time_ = context_.get_time() + batch_interval_per_member * context_.get_view().members.size();
+  const Duration interval = batch_interval_per_member * context_.get_view().members.size();
+  next_batch_time_ = context_.get_time() + std::min(interval, max_batch_interval);
 }
 
 bool Reporter::uses_tree() const {
