@@ -11,7 +11,8 @@ namespace {
 /// Whether a message can be handled by a node whose view is older than the sender's.
 bool is_independent_of_view(MessageType type) {
   return type == MessageType::ping || type == MessageType::pong || type == MessageType::rejection ||
-         type == MessageType::view_request || type == MessageType::view_update;
+         type == MessageType::view_request || type == MessageType::view_update ||
+         type == MessageType::speed_reply;
 }
 
 }  // namespace
@@ -235,9 +236,20 @@ Neighborhood Membership::update_layers() {
   return neighborhood;
 }
 
-/// Tells removed neighbors, which are no longer in the tree, so that a leaver can exit at once.
+/// Tells removed neighbors, which are no longer in the tree, so that a leaver can exit at once. A leaver may
+/// be the last node that reaches another one, so it also tells the other replicas of its shards.
 void Membership::notify_removed_nodes(const View& previous) {
-  for (const NodeId node : detector_.get_watched_nodes()) {
+  const std::vector<NodeId> watched_nodes = detector_.get_watched_nodes();
+  std::set<NodeId> nodes(watched_nodes.begin(), watched_nodes.end());
+  if (const Member* self = previous.find_member(context_.get_self()); self != nullptr && self->is_leaving) {
+    for (const ShardConfig& shard : previous.shards) {
+      if (shard.has_replica(self->id)) {
+        nodes.insert(shard.replicas.begin(), shard.replicas.end());
+      }
+    }
+    nodes.erase(self->id);
+  }
+  for (const NodeId node : nodes) {
     const Member* member = previous.find_member(node);
     if (member != nullptr && context_.get_view().find_member(node) == nullptr &&
         !detector_.is_refusing(node)) {

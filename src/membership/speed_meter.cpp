@@ -13,16 +13,12 @@ constexpr Duration min_suspicious_tick_delay = 50ms;
 /// After a sample below `min_ample_cpu_share`, no CPU test runs for this many samples.
 constexpr int scarce_cpu_sample_count = 18;
 
-/// A network thread that waits this long for a CPU in one sample explains late echoes.
-constexpr Duration min_scarce_cpu_wait = SpeedMeter::min_slow_echo_time / 2;
-/// After such a sample, no link test starts for this many samples.
-constexpr int suppressed_link_test_sample_count = 3;
-/// An overload of more samples must not hide a slow link.
-constexpr int max_overload_sample_count = 45;
-
 /// A link with less traffic in a sample is not in use, or has an outage, which is the failure detector's job.
 constexpr std::uint64_t min_traffic_bytes = std::uint64_t{32} << 10U;
 constexpr std::size_t test_echo_bytes = std::size_t{512} << 10U;
+/// A test is followed by a pause of this many times its duration, and of this many samples at least.
+constexpr int link_test_pause_factor = 20;
+constexpr int link_test_pause_sample_count = 3;
 
 /// The samples of a job with a short lease would be dominated by noise.
 constexpr Duration min_sample_interval = 333ms;
@@ -80,12 +76,7 @@ void SpeedMeter::poll_tick() {
 std::optional<SpeedSample> SpeedMeter::poll(const std::function<std::vector<NodeId>()>& choose_peers) {
   poll_tick();
   const Time now = context_.get_time();
-  if (small_echo_ && now - small_echo_->start.time < min_slow_echo_time && is_answered(*small_echo_)) {
-    small_echo_.reset();
-  }
-  if (link_test_ && !link_test_->end && is_answered(*link_test_)) {
-    link_test_->end = take_reading();
-  }
+  poll_echoes();
   // A sample lasts at least half an interval, so the rest of one short time slice is never a sample.
   const Duration interval = get_sample_interval(context_.get_settings());
   if (now < get_next_multiple(sample_start_.time + interval / 2, interval)) {
@@ -97,7 +88,7 @@ std::optional<SpeedSample> SpeedMeter::poll(const std::function<std::vector<Node
   const Duration stall_time = reading.stall_time - start.stall_time;
   SpeedSample sample{.duration = now - start.time,
                      .cpu_share = compute_cpu_share(usage, stall_time, now - start.time),
-                     .has_late_echo = small_echo_.has_value()};
+                     .link_test = now < next_link_test_time_ ? link_test_result_ : std::nullopt};
   if (stall_time - usage.network_thread.get_demand() >= min_suspicious_tick_delay) {
     frequent_tick_end_time_ = now + 2 * interval;
     poll_tick();
@@ -105,36 +96,72 @@ std::optional<SpeedSample> SpeedMeter::poll(const std::function<std::vector<Node
   if (sample.cpu_share.value_or(1) < min_ample_cpu_share) {
     next_cpu_test_time_ = now + scarce_cpu_sample_count * interval;
   }
-  if (usage.network_thread.runnable >= min_scarce_cpu_wait) {
-    if (now > overload_end_time_) {
-      overload_start_time_ = now;
-    }
-    overload_end_time_ = now + suppressed_link_test_sample_count * interval;
-    next_link_test_time_ =
-        std::min(overload_end_time_, overload_start_time_ + max_overload_sample_count * interval);
-  }
-  small_echo_.reset();
+  const std::optional<Echoes> echoes = std::exchange(empty_echoes_, std::nullopt);
   const bool has_traffic = usage.sent_bytes + usage.received_bytes >= min_traffic_bytes;
-  if (link_test_) {
-    add_link_speed(sample, reading);
-    sample.link = has_traffic ? sample.link : std::nullopt;
-  } else if (std::vector<NodeId> peers = has_traffic ? choose_peers() : std::vector<NodeId>();
-             !peers.empty()) {
-    small_echo_ = send_echoes({peers.front()}, 0, reading);
+  const Duration echo_time = echoes ? get_network_delay(*echoes, reading) : Duration{};
+  const bool is_late = echo_time >= min_slow_echo_time;
+  if (is_late && has_traffic && echoes && echoes->has_all_peers) {
+    sample.saturated_link = compute_link_speed(usage, sample.duration);
+    sample.saturated_link->echo_time = echo_time;
+  }
+  if (has_traffic || is_link_test_requested_) {
+    send_empty_echoes(choose_peers(), is_late, reading);
   }
   return sample;
 }
 
-void SpeedMeter::add_link_speed(SpeedSample& sample, const Reading& reading) {
-  const Reading& start = link_test_->start;
-  const Reading end = link_test_->end.value_or(reading);
-  const ResourceUsage usage = end.usage - start.usage;
-  const Duration own_delay = std::max(usage.network_thread.get_demand(), end.stall_time - start.stall_time);
-  sample.link = compute_link_speed(usage, end.time - start.time - own_delay);
-  if (link_test_->end) {
-    sample.completed_link_test = compute_link_speed(usage, end.time - start.time);
-    link_test_.reset();
+void SpeedMeter::send_empty_echoes(std::vector<NodeId> peers, bool was_late, const Reading& start) {
+  const bool precedes_test = std::exchange(is_link_test_requested_, false);
+  const bool has_all_peers = was_late || precedes_test;
+  peers.resize(has_all_peers ? peers.size() : std::min<std::size_t>(peers.size(), 1));
+  if (!peers.empty()) {
+    empty_echoes_ = send_echoes(std::move(peers), 0, start);
+    empty_echoes_->has_all_peers = has_all_peers;
+    empty_echoes_->precedes_test = precedes_test;
   }
+}
+
+/// A test takes only a path whose empty echo has just returned in time. So it adds nothing to an overload of
+/// either endpoint's link or CPU.
+void SpeedMeter::poll_echoes() {
+  const Time now = context_.get_time();
+  const Duration interval = get_sample_interval(context_.get_settings());
+  if (poll_first_answer(link_test_) && link_test_ && link_test_->end) {
+    const Duration duration = now - link_test_->start.time;
+    link_test_result_ = compute_link_speed(link_test_->end->usage - link_test_->start.usage, duration);
+    next_link_test_time_ =
+        now + std::max(link_test_pause_factor * duration, link_test_pause_sample_count * interval);
+  }
+  const std::optional<NodeId> peer = poll_first_answer(empty_echoes_);
+  if (peer && empty_echoes_ && empty_echoes_->precedes_test && now >= next_link_test_time_ &&
+      now - empty_echoes_->start.time < min_slow_echo_time) {
+    context_.trace_branch("link_test_started");
+    link_test_ = send_echoes({*peer}, test_echo_bytes, take_reading());
+    link_test_result_.reset();
+    next_link_test_time_ = now + link_test_pause_factor * interval;  // Applies if the echo is lost.
+  }
+}
+
+/// Ends `echoes` at their first answer, and returns its sender, once.
+std::optional<NodeId> SpeedMeter::poll_first_answer(std::optional<Echoes>& echoes) {
+  if (!echoes || echoes->end) {
+    return std::nullopt;
+  }
+  for (const NodeId peer : echoes->peers) {
+    if (messenger_.get_echoed_time(peer) >= echoes->start.time) {
+      echoes->end = take_reading();
+      return peer;
+    }
+  }
+  return std::nullopt;
+}
+
+/// Returns the time of `echoes` up to `reading` that this node's own CPU time and stalls do not explain.
+Duration SpeedMeter::get_network_delay(const Echoes& echoes, const Reading& reading) {
+  const Reading end = echoes.end.value_or(reading);
+  const Duration own_delay = std::max((end.usage - echoes.start.usage).network_thread.get_demand(),
+                                      end.stall_time - echoes.start.stall_time);
+  return end.time - echoes.start.time - own_delay;
 }
 
 // R51: on a host whose CPU time is scarce, the load of a test makes other nodes slow, which request more
@@ -149,44 +176,12 @@ void SpeedMeter::start_cpu_test() {
   context_.get_environment().start_cpu_load(duration);
 }
 
-void SpeedMeter::start_link_test(std::vector<NodeId> peers) {
-  if (are_link_tests_paused_) {
-    link_test_.reset();
-    return;
-  }
-  if (!link_test_) {
-    if (!peers.empty() && context_.get_time() >= next_link_test_time_) {  // R171
-      context_.trace_branch("link_test_started");
-      link_test_ = send_echoes(std::move(peers), test_echo_bytes, take_reading());
-    }
-    return;
-  }
-  if (link_test_->end) {
-    return;
-  }
-  // These probes follow the test's echoes, so they end the test early only if those were lost.
-  for (const NodeId peer : link_test_->peers) {
-    messenger_.send_echo(peer, 0);
-  }
-  const auto peer = std::ranges::find_if(
-      peers, [this](NodeId id) { return std::ranges::count(link_test_->peers, id) == 0; });
-  if (peer != peers.end()) {
-    link_test_->peers.push_back(*peer);
-    messenger_.send_echo(*peer, test_echo_bytes);
-  }
-}
-
 SpeedMeter::Echoes SpeedMeter::send_echoes(std::vector<NodeId> peers, std::size_t padding_size,
                                            const Reading& start) {
   for (const NodeId peer : peers) {
     messenger_.send_echo(peer, padding_size);
   }
   return {.start = start, .peers = std::move(peers)};
-}
-
-bool SpeedMeter::is_answered(const Echoes& echoes) const {
-  return std::ranges::any_of(
-      echoes.peers, [&](NodeId peer) { return messenger_.get_echoed_time(peer) >= echoes.start.time; });
 }
 
 }  // namespace lifeline::detail

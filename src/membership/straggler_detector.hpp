@@ -22,8 +22,7 @@ struct SpeedReply {
   static constexpr MessageType type = MessageType::speed_reply;
   static constexpr Lane lane = Lane::control;
   std::optional<double> cpu_share;
-  std::optional<LinkSpeed> link;  ///< Of a completed test.
-  bool is_link_slow = false;
+  std::optional<LinkSpeed> link;  ///< Of a recent test. A saturated link has none.
 };
 
 /// Decides whether this node stays far behind its neighbors. A node whose own measurement looks slow asks
@@ -35,16 +34,10 @@ class StragglerDetector {
                     std::function<std::uint32_t()> count_running_workers);
 
   void poll();
-
-  /// R53: a rescue copy saturates links, and the tests that this causes would compete with it.
-  void pause_link_tests(bool are_paused) { meter_.pause_link_tests(are_paused); }
+  void count_received_message() { ++sample_message_count_; }
 
   /// Has a value, for good, once this node is a straggler.
   [[nodiscard]] const std::optional<std::string>& get_cause() const { return cause_; }
-
-  /// A saturated link can delay the pings and the comparison until the node is evicted for silence. Returns
-  /// the cause if that explains an eviction at this time.
-  [[nodiscard]] std::optional<std::string> find_eviction_cause() const;
 
  private:
   /// Consecutive samples that look slow.
@@ -59,22 +52,26 @@ class StragglerDetector {
     std::map<NodeId, SpeedReply> replies;  ///< Has a key for each neighbor that is asked.
     Streak cpu;
     Streak link;
-    /// The samples of `link` in which most neighbors answered. In an outage, echoes are late too.
+    /// The latest samples of `link` in which most neighbors were responsive. In an outage, echoes are late
+    /// too.
     std::uint32_t answered_sample_count = 0;
     std::uint32_t running_worker_sum = 0;  ///< Over the samples of `link`.
     Duration cpu_time{};                   ///< The CPU shares of `cpu`, each times its sample's duration.
+    double link_bytes = 0;                 ///< That the link has carried during `link`.
+    double link_message_count = 0;         ///< Received during `link`.
     /// The median of the neighbors' tests that had ended before the current sample began.
     LinkSpeed neighbor_link{.echo_time = never};
   };
 
   void on_request(const Sender& sender, const SpeedRequest& request);
   void on_reply(const Sender& sender, const SpeedReply& reply);
-  [[nodiscard]] std::vector<NodeId> choose_peers(NodeId excluded_node = NodeId::none) const;
+  [[nodiscard]] std::vector<NodeId> choose_peers() const;
   void continue_comparison(const SpeedSample& sample);
-  [[nodiscard]] bool is_pair_limited_by_link(const LinkSpeed& link) const;
+  void add_link_sample(const SpeedSample& sample);
+  [[nodiscard]] bool is_pair_limited_by_link(double bytes_per_second) const;
   [[nodiscard]] bool has_lasted(const Streak& streak, int period_count) const;
-  [[nodiscard]] std::optional<std::string> find_cause(const SpeedSample& sample,
-                                                      bool has_waited_for_echo) const;
+  [[nodiscard]] std::optional<std::string> find_cpu_cause() const;
+  [[nodiscard]] std::optional<std::string> find_link_cause(Duration echo_time) const;
   [[nodiscard]] Duration get_period() const;
 
   MemberContext& context_;
@@ -82,14 +79,11 @@ class StragglerDetector {
   const FailureDetector& detector_;
   std::function<std::uint32_t()> count_running_workers_;
   SpeedMeter meter_;
+  std::uint32_t sample_message_count_ = 0;
   std::set<NodeId> requesters_;
   std::optional<Comparison> comparison_;
   Time next_comparison_time_{};
-  Time next_link_test_time_{};
   Duration comparison_interval_{};  ///< Grows while this node is slow, and so are its neighbors.
-  Time saturation_end_time_{};      ///< Until then, `saturated_speed_` explains an eviction.
-  double saturated_speed_ = 0;
-  Duration counted_echo_time_{};  ///< The part of the running link test that earlier samples cover.
   std::optional<std::string> cause_;
 };
 

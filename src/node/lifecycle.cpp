@@ -417,7 +417,7 @@ std::optional<std::string> Node::Lifecycle::find_eviction_cause(MemberStack& mem
     environment_.trace_branch("eviction_makes_straggler");
     return fmt::format("its link to {} stays broken", *peer);
   }
-  return member.get_straggler_detector().find_eviction_cause();
+  return std::nullopt;
 }
 
 /// R96: counts the eviction that has just ended `member` for each silent peer, unless this node had an

@@ -1,6 +1,5 @@
 #include "node/member_stack.hpp"
 
-#include "topology/copy_order.hpp"
 #include "topology/topology.hpp"
 
 namespace lifeline::detail {
@@ -87,7 +86,6 @@ Neighborhood MemberStack::on_view() {
   phase_values_.on_view();
   result_handover_.on_view(tree.parent, watched_nodes);
   replication_.on_view();
-  straggler_detector_.pause_link_tests(!find_rescue_nodes(view).empty());
   size_reporter_.on_view();
   splitter_.on_view();
   snapshots_.on_view(tree);

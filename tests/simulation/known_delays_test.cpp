@@ -280,9 +280,8 @@ TEST_P(KnownDelays, LinkTestsDoNotSaturateFastLinks) {
 }
 
 TEST_P(KnownDelays, LinkTestsDoNotSaturateSlowLinks) {
-  const double echo_share = measure_echo_share(6.25e6);
-  ASSERT_EQ(finish_run(), RunStatus::finished);
-  expect_known_issue(echo_share > 0.25, "link tests delay each other, and each slow one starts more");
+  EXPECT_LE(measure_echo_share(6.25e6), 0.05);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownDelays, get_scenario_seeds());

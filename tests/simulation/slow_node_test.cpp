@@ -80,43 +80,36 @@ TEST_P(SlowNode, NodeBehindASlowLinkIsRemoved) {
   EXPECT_EQ(count_fencings(), slow.get_history().fencing_count);
 }
 
-TEST_P(SlowNode, NodeWhoseSaturatedLinkGetsItEvictedIsListedAndStaysAway) {
-  start_run_with_traffic(6, 12s);
+TEST_P(SlowNode, NodeWhoseSaturatedLinkDelaysItsPongsIsListedAndStaysAway) {
+  start_run_with_traffic(6, 20s);
   Process& slow = *get_non_voters().front();
-  get_faults().limit_links({&slow}, 10s, 0.5e6);
-  get_faults().block_packets({.matches =
-                                  [&, id = slow.get_id()](const Packet& packet) {
-                                    return packet.lane == Lane::control && read_header(packet).sender == id &&
-                                           packet.get_type() != MessageType::ping;
-                                  }},
-                             {&slow}, 10s);
+  const Time start_time = get_cluster().get_time();
+  get_faults().limit_links({&slow}, 15s, 0.5e6);
+  // Its control messages wait in a queue that grows beyond the lease.
+  get_cluster().get_network().add_interceptor([&, id = slow.get_id()](Packet& packet) {
+    if (packet.lane == Lane::control && read_header(packet).sender == id) {
+      packet.extra_delay = std::min<Duration>(get_cluster().get_time() - start_time, 2500ms);
+    }
+  });
   wait_until([&] { return !get_view().stragglers.empty(); });
   get_cluster().run_for(8s);
   EXPECT_EQ(slow.get_id(), NodeId::none);
   EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
-TEST_P(SlowNode, OneLateEchoThatEndsInASecondSampleExplainsNoEviction) {
-  get_settings().job.lease = 500ms;  // Every neighbor then answers a ping in every sample.
-  start_run_with_traffic(6, 12s);
+TEST_P(SlowNode, NodeThatIsEvictedAfterLateEchoesReturnsAtOnce) {
+  get_settings().job.checkpoint_interval = 200ms;  // Every sample then has traffic.
+  start_run_with_traffic(6, 8s);
   Process& node = *get_non_voters().front();
-  Time test_start_time = never;
-  // The small echoes are lost, which starts a link test. Its echoes then take one sample and 30 ms.
-  const auto is_echo_reply = [endpoint = node.get_endpoint()](const Packet& packet) {
-    return packet.destination == endpoint && packet.get_type() == MessageType::echo_reply;
-  };
-  get_cluster().get_network().add_interceptor(
-      [&](Packet& packet) { packet.is_dropped |= test_start_time == never && is_echo_reply(packet); });
-  wait_for_packet([&](const Packet& packet) {
-    return packet.source == node.get_endpoint() && packet.get_type() == MessageType::echo_request &&
-           packet.message.size() > piece_bytes;
-  });
-  test_start_time = get_cluster().get_time();
-  block_packets(is_echo_reply, 363ms, true);
-  get_cluster().run_for(750ms);
+  block_packets(
+      [endpoint = node.get_endpoint()](const Packet& packet) {
+        return packet.destination == endpoint && packet.get_type() == MessageType::echo_reply;
+      },
+      1200ms, true);
+  get_cluster().run_for(1200ms);
   inject_message(get_coordinator(), node, Rejection{.cause = Rejection::Cause::not_member});
-  wait_until([&] { return count_fencings() == 1; });
-  EXPECT_EQ(count_branch("saturation_explains_eviction"), 0);
+  expect_fencing_count(1);
+  EXPECT_EQ(node.get_history().straggler_count, 0);
 }
 
 TEST_P(SlowNode, LinkTestThatEndsWithAnOutageMakesNoStraggler) {
@@ -158,6 +151,7 @@ TEST_P(SlowNode, R126EndOfASlowdownOfAllLinksMakesNoStraggler) {
 }
 
 TEST_P(SlowNode, LateEchoesOfNeighborsThatLackCpuTimeMakeNoStraggler) {
+  get_settings().job.checkpoint_interval = 200ms;  // Every sample then has traffic.
   struct Case {
     double neighbor_cpu_share;
     std::size_t replying_neighbor_count;
@@ -316,34 +310,25 @@ TEST_P(SlowNode, R51NodesThatLackCpuTimeAddNoTestLoad) {
   expect_fencing_count(0);
 }
 
-void run_with_cpu_waits(Cluster& cluster, Duration duration) {
-  for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
-    for (Process* process : cluster.get_live_processes()) {
-      process->add_network_thread_wait(50ms);
+TEST_P(SlowNode, LinkTestsRunOnlyOnPathsWithoutAQueue) {
+  start_run(6, 15s);
+  const auto count_requested_tests = [&] {
+    const std::uint64_t test_count = count_branch("link_test_started");
+    for (int step = 0; step < 40; ++step) {
+      inject_message(get_coordinator(), *get_non_voters().front(), SpeedRequest{.tests_link = true});
+      get_cluster().run_for(100ms);
     }
-    cluster.run_for(100ms);
-  }
-}
-
-TEST_P(SlowNode, R171NodesThatWaitForACpuStartNoLinkTest) {
-  start_run_with_traffic(6, 25s);
-  run_with_cpu_waits(get_cluster(), 1s);
-  const std::uint64_t test_count = count_branch("link_test_started");
-  get_faults().limit_links(get_cluster().get_live_processes(), 20s, 0.5e6);
-  run_with_cpu_waits(get_cluster(), 12s);
-  EXPECT_EQ(count_branch("link_test_started"), test_count);
-  run_with_cpu_waits(get_cluster(), 7s);
-  EXPECT_GT(count_branch("link_test_started"), test_count);
-  expect_fencing_count(0);
-}
-
-TEST_P(SlowNode, R171LinkTestsResumeAfterTheWaitsForACpu) {
-  start_run_with_traffic(6, 15s);
-  run_with_cpu_waits(get_cluster(), 1s);
-  get_faults().limit_links(get_cluster().get_live_processes(), 15s, 0.5e6);
-  run_with_cpu_waits(get_cluster(), 4s);
-  const std::uint64_t test_count = count_branch("link_test_started");
-  wait_until([&] { return count_branch("link_test_started") > test_count; }, 4s);
+    return count_branch("link_test_started") - test_count;
+  };
+  Duration queueing_delay = 60ms;  // Of a link or a CPU.
+  get_cluster().get_network().add_interceptor([&](Packet& packet) {
+    packet.extra_delay = packet.get_type() == MessageType::echo_reply ? queueing_delay : 0s;
+  });
+  EXPECT_EQ(count_requested_tests(), 0);
+  queueing_delay = 0s;
+  const std::uint64_t test_count = count_requested_tests();
+  EXPECT_GE(test_count, 1);
+  EXPECT_LE(test_count, 4);
   expect_fencing_count(0);
 }
 
