@@ -10,15 +10,21 @@ constexpr Duration sentinel_start_duration = std::chrono::seconds(3);
 /// Refusals of such processes that last this long count as exits, if any exit was seen.
 constexpr Duration max_refusal_duration = std::chrono::seconds(10);
 
+Duration scale_duration(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
+
 }  // namespace
 
 FailureDetector::FailureDetector(MemberContext& context, Messenger& messenger)
     : context_(context),
       messenger_(messenger),
       next_check_time_(context.get_time()),
+      last_check_time_(context.get_time()),
       last_poll_time_(context.get_time()),
       last_answer_time_(context.get_time()),
       quorum_tracker_(context),
+      round_trips_(context),
       last_node_id_(context.get_view().last_node_id) {
   messenger.register_handler(this, &FailureDetector::on_ping);
   messenger.register_handler(this, &FailureDetector::on_pong);
@@ -65,6 +71,20 @@ void FailureDetector::watch_node(NodeId node) {
   }
 }
 
+void FailureDetector::watch_link(NodeId node) {
+  if (node == context_.get_self() || context_.get_view().find_member(node) == nullptr) {
+    return;
+  }
+  const auto [entry, is_new] = peers_.try_emplace(node);
+  entry->second.link_watch_end_time =
+      context_.get_time() +
+      scale_duration(context_.get_detection_settings().get_watch_duration(), entry->second.slowdown);
+  if (is_new) {
+    schedule_check(context_.get_time());
+    context_.wake_at(context_.get_time());
+  }
+}
+
 bool FailureDetector::confirm_node(NodeId node, Time since) {
   watch_node(node);
   const auto entry = peers_.find(node);
@@ -78,8 +98,7 @@ bool FailureDetector::confirm_node(NodeId node, Time since) {
     return is_reachable(node);
   }
   // The peer's own pings postpone those of this node, so they cannot be relied on to repeat a lost one.
-  if (peer.last_ping_time < since ||
-      context_.is_due(peer.last_ping_time + context_.get_detection_settings().get_heartbeat_interval())) {
+  if (peer.last_ping_time < since || context_.is_due(peer.last_ping_time + get_ping_interval(peer))) {
     peer.next_ping_time = {};
     schedule_check(context_.get_time());
     context_.wake_at(context_.get_time());
@@ -151,8 +170,14 @@ void FailureDetector::increase_frequency(Peer& peer, Time end_time) {
 
 Duration FailureDetector::get_ping_interval(const Peer& peer) const {
   const JobSettings& settings = context_.get_detection_settings();
-  return peer.frequent_end_time > context_.get_time() ? settings.get_heartbeat_interval()
-                                                      : settings.get_idle_ping_interval();
+  // A silent peer is pinged at every heartbeat. An accusation that outlasts an outage looks like a broken
+  // link.
+  const bool is_frequent =
+      peer.frequent_end_time > context_.get_time() || peer.first_unanswered_time != never;
+  // The few permanent heartbeats do not back off: they carry the quorum reports, and show the recovery.
+  const int backoff_factor = peer.frequent_end_time == never ? 1 : static_cast<int>(peer.slowdown);
+  return backoff_factor *
+         (is_frequent ? settings.get_heartbeat_interval() : settings.get_idle_ping_interval());
 }
 
 void FailureDetector::record_answer(Peer& peer) {
@@ -257,11 +282,13 @@ void FailureDetector::record_epoch(NodeId node, Epoch epoch) {
 void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
   shorten_lease(ping.shortened_lease);
   record_exits(ping.exited_voters);
+  round_trips_.record_peer_estimate(sender.id, ping.round_trip);
   messenger_.reply(sender, Pong{.ping_send_time = ping.send_time,
                                 .quorum = make_quorum_report(),
                                 .was_isolated = was_isolated(context_.get_self()),
                                 .shortened_lease = announced_lease_,
-                                .exited_voters = exited_voters_});
+                                .exited_voters = exited_voters_,
+                                .round_trip = round_trips_.get_own_estimate(sender.id)});
   const auto entry = peers_.find(sender.id);
   // A confirmation may have been delayed, so it does not outweigh this node's own unanswered pings.
   if (!ping.confirmation || entry == peers_.end() ||
@@ -274,7 +301,8 @@ void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
   Peer& peer = entry->second;
   record_answer(peer);
   peer.lacks_quorum = ping.confirmation->lacks_quorum;
-  if (!context_.get_view().has_ended()) {
+  // Both endpoints of a congested link measure it.
+  if (!context_.get_view().has_ended() && peer.slowdown == 1) {
     peer.next_ping_time = context_.get_time() + get_ping_interval(peer) * 5 / 4;
   }
 }
@@ -282,6 +310,12 @@ void FailureDetector::on_ping(const Sender& sender, const Ping& ping) {
 void FailureDetector::on_pong(const Sender& sender, const Pong& pong) {
   shorten_lease(pong.shortened_lease);
   record_exits(pong.exited_voters);
+  round_trips_.record_peer_estimate(sender.id, pong.round_trip);
+  // A pause of this node is no congestion.
+  discount_own_stall();
+  if (pong.ping_send_time >= discounted_stall_end_time_) {
+    round_trips_.record_measurement(sender.id, context_.get_time() - pong.ping_send_time);
+  }
   // Counting from the ping's send time keeps a cycle of pongs from renewing its own evidence.
   quorum_tracker_.record_quorum(pong.ping_send_time - pong.quorum.age);
   if (const auto entry = peers_.find(sender.id); entry != peers_.end()) {
@@ -298,6 +332,7 @@ void FailureDetector::poll() {
   if (!context_.is_due(next_check_time_)) {
     return;
   }
+  discount_congestion();
   poll_shortened_lease();
   for (const auto& [node, peer] : peers_) {
     if (peer.has_exited()) {
@@ -316,7 +351,8 @@ void FailureDetector::poll() {
   last_answer_time_ = peers_.empty() ? now : last_answer_time_;
   replace_dead_neighbors();
   std::erase_if(peers_, [now](const auto& entry) {
-    return !entry.second.is_neighbor && entry.second.frequent_end_time <= now;
+    const Peer& peer = entry.second;
+    return !peer.is_neighbor && std::max(peer.frequent_end_time, peer.link_watch_end_time) <= now;
   });
   next_check_time_ = now + context_.get_detection_settings().get_heartbeat_interval();
   suspicions_.clear();
@@ -324,6 +360,27 @@ void FailureDetector::poll() {
     poll_peer(node, peer);
   }
   context_.wake_at(next_check_time_);
+}
+
+// R250
+void FailureDetector::discount_congestion() {
+  round_trips_.update_median();
+  for (auto& [node, peer] : peers_) {
+    if (peer.first_unanswered_time != never) {
+      peer.first_unanswered_time = context_.get_time() - get_unanswered_duration(peer);
+    }
+    peer.slowdown = round_trips_.get_slowdown(node);
+  }
+  last_check_time_ = context_.get_time();
+}
+
+Duration FailureDetector::get_unanswered_duration(const Peer& peer) const {
+  if (peer.first_unanswered_time == never) {
+    return {};
+  }
+  const Time slowdown_start_time = std::max(peer.first_unanswered_time, last_check_time_);
+  return slowdown_start_time - peer.first_unanswered_time +
+         scale_duration(context_.get_time() - slowdown_start_time, 1 / peer.slowdown);
 }
 
 /// All neighbors may have left before they passed on the view that removes this node.
@@ -420,12 +477,10 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
                     Ping{.send_time = now,
                          .confirmation = is_confirmed ? std::optional(make_quorum_report()) : std::nullopt,
                          .shortened_lease = announced_lease_,
-                         .exited_voters = exited_voters_});
+                         .exited_voters = exited_voters_,
+                         .round_trip = round_trips_.get_own_estimate(node)});
     peer.last_ping_time = now;
-    // A silent peer is pinged at every heartbeat. An accusation that outlasts an outage looks like a broken
-    // link.
-    const Duration interval =
-        peer.first_unanswered_time == never ? get_ping_interval(peer) : settings.get_heartbeat_interval();
+    const Duration interval = get_ping_interval(peer);
     peer.first_unanswered_time = std::min(peer.first_unanswered_time, now);
     // All pings of this node share one tick, so that its network thread wakes less often.
     peer.next_ping_time = now - now % interval + interval;
@@ -443,7 +498,7 @@ void FailureDetector::poll_peer(NodeId node, Peer& peer) {
   for (const Duration threshold :
        {settings.get_takeover_timeout(), settings.get_suspicion_timeout(), get_accusation_timeout()}) {
     if (silence < threshold) {
-      schedule_check(now + (threshold - silence));
+      schedule_check(now + scale_duration(threshold - silence + Duration(1), peer.slowdown));
     }
   }
 }
@@ -470,8 +525,7 @@ Duration FailureDetector::get_silence(NodeId node) const {
   if (peer.has_exited()) {
     return Duration::max();
   }
-  const Duration silence =
-      peer.first_unanswered_time == never ? Duration{} : context_.get_time() - peer.first_unanswered_time;
+  const Duration silence = get_unanswered_duration(peer);
   return peer.is_refusing ? std::max(silence, context_.get_detection_settings().get_takeover_timeout())
                           : silence;
 }

@@ -8,6 +8,7 @@
 #include "membership/messages.hpp"
 #include "membership/messenger.hpp"
 #include "membership/quorum_tracker.hpp"
+#include "membership/round_trip_tracker.hpp"
 
 namespace lifeline::detail {
 
@@ -22,6 +23,9 @@ struct WatchedNodes {
 /// Pings the watched members and measures how long each has left a ping unanswered. A round trip is the only
 /// evidence of life, so both endpoints of a link notice one-way loss. The pongs also spread the time at which
 /// a voter last reached a majority.
+///
+/// R250: while the round trips of a link exceed the retry interval, its time passes more slowly by that
+/// ratio. That holds for its silence and for its pings. A silent peer renews no sample of its link.
 class FailureDetector {
  public:
   FailureDetector(MemberContext& context, Messenger& messenger);
@@ -31,6 +35,10 @@ class FailureDetector {
 
   /// Pings `node` at every heartbeat for half a lease from now.
   void watch_node(NodeId node);
+
+  /// R4: watches a link with overdue traffic like an infrequent neighbor, for half a lease from now. Any
+  /// layer may call it in every poll: `node` gets a ping only after half a lease without a round trip.
+  void watch_link(NodeId node);
 
   /// Watches `node`, and returns whether it is this node, or is reachable and has answered a ping that was
   /// sent at or after `since` and after this node's latest discounted stall. The caller repeats the call in
@@ -105,10 +113,12 @@ class FailureDetector {
   struct Peer {
     bool is_neighbor = false;
     Time frequent_end_time{};  ///< Until then it is pinged at every heartbeat.
+    Time link_watch_end_time{};
     Time next_ping_time{};
     Time last_ping_time = Time::min();
     Time answered_ping_time = Time::min();  ///< The send time of the latest ping that it has answered.
-    Time first_unanswered_time = never;
+    Time first_unanswered_time = never;     ///< Congestion advances it (R250).
+    double slowdown = 1;                    ///< Since the latest check.
     Time last_answer_time{};
     Epoch epoch = 0;
     bool has_answered = false;
@@ -132,11 +142,13 @@ class FailureDetector {
   [[nodiscard]] Duration get_ping_interval(const Peer& peer) const;
   void increase_frequency(Peer& peer, Time end_time);
   void discount_own_outage(const Peer& answering_peer);
+  void discount_congestion();
   void replace_dead_neighbors();
   void poll_peer(NodeId node, Peer& peer);
   void schedule_check(Time time) { next_check_time_ = std::min(next_check_time_, time); }
   template <typename Function>
   void update_peers_at(const Address& address, Function update);
+  [[nodiscard]] Duration get_unanswered_duration(const Peer& peer) const;
   [[nodiscard]] bool is_reachable(NodeId node) const;
   [[nodiscard]] bool has_quorum() const;
   [[nodiscard]] bool has_stalled_recently() const;
@@ -160,6 +172,7 @@ class FailureDetector {
   Time first_voter_time_ = never;                 ///< Since then, this node has been the first voter.
   Time discounted_stall_end_time_ = Time::min();  ///< Of the latest one that lasted for the takeover timeout.
   Time next_check_time_;
+  Time last_check_time_;
   Time last_poll_time_;
   Time last_answer_time_;  ///< Of any peer, or the latest check without peers.
   Time last_isolation_time_ = Time::min();
@@ -167,6 +180,7 @@ class FailureDetector {
   std::optional<Duration> announced_lease_;  ///< Present once this node's own leave is overdue.
   Time lease_reset_time_ = never;            ///< When the job's lease applies again.
   QuorumTracker quorum_tracker_;
+  RoundTripTracker round_trips_;
   NodeId last_node_id_;
   /// Until `admission_expiry_time_`, the members with ids above `last_earlier_id_` count as new.
   NodeId last_earlier_id_ = NodeId::none;

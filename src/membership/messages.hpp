@@ -95,6 +95,7 @@ struct Ping {
   std::optional<QuorumReport> confirmation;
   std::optional<Duration> shortened_lease;  ///< R58: present while the sender's leave is overdue.
   std::set<NodeId> exited_voters;           ///< R30: those whose exit some member has observed.
+  Duration round_trip{};                    ///< The sender's estimate for this link.
 };
 
 struct Pong {
@@ -106,6 +107,7 @@ struct Pong {
   // As in Ping:
   std::optional<Duration> shortened_lease;
   std::set<NodeId> exited_voters;
+  Duration round_trip{};
 };
 
 struct Suspicion {

@@ -62,7 +62,7 @@ std::optional<ValueHandle> PhaseValues::poll_output_handle(const SharedBytes& ou
     return handle;
   }
   const NodeId primary = context_.get_view().find_shard(root_shard)->get_primary();
-  detector_.watch_node(primary);  // R4
+  detector_.watch_link(primary);  // R4
   if (primary != output_->primary || context_.is_due(output_->retry_time)) {
     messenger_.send(primary, OutputRequest{.phase_index = phase_index_, .id = *handle.id});
     output_->primary = primary;
