@@ -25,12 +25,14 @@ struct StudyArguments {
   std::uint32_t group_size = 1;
   std::uint64_t task_count = 100'000'000;
   std::uint64_t key_count = 0;
+  std::size_t record_padding_size = 0;
   std::string tree_name;
   std::optional<std::tuple<double, double, std::uint32_t, std::int32_t>> binomial_tree;
   double task_duration_us = 276;
   double delay_us = 50;
   double message_cpu_us = 0;
   double network_cpu_share = 1;
+  LinkCapacity link_capacity;
   double report_interval_s = 30;
 };
 
@@ -40,6 +42,13 @@ CLI::Option* add_trace_option(CLI::App& command, TraceLevel& level) {
   return command.add_option("--trace", level, "Print what happens in one seed")
       ->transform(CLI::CheckedTransformer(levels))
       ->option_text("events|messages");
+}
+
+void add_link_options(CLI::App& command, LinkCapacity& capacity) {
+  command.add_option("--link-bytes-per-second", capacity.bytes_per_second)->check(CLI::Range(1e3, 1e12));
+  command.add_option("--link-segments-per-second", capacity.segments_per_second)->check(CLI::Range(1.0, 1e9));
+  command.add_option("--link-queue-segments", capacity.max_queued_segment_count)
+      ->check(CLI::Range(1, 1'000'000));
 }
 
 void add_study_options(CLI::App& command, StudyArguments& arguments) {
@@ -67,6 +76,9 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
       .add_option("--keys", arguments.key_count,
                   "Divide the tasks among this many keys, which spawn each other")
       ->excludes(tree);
+  command
+      .add_option("--record-padding-bytes", arguments.record_padding_size, "Added to the task of each key")
+      ->check(CLI::Range(0, 100'000));
   command.add_option("--task-duration-us", arguments.task_duration_us)->check(CLI::Range(1.0, 1e7));
   command.add_option("--delay-us", arguments.delay_us, "One way; the jitter adds up to as much again")
       ->check(CLI::Range(1.0, 1e5));
@@ -74,6 +86,7 @@ void add_study_options(CLI::App& command, StudyArguments& arguments) {
       ->check(CLI::Range(0.0, 1e5));
   command.add_option("--network-cpu-share", arguments.network_cpu_share, "The share of a core for messages")
       ->check(CLI::Range(0.01, 1.0));
+  add_link_options(command, arguments.link_capacity);
   command.add_option("--cores", arguments.core_count, "Of each node; 0 for one per worker")
       ->check(CLI::Range(0, 1024));
   command.add_option("--replicas", settings.cluster.job.replica_count)->check(CLI::Range(1, 7));
@@ -129,6 +142,7 @@ StudySettings make_study_settings(const StudyArguments& arguments) {
   if (Workload& workload = settings.cluster.workload; arguments.key_count > 0 && !tree) {
     workload.phase_task_counts = {1};
     workload.key_count = arguments.key_count;
+    workload.record_padding_size = arguments.record_padding_size;
     workload.tasks_per_key = std::max<std::uint64_t>(arguments.task_count / arguments.key_count, 1);
   }
   const Duration delay = from_seconds(arguments.delay_us / 1e6);
@@ -136,6 +150,9 @@ StudySettings make_study_settings(const StudyArguments& arguments) {
                               .maximum_jitter = delay,
                               .message_cpu_time = from_seconds(arguments.message_cpu_us / 1e6),
                               .cpu_share = arguments.network_cpu_share};
+  if (arguments.link_capacity != LinkCapacity()) {
+    settings.cluster.network.link_capacity = arguments.link_capacity;
+  }
   settings.report_interval = from_seconds(arguments.report_interval_s);
   if (!arguments.schedule_path.empty()) {
     std::ostringstream text;

@@ -16,6 +16,12 @@ constexpr Duration maximum_control_queueing_delay = 200ms;
 
 }  // namespace
 
+Network::Network(EventQueue& events, Random& random)
+    : events_(&events),
+      random_(&random),
+      queued_links_(events, conditions_.link_capacity,
+                    [this](Packet packet) { propagate_packet(std::move(packet)); }) {}
+
 Time Network::Link::pass_packet(const Packet& packet, Time time) {
   byte_count += packet.message.size();
   if (time >= limit_end_time) {
@@ -98,6 +104,15 @@ void Network::send_packet(Packet packet) {
   if (packet.is_dropped || random_->draw_boolean(conditions_.loss_probability)) {
     return;
   }
+  if (conditions_.link_capacity) {
+    const bool is_connected = endpoints_[packet.source].connections.contains(packet.destination);
+    queued_links_.send_packet(std::move(packet), is_connected);
+  } else {
+    propagate_packet(std::move(packet));
+  }
+}
+
+void Network::propagate_packet(Packet packet) {
   Time arrival_time = compute_arrival_time(packet) + packet.extra_delay;
   if (random_->draw_boolean(conditions_.duplication_probability)) {
     schedule_arrival(
@@ -147,13 +162,22 @@ void Network::charge_cpu(Endpoint& endpoint, const Packet& packet, Time& complet
   if (completion_time > events_->get_time()) {
     return;
   }
-  const Duration cpu_time =
-      conditions_.message_cpu_time * (packet.opens_connection ? 1 + handshake_message_count : 1);
+  occupy_cpu(endpoint,
+             conditions_.message_cpu_time * (packet.opens_connection ? 1 + handshake_message_count : 1));
+  completion_time = endpoint.cpu_free_time;
+}
+
+void Network::add_cpu_work(EndpointIndex endpoint, Duration cpu_time) {
+  if (conditions_.message_cpu_time > 0ns) {
+    occupy_cpu(endpoints_[endpoint], cpu_time);
+  }
+}
+
+void Network::occupy_cpu(Endpoint& endpoint, Duration cpu_time) {
   cpu_time_ += cpu_time;
   endpoint.cpu_time += cpu_time;
   endpoint.cpu_free_time = std::max(endpoint.cpu_free_time, events_->get_time()) +
                            std::chrono::duration_cast<Duration>(cpu_time / conditions_.cpu_share);
-  completion_time = endpoint.cpu_free_time;
 }
 
 Time Network::compute_arrival_time(Packet& packet) {

@@ -8,14 +8,12 @@
 #include <vector>
 
 #include "core/event_queue.hpp"
+#include "core/packet.hpp"
+#include "core/queued_links.hpp"
 #include "core/random.hpp"
-#include "wire/message.hpp"
 #include "wire/resource_usage.hpp"
 
 namespace lifeline::detail::simulator {
-
-/// The index of a listening address. A new process can bind the address of one that has ended.
-using EndpointIndex = std::uint32_t;
 
 struct NetworkConditions {
   Duration minimum_delay = 50us;  ///< One way.
@@ -30,20 +28,7 @@ struct NetworkConditions {
   double cpu_share = 1;  ///< The share of a core that an endpoint gets for its messages.
   /// The kernel resets the connections of an ended process that have unread data, and closes the others.
   double unread_data_probability = 0;
-};
-
-struct Packet {
-  EndpointIndex source = 0;
-  EndpointIndex destination = 0;
-  Lane lane = Lane::control;
-  Bytes message;
-  bool is_dropped = false;  ///< Set by an interceptor.
-  Duration extra_delay{};   ///< Set by an interceptor. Later packets overtake this one.
-  bool opens_connection = false;
-  bool has_passed_link = false;  ///< That of the destination.
-  bool is_cpu_charged = false;   ///< The destination has spent the CPU time of receiving it.
-
-  [[nodiscard]] MessageType get_type() const { return static_cast<MessageType>(message.front()); }
+  std::optional<LinkCapacity> link_capacity;  ///< If present, each packet first passes QueuedLinks.
 };
 
 /// Receives what arrives at an endpoint.
@@ -79,7 +64,9 @@ class Network {
   /// A connection without traffic for this long is closed, and the next packet needs a new handshake.
   static constexpr Duration idle_connection_timeout = 10s;
 
-  Network(EventQueue& events, Random& random) : events_(&events), random_(&random) {}
+  Network(EventQueue& events, Random& random);
+  Network(const Network&) = delete;
+  Network& operator=(const Network&) = delete;
 
   NetworkConditions& get_conditions() { return conditions_; }
 
@@ -117,7 +104,10 @@ class Network {
   /// Closes the idle connections of `endpoint`, and returns the number of peers that remain connected.
   std::size_t count_connections(EndpointIndex endpoint);
 
-  /// Returns the CPU time that all endpoints have spent on messages and handshakes.
+  /// Delays the messages of `endpoint` by other work of its network thread, if messages take CPU time.
+  void add_cpu_work(EndpointIndex endpoint, Duration cpu_time);
+
+  /// Returns the CPU time that all endpoints have spent on messages, handshakes, plans and views.
   [[nodiscard]] Duration get_cpu_time() const { return cpu_time_; }
   [[nodiscard]] Duration get_cpu_time(EndpointIndex endpoint) const { return endpoints_[endpoint].cpu_time; }
 
@@ -162,6 +152,8 @@ class Network {
   /// Queues the work of `packet` on the CPU of `endpoint`, and updates the `completion_time` of its
   /// connection. A message shares the system call and the packet of an earlier one that is still queued.
   void charge_cpu(Endpoint& endpoint, const Packet& packet, Time& completion_time);
+  void occupy_cpu(Endpoint& endpoint, Duration cpu_time);
+  void propagate_packet(Packet packet);
   Time compute_arrival_time(Packet& packet);
   void schedule_arrival(Time time, Packet packet);
   void deliver_packet(Packet packet);
@@ -174,6 +166,7 @@ class Network {
   EventQueue* events_;
   Random* random_;
   NetworkConditions conditions_;
+  QueuedLinks queued_links_;
   Duration cpu_time_{};
   std::deque<Endpoint> endpoints_;
   boost::unordered_flat_map<Address, EndpointIndex> endpoint_by_address_;

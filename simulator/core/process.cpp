@@ -13,6 +13,10 @@ constexpr Duration maximum_batching_delay = 200us;
 /// A node that asks to be polled at once is polled after this time, so that a busy loop advances the clock.
 constexpr Duration minimum_poll_interval = 1us;
 
+/// The measured CPU times of installing and of planning a view, for each of its members and shards.
+constexpr Duration view_cpu_time_per_entry = 300ns;
+constexpr Duration plan_cpu_time_per_entry = 3us;
+
 }  // namespace
 
 Process::Process(Cluster& cluster, std::uint32_t index, ProcessSpec spec)
@@ -127,7 +131,7 @@ ResourceUsage Process::read_usage() {
   update_thread_times();
   ResourceUsage usage = cluster_->get_network().get_link_usage(get_endpoint());
   usage.all_threads = thread_times_;
-  usage.network_thread.runnable = network_thread_wait_;
+  usage.network_thread.running = cluster_->get_network().get_cpu_time(get_endpoint());
   return usage;
 }
 
@@ -202,6 +206,9 @@ void Process::send(const Address& address, Bytes message, Lane lane) {
 
 void Process::log_event(std::string_view event, std::string_view detail) {
   cluster_->trace(this, "event {} {}", event, detail);
+  if (event == "view_changed") {
+    charge_view(plan_cpu_time_per_entry);
+  }
   if (event == "slow") {
     ++history_.straggler_count;
     history_.straggler_time = cluster_->get_time();
@@ -271,6 +278,10 @@ void Process::finish_step() {
     history_.join_time = id == NodeId::none ? never : cluster_->get_time();
     id_ = id;
   }
+  if (id_ != NodeId::none &&
+      std::exchange(charged_epoch_, node_->get_view()->epoch) != node_->get_view()->epoch) {
+    charge_view(view_cpu_time_per_entry);
+  }
   cluster_->notify_step(*this);
   if (node_->get_exit()) {
     terminate(ProcessState::exited, CloseMode::reset);
@@ -278,6 +289,12 @@ void Process::finish_step() {
     follow_result_duty();
     schedule_timer();
   }
+}
+
+void Process::charge_view(Duration cpu_time_per_entry) {
+  const View& view = cluster_->get_latest_view();
+  cluster_->get_network().add_cpu_work(
+      get_endpoint(), cpu_time_per_entry * (std::ssize(view.members) + std::ssize(view.shards)));
 }
 
 void Process::follow_result_duty() {

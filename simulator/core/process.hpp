@@ -81,9 +81,6 @@ class Process final : public Environment, public NetworkListener {
   void pause();
   void resume();
 
-  /// Adds to the time that `read_usage` reports as the network thread's wait for a CPU. Delays no event.
-  void add_network_thread_wait(Duration wait) { network_thread_wait_ += wait; }
-
   /// Models workers that wait for a CPU while the network thread runs. The calls nest.
   void pause_workers();
   void resume_workers();
@@ -114,6 +111,7 @@ class Process final : public Environment, public NetworkListener {
   void finish_input();
   void poll_node();
   void finish_step();
+  void charge_view(Duration cpu_time_per_entry);
   void follow_result_duty();
   void update_thread_times();
   [[nodiscard]] Time get_worker_event_time() const;
@@ -142,7 +140,7 @@ class Process final : public Environment, public NetworkListener {
   std::uint32_t worker_pause_count_ = 0;  ///< Includes a pause of the process.
   ThreadTimes thread_times_;              ///< Of one thread that is always runnable.
   Time thread_times_update_time_{};
-  Duration network_thread_wait_{};
+  Epoch charged_epoch_ = 0;  ///< Of the latest view whose CPU time is charged.
   Time poll_time_ = never;   ///< In simulation time.
   Time timer_time_ = never;  ///< Of the one timer event that is valid.
 };

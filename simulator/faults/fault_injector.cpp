@@ -197,14 +197,34 @@ void FaultInjector::degrade_network(const NetworkConditions& conditions, Duratio
       fmt::format("degraded network (loss {:.2f}, jitter {:.3f} s)", conditions.loss_probability,
                   to_seconds(conditions.maximum_jitter));
   if (!is_network_degraded_ && admit_fault(description, cluster_->get_live_processes(), duration)) {
-    is_network_degraded_ = true;
     budget_.record_network_fault(cluster_->get_time() + duration);
-    cluster_->get_network().get_conditions() = conditions;
-    cluster_->get_events().schedule_after(duration, [this] {
-      is_network_degraded_ = false;
-      cluster_->get_network().get_conditions() = cluster_->get_settings().network;
-    });
+    replace_conditions(conditions, duration);
   }
+}
+
+void FaultInjector::overload_cluster(const ResourceLimits& limits, Duration duration) {
+  const FaultBudget::Fault fault{.duration = duration};
+  if (is_network_degraded_ || (respects_budget_ && !budget_.covers_fault(fault))) {
+    return;
+  }
+  budget_.record_fault(fault);
+  const LinkCapacity capacity = limits.link_capacity.value_or(LinkCapacity());
+  cluster_->trace(nullptr, "OVERLOAD for {:.3f} s: {:.0f} bytes/s, {:.0f} segments/s, {} s per message",
+                  to_seconds(duration), capacity.bytes_per_second, capacity.segments_per_second,
+                  to_seconds(limits.message_cpu_time));
+  NetworkConditions conditions = cluster_->get_settings().network;
+  conditions.link_capacity = limits.link_capacity;
+  conditions.message_cpu_time = limits.message_cpu_time;
+  replace_conditions(conditions, duration);
+}
+
+void FaultInjector::replace_conditions(const NetworkConditions& conditions, Duration duration) {
+  is_network_degraded_ = true;
+  cluster_->get_network().get_conditions() = conditions;
+  cluster_->get_events().schedule_after(duration, [this] {
+    is_network_degraded_ = false;
+    cluster_->get_network().get_conditions() = cluster_->get_settings().network;
+  });
 }
 
 }  // namespace lifeline::detail::simulator

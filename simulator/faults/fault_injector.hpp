@@ -17,6 +17,12 @@ struct CutOptions {
   bool rejects_packets = false;
 };
 
+/// See NetworkConditions.
+struct ResourceLimits {
+  std::optional<LinkCapacity> link_capacity;
+  Duration message_cpu_time{};
+};
+
 /// Starts faults, ends them after their duration, and records them in the budget. If `respects_budget` is
 /// set, a function skips a fault that the budget does not cover. No function may be called during a node's
 /// step.
@@ -58,6 +64,10 @@ class FaultInjector final : public Observer {
   /// Replaces the conditions of the whole network, unless another call is still in effect.
   void degrade_network(const NetworkConditions& conditions, Duration duration);
 
+  /// Applies `limits` to all processes, unless the network is degraded or overloaded already. That suspends
+  /// the deadlines like a fault, but impairs no process, so it excuses no eviction.
+  void overload_cluster(const ResourceLimits& limits, Duration duration);
+
   /// Asks `process` to suspend the run, as Ctrl-C does.
   void suspend_run(Process& process);
   [[nodiscard]] bool has_requested_suspension() const { return has_requested_suspension_; }
@@ -73,6 +83,7 @@ class FaultInjector final : public Observer {
   bool admit_fault(std::string_view description, const ProcessList& processes, Duration duration,
                    bool is_crash = false);
   void stall_repeatedly(Process& process, Time end_time, Duration maximum_stall);
+  void replace_conditions(const NetworkConditions& conditions, Duration duration);
   void start_block(PacketBlock block, Duration duration);
 
   Cluster* cluster_;

@@ -7,6 +7,9 @@ namespace {
 
 constexpr std::size_t maximum_process_count = 24;
 
+/// One run in this many has overloads among its faults.
+constexpr std::uint64_t overload_seed_period = 3;
+
 }  // namespace
 
 RandomFaults::RandomFaults(Cluster& cluster, FaultInjector& faults, ProcessMix mix)
@@ -20,6 +23,9 @@ RandomFaults::RandomFaults(Cluster& cluster, FaultInjector& faults, ProcessMix m
   actions_ = random_->draw_sample(all_actions, random_->draw_integer<std::size_t>(2, all_actions.size()));
   if (random_->draw_boolean(0.04)) {
     actions_.push_back(&RandomFaults::suspend_run);
+  }
+  if (cluster.get_settings().seed % overload_seed_period == 0) {
+    actions_.push_back(&RandomFaults::overload_cluster);
   }
   cluster.get_network().add_interceptor([this](const Packet& packet) { on_packet(packet); });
 }
@@ -276,6 +282,18 @@ void RandomFaults::suspend_run(const ProcessList& victims) {
   if (!victims.empty()) {
     faults_->suspend_run(*victims.front());
   }
+}
+
+void RandomFaults::overload_cluster(const ProcessList& /*victims*/) {
+  ResourceLimits limits;
+  if (random_->draw_boolean(0.3)) {
+    limits.message_cpu_time = random_->draw_log_uniform_duration(100us, 2ms);
+  } else {
+    limits.link_capacity = {.bytes_per_second = random_->draw_element({1e6, 5e6, 50e6}),
+                            .segments_per_second = random_->draw_element({400.0, 1200.0, 4000.0}),
+                            .max_queued_segment_count = random_->draw_element({100U, 1000U})};
+  }
+  faults_->overload_cluster(limits, 2 * draw_fault_duration());
 }
 
 void RandomFaults::degrade_network(const ProcessList& /*victims*/) {

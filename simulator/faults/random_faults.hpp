@@ -49,6 +49,7 @@ class RandomFaults {
   void isolate_processes(const ProcessList& victims);
   void break_link(const ProcessList& victims);
   void reset_connections(const ProcessList& victims);
+  void overload_cluster(const ProcessList& victims);
   void degrade_network(const ProcessList& victims);
   void request_snapshot(const ProcessList& victims);
   void suspend_run(const ProcessList& victims);

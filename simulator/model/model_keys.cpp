@@ -12,7 +12,10 @@ constexpr std::uint64_t seed_count = 8;
 constexpr int least_cost = 1;
 
 /// Uses each kind of record. Both a key and a task start with the number of the key.
-void spawn_key(RecordBuffer& buffer, std::uint64_t key, bool is_dominated) {
+void spawn_key(const Workload& workload, RecordBuffer& buffer, std::uint64_t key, bool is_dominated) {
+  if (workload.record_padding_size > 0) {
+    return buffer.add_unique(key, std::pair(key, Bytes(workload.record_padding_size, '\0')));
+  }
   switch (key % 4) {
     case 0:
       return buffer.add_record(key, make_key_cost(least_cost + (is_dominated ? 1 : 0)), std::pair(key, 'c'));
@@ -43,7 +46,7 @@ RecordBlocks spawn_key_records(const Workload& workload, TaskRange completed, st
     const TaskRange range = workload.get_phase_range(phase_index);
     for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
       if (is_completed(range.end - 1 - (range.get_size() * seed / seed_count))) {
-        spawn_key(buffer, (seed_count - 1 - seed) * 37 % workload.key_count, false);
+        spawn_key(workload, buffer, (seed_count - 1 - seed) * 37 % workload.key_count, false);
       }
     }
     return buffer.take_blocks();
@@ -51,12 +54,12 @@ RecordBlocks spawn_key_records(const Workload& workload, TaskRange completed, st
   const std::uint64_t key = (completed.begin - workload.get_key_range(0).begin) / workload.tasks_per_key;
   const TaskRange range = workload.get_key_range(key);
   if (is_completed(range.begin)) {
-    spawn_key(buffer, (key + 1) % workload.key_count, true);
-    spawn_key(buffer, key / 3, false);
+    spawn_key(workload, buffer, (key + 1) % workload.key_count, true);
+    spawn_key(workload, buffer, key / 3, false);
   }
   for (std::uint64_t child = (key * workload.key_fanout) + 1;
        is_completed(range.end - 1) && child <= (key + 1) * workload.key_fanout; ++child) {
-    spawn_key(buffer, child % workload.key_count, false);
+    spawn_key(workload, buffer, child % workload.key_count, false);
   }
   return buffer.take_blocks();
 }

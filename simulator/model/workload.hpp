@@ -64,7 +64,8 @@ struct Workload {
   /// Each phase also runs the tasks of this many keys. See model_keys.hpp.
   std::uint64_t key_count = 0;
   std::uint64_t tasks_per_key = 1;
-  std::uint64_t key_fanout = 2;  ///< With 1, the closure is long and thin.
+  std::uint64_t key_fanout = 2;         ///< With 1, the closure is long and thin.
+  std::size_t record_padding_size = 0;  ///< With any, a record stands for the bytes of many real ones.
 
   [[nodiscard]] TaskRange get_key_range(std::uint64_t key) const {
     return {first_keyed_task + (key * tasks_per_key), first_keyed_task + ((key + 1) * tasks_per_key)};

@@ -120,10 +120,11 @@ void write_latencies(const Cluster& cluster, std::uint32_t initial_node_count, s
 
 StudyResult run_study(const StudySettings& settings, std::ostream& output) {
   JobDirectory directory;
-  Simulation simulation(
-      settings.cluster, directory,
-      {.checks_shards = false,
-       .checks_deadlines = settings.cluster.network.message_cpu_time == 0ns && !settings.cluster.tree});
+  const NetworkConditions& network = settings.cluster.network;
+  Simulation simulation(settings.cluster, directory,
+                        {.checks_shards = false,
+                         .checks_deadlines = network.message_cpu_time == 0ns && !network.link_capacity &&
+                                             !settings.cluster.tree});
   Cluster& cluster = simulation.get_cluster();
   LoadMonitor monitor(cluster, settings.report_interval, output);
   ScheduleDriver driver(settings, simulation);

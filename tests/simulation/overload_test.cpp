@@ -1,0 +1,152 @@
+// Overload costs only time: it evicts no healthy node, and does not protect a silent one.
+#include <set>
+
+#include "membership/messages.hpp"
+#include "scenario.hpp"
+
+namespace lifeline::detail::simulator {
+namespace {
+
+class Overload : public Scenario {
+ protected:
+  /// Every checkpoint then sends hundreds of kilobytes to each backup.
+  void start_run_with_traffic(std::uint32_t node_count, Duration work_time) {
+    get_settings().workload.padding_size = piece_bytes * 3 / 2;
+    start_run(node_count, work_time);
+  }
+
+  /// For `duration`, delays each packet by `delay`, like a standing queue.
+  void delay_packets(Duration duration, Duration delay) {
+    get_faults().overload_cluster({}, duration);
+    const Time end_time = get_cluster().get_time() + duration;
+    get_cluster().get_network().add_interceptor([=, this](Packet& packet) {
+      packet.extra_delay = std::clamp(end_time - get_cluster().get_time(), Duration{}, delay);
+    });
+  }
+
+  /// Holds the packets of `process` for `duration`, as successive TCP retransmissions do. That is no fault.
+  void hold_packets(const Process& process, Duration duration) {
+    Network& network = get_cluster().get_network();
+    const Network::BlockId id = network.add_block(
+        {.matches = [&](const Packet& packet) { return packet.source == process.get_endpoint(); },
+         .retains_packets = true});
+    get_cluster().run_for(duration);
+    network.remove_block(id);
+  }
+
+  /// Returns the time from a silent crash of `process` to its eviction.
+  Duration measure_eviction_time(Process& process) {
+    const NodeId id = process.get_id();
+    const Time start_time = get_cluster().get_time();
+    get_faults().crash_processes({&process}, CloseMode::silent);
+    wait_until([&] { return get_view().find_member(id) == nullptr; }, 30s);
+    return get_cluster().get_time() - start_time;
+  }
+
+  /// Returns the pings per node and second during the next `duration`.
+  double measure_ping_rate(Duration duration) {
+    const auto ping_count = std::make_shared<double>();
+    get_cluster().get_network().add_interceptor([ping_count](const Packet& packet) {
+      *ping_count += packet.get_type() == MessageType::ping ? 1 : 0;
+    });
+    get_cluster().run_for(duration);
+    return *ping_count / to_seconds(duration) / static_cast<double>(get_view().members.size());
+  }
+
+  void expect_no_eviction() {
+    EXPECT_EQ(finish_run(), RunStatus::finished);
+    EXPECT_EQ(count_fencings(), 0);
+  }
+};
+
+TEST_P(Overload, R2CandidatesThatAnswerBecomeVotersWithoutTheOthers) {
+  start_run(1, 200s);
+  Network& network = get_cluster().get_network();
+  std::set<EndpointIndex> late_endpoints;
+  for (int index = 0; index < 30; ++index) {
+    if (const Process& joiner = get_cluster().start_process(); index % 2 == 0) {
+      late_endpoints.insert(joiner.get_endpoint());
+    }
+  }
+  // The pongs of every second joiner reach the founder later than the takeover timeout.
+  get_faults().overload_cluster({}, 5s);
+  network.add_interceptor([&, founder = get_coordinator().get_endpoint()](Packet& packet) {
+    if (packet.get_type() == MessageType::pong && packet.destination == founder &&
+        late_endpoints.contains(packet.source)) {
+      packet.extra_delay = 1500ms;
+    }
+  });
+  wait_until([&] { return get_view().voters.size() >= 3; }, 1s);
+  wait_until([&] { return get_view().voters.size() == 7; }, 2s);
+  late_endpoints.clear();
+  expect_no_eviction();
+}
+
+TEST_P(Overload, R250GapOfTwoLeasesEvictsNobodyWhileRoundTripsAreLong) {
+  start_run(10, 20s);
+  delay_packets(15s, 250ms);
+  get_cluster().run_for(2s);
+  hold_packets(*get_non_voters().front(), 4s);
+  get_cluster().run_for(2s);
+  hold_packets(get_coordinator(), 4s);
+  expect_no_eviction();
+}
+
+TEST_P(Overload, R250SilentNodeIsEvictedWithin24RoundTrips) {
+  start_run(10, 25s);
+  delay_packets(20s, 125ms);
+  get_cluster().run_for(2s);
+  EXPECT_LT(measure_eviction_time(*get_non_voters().front()), 24 * 250ms);
+  EXPECT_LT(measure_eviction_time(get_coordinator()), 24 * 250ms);
+  expect_no_eviction();
+}
+
+TEST_P(Overload, R250LeaseAppliesAgainAfterTheCongestion) {
+  start_run(10, 15s);
+  delay_packets(4s, 500ms);
+  get_cluster().run_for(4s + 5s);  // A sample lasts for half a lease and four round trips.
+  EXPECT_LT(measure_eviction_time(*get_non_voters().front()), 2500ms);
+  expect_no_eviction();
+}
+
+TEST_P(Overload, SaturatedLinksEvictOnlyTheSilentNode) {
+  start_run_with_traffic(10, 45s);
+  get_faults().overload_cluster({.link_capacity = LinkCapacity{.bytes_per_second = 0.8e6}}, 40s);
+  get_cluster().run_for(5s);
+  measure_eviction_time(*get_non_voters().front());
+  expect_no_eviction();
+}
+
+TEST_P(Overload, ClosureOnLimitedLinksFinishesWithoutAnEviction) {
+  get_settings().workload = {.phase_task_counts = {40'000},
+                             .task_duration = 1ms,
+                             .key_count = 3000,
+                             .key_fanout = 8,
+                             .record_padding_size = 8000};
+  start_nodes(16);
+  get_faults().overload_cluster(
+      {.link_capacity = LinkCapacity{.bytes_per_second = 0.5e6, .segments_per_second = 400}}, 60s);
+  wait_until([&] { return get_view().has_ended(); }, 60s);
+  expect_no_eviction();
+}
+
+TEST_P(Overload, CpuShortageEvictsNobodyAndKeepsNoLeaver) {
+  get_settings().workload.uses_objects = true;
+  start_run(12, 25s);
+  get_objects().start_traffic(20ms);
+  get_cluster().run_for(2s);
+  const double healthy_ping_rate = measure_ping_rate(2s);
+  get_faults().overload_cluster({.message_cpu_time = 3ms}, 15s);
+  EXPECT_LT(measure_ping_rate(4s), 2 * healthy_ping_rate);
+  const ProcessList leavers{&get_coordinator(), get_non_voters().front()};
+  get_faults().reclaim_processes(leavers);
+  expect_no_eviction();
+  for (const Process* leaver : leavers) {
+    EXPECT_EQ(leaver->get_history().exit.value_or(NodeExit{}).reason, ExitReason::left);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Overload, get_scenario_seeds());
+
+}  // namespace
+}  // namespace lifeline::detail::simulator
