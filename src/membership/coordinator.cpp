@@ -460,32 +460,26 @@ bool Coordinator::is_silent_non_voter(NodeId id) const {
 /// notice, and looks like one that stays.
 std::optional<std::vector<NodeId>> Coordinator::find_confirmed_voters() {
   const View& view = context_.get_view();
-  const auto is_voter = [&view](NodeId id) { return view.is_voter(id); };
-  if (voter_candidates_.size() < view.voters.size()) {
-    nomination_times_.clear();
-    const auto confirmed_count = std::ranges::count_if(
-        voter_candidates_, [this](NodeId id) { return detector_.confirm_node(id, voter_selection_time_); });
-    return confirmed_count > 0 && confirmed_count == std::ssize(voter_candidates_)
-               ? std::optional(voter_candidates_)
-               : std::nullopt;
+  const bool is_smaller_set = voter_candidates_.size() < view.voters.size();
+  bool are_confirmed = !voter_candidates_.empty();
+  for (const NodeId id : voter_candidates_) {
+    if (is_smaller_set || !view.is_voter(id)) {
+      are_confirmed &= detector_.confirm_node(id, voter_selection_time_);
+    }
   }
-  if (std::ranges::all_of(voter_candidates_, is_voter)) {
+  if (are_confirmed || is_smaller_set) {
     nomination_times_.clear();
-    return voter_candidates_;
-  }
-  const std::set<NodeId> nominees = confirm_nominees();
-  const auto is_confirmed = [&](NodeId id) { return is_voter(id) || nominees.contains(id); };
-  if (std::ranges::all_of(voter_candidates_, is_confirmed)) {
-    return voter_candidates_;
+    return are_confirmed ? std::optional(voter_candidates_) : std::nullopt;
   }
   // A late candidate delays the others only for a retry interval.
+  const std::set<NodeId> nominees = confirm_nominees();
   const Time first_nomination_time = std::ranges::min(std::views::values(nomination_times_));
   if (nominees.empty() ||
       !context_.is_due(first_nomination_time + context_.get_detection_settings().get_retry_interval())) {
     return std::nullopt;
   }
-  std::vector<NodeId> voters =
-      planner_.choose_voters(view, [&](NodeId id) { return is_confirmed(id) && is_eligible_voter(id); });
+  std::vector<NodeId> voters = planner_.choose_voters(
+      view, [&](NodeId id) { return (view.is_voter(id) || nominees.contains(id)) && is_eligible_voter(id); });
   return voters.size() >= view.voters.size() ? std::optional(std::move(voters)) : std::nullopt;
 }
 
