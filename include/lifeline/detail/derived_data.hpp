@@ -76,7 +76,14 @@ concept ListableAggregate = Aggregate<T> && !requires { T{AnyBase<T>()}; } &&
                             !FieldAccess<count_fields<T>()>::template has_further_field<T, AnyReference>;
 
 template <typename T>
-concept DeclaresDerivedData = requires(const T& value) { value.get_derived_data(); };
+concept DeclaresDerivedData = requires(const T& value) {
+  { value.get_derived_data() } -> NonVoid;
+};
+
+template <typename T>
+consteval auto check_declaration() {  // The deduced type makes its error precede those of the caller.
+  LIFELINE_ASSERT_OPTIONAL(T, get_derived_data, "auto get_derived_data() const", DeclaresDerivedData<T>);
+}
 
 template <typename T>
 concept SkeletonSearch = requires(const T& value) { value.tie_parts(); };
@@ -176,6 +183,7 @@ constexpr auto find_unlistable_part(TypeList<First, Others...> /*parts*/,
 
 template <typename T, typename... Ancestors>
 constexpr auto find_unlistable_type() {
+  check_declaration<T>();
   if constexpr ((std::is_same_v<T, Ancestors> || ...)) {
     return TypeList<>();
   } else if constexpr (get_listing<T>() == Listing::unlistable) {
@@ -273,6 +281,7 @@ consteval bool check_listing(TypeList<UnlistableType...> /*types*/) {
 
 template <typename Problem, typename... Search>
 consteval bool check_derived_data(std::type_identity<std::variant<Search...>> /*searches*/) {
+  check_declaration<Problem>();
   constexpr bool has_make_search = requires(const Problem& problem) { problem.make_search(); };
   using Values = std::tuple<std::conditional_t<DeclaresDerivedData<Problem>, const Problem&, int>,
                             std::conditional_t<has_make_search, const Search&, int>...>;
