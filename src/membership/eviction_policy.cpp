@@ -9,6 +9,9 @@ namespace {
 /// Fewer confirmations could come from an endpoint that is connected for a moment between two outages.
 constexpr std::uint32_t required_confirmation_count = 3;
 
+/// R250: a full queue drops packets, and TCP's backoff then silences a few of an endpoint's many connections.
+constexpr int confirmation_round_trip_count = 64;
+
 /// Each witness connects to each suspect that it is asked about.
 constexpr std::size_t max_non_voter_witness_count = 32;
 
@@ -341,8 +344,12 @@ std::optional<Eviction> EvictionPolicy::choose_endpoint() {
   const Time now = context_.get_time();
   std::vector<Eviction> candidates;
   for (const auto& [link, accusation] : accusations_) {
+    const Duration round_trip =
+        std::max(detector_.get_round_trip(link.first), detector_.get_round_trip(link.second));
+    const Duration confirmation_duration = std::max(context_.get_detection_settings().get_probe_duration(),
+                                                    confirmation_round_trip_count * round_trip);
     if (accusation.confirmation_count >= required_confirmation_count &&
-        now - accusation.first_confirmation_time >= context_.get_detection_settings().get_probe_duration()) {
+        now - accusation.first_confirmation_time >= confirmation_duration) {
       candidates.push_back({.node = link.first, .broken_link_peer = link.second});
       candidates.push_back({.node = link.second, .broken_link_peer = link.first});
     }

@@ -24,8 +24,8 @@ struct WatchedNodes {
 /// evidence of life, so both endpoints of a link notice one-way loss. The pongs also spread the time at which
 /// a voter last reached a majority.
 ///
-/// R250: while the round trips of a link exceed the retry interval, its time passes more slowly by that
-/// ratio. That holds for its silence and for its pings. A silent peer renews no sample of its link.
+/// R250: while a lease holds fewer than 32 round trips of a link, its silence accrues more slowly by that
+/// ratio, and its pings back off.
 class FailureDetector {
  public:
   FailureDetector(MemberContext& context, Messenger& messenger);
@@ -70,6 +70,9 @@ class FailureDetector {
   /// Zero for a node that is not watched. A refused connection counts as the takeover timeout at least, and
   /// an exit as `Duration::max()`.
   [[nodiscard]] Duration get_silence(NodeId node) const;
+
+  /// Zero without a recent answer of `node`, unless this node is congested.
+  [[nodiscard]] Duration get_round_trip(NodeId node) const { return round_trips_.get_estimate(node); }
 
   /// Whether a dial to `node` was refused since its last answer. A firewall can cause that too.
   [[nodiscard]] bool is_refusing(NodeId node) const;

@@ -9,6 +9,10 @@ namespace {
 /// A sample stays valid for the longest ping interval and this many times its own duration.
 constexpr int sample_lifetime_factor = 4;
 
+/// Four successive TCP retransmissions of one segment fit into this many round trips.
+constexpr double round_trips_per_lease = 32;
+constexpr double max_slowdown = 16;
+
 }  // namespace
 
 RoundTripTracker::Sample RoundTripTracker::make_sample(Duration round_trip) const {
@@ -57,10 +61,14 @@ Duration RoundTripTracker::get_own_estimate(NodeId peer) const {
   return std::max(median_, get_round_trip(peer, &Link::measurement));
 }
 
+Duration RoundTripTracker::get_estimate(NodeId peer) const {
+  return std::max(get_own_estimate(peer), get_round_trip(peer, &Link::peer_estimate));
+}
+
 double RoundTripTracker::get_slowdown(NodeId peer) const {
-  const Duration round_trip = std::max(get_own_estimate(peer), get_round_trip(peer, &Link::peer_estimate));
-  return std::max(
-      1.0, to_seconds(round_trip) / to_seconds(context_.get_detection_settings().get_retry_interval()));
+  const Duration lease = context_.get_detection_settings().lease;
+  return std::clamp(round_trips_per_lease * to_seconds(get_estimate(peer)) / to_seconds(lease), 1.0,
+                    max_slowdown);
 }
 
 }  // namespace lifeline::detail

@@ -24,7 +24,10 @@ class RoundTripTracker {
   /// The greater of the latest round trip to `peer`, and the median over all peers.
   [[nodiscard]] Duration get_own_estimate(NodeId peer) const;
 
-  /// The greater of both endpoints' estimates, in retry intervals, and at least 1.
+  /// The greater of both endpoints' estimates.
+  [[nodiscard]] Duration get_estimate(NodeId peer) const;
+
+  /// The factor, at least 1, by which get_estimate() stretches the lease of `peer`.
   [[nodiscard]] double get_slowdown(NodeId peer) const;
 
  private:

@@ -169,8 +169,10 @@ void StragglerDetector::continue_comparison(const SpeedSample& sample) {
     comparison_.reset();
     return;
   }
+  // A burst of the job's traffic causes no test.
+  const bool tests_link = comparison_->link.sample_count >= min_slow_sample_count;
   for (const NodeId peer : std::views::keys(comparison_->replies)) {
-    messenger_.send(peer, SpeedRequest{.tests_cpu = is_cpu_slow, .tests_link = is_link_slow});
+    messenger_.send(peer, SpeedRequest{.tests_cpu = is_cpu_slow, .tests_link = tests_link});
   }
 }
 

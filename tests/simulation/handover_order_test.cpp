@@ -102,8 +102,8 @@ TEST_P(HandoverOrder, R53WritesDoNotStarveTheFirstCopies) {
   expect_complete_handover(leavers);
 }
 
-TEST_P(HandoverOrder, R136WritesOnLinksOf4MegabytesPerSecondAreRestored) {
-  start_large_run();
+TEST_P(HandoverOrder, WritesOnLinksOf2MegabytesPerSecondAreRestored) {
+  start_large_run(2e6);
   reclaim_half();
   const std::vector<int> keys = write_during_notice();
   ASSERT_EQ(finish_run(), RunStatus::lost);

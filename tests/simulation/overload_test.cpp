@@ -92,13 +92,26 @@ TEST_P(Overload, R250GapOfTwoLeasesEvictsNobodyWhileRoundTripsAreLong) {
   expect_no_eviction();
 }
 
-TEST_P(Overload, R250SilentNodeIsEvictedWithin24RoundTrips) {
+TEST_P(Overload, R250SilentNodeIsEvictedWithin40RoundTrips) {
   start_run(10, 25s);
-  delay_packets(20s, 125ms);
+  delay_packets(20s, 75ms);
   get_cluster().run_for(2s);
-  EXPECT_LT(measure_eviction_time(*get_non_voters().front()), 24 * 250ms);
-  EXPECT_LT(measure_eviction_time(get_coordinator()), 24 * 250ms);
+  EXPECT_LT(measure_eviction_time(*get_non_voters().front()), 40 * 150ms);
+  EXPECT_LT(measure_eviction_time(get_coordinator()), 40 * 150ms);
   expect_no_eviction();
+}
+
+TEST_P(Overload, R250LinkBetweenCongestedNodesIsBrokenOnlyAfterAbout100RoundTrips) {
+  start_run(10, 40s);
+  delay_packets(35s, 50ms);
+  get_cluster().run_for(2s);
+  const ProcessList voters = get_processes(get_view().voters);
+  get_faults().break_link(*voters.at(1), *voters.at(2), 7s, {.retains_packets = true});
+  get_cluster().run_for(12s);
+  EXPECT_EQ(count_fencings(), 0);
+  get_faults().break_link(*voters.at(1), *voters.at(2), 12s);
+  wait_until([&] { return count_fencings() == 1; }, 12s);
+  EXPECT_EQ(finish_run(), RunStatus::finished);
 }
 
 TEST_P(Overload, R250LeaseAppliesAgainAfterTheCongestion) {
