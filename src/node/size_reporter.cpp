@@ -84,7 +84,7 @@ void SizeReporter::poll(Report& report) {
       for (const Primary* primary : replication_.get_primaries(kind)) {
         const ShardConfig& config = context_.get_view().get_shard(primary->get_config().id);
         const std::uint64_t size = measure_size(*primary, config);
-        const std::uint64_t rate = kind == ShardKind::tasks ? 0 : measure_request_rate(*primary, config);
+        const std::uint64_t rate = kind == ShardKind::objects ? measure_request_rate(*primary, config) : 0;
         if (const bool has_new_rate = is_rate_outdated(config, rate);
             has_new_rate || is_size_outdated(config, size, min_limit_bytes_)) {
           outdated_usages_[config.id] = {

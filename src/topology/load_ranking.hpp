@@ -21,11 +21,15 @@ class LoadRanking {
     }
   }
 
-  /// A task shard weighs 1, since its size fluctuates. A shard of a pool weighs its bytes, and while it is
-  /// small its share of the hashes, which predicts its growth.
+  static constexpr std::uint64_t task_shard_weight = 2;
+
+  /// A task shard has a constant weight, since its size fluctuates. A shard of a pool weighs its bytes, and
+  /// while it is small its share of the hashes, which predicts its growth. Keys are spread evenly, so the
+  /// sizes of their partitions differ only by the times of their reports.
   static std::uint64_t get_weight(const ShardConfig& shard) {
     constexpr std::uint64_t root_bytes = std::uint64_t{256} << 10U;
-    return shard.kind == ShardKind::tasks ? 1 : shard.memory_bytes + (root_bytes >> shard.range.depth);
+    const std::uint64_t size = shard.kind == ShardKind::keys ? 0 : shard.memory_bytes;
+    return shard.kind == ShardKind::tasks ? task_shard_weight : size + (root_bytes >> shard.range.depth);
   }
 
   [[nodiscard]] std::uint64_t get_load(const Candidate* candidate) const {

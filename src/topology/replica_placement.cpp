@@ -37,7 +37,8 @@ class TargetSelector {
   TargetSelector(const View& view, const FailureDomains& domains, std::uint32_t replica_count)
       : view_(view),
         domains_(domains),
-        set_size_(std::min<std::size_t>(replica_count, domains.get_candidates().size())) {
+        set_size_(std::min<std::size_t>(replica_count, domains.get_candidates().size())),
+        has_key_pool_(std::ranges::count(view.shards, ShardKind::keys, &ShardConfig::kind) > 0) {
     for (const Candidate& candidate : domains.get_candidates()) {
       usages_.push_back(make_memory_usage(candidate.member->process));
     }
@@ -64,6 +65,12 @@ class TargetSelector {
     }
   }
 
+  /// Whether the replicas of `shard` count toward a narrow load limit. Those of a task shard do only beside
+  /// key partitions, whose released tasks it replicates at a high rate.
+  [[nodiscard]] bool is_balanced(const ShardConfig& shard) const {
+    return shard.kind != ShardKind::tasks || has_key_pool_;
+  }
+
   /// Returns the current holders that can stay. Learners precede replicas, so that a move completes.
   Selection retain_holders(const ShardConfig& shard) {
     std::vector<NodeId> holders{shard.owner};
@@ -71,14 +78,14 @@ class TargetSelector {
       holders.push_back(learner.node);
     }
     const auto first_replica = holders.insert(holders.end(), shard.replicas.begin(), shard.replicas.end());
-    if (shard.kind == ShardKind::tasks && shard.replicas.size() + shard.learners.size() > set_size_) {
+    if (!is_balanced(shard) && shard.replicas.size() + shard.learners.size() > set_size_) {
       // The most loaded replica is the surplus one. Dropping the one just promoted would undo shed_load
       // forever.
       std::ranges::stable_sort(first_replica, holders.end(), {}, [this](NodeId id) {
         const Holdings& holdings = holdings_.at(id);
         return std::pair(holdings.memory.get_pressure(), holdings.task_shard_count);
       });
-    } else if (shard.kind != ShardKind::tasks && !shard.replicas.empty()) {
+    } else if (is_balanced(shard) && !shard.replicas.empty()) {
       std::reverse(first_replica + 1, holders.end());  // See list_surplus_backups_first.
     }
     change_holder_loads(shard, -1);
@@ -103,7 +110,7 @@ class TargetSelector {
       const bool is_too_full =
           usage.get_pressure() > 0 && usage.get_share(shard.memory_bytes) * 8 >= min_pressure_gain;
       if (!(has_too_many || is_too_full) || holder->id == shard.owner || !shard.learners.empty() ||
-          (shard.kind != ShardKind::tasks && holder->id == shard.get_primary())) {
+          (is_balanced(shard) && holder->id == shard.get_primary())) {
         continue;
       }
       Selection others = target;
@@ -133,8 +140,7 @@ class TargetSelector {
       const Candidate* candidate = find_preferred(shard, shard.replicas, target);
       if (candidate == nullptr && !target.empty()) {
         // The shards of one node share its backups, which keeps the number of replica sets small.
-        const ShardConfig* active_shard = view_.find_shard(target.front()->member->task_shard);
-        candidate = active_shard == nullptr ? nullptr : find_preferred(shard, active_shard->replicas, target);
+        candidate = find_preferred(shard, list_task_shard_holders(*target.front()->member), target);
       }
       candidate = candidate != nullptr ? candidate : find_next_member(shard, target);
       candidate = candidate != nullptr ? candidate : find_member_in_shortage(shard, target);
@@ -142,6 +148,9 @@ class TargetSelector {
         return;
       }
       add_candidate(shard, target, candidate);
+    }
+    if (shard.kind == ShardKind::tasks && has_key_pool_) {
+      std::ranges::transform(target, std::back_inserter(task_shard_targets_[shard.id]), &Candidate::id);
     }
   }
 
@@ -206,13 +215,21 @@ class TargetSelector {
     return kinds_.at(shard.kind).ranking.get_load(candidate);
   }
 
-  /// A move of a task shard gains little, so their limit is wide. That of a pool leaves room for the errors
+  [[nodiscard]] std::vector<NodeId> list_task_shard_holders(const Member& owner) const {
+    if (const auto entry = task_shard_targets_.find(owner.task_shard); entry != task_shard_targets_.end()) {
+      return entry->second;
+    }
+    const ShardConfig* shard = view_.find_shard(owner.task_shard);
+    return shard == nullptr ? std::vector<NodeId>() : shard->replicas;
+  }
+
+  /// The limit is wide where a move gains little. The narrow one leaves room for the errors
   /// of the sizes, and keeps a member's bytes within 1.25 times the mean.
   [[nodiscard]] std::uint64_t get_load_limit(const ShardConfig& shard) const {
     const std::uint64_t total_load = kinds_.at(shard.kind).total_load;
     const std::size_t candidate_count = domains_.get_candidates().size();
-    return shard.kind == ShardKind::tasks ? (2 * total_load / candidate_count) + 3
-                                          : (total_load + (total_load / 8)) / candidate_count;
+    return is_balanced(shard) ? (total_load + (total_load / 8)) / candidate_count
+                              : (2 * total_load / candidate_count) + (3 * LoadRanking::task_shard_weight);
   }
   [[nodiscard]] bool is_overloaded(const ShardConfig& shard, const Candidate* candidate) const {
     return get_load(shard, candidate) > get_load_limit(shard);
@@ -225,9 +242,8 @@ class TargetSelector {
   [[nodiscard]] bool is_improvement(const ShardConfig& shard, const Candidate* source,
                                     const Candidate* target) const {
     const std::uint64_t weight = LoadRanking::get_weight(shard);
-    return shard.kind == ShardKind::tasks
-               ? 2 * get_load(shard, target) <= get_load(shard, source)
-               : get_load(shard, target) + weight + (weight / 2) <= get_load(shard, source);
+    return !is_balanced(shard) ? 2 * get_load(shard, target) <= get_load(shard, source)
+                               : get_load(shard, target) + weight + (weight / 2) <= get_load(shard, source);
   }
 
   void change_holder_loads(const ShardConfig& shard, int difference) {
@@ -379,6 +395,8 @@ class TargetSelector {
   const View& view_;
   const FailureDomains& domains_;
   std::size_t set_size_;
+  bool has_key_pool_;
+  std::unordered_map<ShardId, std::vector<NodeId>> task_shard_targets_;  ///< Those that are complete.
   std::map<ShardKind, Kind> kinds_;
   std::vector<MemoryUsage> usages_;
   /// The holders of the shards that are moving. Which replica a move drops depends on the bytes of each
@@ -409,10 +427,10 @@ void release_frozen_holders(ShardConfig& shard, bool is_evacuating) {
   }
 }
 
-/// Records which backups of a pool shard its learners replace. Many of them move at once, so a choice by the
-/// loads at the end of a move could drop the new replica, again and again.
+/// Records which backups of a balanced shard its learners replace. Many of them move at once, so a choice by
+/// the loads at the end of a move could drop the new replica, again and again.
 void list_surplus_backups_first(ShardConfig& shard, const Selection& target, const FailureDomains& domains) {
-  if (shard.kind != ShardKind::tasks && !shard.learners.empty()) {
+  if (!shard.learners.empty()) {
     std::stable_partition(shard.replicas.begin() + 1, shard.replicas.end(),
                           [&](NodeId id) { return !contains(target, domains.find_candidate(id)); });
   }
@@ -529,7 +547,9 @@ void place_replicas(View& view, std::uint32_t replica_count, ShardId first_new_s
   // A shard whose copies wait has kept its surplus replicas, and gets its learners from a later plan.
   order_copies(view, replica_count, !keeps_replicas);
   for (std::size_t index = 0; index < view.shards.size(); ++index) {
-    list_surplus_backups_first(view.shards[index], targets[index], domains);
+    if (selector.is_balanced(view.shards[index])) {
+      list_surplus_backups_first(view.shards[index], targets[index], domains);
+    }
   }
 }
 

@@ -89,6 +89,35 @@ TEST_F(PoolPlacement, BytesAndPrimariesStayEvenThroughGrowthAndChurn) {
   }
 }
 
+TEST_F(PoolPlacement, TaskShardsAreSpreadEvenlyBesideKeyPartitions) {
+  for (const std::size_t node_count : {2U, 9U, 64U}) {
+    resize_cluster(node_count);
+  }
+  apply_requests({.needs_key_pool = true});
+  for (const std::size_t node_count : {64U, 50U, 70U}) {
+    resize_cluster(node_count);
+    std::map<NodeId, int> replica_counts;
+    for (const ShardConfig& shard : cluster_.get_view().shards) {
+      for (const NodeId node : shard.replicas) {
+        replica_counts[node] += shard.kind == ShardKind::tasks ? 1 : 0;
+      }
+    }
+    EXPECT_LE(std::ranges::max(std::views::values(replica_counts)), 4) << node_count << " nodes";
+  }
+}
+
+TEST_F(PoolPlacement, SizeReportsOfKeyPartitionsMoveNoReplica) {
+  resize_cluster(16);
+  apply_requests({.needs_key_pool = true});
+  for (const ShardConfig& shard : std::vector(cluster_.get_view().shards)) {
+    if (shard.kind == ShardKind::keys) {
+      cluster_.apply_requests({.shard_usages = {{shard.id, {.memory_bytes = mebibyte}}}});
+      ASSERT_TRUE(
+          std::ranges::all_of(cluster_.get_view().shards, std::ranges::empty, &ShardConfig::learners));
+    }
+  }
+}
+
 TEST_F(PoolPlacement, ZipfSizesAndRatesAreEvenedOut) {
   resize_cluster(4);
   set_usages(
