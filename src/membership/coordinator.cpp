@@ -22,6 +22,11 @@ bool is_empty(const ViewDelta& delta, const View& view) {
          !delta.completes_phase && !delta.phase && !delta.outcome && !delta.recovery;
 }
 
+bool changes_only_usages(ViewDelta delta, const View& view) {
+  std::erase_if(delta.changed_shards, [&](const ShardConfig& shard) { return shard.version != delta.epoch; });
+  return is_empty(delta, view);
+}
+
 bool differs_only_in_phase(const View& left, const View& right) {
   return left.phase.index + 1 == right.phase.index && left.members == right.members &&
          left.voters == right.voters && left.shards == right.shards && left.recovery == right.recovery;
@@ -274,15 +279,19 @@ void Coordinator::poll() {
   needs_plan_ = needs_plan_ || has_new_confirmation();
   needs_plan_ |= !requests_.standby_leavers.empty() && requests_.standby_leavers != find_standby_leavers();
   needs_plan_ |= context_.is_due(std::min(retention_end_time_, vote_end_time_));
-  // Sizes change all the time, so they mostly wait for a view with another cause.
-  needs_plan_ |=
-      !requests_.shard_usages.empty() && context_.is_due(last_view_time_ + context_.get_settings().lease / 4);
+  needs_plan_ |= are_usages_due();
   const Time batch_end_time = last_view_time_ + batch_time_per_member * context_.get_view().members.size();
   if (outcome_ || completes_phase_ || next_phase_ ||
       ((!requests_.evictions.empty() || (needs_plan_ && context_.is_due(deferral_end_time_))) &&
        context_.is_due(batch_end_time))) {
     propose_next_view();
   }
+}
+
+/// Sizes change all the time, so they mostly wait for a view with another cause.
+bool Coordinator::are_usages_due() {
+  return !requests_.shard_usages.empty() &&
+         context_.is_due(last_view_time_ + context_.get_settings().lease / 4);
 }
 
 /// Passes the joins on, because only the joiners themselves would repeat them.
@@ -587,12 +596,17 @@ void Coordinator::propose_next_view() {
       context_.trace_branch("leaver_awaits_remaining_replica");
       delta = planner_.plan_delta(view, requests_);
     }
-    requests_.shard_usages.clear();
     delta.new_stragglers = eviction_policy_.get_new_stragglers();
     delta.completes_phase = completes_phase_;
     delta.phase = next_phase_;
     if (recovery_ != view.recovery) {
       delta.recovery = recovery_;
+    }
+    // Each view causes a plan, by which time further sizes have arrived.
+    if (changes_only_usages(delta, view) && !are_usages_due()) {
+      delta.changed_shards.clear();
+    } else {
+      requests_.shard_usages.clear();
     }
   }
   needs_plan_ = false;

@@ -51,6 +51,7 @@ class Coordinator {
   [[nodiscard]] std::string describe_eviction(NodeId node) const;
 
  private:
+  bool are_usages_due();
   void step_down();
   void update_unavailable_shards();
   void check_unavailable_shards();
